@@ -1,0 +1,1 @@
+//! The Tallgrass workload, through the public API.

@@ -1,0 +1,1 @@
+//! etcd's v3 KV service over gRPC and JSON.

@@ -1,0 +1,1 @@
+//! Drives the protocol with real sockets, timers and a disk.

@@ -1,0 +1,1 @@
+//! Drives the protocol with a seeded network, disk and clock.

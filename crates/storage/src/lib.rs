@@ -1,0 +1,1 @@
+//! The protocol's store, on a real disk.

@@ -1,0 +1,3 @@
+//! The `torc` command.
+
+fn main() {}

@@ -1,1 +1,3 @@
 //! etcd's v3 KV service over gRPC and JSON.
+
+pub mod pb;

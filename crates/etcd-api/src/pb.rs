@@ -1,0 +1,6 @@
+//! etcd's messages with their JSON forms, and gRPC clients and servers, from `proto/etcd.proto`.
+
+#![allow(clippy::all, reason = "generated code")]
+
+include!(concat!(env!("OUT_DIR"), "/etcdserverpb.rs"));
+include!(concat!(env!("OUT_DIR"), "/etcdserverpb.serde.rs"));

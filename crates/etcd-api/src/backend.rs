@@ -1,0 +1,44 @@
+//! All that the client API needs from a node.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use torc_protocol::api::{Answer, Refusal, Transaction};
+
+/// A cheap handle to a node.
+pub trait Backend: Clone + Send + Sync + 'static {
+    /// Answers or refuses within `timeout`. The future is dropped if the client goes away.
+    fn execute(
+        &self,
+        transaction: Transaction,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
+
+    /// Asked for on every call.
+    fn identity(&self) -> Identity;
+
+    /// Asked for only by `Status` and `MemberList`.
+    fn overview(&self) -> impl Future<Output = Overview> + Send;
+}
+
+/// Who is answering; etcd calls these the cluster and member ids.
+#[derive(Clone, Copy, Debug)]
+pub struct Identity {
+    pub ring: u64,
+    pub node: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Overview {
+    pub stored_bytes: u64,
+    /// This node and any others that it knows of; it need not know the whole ring.
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub id: u64,
+    pub name: String,
+    pub peer: SocketAddr,
+    pub client: SocketAddr,
+}

@@ -1,0 +1,55 @@
+//! How long the ring may work on a call.
+
+use std::time::Duration;
+
+use tonic::metadata::MetadataMap;
+
+const WITHOUT_DEADLINE: Duration = Duration::from_secs(10);
+const LONGEST: Duration = Duration::from_secs(300);
+const LONGEST_MARGIN: Duration = Duration::from_millis(100);
+
+/// A little less than the caller will wait, so that it still hears whether a failure had any effect.
+pub fn timeout(metadata: &MetadataMap) -> Duration {
+    let patience = metadata.get("grpc-timeout").and_then(|header| parse(header.to_str().ok()?));
+    patience.map_or(WITHOUT_DEADLINE, |patience| LONGEST.min(patience - LONGEST_MARGIN.min(patience / 20)))
+}
+
+fn parse(header: &str) -> Option<Duration> {
+    let (amount, unit) = header.split_at_checked(header.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(amount.parse().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn timeout_for(header: &str) -> Duration {
+        let mut metadata = MetadataMap::new();
+        metadata.insert("grpc-timeout", header.parse().unwrap());
+        timeout(&metadata)
+    }
+
+    #[test]
+    fn leaves_a_margin_and_has_a_ceiling() {
+        assert_eq!(timeout_for("200m"), Duration::from_millis(190));
+        assert_eq!(timeout_for("5000000u"), Duration::from_millis(4900));
+        assert_eq!(timeout_for("0n"), Duration::ZERO);
+        assert_eq!(timeout_for("99999999H"), LONGEST);
+    }
+
+    #[test]
+    fn ignores_a_malformed_header() {
+        for header in ["", "S", "5", "-5S", "5 days", "99999999999999999999S"] {
+            assert_eq!(timeout_for(header), WITHOUT_DEADLINE, "{header:?}");
+        }
+    }
+}

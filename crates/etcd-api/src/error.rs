@@ -1,0 +1,66 @@
+//! Every way in which a call fails. Clients recognise etcd's errors by their exact text, so where etcd
+//! has the same error, the code and the text are etcd's.
+
+use tonic::Status;
+use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Refusal};
+
+/// The text of the one error after which a write may or may not take effect.
+pub const OUTCOME_UNKNOWN: &str = "etcdserver: request timed out";
+
+const KEY_NOT_FOUND: &str = "etcdserver: key not found";
+
+/// Why a request is turned away before it reaches the ring.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("etcdserver: key is not provided")]
+    EmptyKey,
+    #[error("{KEY_NOT_FOUND}")]
+    EmptyOperation,
+    #[error("etcdserver: value is provided")]
+    IgnoredValue,
+    #[error("etcdserver: lease is provided")]
+    IgnoredLease,
+    #[error("etcdserver: requested lease not found")]
+    Lease,
+    #[error("etcdserver: duplicate key given in txn request")]
+    DuplicateKey,
+    #[error("etcdserver: too many operations in txn request")]
+    TooManyOperations,
+    #[error("etcdserver: invalid sort option")]
+    Sort,
+    #[error("torc: unknown compare target or operator")]
+    Compare,
+    #[error("etcdserver: request is too large")]
+    RequestTooLarge,
+    #[error("torc: key is too large; the limit is {MAX_KEY_BYTES} bytes")]
+    KeyTooLarge,
+    #[error("torc: value is too large; the limit is {MAX_VALUE_BYTES} bytes")]
+    ValueTooLarge,
+}
+
+impl From<Invalid> for Status {
+    fn from(invalid: Invalid) -> Self {
+        match invalid {
+            Invalid::Lease => Status::not_found(invalid.to_string()),
+            _ => Status::invalid_argument(invalid.to_string()),
+        }
+    }
+}
+
+pub fn refused(refusal: Refusal) -> Status {
+    match refusal {
+        Refusal::Collected => Status::out_of_range("etcdserver: mvcc: required revision has been compacted"),
+        Refusal::Future => Status::out_of_range("etcdserver: mvcc: required revision is a future revision"),
+        Refusal::KeyNotFound => Status::invalid_argument(KEY_NOT_FOUND),
+        Refusal::TooLarge => Status::invalid_argument(format!("torc: {refusal}")),
+        Refusal::Overloaded => Status::resource_exhausted("etcdserver: too many requests"),
+        Refusal::Unavailable => Status::unavailable(format!("torc: {refusal}")),
+        // Not DeadlineExceeded: etcd's Go client answers that by sending even a write again, for as long
+        // as its own deadline lasts. On Unavailable it repeats only reads.
+        Refusal::OutcomeUnknown => Status::unavailable(OUTCOME_UNKNOWN),
+    }
+}
+
+pub fn unimplemented() -> Status {
+    Status::unimplemented("torc: this part of etcd's API is not served")
+}

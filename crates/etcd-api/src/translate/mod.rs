@@ -1,0 +1,110 @@
+//! Turns each of etcd's requests into one transaction, and its outcome back into etcd's response.
+//!
+//! A request means the same alone as inside a `Txn`, so each is translated once, as a [`Step`].
+
+mod compare;
+mod overlap;
+mod range;
+mod txn;
+mod write;
+
+use bytes::Bytes;
+use torc_protocol::api::{Effect, Entry, MAX_KEY_BYTES, Operation, Outcome, Page, Transaction};
+use torc_protocol::keys::{End, KeyRange};
+
+use crate::error::Invalid;
+use crate::pb;
+
+/// A whole request.
+pub trait Call {
+    type Response;
+
+    fn transaction(&self) -> Result<Transaction, Invalid>;
+
+    /// `outcome` must be that of this call's own transaction.
+    fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> Self::Response;
+}
+
+/// A request as a part of a branch.
+pub trait Step {
+    type Response;
+
+    /// Appends the operations that carry out this step.
+    fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid>;
+
+    /// Takes one effect for each operation that `plan` appended.
+    fn respond(&self, header: pb::ResponseHeader, effects: &mut Effects) -> Self::Response;
+}
+
+impl<S: Step> Call for S {
+    type Response = S::Response;
+
+    fn transaction(&self) -> Result<Transaction, Invalid> {
+        let mut then = Vec::with_capacity(1);
+        self.plan(&mut then)?;
+        Ok(Transaction { then, ..Transaction::default() })
+    }
+
+    fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> S::Response {
+        self.respond(header, &mut Effects::of(outcome))
+    }
+}
+
+/// The effects of a branch, in the order of its operations.
+pub struct Effects(std::vec::IntoIter<Effect>);
+
+impl Effects {
+    fn of(outcome: Outcome) -> Self {
+        Self(outcome.effects.into_iter())
+    }
+
+    fn next(&mut self) -> Effect {
+        self.0.next().expect("every operation has an effect")
+    }
+
+    fn page(&mut self) -> Page {
+        let Effect::Read(page) = self.next() else { unreachable!("a read gives a page") };
+        page
+    }
+
+    fn deleted(&mut self) -> u64 {
+        let Effect::Deleted { count } = self.next() else { unreachable!("a delete gives a count") };
+        count
+    }
+
+    fn nested(&mut self) -> Outcome {
+        let Effect::Nested(outcome) = self.next() else { unreachable!("a transaction gives an outcome") };
+        outcome
+    }
+}
+
+fn check_key(key: &[u8]) -> Result<(), Invalid> {
+    match key.len() {
+        0 => Err(Invalid::EmptyKey),
+        1..=MAX_KEY_BYTES => Ok(()),
+        _ => Err(Invalid::KeyTooLarge),
+    }
+}
+
+fn key_range(key: &Bytes, range_end: &Bytes) -> Result<KeyRange, Invalid> {
+    if key.is_empty() || range_end.is_empty() {
+        return check_key(key).map(|()| KeyRange::single(key));
+    }
+    // A bound may be the successor of the longest key, which is how a client turns the page after it.
+    if key.len().max(range_end.len()) > MAX_KEY_BYTES + 1 {
+        return Err(Invalid::KeyTooLarge);
+    }
+    let end = if range_end[..] == [0] { End::Open } else { End::Before(range_end.max(key).clone()) };
+    Ok(KeyRange { start: key.clone(), end })
+}
+
+fn key_value(entry: Entry) -> pb::KeyValue {
+    pb::KeyValue {
+        key: entry.key,
+        create_revision: entry.created.0.cast_signed(),
+        mod_revision: entry.modified.0.cast_signed(),
+        version: entry.generation.cast_signed(),
+        value: entry.value,
+        lease: 0,
+    }
+}

@@ -1,0 +1,104 @@
+//! `Range`. The ring orders and limits by key; any other order, and any filter, is applied here to the
+//! whole range.
+
+use std::cmp::Ordering;
+
+use torc_protocol::api::{Detail, Operation, Page, Read};
+use torc_protocol::keys::Direction;
+use torc_protocol::time::Timestamp;
+
+use super::{Effects, Step, key_range, key_value};
+use crate::error::Invalid;
+use crate::pb;
+use crate::pb::range_request::{SortOrder, SortTarget};
+
+impl Step for pb::RangeRequest {
+    type Response = pb::RangeResponse;
+
+    fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid> {
+        let range = key_range(&self.key, &self.range_end)?;
+        if SortOrder::try_from(self.sort_order).is_err() || SortTarget::try_from(self.sort_target).is_err() {
+            return Err(Invalid::Sort);
+        }
+        let direction = match (self.sort_target(), self.sort_order()) {
+            (SortTarget::Key, SortOrder::Descend) => Direction::Descending,
+            _ => Direction::Ascending,
+        };
+        let at = (self.revision > 0).then_some(Timestamp(self.revision.cast_unsigned()));
+        branch.push(Operation::Read(Read {
+            range,
+            direction,
+            limit: self.read_limit(),
+            detail: self.detail(),
+            at,
+        }));
+        Ok(())
+    }
+
+    fn respond(&self, header: pb::ResponseHeader, effects: &mut Effects) -> pb::RangeResponse {
+        let Page { entries, mut more, count } = effects.page();
+        let mut kvs: Vec<_> = entries.into_iter().map(key_value).collect();
+        if self.has_filter() {
+            kvs.retain(|kv| self.admits(kv));
+        }
+        if self.sort_target() != SortTarget::Key {
+            kvs.sort_by(|a, b| self.order(a, b));
+        }
+        if let Some(limit) = self.page_size() {
+            more |= kvs.len() > limit;
+            kvs.truncate(limit);
+        }
+        if self.keys_only {
+            kvs.iter_mut().for_each(|kv| kv.value.clear());
+        }
+        pb::RangeResponse { header: Some(header), kvs, more, count: count.cast_signed() }
+    }
+}
+
+impl pb::RangeRequest {
+    fn page_size(&self) -> Option<usize> {
+        usize::try_from(self.limit).ok().filter(|&limit| limit > 0 && !self.count_only)
+    }
+
+    fn read_limit(&self) -> Option<usize> {
+        let page_size = self.page_size().filter(|_| !self.has_filter())?;
+        match (self.sort_target(), self.sort_order()) {
+            (SortTarget::Key, _) => Some(page_size),
+            // Given a target but no order, etcd sorts only the first keys, one more than the limit.
+            (_, SortOrder::None) => Some(page_size.saturating_add(1)),
+            _ => None,
+        }
+    }
+
+    fn detail(&self) -> Detail {
+        if self.count_only {
+            Detail::Count
+        } else if self.keys_only && self.sort_target() != SortTarget::Value {
+            Detail::Keys
+        } else {
+            Detail::Values
+        }
+    }
+
+    fn has_filter(&self) -> bool {
+        [self.min_mod_revision, self.max_mod_revision, self.min_create_revision, self.max_create_revision]
+            != [0; 4]
+    }
+
+    fn admits(&self, kv: &pb::KeyValue) -> bool {
+        let within = |revision, min, max| revision >= min && (max == 0 || revision <= max);
+        within(kv.mod_revision, self.min_mod_revision, self.max_mod_revision)
+            && within(kv.create_revision, self.min_create_revision, self.max_create_revision)
+    }
+
+    fn order(&self, a: &pb::KeyValue, b: &pb::KeyValue) -> Ordering {
+        let ascending = match self.sort_target() {
+            SortTarget::Key => a.key.cmp(&b.key),
+            SortTarget::Version => a.version.cmp(&b.version),
+            SortTarget::Create => a.create_revision.cmp(&b.create_revision),
+            SortTarget::Mod => a.mod_revision.cmp(&b.mod_revision),
+            SortTarget::Value => a.value.cmp(&b.value),
+        };
+        if self.sort_order() == SortOrder::Descend { ascending.reverse() } else { ascending }
+    }
+}

@@ -1,0 +1,112 @@
+//! How a node is set up. Nothing in [`Tuning`] can make an answer wrong, only late.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::identity::Location;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub address: SocketAddr,
+    /// Where clients reach this node; the protocol only passes it on.
+    pub client_address: SocketAddr,
+    pub location: Location,
+    /// Ignored once the disk belongs to a ring.
+    pub found_with_replicas: Option<u8>,
+    /// Members to knock at until one answers.
+    pub seeds: Vec<SocketAddr>,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often neighbours are probed and segments looked after.
+    pub probe_interval: Duration,
+    /// The share of probes on which a live peer is declared dead, for fault drills.
+    pub suspect_rate: f64,
+    /// How long a member stays suspected before its repair begins.
+    pub repair_after: Duration,
+    /// How long a whole site may be away before its replicas are made again elsewhere.
+    pub site_grace: Duration,
+    /// How long a transaction may stay undecided before others finish it.
+    pub commit_patience: Duration,
+    /// How late a prepare may arrive. Decisions are remembered at least this long.
+    pub max_lateness: Duration,
+    /// How long a reader may hold writers back.
+    pub fence_patience: Duration,
+    /// How long old versions stay readable.
+    pub history: Duration,
+    /// The bytes a second that this node fetches for repairs and moves.
+    pub copy_bandwidth: u64,
+    /// The most bytes in one reply to a read or a copy.
+    pub chunk_bytes: usize,
+    /// The most rows in one such reply.
+    pub chunk_rows: usize,
+    /// Sizes are estimated from one key in about this many bytes.
+    pub sample_bytes: u64,
+    /// Smaller segments are not split for their size.
+    pub min_segment_bytes: u64,
+    /// Larger segments are always split, so that each handoff stays short.
+    pub max_segment_bytes: u64,
+    /// Client requests in progress, beyond which new ones are refused.
+    pub max_requests: usize,
+    #[cfg(feature = "planted-bugs")]
+    pub planted_bug: Option<Bug>,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            probe_interval: Duration::from_millis(500),
+            suspect_rate: 0.0,
+            repair_after: Duration::from_secs(4),
+            site_grace: Duration::from_secs(600),
+            commit_patience: Duration::from_millis(400),
+            max_lateness: Duration::from_secs(5),
+            fence_patience: Duration::from_millis(150),
+            history: Duration::from_secs(300),
+            copy_bandwidth: 100 << 20,
+            chunk_bytes: 512 << 10,
+            chunk_rows: 1024,
+            sample_bytes: 16 << 10,
+            min_segment_bytes: 1 << 20,
+            max_segment_bytes: 512 << 20,
+            max_requests: 8192,
+            #[cfg(feature = "planted-bugs")]
+            planted_bug: None,
+        }
+    }
+}
+
+/// Tempting shortcuts that give wrong answers. They exist only under the `planted-bugs` feature,
+/// so that the simulator can prove that it notices each one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::EnumString, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Bug {
+    /// A replica serves requests that name another epoch than its own.
+    CountAcrossEpochs,
+    /// A busy range is read at the highest timestamp seen, without a fence.
+    ReadWithoutFence,
+    /// One round of replies is taken for a snapshot, whatever was written meanwhile.
+    TrustOneRound,
+    /// A fence's timestamp leaves out the writers that are still pending.
+    FenceIgnoresPending,
+    /// A fence counts as having held without asking the replicas that set it.
+    SkipFenceConfirmation,
+    /// Replicas leave tombstones out of pages.
+    PageWithoutTombstones,
+    /// Merged pages are not cut where the shortest reply ends.
+    PageWithoutCut,
+    /// A range is validated by its highest timestamp instead of key by key.
+    ValidateByHighestTimestamp,
+    /// A newcomer merges from one replica.
+    MergeFromOne,
+    /// A forgotten transaction counts as aborted.
+    ForgottenMeansAborted,
+    /// Replies do not wait for the disk.
+    ReplyBeforeSync,
+    /// A restarted node votes at once.
+    TrustOldDisk,
+    /// A stale disk keeps its keys although their tombstones are gone.
+    KeepCollectedKeys,
+}

@@ -1,0 +1,35 @@
+//! Counts of what a node has done, for metrics and to prove that tests reach the rare paths.
+
+use strum::{EnumCount, IntoStaticStr, VariantArray};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, VariantArray, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Event {
+    RequestAnswered,
+    RequestRefused,
+    Committed,
+    Aborted,
+}
+
+#[derive(Clone, Debug)]
+pub struct Events([u64; Event::COUNT]);
+
+impl Default for Events {
+    fn default() -> Self {
+        Self([0; Event::COUNT])
+    }
+}
+
+impl Events {
+    pub fn add(&mut self, event: Event, count: u64) {
+        self.0[event as usize] += count;
+    }
+
+    pub fn get(&self, event: Event) -> u64 {
+        self.0[event as usize]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Event, u64)> {
+        Event::VARIANTS.iter().copied().zip(self.0)
+    }
+}

@@ -1,0 +1,60 @@
+//! Who is who. All ids are drawn at random, so nobody has to hand them out.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! random_id {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{:04x}", self.0 >> 48)
+            }
+        }
+    };
+}
+
+random_id! {
+    /// Drawn by the founder.
+    RingId
+}
+random_id! {
+    /// Names a disk: a machine that comes back empty is another node.
+    NodeId
+}
+random_id! {
+    /// Names one run of a node, from start to stop.
+    Incarnation
+}
+random_id! {
+    /// Names one node's unbroken stay in one replica group.
+    Tenure
+}
+
+/// A node, and where to reach it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: NodeId,
+    pub address: SocketAddr,
+}
+
+/// What a node shares its fate with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    pub site: Arc<str>,
+    pub host: Arc<str>,
+}
+
+/// What a ring's founder fixed for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub ring: RingId,
+    /// The number of arcs, and so of replicas of each key: 3, 5 or 7.
+    pub replicas: u8,
+}

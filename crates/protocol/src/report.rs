@@ -1,0 +1,51 @@
+//! What one node knows of itself and its surroundings, for operators and tests.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Charter, Location, NodeId, Peer};
+use crate::keys::{Key, KeyRange};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub peer: Peer,
+    pub client_address: SocketAddr,
+    pub location: Location,
+    /// Unknown until the node has reached its ring for the first time.
+    pub charter: Option<Charter>,
+    /// The arc and key at which the node's stretch begins; a spare has none.
+    pub position: Option<(u8, Key)>,
+    pub bytes: u64,
+    pub ops_per_second: u64,
+    /// The Chord# pointers: the nodes 1, 2, 4, 8 ... places further round the ring.
+    pub pointers: Vec<NodeId>,
+    /// Following these from any live node reaches every other.
+    pub contacts: Vec<ContactReport>,
+    /// The segments whose newest known view names this node.
+    pub seats: Vec<SeatReport>,
+    /// Transactions that hold locks here.
+    pub intents: usize,
+    /// Transactions that this node manages and does not know to be finished.
+    pub open_dockets: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContactReport {
+    pub peer: Peer,
+    pub client_address: SocketAddr,
+    pub suspected: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeatReport {
+    pub range: KeyRange,
+    pub epoch: u64,
+    /// One for each arc.
+    pub members: Vec<(Peer, Location)>,
+    /// Whether this node has caught up since it last started, and so votes and answers.
+    pub voting: bool,
+    /// Whether its disk has ever caught up with this group; it may be an old copy all the same.
+    pub complete: bool,
+    pub bytes: u64,
+}

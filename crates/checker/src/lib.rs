@@ -1,10 +1,17 @@
 //! Judges recorded client histories. Shares no code with the store that it judges.
+//!
+//! A [`Workload`] makes requests, the caller records an [`Operation`] for each, and [`check`] says whether a
+//! strictly serializable store that keeps torc's promises about revisions could have given those answers.
 
 mod history;
+mod judge;
+mod violation;
 mod workload;
 
 pub use history::{
     Answer, Compare, Entry, Key, Operand, Operation, Outcome, Page, Read, Relation, Request, Response,
     Revision, Span, Step, Time, Value,
 };
+pub use judge::check;
+pub use violation::{Anomaly, Violation};
 pub use workload::{Kind, Workload};

@@ -1,0 +1,61 @@
+//! Judges answers against what the clients have sent and seen. Nothing here does I/O.
+//!
+//! An answer is called wrong only if no strictly serializable store could have given it. Revisions are
+//! compared only between a write and a read or write that touches the same key.
+
+mod answers;
+mod audit;
+mod ledger;
+#[cfg(test)]
+mod tests;
+mod versions;
+
+use std::time::Instant;
+
+pub use audit::Stretch;
+pub use ledger::Ledger;
+
+/// What is known of the one instant that a read shows.
+#[derive(Clone, Copy, Debug)]
+pub struct Snapshot {
+    pub sent: Instant,
+    pub answered: Instant,
+    pub revision: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error("has bytes that were never written there")]
+    Corrupt,
+    #[error("is missing")]
+    Missing,
+    #[error("is repeated, out of order or out of range")]
+    Misplaced,
+    #[error("starts a page whose `more` is wrong")]
+    WrongMore,
+    #[error("is older than what was acknowledged or read before the request")]
+    Stale,
+    #[error("is not as of the revision that it was read at")]
+    OutsideSnapshot,
+    #[error("shows an edit that lost, or was never sent")]
+    Phantom,
+    #[error("took two edits of the same version")]
+    Fork,
+    #[error("refused an edit although nothing had changed")]
+    LostToNobody,
+    #[error("has a revision or a version that contradicts its writes")]
+    WrongMetadata,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{key} {flaw}")]
+pub struct Anomaly {
+    pub key: String,
+    pub flaw: Flaw,
+}
+
+impl Flaw {
+    pub fn at(self, key: &[u8]) -> Anomaly {
+        Anomaly { key: key.escape_ascii().to_string(), flaw: self }
+    }
+}

@@ -1,0 +1,125 @@
+//! What the clients know of one article. Each edit replaces exactly the version that it read, so the
+//! versions form a chain, and only the link after the last known one can be in doubt.
+
+use std::time::Instant;
+
+use super::{Flaw, Snapshot};
+use crate::site::Stamp;
+
+/// An edit that is known to have committed.
+#[derive(Clone, Copy)]
+pub struct Commit {
+    pub stamp: Stamp,
+    pub revision: i64,
+    sent: Instant,
+    /// When it was first acknowledged or read.
+    known: Instant,
+}
+
+impl Commit {
+    /// Fails if a read as of `snapshot` had to show this commit.
+    pub fn may_be_absent_from(&self, snapshot: Snapshot) -> Result<(), Flaw> {
+        if self.known < snapshot.sent {
+            Err(Flaw::Stale)
+        } else if self.revision <= snapshot.revision {
+            Err(Flaw::OutsideSnapshot)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Fails if this commit was sent too late for a read as of `snapshot`.
+    pub fn may_be_present_in(&self, snapshot: Snapshot) -> Result<(), Flaw> {
+        if self.sent <= snapshot.answered { Ok(()) } else { Err(Flaw::OutsideSnapshot) }
+    }
+}
+
+pub struct Versions {
+    loaded: Stamp,
+    commits: Vec<Commit>,
+    /// The edits of the latest version whose outcome is open, and when each was sent.
+    contenders: Vec<(Stamp, Instant)>,
+    /// The highest revision at which the latest version is known to have been current.
+    current_at: i64,
+    /// When a lost edit first proved that one of the contenders has won.
+    superseded: Option<Instant>,
+}
+
+impl Versions {
+    pub fn new(loaded: Stamp) -> Self {
+        Self { loaded, commits: Vec::new(), contenders: Vec::new(), current_at: 0, superseded: None }
+    }
+
+    pub fn latest(&self) -> Stamp {
+        self.commits.last().map_or(self.loaded, |commit| commit.stamp)
+    }
+
+    /// Every version's stamp, oldest first.
+    pub fn history(&self) -> Vec<Stamp> {
+        let loaded = (1..=self.loaded.version).map(|version| Stamp { version, ..self.loaded });
+        loaded.chain(self.commits.iter().map(|commit| commit.stamp)).collect()
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        !self.contenders.is_empty()
+    }
+
+    pub fn commit(&self, version: u32) -> Option<&Commit> {
+        self.commits.get(version.checked_sub(self.loaded.version + 1)? as usize)
+    }
+
+    pub fn sent(&mut self, stamp: Stamp) {
+        if stamp.version > self.latest().version {
+            self.contenders.push((stamp, Instant::now()));
+        }
+    }
+
+    /// Takes evidence that `stamp` was written at `revision`. Returns the commit if that is news.
+    pub fn written(&mut self, stamp: Stamp, revision: i64) -> Result<Option<Commit>, Flaw> {
+        if stamp.edit == self.loaded.edit && (1..=self.loaded.version).contains(&stamp.version) {
+            return Ok(None);
+        }
+        match self.commit(stamp.version) {
+            Some(commit) if commit.stamp != stamp => return Err(Flaw::Fork),
+            Some(commit) if commit.revision != revision => return Err(Flaw::WrongMetadata),
+            Some(_) => return Ok(None),
+            None => {}
+        }
+        let &(_, sent) = self.contenders.iter().find(|(other, _)| *other == stamp).ok_or(Flaw::Phantom)?;
+        if revision <= self.current_at {
+            return Err(Flaw::OutsideSnapshot);
+        }
+        let commit = Commit { stamp, revision, sent, known: Instant::now() };
+        self.commits.push(commit);
+        self.contenders.clear();
+        self.current_at = revision;
+        self.superseded = None;
+        Ok(Some(commit))
+    }
+
+    /// Takes evidence that the edit `stamp` found the article changed.
+    pub fn lost(&mut self, stamp: Stamp) -> Result<(), Flaw> {
+        if let Some(winner) = self.commit(stamp.version) {
+            return if winner.stamp == stamp { Err(Flaw::Phantom) } else { Ok(()) };
+        }
+        self.contenders.retain(|(other, _)| *other != stamp);
+        if self.contenders.is_empty() {
+            self.superseded = None;
+            return Err(Flaw::LostToNobody);
+        }
+        self.superseded.get_or_insert_with(Instant::now);
+        Ok(())
+    }
+
+    /// Takes evidence that a known `version` was the article's newest as of `snapshot`.
+    pub fn current(&mut self, version: u32, snapshot: Snapshot) -> Result<(), Flaw> {
+        if let Some(next) = self.commit(version + 1) {
+            return next.may_be_absent_from(snapshot);
+        }
+        if version < self.loaded.version || self.superseded.is_some_and(|since| since < snapshot.sent) {
+            return Err(Flaw::Stale);
+        }
+        self.current_at = self.current_at.max(snapshot.revision);
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! CPU time spent by the store's nodes, from their Prometheus metrics, and by this process.
+//!
+//! Nodes are sampled throughout a run, so one that dies counts up to its last sample, one that restarts
+//! counts again from zero, and one that joins counts from its first sample.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http_body_util::BodyExt;
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use itertools::Itertools;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::timeout;
+
+use super::{Address, Endpoints};
+
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct CpuMeter {
+    endpoints: Endpoints,
+    http: Client<HttpConnector, String>,
+    last_readings: HashMap<Address, f64>,
+    seconds: f64,
+}
+
+impl CpuMeter {
+    pub fn new(endpoints: Endpoints) -> Self {
+        let http = Client::builder(TokioExecutor::new()).build_http();
+        Self { endpoints, http, last_readings: HashMap::new(), seconds: 0.0 }
+    }
+
+    /// The nodes that have answered at least once.
+    pub fn nodes(&self) -> usize {
+        self.last_readings.len()
+    }
+
+    /// What they have spent since they were first sampled.
+    pub fn seconds(&self) -> f64 {
+        self.seconds
+    }
+
+    pub async fn sample(&mut self) {
+        // A node that has left the list may still be at work, handing over its data.
+        let listed = self.endpoints.list().unwrap_or_default();
+        let addresses: Vec<_> = self.last_readings.keys().cloned().chain(listed).unique().collect();
+        let readings =
+            join_all(addresses.iter().map(|address| timeout(SCRAPE_TIMEOUT, self.scrape(address)))).await;
+        for (address, reading) in addresses.into_iter().zip(readings) {
+            if let Ok(Some(reading)) = reading {
+                self.record(address, reading);
+            }
+        }
+    }
+
+    async fn scrape(&self, address: &Address) -> Option<f64> {
+        let response = self.http.get(format!("{}metrics", address.uri()).parse().ok()?).await.ok()?;
+        let body = response.into_body().collect().await.ok()?.to_bytes();
+        let mut lines = str::from_utf8(&body).ok()?.lines();
+        lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total ")?.parse().ok())
+    }
+
+    fn record(&mut self, address: Address, reading: f64) {
+        self.seconds += match self.last_readings.insert(address, reading) {
+            None => 0.0,
+            Some(last) if reading < last => reading,
+            Some(last) => reading - last,
+        };
+    }
+}
+
+pub fn own_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restarts_and_joins_add_only_what_was_spent_during_the_run() {
+        let mut meter = CpuMeter::new(Endpoints::Fixed(Vec::new()));
+        for (node, reading) in [("a:1", 100.0), ("a:1", 103.0), ("b:1", 50.0), ("a:1", 1.0), ("b:1", 52.0)] {
+            meter.record(node.parse().unwrap(), reading);
+        }
+        assert_eq!((meter.nodes(), meter.seconds()), (2, 6.0));
+    }
+}

@@ -1,0 +1,65 @@
+//! A progress bar on a terminal, and a plain line now and then anywhere else.
+
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use parking_lot::Mutex;
+
+const LINE_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Progress {
+    bar: ProgressBar,
+    last_line: Mutex<Instant>,
+}
+
+impl Progress {
+    pub fn new(label: &'static str, steps: u64) -> Self {
+        let style = ProgressStyle::with_template(
+            "{prefix:>8.bold} {bar:28.green} {percent:>3}% {elapsed:>4}  {wide_msg}",
+        );
+        let bar = ProgressBar::new(steps)
+            .with_style(style.expect("a valid template"))
+            .with_prefix(label)
+            .with_finish(ProgressFinish::Abandon);
+        Self { bar, last_line: Mutex::new(Instant::now()) }
+    }
+
+    pub fn advance(&self) {
+        self.bar.inc(1);
+        self.print_line_if_due();
+    }
+
+    pub fn show(&self, steps: u64, message: String) {
+        self.bar.set_position(steps);
+        self.bar.set_message(message);
+        self.print_line_if_due();
+    }
+
+    fn print_line_if_due(&self) {
+        let mut last_line = self.last_line.lock();
+        if last_line.elapsed() >= LINE_EVERY {
+            *last_line = Instant::now();
+            self.print_line();
+        }
+    }
+
+    fn print_line(&self) {
+        let bar = &self.bar;
+        if bar.is_hidden() {
+            let percent = (100 * bar.position() / bar.length().unwrap_or(0).max(1)).min(100);
+            let line = format!(
+                "{:>8} {percent:>3}% {:>4}s  {}",
+                bar.prefix(),
+                bar.elapsed().as_secs(),
+                bar.message()
+            );
+            eprintln!("{}", line.trim_end());
+        }
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.print_line();
+    }
+}

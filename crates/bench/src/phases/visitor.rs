@@ -1,0 +1,63 @@
+//! Performs the site's operations, and has every answer checked. Nothing is retried.
+
+use std::time::Instant;
+
+use torc_etcd_api::pb::{RangeRequest, RangeResponse, ResponseHeader};
+
+use crate::check::{Ledger, Snapshot};
+use crate::client::{Failure, Pool};
+use crate::report::{Answer, Miss};
+use crate::site::{Page, Stamp};
+
+/// Where a reader stopped in a listing, and the snapshot that they are reading.
+pub struct Bookmark {
+    pub page: Page,
+    pub snapshot: Snapshot,
+}
+
+pub struct Visitor<'a> {
+    pub pool: &'a Pool,
+    pub ledger: &'a Ledger,
+}
+
+impl Visitor<'_> {
+    /// Returns the version read, and its `mod_revision`.
+    pub async fn read(&self, article: u32) -> Result<(Stamp, i64), Miss> {
+        let (answer, snapshot) = self.range(self.ledger.site.read_request(article)).await?;
+        Ok(self.ledger.check_read(article, &answer, snapshot)?)
+    }
+
+    /// Reads a page as of an `earlier` page's snapshot, or else as of now.
+    pub async fn page(&self, page: &Page, earlier: Option<Snapshot>) -> Result<Option<Bookmark>, Miss> {
+        let request = self.ledger.site.page_request(page, earlier.map(|snapshot| snapshot.revision));
+        let (answer, snapshot) = self.range(request).await?;
+        let snapshot = earlier.unwrap_or(snapshot);
+        Ok(self.ledger.check_page(page, &answer, snapshot)?.map(|page| Bookmark { page, snapshot }))
+    }
+
+    pub async fn edit(&self, article: u32) -> Result<Answer, Miss> {
+        let site = &self.ledger.site;
+        let (read, mod_revision) = self.read(article).await?;
+        let stamp = self.ledger.begin_edit(read);
+        let answer = self.pool.txn(site.write_request(&site.edit(stamp), mod_revision)).await?;
+        if answer.succeeded {
+            self.ledger.edit_won(stamp, revision(answer.header))?;
+            Ok(Answer::Served)
+        } else {
+            self.ledger.edit_lost(stamp)?;
+            Ok(Answer::Conflict)
+        }
+    }
+
+    async fn range(&self, request: RangeRequest) -> Result<(RangeResponse, Snapshot), Failure> {
+        let sent = Instant::now();
+        let answer = self.pool.range(request).await?;
+        let snapshot = Snapshot { sent, answered: Instant::now(), revision: revision(answer.header) };
+        Ok((answer, snapshot))
+    }
+}
+
+/// A missing header reads as revision 0, which the checks refuse.
+fn revision(header: Option<ResponseHeader>) -> i64 {
+    header.unwrap_or_default().revision
+}

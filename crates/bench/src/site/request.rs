@@ -1,0 +1,72 @@
+//! The site's requests, in etcd's KV API.
+
+use std::ops::Range;
+
+use torc_etcd_api::pb::compare::{CompareResult, CompareTarget, TargetUnion};
+use torc_etcd_api::pb::range_request::SortOrder;
+use torc_etcd_api::pb::request_op::Request;
+use torc_etcd_api::pb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
+
+use super::{Listing, Record, Site};
+
+/// The first `limit` entries among `positions` of a listing, in the listing's reading order.
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub listing: Listing,
+    pub positions: Range<u64>,
+    pub limit: usize,
+}
+
+impl Page {
+    pub const RECENT: Self = Self { listing: Listing::Recent, positions: 0..Listing::END, limit: 50 };
+
+    pub fn is_newest_first(&self) -> bool {
+        !self.listing.is_rewritten()
+    }
+
+    /// The page that follows this one's entry at `position`.
+    pub fn after(&self, position: u64) -> Self {
+        let Range { start, end } = self.positions;
+        Self { positions: if self.is_newest_first() { start..position } else { position + 1..end }, ..*self }
+    }
+}
+
+impl Site {
+    pub fn read_request(&self, article: u32) -> RangeRequest {
+        RangeRequest { key: self.key_at(Listing::Articles, article.into()).into(), ..Default::default() }
+    }
+
+    /// Without a `revision`, the page is read as it is now.
+    pub fn page_request(&self, page: &Page, revision: Option<i64>) -> RangeRequest {
+        // Ascending is the default, and naming it makes etcd fetch the whole range to sort it.
+        let order = if page.is_newest_first() { SortOrder::Descend } else { SortOrder::None };
+        RangeRequest {
+            key: self.key_at(page.listing, page.positions.start).into(),
+            range_end: self.key_at(page.listing, page.positions.end).into(),
+            limit: page.limit as i64,
+            revision: revision.unwrap_or(0),
+            sort_order: order.into(),
+            ..Default::default()
+        }
+    }
+
+    /// Writes `records` if the first one's key was last written at `mod_revision`, 0 meaning never.
+    pub fn write_request(&self, records: &[Record], mod_revision: i64) -> TxnRequest {
+        let unchanged = Compare {
+            key: self.key(records[0]).into(),
+            result: CompareResult::Equal.into(),
+            target: CompareTarget::Mod.into(),
+            target_union: Some(TargetUnion::ModRevision(mod_revision)),
+            ..Default::default()
+        };
+        let put = |&record: &Record| {
+            let (key, value) = (self.key(record).into(), self.value(record).into());
+            RequestOp { request: Some(Request::RequestPut(PutRequest { key, value, ..Default::default() })) }
+        };
+        TxnRequest {
+            compare: vec![unchanged],
+            success: records.iter().map(put).collect(),
+            failure: Vec::new(),
+        }
+    }
+}

@@ -131,6 +131,11 @@ impl Workload {
         }
     }
 
+    /// The keys of the cells, in order.
+    pub fn cells(&self) -> impl Iterator<Item = &Key> {
+        self.cells.iter().map(|(key, _)| key)
+    }
+
     /// Every key that the workload can touch.
     pub fn span(&self) -> Span {
         Span::new(format!("{}a", self.prefix), format!("{}z", self.prefix))

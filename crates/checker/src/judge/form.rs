@@ -41,7 +41,7 @@ pub fn check(history: &[Operation]) -> Verdict {
 fn flaw_of_page(read: &Read, page: &Page) -> Option<&'static str> {
     let length = page.entries.len();
     if read.count_only {
-        (length > 0).then_some("has entries")
+        (length > 0 || (page.more && read.limit.is_none())).then_some("is more than a count")
     } else if read.limit.is_some_and(|limit| length > limit) {
         Some("exceeds its limit")
     } else if page.more && (read.limit != Some(length) || length == 0) {

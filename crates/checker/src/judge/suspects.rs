@@ -1,7 +1,7 @@
 //! Accounts for the writes that nobody saw, by the operations whose outcome nobody heard.
 //!
 //! When a key vanished or its counters ran ahead, some such *suspect* must have done it: one that began in time,
-//! whose other puts fit unseen into their own timelines, and that is not needed for another write of that key.
+//! whose other writes fit unseen into their own timelines, and that is not needed for another write of that key.
 //! These conditions are necessary but not sufficient, since an exact answer takes an exponential search. They
 //! are the only leniency of the checker.
 
@@ -16,8 +16,8 @@ use crate::violation::Anomaly;
 struct Suspect {
     op: Op,
     window: Window,
-    /// The timelines in which it needs room.
-    unseen_puts: Vec<usize>,
+    /// The timelines that it writes, and whether with a put.
+    writes: Vec<(usize, bool)>,
 }
 
 /// A write that has to be explained.
@@ -32,8 +32,37 @@ struct Demand {
 pub struct Suspects<'h> {
     history: &'h [Operation],
     suspects: Vec<Suspect>,
-    /// For each timeline, the gaps that can hold an unseen write, in order.
-    room: Vec<Vec<Window>>,
+    rooms: Vec<Room>,
+}
+
+/// Where, in order, a timeline can hold a write that nobody saw.
+struct Room {
+    for_put: Vec<Window>,
+    for_delete: Vec<Window>,
+}
+
+impl Room {
+    fn of(timeline: &Timeline) -> Self {
+        let mut room = Self { for_put: Vec::new(), for_delete: Vec::new() };
+        for (index, version) in timeline.versions.iter().enumerate() {
+            let gap = timeline.gap_after(index);
+            // Deleting an absent key changes nothing, so it can share a revision with the writes on either side.
+            let through_next = gap.end().saturating_add(1);
+            if version.value.is_none() {
+                room.for_delete.push(version.revision..=through_next);
+            } else if !gap.is_empty() {
+                room.for_delete.push(*gap.start()..=through_next);
+            }
+            room.for_put.extend((!gap.is_empty()).then_some(gap));
+        }
+        room
+    }
+
+    fn fits(&self, is_put: bool, window: &Window) -> bool {
+        let gaps = if is_put { &self.for_put } else { &self.for_delete };
+        gaps.get(gaps.partition_point(|gap| gap.end() < window.start()))
+            .is_some_and(|gap| gap.start() <= window.end())
+    }
 }
 
 impl<'h> Suspects<'h> {
@@ -55,7 +84,7 @@ impl<'h> Suspects<'h> {
             };
             for (succeeded, window) in branches {
                 let suspect = suspects.len();
-                let mut unseen_puts = Vec::new();
+                let mut writes = Vec::new();
                 for step in request.branch(succeeded) {
                     match step {
                         Step::Put { key, value, .. } if effect.is_none() => {
@@ -63,32 +92,27 @@ impl<'h> Suspects<'h> {
                             timelines[index]
                                 .possible_writes
                                 .push(PossibleWrite { suspect, value: Some(value) });
-                            unseen_puts.push(index);
+                            writes.push((index, true));
                         }
                         Step::Delete(span) => {
                             for index in timelines.within(span) {
                                 timelines[index].possible_writes.push(PossibleWrite { suspect, value: None });
                                 timelines[index].may_vanish = true;
+                                writes.push((index, false));
                             }
                         }
                         Step::Put { .. } | Step::Read(_) => {}
                     }
                 }
-                suspects.push(Suspect { op, window, unseen_puts });
+                suspects.push(Suspect { op, window, writes });
             }
         }
-        Self { history, suspects, room: Vec::new() }
+        Self { history, suspects, rooms: Vec::new() }
     }
 
     /// Finds a suspect for each unseen write, and names a culprit for each vanishing.
     pub fn account_for(&mut self, timelines: &mut Timelines) -> Verdict {
-        let gaps = |timeline: &Timeline| {
-            (0..timeline.versions.len())
-                .map(|index| timeline.gap_after(index))
-                .filter(|gap| !gap.is_empty())
-                .collect()
-        };
-        self.room = timelines.iter().map(gaps).collect();
+        self.rooms = timelines.iter().map(Room::of).collect();
         for timeline in timelines.iter_mut() {
             timeline
                 .possible_writes
@@ -114,14 +138,10 @@ impl<'h> Suspects<'h> {
     pub fn could_commit(&self, suspect: usize, window: &Window, deadline: Time) -> bool {
         let suspect = &self.suspects[suspect];
         let window = overlap(window, &suspect.window);
-        let has_room = |timeline: &usize| {
-            let gaps = &self.room[*timeline];
-            gaps.get(gaps.partition_point(|gap| gap.end() < window.start()))
-                .is_some_and(|gap| gap.start() <= window.end())
-        };
+        let has_room = |&(timeline, is_put): &(usize, bool)| self.rooms[timeline].fits(is_put, &window);
         !window.is_empty()
             && self.history[suspect.op].began <= deadline
-            && suspect.unseen_puts.iter().all(has_room)
+            && suspect.writes.iter().all(has_room)
     }
 
     /// Returns whether a suspect's window has narrowed.

@@ -1,0 +1,6 @@
+//! The checker against anomalies written by hand, and against a model store on random histories.
+
+mod anomalies;
+mod random;
+mod script;
+mod store;

@@ -1,22 +1,51 @@
-//! The `torc` command.
+//! The `torc` command. Each subcommand is a module with its `Args` and its `run`.
+
+mod flags;
+mod node;
+mod recover;
+mod status;
+mod survey;
+mod up;
 
 use std::process::ExitCode;
 
+use anyhow::Result;
 use clap::Parser;
 
+/// An ordered, transactional key-value store on a ring of peers
 #[derive(Parser)]
-#[command(version, about)]
+#[command(name = "torc", version)]
 enum Command {
+    /// Run one node
+    Node(node::Args),
+    /// Run a whole ring on this machine
+    Up(up::Args),
+    /// Show a ring's nodes and segments, and whether anything needs a person
+    Status(status::Args),
+    /// Bring back key ranges that have lost their majority for good
+    Recover(recover::Args),
     /// Offer the Tallgrass workload to a ring, or to etcd, and check its answers
     Bench(torc_bench::Args),
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
-        Command::Bench(args) => torc_bench::run(args),
-    };
-    outcome.unwrap_or_else(|error| {
+    run(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Node(args) => node::run(args)?,
+        Command::Up(args) => block_on(up::run(args))?,
+        Command::Status(args) => block_on(status::run(args))?,
+        Command::Recover(args) => block_on(recover::run(args))?,
+        Command::Bench(args) => return torc_bench::run(args),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

@@ -10,7 +10,8 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tempfile::TempDir;
 
 /// Only a process that hangs takes this long.
@@ -105,7 +106,7 @@ impl Drop for Server {
     fn drop(&mut self) {
         if let Ok(None) = self.process.try_wait() {
             // Not `Child::kill`: `torc up` has to stop its own children.
-            let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
+            let _ = kill(Pid::from_raw(self.process.id() as i32), Signal::SIGTERM);
             let _ = self.process.wait();
         }
         if std::thread::panicking() {

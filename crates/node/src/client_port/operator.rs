@@ -1,0 +1,64 @@
+//! What operators and their tools ask of one node.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{Html, IntoResponse};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use torc_etcd_api::Backend;
+use torc_protocol::api::{Detail, Operation, Read};
+use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
+
+use super::metrics;
+use crate::driver::Handle;
+
+const HEALTH_PATIENCE: Duration = Duration::from_secs(1);
+const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
+
+/// The body of `POST /recover`: nodes whose disks will never return.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Loss {
+    pub lost: Vec<NodeId>,
+}
+
+pub fn routes(node: Handle) -> Router {
+    Router::new()
+        .route("/", get(Html(include_str!("page.html"))))
+        .route("/health", get(health))
+        .route("/metrics", get(metrics))
+        .route("/node", get(report))
+        .route("/recover", post(recover))
+        .with_state(node)
+}
+
+/// Healthy means that a real read has just been served.
+async fn health(State(node): State<Handle>) -> impl IntoResponse {
+    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(b"health")) };
+    match node.execute(Operation::Read(read).into(), HEALTH_PATIENCE).await {
+        Ok(_) => (StatusCode::OK, Json(json!({ "health": "true" }))),
+        Err(refusal) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            Json(json!({ "health": "false", "reason": refusal.to_string() })),
+        ),
+    }
+}
+
+async fn metrics(State(node): State<Handle>) -> impl IntoResponse {
+    let snapshot = node.inspect().await.ok_or(STOPPING);
+    snapshot.map(|snapshot| ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(snapshot)))
+}
+
+async fn report(State(node): State<Handle>) -> impl IntoResponse {
+    node.inspect().await.map(|snapshot| Json(snapshot.report)).ok_or(STOPPING)
+}
+
+async fn recover(State(node): State<Handle>, Json(Loss { lost }): Json<Loss>) -> impl IntoResponse {
+    tracing::warn!(?lost, "an operator has declared nodes lost for good");
+    node.declare_lost(lost).await.ok_or(STOPPING)
+}

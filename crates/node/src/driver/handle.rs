@@ -1,0 +1,92 @@
+//! How the rest of the process talks to the driver.
+
+use std::iter;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use torc_etcd_api::{Backend, Identity, Member, Overview};
+use torc_protocol::SyncTicket;
+use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::events::Events;
+use torc_protocol::identity::NodeId;
+use torc_protocol::report::Report;
+
+use crate::transport::Traffic;
+
+pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
+
+pub enum Command {
+    Submit { transaction: Transaction, timeout: Duration, reply: Reply },
+    Synced(SyncTicket),
+    Leave,
+    DeclareLost(Vec<NodeId>),
+    Inspect(oneshot::Sender<Snapshot>),
+}
+
+pub struct Snapshot {
+    pub report: Report,
+    pub events: Events,
+    pub traffic: Traffic,
+    pub syncs: u64,
+    pub requests_in_progress: usize,
+}
+
+#[derive(Clone)]
+pub struct Handle {
+    commands: mpsc::Sender<Command>,
+    /// Unset until the node has reached its ring.
+    identity: Arc<OnceLock<Identity>>,
+}
+
+impl Handle {
+    pub(super) fn new(commands: mpsc::Sender<Command>, identity: Arc<OnceLock<Identity>>) -> Self {
+        Self { commands, identity }
+    }
+
+    pub async fn leave(&self) {
+        self.command(Command::Leave).await;
+    }
+
+    /// This and [`Handle::inspect`] give `None` once the node has stopped.
+    pub async fn declare_lost(&self, lost: Vec<NodeId>) -> Option<()> {
+        self.command(Command::DeclareLost(lost)).await
+    }
+
+    pub async fn inspect(&self) -> Option<Snapshot> {
+        let (reply, snapshot) = oneshot::channel();
+        self.command(Command::Inspect(reply)).await?;
+        snapshot.await.ok()
+    }
+
+    async fn command(&self, command: Command) -> Option<()> {
+        self.commands.send(command).await.ok()
+    }
+}
+
+impl Backend for Handle {
+    async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
+        let (reply, answer) = oneshot::channel();
+        self.command(Command::Submit { transaction, timeout, reply }).await.ok_or(Refusal::Unavailable)?;
+        answer.await.unwrap_or(Err(Refusal::OutcomeUnknown))
+    }
+
+    fn identity(&self) -> Identity {
+        self.identity.get().copied().unwrap_or(Identity { ring: 0, node: 0 })
+    }
+
+    async fn overview(&self) -> Overview {
+        let Some(Snapshot { report, .. }) = self.inspect().await else { return Overview::default() };
+        let others = report.contacts.iter().filter(|contact| contact.peer.id != report.peer.id);
+        let members = iter::once((report.peer, report.client_address))
+            .chain(others.map(|contact| (contact.peer, contact.client_address)))
+            .map(|(peer, client)| Member {
+                id: peer.id.0,
+                name: format!("{:?}", peer.id),
+                peer: peer.address,
+                client,
+            })
+            .collect();
+        Overview { stored_bytes: report.bytes, members }
+    }
+}

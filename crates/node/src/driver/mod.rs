@@ -1,0 +1,168 @@
+//! Feeds the protocol and carries out what it asks for.
+//!
+//! Each turn takes in everything that is ready before it asks for outputs, so that under load many
+//! requests share a packet, a write and a sync.
+
+mod disk;
+mod handle;
+mod timer;
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+use std::mem;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+
+use tokio::sync::mpsc;
+use torc_etcd_api::Identity;
+use torc_protocol::config::Config;
+use torc_protocol::time::Timestamp;
+use torc_protocol::{Node, Output, Packet, RequestId, Stop};
+use torc_storage::DiskStore;
+
+use crate::listener::Listener;
+use crate::transport::{Route, Transport};
+use disk::Disk;
+use handle::{Command, Reply};
+pub use handle::{Handle, Snapshot};
+use timer::Timer;
+
+const WAITING_COMMANDS: usize = 1024;
+/// Bounds how long the first input of a turn waits for its outputs.
+const INPUTS_PER_TURN: usize = 256;
+
+pub struct Driver {
+    node: Node,
+    timer: Timer,
+    disk: Disk,
+    transport: Arc<Transport<Packet>>,
+    packets: mpsc::Receiver<Packet>,
+    commands: mpsc::Receiver<Command>,
+    /// The protocol answers every request, and bounds how many it takes on.
+    replies: HashMap<RequestId, Reply>,
+    requests_made: u64,
+    identity: Arc<OnceLock<Identity>>,
+}
+
+impl Driver {
+    pub fn start(
+        config: Config,
+        wall: Timestamp,
+        store: DiskStore,
+        peers: Listener,
+    ) -> io::Result<(Self, Handle)> {
+        let (sender, commands) = mpsc::channel(WAITING_COMMANDS);
+        let (syncer, synced) = (store.syncer(), sender.clone());
+        let disk = Disk::start(move |ticket| {
+            syncer.sync();
+            // Nobody is listening only while the process exits.
+            let _ = synced.blocking_send(Command::Synced(ticket));
+        })?;
+        let (transport, packets) = Transport::start(peers);
+        let timer = Timer::new();
+        let node = Node::start(config, Box::new(store), fastrand::u64(..), timer.now(), wall);
+        let (replies, requests_made, identity) = Default::default();
+        let driver =
+            Self { node, timer, disk, transport, packets, commands, replies, requests_made, identity };
+        let handle = Handle::new(sender, driver.identity.clone());
+        Ok((driver, handle))
+    }
+
+    pub async fn run(mut self) -> Stop {
+        let mut outputs = Vec::new();
+        loop {
+            self.node.take_outputs(self.timer.now(), &mut outputs);
+            self.publish_identity();
+            if let Some(stop) = self.carry_out(&mut outputs) {
+                return stop;
+            }
+            tokio::select! {
+                Some(packet) = self.packets.recv() => self.node.receive(self.timer.now(), packet),
+                Some(command) = self.commands.recv() => self.obey(command),
+                () = self.timer.reach(self.node.next_wake()) => {}
+            }
+            let_ready_tasks_run().await;
+            self.take_ready_inputs();
+        }
+    }
+
+    fn take_ready_inputs(&mut self) {
+        for _ in 0..self.packets.len().min(INPUTS_PER_TURN) {
+            let Ok(packet) = self.packets.try_recv() else { break };
+            self.node.receive(self.timer.now(), packet);
+        }
+        for _ in 0..self.commands.len().min(INPUTS_PER_TURN) {
+            let Ok(command) = self.commands.try_recv() else { break };
+            self.obey(command);
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        let now = self.timer.now();
+        match command {
+            Command::Submit { transaction, timeout, reply } => {
+                self.requests_made += 1;
+                let request = RequestId(self.requests_made);
+                self.replies.insert(request, reply);
+                self.node.submit(now, request, transaction, timeout);
+            }
+            Command::Synced(ticket) => self.node.synced(now, ticket),
+            Command::Leave => self.node.leave(now),
+            Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
+            Command::Inspect(reply) => drop(reply.send(self.snapshot())),
+        }
+    }
+
+    fn carry_out(&mut self, outputs: &mut Vec<Output>) -> Option<Stop> {
+        let mut stop = None;
+        for output in outputs.drain(..) {
+            match output {
+                Output::Send { to, packet, bulk } => self.transport.send(Route { peer: to, bulk }, &packet),
+                Output::Answer { request, result } => {
+                    let reply = self.replies.remove(&request).expect("each request is answered once");
+                    // The client may have gone away.
+                    let _ = reply.send(result);
+                }
+                Output::Sync(ticket) => self.disk.request(ticket),
+                Output::Stop(why) => stop = Some(why),
+            }
+        }
+        stop
+    }
+
+    fn publish_identity(&self) {
+        if self.identity.get().is_some() {
+            return;
+        }
+        let report = self.node.report();
+        if let Some(charter) = report.charter {
+            tracing::info!(ring = ?charter.ring, node = ?report.peer.id, "belongs to a ring");
+            self.identity.get_or_init(|| Identity { ring: charter.ring.0, node: report.peer.id.0 });
+        }
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        Snapshot {
+            report: self.node.report(),
+            events: self.node.events().clone(),
+            traffic: self.transport.traffic.clone(),
+            syncs: self.disk.syncs(),
+            requests_in_progress: self.replies.len(),
+        }
+    }
+}
+
+/// Goes to the back of the run queue. Tokio's `yield_now` would poll the sockets too, at the price
+/// of a system call.
+async fn let_ready_tasks_run() {
+    let mut queued = false;
+    poll_fn(|context| {
+        if mem::replace(&mut queued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

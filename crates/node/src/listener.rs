@@ -1,0 +1,46 @@
+//! A listening socket that outlasts failed accepts, such as a spell without free descriptors.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+const BACKLOG: u32 = 4096;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+}
+
+/// A socket for `address`'s family that never delays small writes, nor keeps a restarted node from
+/// its port. Accepted connections inherit both.
+pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = socket_for(address)?;
+        socket.bind(address)?;
+        Ok(Self { address: socket.local_addr()?, socket: socket.listen(BACKLOG)? })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub async fn accept(&self) -> (TcpStream, SocketAddr) {
+        loop {
+            match self.socket.accept().await {
+                Ok(connection) => return connection,
+                Err(error) => tracing::warn!("cannot accept on {}: {error}", self.address),
+            }
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        }
+    }
+}

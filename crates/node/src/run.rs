@@ -1,0 +1,120 @@
+//! A node's life, from its settings to its exit.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use torc_protocol::Stop;
+use torc_storage::{DiskStore, Folder, OpenError};
+
+use crate::driver::Driver;
+use crate::listener::Listener;
+use crate::{Settings, client_port};
+
+/// Lets the last answers and farewells reach their sockets.
+const PARTING_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("peers cannot dial {0}; give --listen one of this machine's own addresses")]
+    Undialable(SocketAddr),
+    #[error("{0} cannot be reached from the --listen address: one is IPv4 and the other IPv6")]
+    OtherFamily(SocketAddr),
+    #[error("{0} is not a loopback address, and traffic would be plain text; --insecure allows that")]
+    Exposed(SocketAddr),
+    #[error("this node has no data yet: give --found to start a new ring, or --join to enter one")]
+    NoRing,
+    #[error(
+        "this node's data was damaged and set aside; give --join, since --found would start a second ring"
+    )]
+    FoundAfterDamage,
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    #[error("cannot use the data folder {0}")]
+    Data(PathBuf, #[source] OpenError),
+    #[error("{0} belongs to another ring than this node's data; correct --join, or use an empty folder")]
+    ForeignRing(SocketAddr),
+    #[error("cannot set up the process")]
+    Process(#[from] io::Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// SIGINT: the node keeps its place, and is expected back.
+    Interrupted,
+    /// SIGTERM: others now hold everything that it held.
+    HandedOver,
+    /// SIGTERM, but nobody could take its segments, so its data is still needed.
+    NobodyToTakeOver,
+}
+
+/// Runs a node on the calling thread until a signal ends it.
+pub fn run(settings: Settings) -> Result<Ending, Error> {
+    settings.check()?;
+    allow_many_sockets()?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(settings))
+}
+
+async fn serve(mut settings: Settings) -> Result<Ending, Error> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+
+    let config = &mut settings.config;
+    let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));
+    let (peers, clients) = (listen(config.address)?, listen(config.client_address)?);
+    (config.address, config.client_address) = (peers.address(), clients.address());
+    if config.client_address.ip().is_unspecified() {
+        config.client_address.set_ip(config.address.ip());
+    }
+
+    let store = open_store(&settings)?;
+    let syncer = store.syncer();
+    let (driver, node) = Driver::start(settings.config.clone(), settings.wall_clock(), store, peers)?;
+    tracing::info!(peers = %settings.config.address, clients = %settings.config.client_address, "listening");
+    tokio::spawn(client_port::serve(clients, node.clone()));
+    // A task of its own, because waking the future that the runtime blocks on costs a system call.
+    let mut driving = tokio::spawn(driver.run());
+
+    let ending = loop {
+        tokio::select! {
+            _ = interrupt.recv() => break Ok(Ending::Interrupted),
+            _ = terminate.recv() => {
+                tracing::info!("handing over; SIGINT stops at once");
+                node.leave().await;
+            }
+            stop = &mut driving => {
+                tokio::time::sleep(PARTING_TIME).await;
+                break match stop.expect("the protocol broke one of its invariants") {
+                    Stop::HandedOver => Ok(Ending::HandedOver),
+                    Stop::NobodyToTakeOver => Ok(Ending::NobodyToTakeOver),
+                    Stop::ForeignRing(seed) => Err(Error::ForeignRing(seed)),
+                };
+            }
+        }
+    };
+    syncer.sync();
+    ending
+}
+
+fn open_store(settings: &Settings) -> Result<DiskStore, Error> {
+    let store = Folder::claim(&settings.data).and_then(DiskStore::open);
+    let store = store.map_err(|error| Error::Data(settings.data.clone(), error))?;
+    if store.is_blank() {
+        if store.replaces_damaged() && settings.config.seeds.is_empty() {
+            return Err(Error::FoundAfterDamage);
+        }
+        if !settings.names_a_ring() {
+            return Err(Error::NoRing);
+        }
+    }
+    Ok(store)
+}
+
+/// The usual soft limit of 1,024 descriptors is less than a large ring's peers.
+fn allow_many_sockets() -> io::Result<()> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
+}

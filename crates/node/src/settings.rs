@@ -1,0 +1,50 @@
+//! What a node is started with, and which combinations are refused before anything is touched.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use torc_protocol::config::Config;
+use torc_protocol::time::Timestamp;
+use torc_storage::Folder;
+
+use crate::Error;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub data: PathBuf,
+    pub config: Config,
+    /// Allows plain text on addresses other than loopback.
+    pub insecure: bool,
+    /// Shifts the wall clock, for fault drills.
+    pub clock_offset_ms: i64,
+}
+
+impl Settings {
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let Config { address, client_address, seeds, .. } = &self.config;
+        if address.ip().is_unspecified() {
+            return Err(Error::Undialable(*address));
+        }
+        if let Some(seed) = seeds.iter().find(|seed| seed.is_ipv4() != address.is_ipv4()) {
+            return Err(Error::OtherFamily(*seed));
+        }
+        let exposed = [address, client_address].into_iter().chain(seeds).find(|at| !at.ip().is_loopback());
+        if let Some(exposed) = exposed.filter(|_| !self.insecure) {
+            return Err(Error::Exposed(*exposed));
+        }
+        if !self.names_a_ring() && !Folder::exists(&self.data) {
+            return Err(Error::NoRing);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn names_a_ring(&self) -> bool {
+        self.config.found_with_replicas.is_some() || !self.config.seeds.is_empty()
+    }
+
+    pub(crate) fn wall_clock(&self) -> Timestamp {
+        let wall = Timestamp::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let offset = Duration::from_millis(self.clock_offset_ms.unsigned_abs());
+        if self.clock_offset_ms < 0 { wall - offset } else { wall + offset }
+    }
+}

@@ -1,0 +1,80 @@
+//! Moves frames both ways over one byte stream, with memory in proportion to the bytes in transit.
+//!
+//! An idle connection closes one direction at a time, so packets that cross the close still arrive.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::outbox::Outbox;
+use super::{Payload, Traffic, wire};
+
+pub const IDLE_AFTER: Duration = Duration::from_secs(60);
+const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
+const LEAST_READ_BYTES: usize = 16 << 10;
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
+
+/// `retire` must close the outbox; it is called once the connection should get no more packets.
+pub async fn run<P: Payload>(
+    (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+    outbox: &Outbox,
+    inbox: &mpsc::Sender<P>,
+    traffic: &Traffic,
+    retire: impl Fn(),
+) -> io::Result<()> {
+    let used = AtomicBool::new(false);
+
+    let reading = async {
+        let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
+        while let count @ 1.. = reader.read_buf(&mut buffer).await? {
+            used.store(true, Relaxed);
+            traffic.bytes_received.inc_by(count as u64);
+            let mut unread = &buffer[..];
+            while let Some(packet) = wire::take_frame(&mut unread)? {
+                traffic.packets_received.inc();
+                inbox.send(packet).await.map_err(|_| io::ErrorKind::NotConnected)?;
+            }
+            discard_front(buffer.len() - unread.len(), &mut buffer);
+            buffer.reserve(LEAST_READ_BYTES);
+        }
+        retire();
+        io::Result::Ok(())
+    };
+
+    let writing = async {
+        let mut buffer = Vec::new();
+        while outbox.take_into(&mut buffer).await {
+            used.store(true, Relaxed);
+            writer.write_all(&buffer).await?;
+            traffic.bytes_sent.inc_by(buffer.len() as u64);
+            discard_front(buffer.len(), &mut buffer);
+        }
+        writer.shutdown().await
+    };
+
+    let idling = async {
+        sleep(IDLE_AFTER).await;
+        while used.swap(false, Relaxed) {
+            sleep(IDLE_AFTER).await;
+        }
+        retire();
+        sleep(CLOSING_PATIENCE).await;
+    };
+
+    tokio::select! {
+        outcome = async { tokio::try_join!(writing, reading) } => outcome.map(drop),
+        () = idling => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+/// Also gives back the memory that a burst took.
+fn discard_front(count: usize, buffer: &mut Vec<u8>) {
+    if count > 0 {
+        buffer.drain(..count);
+        buffer.shrink_to(KEPT_BUFFER_BYTES);
+    }
+}

@@ -1,0 +1,79 @@
+//! The frames that wait for one connection. When it is full, further packets are dropped.
+
+use std::mem;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Notify;
+
+use super::wire;
+
+/// One packet may overshoot this, so that even the largest can be sent.
+pub const FULL_AT_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub struct Outbox {
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    frames: Vec<u8>,
+    packets: u64,
+    closed: bool,
+    preferred: bool,
+}
+
+impl Outbox {
+    /// Says whether the packet was queued.
+    pub fn push(&self, packet: &impl Serialize) -> bool {
+        let mut state = self.state.lock();
+        let queued = state.frames.len() < FULL_AT_BYTES && wire::append_frame(&mut state.frames, packet);
+        state.packets += u64::from(queued);
+        self.changed.notify_one();
+        queued
+    }
+
+    /// Waits for frames and trades them for the empty `buffer`. False once closed and drained.
+    pub async fn take_into(&self, buffer: &mut Vec<u8>) -> bool {
+        loop {
+            {
+                let mut state = self.state.lock();
+                if mem::take(&mut state.packets) > 0 {
+                    mem::swap(&mut state.frames, buffer);
+                    return true;
+                }
+                if state.closed {
+                    return false;
+                }
+            }
+            self.changed.notified().await;
+        }
+    }
+
+    /// Drops every waiting packet, and says how many there were.
+    pub fn discard(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.frames = Vec::new();
+        mem::take(&mut state.packets)
+    }
+
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.changed.notify_one();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().packets == 0
+    }
+
+    /// Whether it keeps its route even if the peer dials in as well.
+    pub fn is_preferred(&self) -> bool {
+        self.state.lock().preferred
+    }
+
+    pub fn set_preferred(&self, preferred: bool) {
+        self.state.lock().preferred = preferred;
+    }
+}

@@ -1,0 +1,52 @@
+//! TCP connections that fail early. TCP's own retries back off to minutes, so after a partition a
+//! fresh connection works long before an old one would.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use nix::sys::socket::{setsockopt, sockopt};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::wire::Hello;
+use crate::listener::socket_for;
+
+/// The kernel waits a second before it repeats a lost SYN; overlapping attempts are quicker.
+const NEXT_ATTEMPT_AFTER: Duration = Duration::from_millis(200);
+const ATTEMPTS: usize = 10;
+const LONGEST_STALL_MS: u32 = 2000;
+
+pub async fn dial(from: IpAddr, to: SocketAddr, hello: Hello) -> io::Result<TcpStream> {
+    let mut attempts = JoinSet::new();
+    for _ in 0..ATTEMPTS {
+        attempts.spawn(connect(from, to));
+        if let Ok(Some(outcome)) = timeout(NEXT_ATTEMPT_AFTER, attempts.join_next()).await {
+            let mut stream = outcome??;
+            stream.write_all(&hello.encode()).await?;
+            return Ok(stream);
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = socket_for(to)?;
+    // Otherwise each connection takes a port for itself, and the nodes on one machine run out.
+    setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+    socket.bind(SocketAddr::new(from, 0))?;
+    let stream = socket.connect(to).await?;
+    // On loopback, a socket that happens to get the dead peer's own port connects to itself.
+    if stream.local_addr()? == to {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    limit_stalls(&stream)?;
+    Ok(stream)
+}
+
+/// Breaks the connection when written bytes stay unacknowledged for too long.
+pub fn limit_stalls(stream: &TcpStream) -> io::Result<()> {
+    Ok(setsockopt(stream, sockopt::TcpUserTimeout, &LONGEST_STALL_MS)?)
+}

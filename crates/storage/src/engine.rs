@@ -1,0 +1,174 @@
+//! The protocol's tables as RocksDB column families, behind one shared log.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use rocksdb::{ColumnFamily, DB, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
+use torc_protocol::keys::{Direction, successor};
+use torc_protocol::store::{Change, Store, Table, Visitor};
+
+use crate::folder::{Folder, OpenError};
+use crate::options;
+
+pub struct DiskStore {
+    engine: Arc<Engine>,
+    unsynced: WriteOptions,
+}
+
+/// Makes a [`DiskStore`]'s writes durable, without holding up further ones.
+#[derive(Clone)]
+pub struct Syncer(Arc<Engine>);
+
+struct Engine {
+    db: DB,
+    /// Dropped after `db`, so that the folder stays locked until the engine has closed.
+    folder: Folder,
+}
+
+impl DiskStore {
+    /// A damaged store is set aside, and an empty one takes its place.
+    pub fn open(folder: Folder) -> Result<Self, OpenError> {
+        let db = match known_damage(&folder) {
+            Some(damage) => start_over(&folder, &damage)?,
+            None => match open_db(&folder) {
+                Err(error) if is_damage(&error) => start_over(&folder, error.as_ref())?,
+                opened => opened?,
+            },
+        };
+        folder.sync()?;
+        Ok(Self { engine: Arc::new(Engine { db, folder }), unsynced: WriteOptions::default() })
+    }
+
+    pub fn syncer(&self) -> Syncer {
+        Syncer(self.engine.clone())
+    }
+
+    /// Whether no node has written its identity here yet.
+    pub fn is_blank(&self) -> bool {
+        self.last_key(Table::Meta, &[]).is_none()
+    }
+
+    /// Whether this store stands in for one that was found damaged.
+    pub fn replaces_damaged(&self) -> bool {
+        self.engine.folder.has_damaged_store()
+    }
+
+    fn last_key(&self, table: Table, start: &[u8]) -> Option<Vec<u8>> {
+        let mut last = None;
+        self.scan(table, start, None, Direction::Descending, &mut |key, _| {
+            last = Some(key.to_vec());
+            ControlFlow::Break(())
+        });
+        last
+    }
+
+    /// RocksDB deletes only closed ranges, so an open one ends just above all that it could hit.
+    fn above_every_key(&self, table: Table, start: &[u8], batch: &[Change]) -> Vec<u8> {
+        let stored = self.last_key(table, start);
+        let pending = batch.iter().filter_map(|change| match change {
+            Change::Put { table: into, key, .. } if *into == table => Some(key),
+            _ => None,
+        });
+        pending.chain(&stored).max().map_or_else(Vec::new, |key| successor(key).into())
+    }
+}
+
+impl Store for DiskStore {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        let engine = &self.engine;
+        engine.or_stop("read", engine.db.get_pinned_cf(engine.family(table), key)).map(|value| value.to_vec())
+    }
+
+    fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
+        let mut bounds = ReadOptions::default();
+        bounds.set_iterate_lower_bound(start);
+        match end {
+            Some(end) if end <= start => return,
+            Some(end) => bounds.set_iterate_upper_bound(end),
+            None => {}
+        }
+        let mut rows = self.engine.db.raw_iterator_cf_opt(self.engine.family(table), bounds);
+        match direction {
+            Direction::Ascending => rows.seek(start),
+            Direction::Descending => rows.seek_to_last(),
+        }
+        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            match direction {
+                Direction::Ascending => rows.next(),
+                Direction::Descending => rows.prev(),
+            }
+        }
+        self.engine.or_stop("read", rows.status());
+    }
+
+    fn write(&mut self, batch: Vec<Change>) {
+        let engine = &self.engine;
+        let mut encoded = WriteBatch::default();
+        for change in &batch {
+            match change {
+                Change::Put { table, key, value } => encoded.put_cf(engine.family(*table), key, value),
+                Change::Delete { table, key } => encoded.delete_cf(engine.family(*table), key),
+                Change::DeleteRange { table, start, end } => {
+                    let end = end.clone().unwrap_or_else(|| self.above_every_key(*table, start, &batch));
+                    if *start < end {
+                        encoded.delete_range_cf(engine.family(*table), start, &end);
+                    }
+                }
+            }
+        }
+        engine.or_stop("write", engine.db.write_opt(encoded, &self.unsynced));
+    }
+}
+
+impl Syncer {
+    /// Returns once every write that came before the call is on the disk.
+    pub fn sync(&self) {
+        self.0.or_stop("sync", self.0.db.flush_wal(true));
+    }
+}
+
+impl Engine {
+    fn family(&self, table: Table) -> &ColumnFamily {
+        self.db.cf_handle(table.into()).expect("every table is opened with the store")
+    }
+
+    fn or_stop<T>(&self, action: &str, result: Result<T, rocksdb::Error>) -> T {
+        result.unwrap_or_else(|error| self.stop(action, &error))
+    }
+
+    /// A failed sync cannot be retried, since the kernel may already have dropped the pages.
+    #[cold]
+    fn stop(&self, action: &str, error: &rocksdb::Error) -> ! {
+        tracing::error!("stopping: cannot {action} {}: {error}", self.folder.store().display());
+        if is_damage(error) {
+            match self.folder.note_damage(error.as_ref()) {
+                Ok(()) => tracing::error!("the next start will set this store aside and begin empty"),
+                Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
+            }
+        }
+        // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
+        signal_hook::low_level::exit(1)
+    }
+}
+
+fn open_db(folder: &Folder) -> Result<DB, rocksdb::Error> {
+    DB::open_cf_descriptors(&options::database()?, folder.store(), options::column_families()?)
+}
+
+fn start_over(folder: &Folder, damage: &str) -> Result<DB, OpenError> {
+    let place = folder.set_store_aside()?;
+    tracing::error!("the store is damaged ({damage}); moved it to {} to begin empty", place.display());
+    Ok(open_db(folder)?)
+}
+
+/// Without its `CURRENT` file, RocksDB would take the store for a new one and clear it out.
+fn known_damage(folder: &Folder) -> Option<String> {
+    let headless =
+        folder.store().exists() && matches!(folder.store().join("CURRENT").try_exists(), Ok(false));
+    folder.noted_damage().or_else(|| headless.then(|| "its CURRENT file is missing".to_owned()))
+}
+
+/// A full or failing disk is not damage: the data may be whole once the cause is gone.
+fn is_damage(error: &rocksdb::Error) -> bool {
+    error.kind() == ErrorKind::Corruption || error.as_ref().contains("No such file or directory")
+}

@@ -1,0 +1,162 @@
+//! A node's data folder. Only one process has it at a time, and nothing in it is ever deleted
+//! because it looks wrong.
+//!
+//! ```text
+//! FORMAT       the version of everything below
+//! store/       the engine's files
+//! store/DAMAGE left by a run that met corruption, for the next one to act on
+//! damaged-N/   a former store/, kept for a person to look at
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+const FORMAT: u32 = 1;
+const FORMAT_FILE: &str = "FORMAT";
+const FORMAT_DRAFT: &str = "FORMAT.new";
+const FORMAT_PREFIX: &str = "torc data format ";
+const DAMAGE_NOTE: &str = "DAMAGE";
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("another process is using it")]
+    InUse,
+    #[error("it holds something other than torc's data; name an empty or a new folder")]
+    Foreign,
+    #[error("it is in format {0}, and this version of torc reads only format {FORMAT}")]
+    OtherFormat(u32),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Engine(#[from] rocksdb::Error),
+}
+
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    /// Holds the lock, which the kernel releases however the process ends.
+    directory: File,
+}
+
+impl Folder {
+    /// Whether a node has ever run in `path`.
+    pub fn exists(path: &Path) -> bool {
+        path.join(FORMAT_FILE).exists()
+    }
+
+    /// Takes `path` for this process, creating it if need be. A refused folder is left as it was.
+    pub fn claim(path: &Path) -> Result<Self, OpenError> {
+        fs::create_dir_all(path)?;
+        let folder = Self { path: path.canonicalize()?, directory: File::open(path)? };
+        folder.directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::InUse,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        match fs::read(path.join(FORMAT_FILE)) {
+            Ok(text) => check_format(&text)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => folder.initialize()?,
+            Err(error) => return Err(error.into()),
+        }
+        Ok(folder)
+    }
+
+    fn initialize(&self) -> Result<(), OpenError> {
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name();
+            if name != "lost+found" && name != FORMAT_DRAFT {
+                return Err(OpenError::Foreign);
+            }
+        }
+        let draft = self.path.join(FORMAT_DRAFT);
+        write_durably(&draft, &format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
+        fs::rename(draft, self.path.join(FORMAT_FILE))?;
+        self.sync()?;
+        Ok(self.path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())?)
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    pub(crate) fn store(&self) -> PathBuf {
+        self.path.join("store")
+    }
+
+    pub(crate) fn note_damage(&self, what: &str) -> io::Result<()> {
+        write_durably(&self.store().join(DAMAGE_NOTE), what)?;
+        File::open(self.store())?.sync_all()
+    }
+
+    pub(crate) fn noted_damage(&self) -> Option<String> {
+        fs::read_to_string(self.store().join(DAMAGE_NOTE)).ok()
+    }
+
+    /// Moves the store out of the way, and says where to.
+    pub(crate) fn set_store_aside(&self) -> io::Result<PathBuf> {
+        let mut places = (1..).map(|number| self.damaged_store(number));
+        let place = places.find(|place| !place.exists()).expect("the numbers do not run out");
+        fs::rename(self.store(), &place)?;
+        self.sync()?;
+        Ok(place)
+    }
+
+    pub(crate) fn has_damaged_store(&self) -> bool {
+        self.damaged_store(1).exists()
+    }
+
+    fn damaged_store(&self, number: u32) -> PathBuf {
+        self.path.join(format!("damaged-{number}"))
+    }
+}
+
+impl Drop for Folder {
+    /// Closing is not enough while a child that is being spawned still shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.directory.unlock();
+    }
+}
+
+fn check_format(text: &[u8]) -> Result<(), OpenError> {
+    let text = String::from_utf8_lossy(text);
+    match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok()) {
+        Some(FORMAT) => Ok(()),
+        Some(other) => Err(OpenError::OtherFormat(other)),
+        None => Err(OpenError::Foreign),
+    }
+}
+
+fn write_durably(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn belongs_to_one_holder_at_a_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = Folder::claim(dir.path()).unwrap();
+        assert!(matches!(Folder::claim(dir.path()), Err(OpenError::InUse)));
+        drop(first);
+        Folder::claim(dir.path()).unwrap();
+    }
+
+    #[test]
+    fn leaves_somebody_elses_files_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("thesis.tex"), "").unwrap();
+        assert!(matches!(Folder::claim(dir.path()), Err(OpenError::Foreign)));
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn refuses_a_newer_format() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(FORMAT_FILE), format!("{FORMAT_PREFIX}99\n")).unwrap();
+        assert!(matches!(Folder::claim(dir.path()), Err(OpenError::OtherFormat(99))));
+    }
+}

@@ -1,0 +1,97 @@
+//! Damage is never served, never taken for missing data, and never deleted.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use torc_protocol::store::{Change, Store, Table};
+use torc_storage::{DiskStore, Folder};
+
+const ROWS: u32 = 1000;
+
+fn open(path: &Path) -> DiskStore {
+    DiskStore::open(Folder::claim(path).unwrap()).unwrap()
+}
+
+/// A closed store whose rows are all still in its log.
+fn filled() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open(dir.path());
+    for row in 0..ROWS {
+        let key = row.to_be_bytes().to_vec();
+        store.write(vec![Change::Put { table: Table::Meta, key, value: vec![7; 200] }]);
+    }
+    store.syncer().sync();
+    dir
+}
+
+fn rows(store: &DiskStore) -> u32 {
+    (0..ROWS).map(|row| u32::from(store.get(Table::Meta, &row.to_be_bytes()).is_some())).sum()
+}
+
+fn largest_file(path: &Path, name_part: &str) -> PathBuf {
+    let files = fs::read_dir(path.join("store")).unwrap().map(Result::unwrap);
+    let matching = files.filter(|file| file.file_name().to_string_lossy().contains(name_part));
+    matching.max_by_key(|file| file.metadata().unwrap().len()).unwrap().path()
+}
+
+fn edit(file: &Path, how: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(file).unwrap();
+    how(&mut bytes);
+    fs::write(file, bytes).unwrap();
+}
+
+fn flip_a_bit(file: &Path) {
+    edit(file, |bytes| {
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+    });
+}
+
+fn assert_starts_over(path: &Path) {
+    let store = open(path);
+    assert!(store.is_blank() && store.replaces_damaged());
+    assert!(fs::read_dir(path.join("damaged-1")).unwrap().count() > 3);
+}
+
+#[test]
+fn a_flipped_bit_in_the_log_sets_the_store_aside() {
+    let dir = filled();
+    flip_a_bit(&largest_file(dir.path(), ".log"));
+    assert_starts_over(dir.path());
+}
+
+#[test]
+fn a_missing_file_sets_the_store_aside() {
+    for name in ["CURRENT", "MANIFEST", ".sst"] {
+        let dir = filled();
+        drop(open(dir.path()));
+        fs::remove_file(largest_file(dir.path(), name)).unwrap();
+        assert_starts_over(dir.path());
+    }
+}
+
+#[test]
+fn a_write_cut_short_loses_only_itself() {
+    let dir = filled();
+    edit(&largest_file(dir.path(), ".log"), |bytes| bytes.truncate(bytes.len() - 50));
+    assert_eq!(rows(&open(dir.path())), ROWS - 1);
+}
+
+/// Runs itself again as a child, since the reader's process has to end.
+#[test]
+fn damage_met_while_reading_ends_the_process_and_the_next_run_starts_over() {
+    const READ_FROM: &str = "TORC_TEST_READ_FROM";
+    if let Some(path) = env::var_os(READ_FROM) {
+        rows(&open(path.as_ref()));
+        return;
+    }
+    let dir = filled();
+    drop(open(dir.path()));
+    flip_a_bit(&largest_file(dir.path(), ".sst"));
+
+    let mut reader = Command::new(env::current_exe().unwrap());
+    let outcome = reader.arg("damage_met_while_reading").env(READ_FROM, dir.path()).output().unwrap();
+    assert_eq!(outcome.status.code(), Some(1));
+    assert_starts_over(dir.path());
+}

@@ -1,0 +1,85 @@
+//! Random batches, reads and restarts must give the same answers as ordered maps do.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use fastrand::Rng;
+use strum::VariantArray;
+use torc_protocol::keys::Direction;
+use torc_protocol::store::{Change, Store, Table};
+use torc_storage::{DiskStore, Folder};
+
+type Model = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
+
+/// Short keys from the edges of the byte range, so that they collide and are each other's prefixes.
+fn key(rng: &mut Rng) -> Vec<u8> {
+    (0..rng.usize(..4)).map(|_| [0, 1, 254, 255][rng.usize(..4)]).collect()
+}
+
+fn end(rng: &mut Rng) -> Option<Vec<u8>> {
+    rng.bool().then(|| key(rng))
+}
+
+fn table(rng: &mut Rng) -> Table {
+    *rng.choice(Table::VARIANTS).unwrap()
+}
+
+fn change(rng: &mut Rng) -> Change {
+    let table = table(rng);
+    match rng.u8(..20) {
+        0 => Change::DeleteRange { table, start: key(rng), end: end(rng) },
+        1..5 => Change::Delete { table, key: key(rng) },
+        _ => Change::Put { table, key: key(rng), value: vec![rng.u8(..); rng.usize(..100)] },
+    }
+}
+
+fn within(key: &[u8], start: &[u8], end: Option<&[u8]>) -> bool {
+    start <= key && end.is_none_or(|end| key < end)
+}
+
+fn apply(model: &mut Model, change: Change) {
+    match change {
+        Change::Put { table, key, value } => drop(model.insert((table, key), value)),
+        Change::Delete { table, key } => drop(model.remove(&(table, key))),
+        Change::DeleteRange { table, start, end } => {
+            model.retain(|(of, key), _| *of != table || !within(key, &start, end.as_deref()));
+        }
+    }
+}
+
+fn compare(store: &DiskStore, model: &Model, rng: &mut Rng) {
+    let (table, start, end, limit) = (table(rng), key(rng), end(rng), rng.usize(1..40));
+    assert_eq!(store.get(table, &start).as_ref(), model.get(&(table, start.clone())));
+
+    let mut expected: Vec<_> = model
+        .iter()
+        .filter(|((of, key), _)| *of == table && within(key, &start, end.as_deref()))
+        .map(|((_, key), value)| (key.clone(), value.clone()))
+        .collect();
+    for direction in [Direction::Ascending, Direction::Descending] {
+        let mut seen = Vec::new();
+        store.scan(table, &start, end.as_deref(), direction, &mut |key, value| {
+            assert_eq!(store.get(table, key).as_deref(), Some(value));
+            seen.push((key.to_vec(), value.to_vec()));
+            if seen.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        assert_eq!(seen, expected[..limit.min(expected.len())], "{start:?}..{end:?} {direction:?}");
+        expected.reverse();
+    }
+}
+
+#[test]
+fn agrees_with_ordered_maps_across_restarts() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut rng, mut model) = (Rng::with_seed(1), Model::new());
+    for _restart in 0..6 {
+        let mut store = DiskStore::open(Folder::claim(dir.path()).unwrap()).unwrap();
+        for _ in 0..3000 {
+            compare(&store, &model, &mut rng);
+            let batch: Vec<_> = (0..rng.usize(..12)).map(|_| change(&mut rng)).collect();
+            store.write(batch.clone());
+            batch.into_iter().for_each(|change| apply(&mut model, change));
+        }
+        store.syncer().sync();
+    }
+}

@@ -1,0 +1,126 @@
+//! `torc node`: turns flags into a node's settings, and runs it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::value_parser;
+use nix::sys::prctl::set_pdeathsig;
+use nix::sys::signal::Signal;
+use nix::unistd::{gethostname, getppid};
+use torc_node::{Ending, Settings};
+use torc_protocol::config::{Config, Tuning};
+use torc_protocol::identity::Location;
+
+use crate::flags;
+
+const MIB: u64 = 1 << 20;
+const YEAR_SECS: u64 = 365 * 24 * 3600;
+const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "SIGTERM hands this node's ranges over and exits. SIGINT exits at once and keeps its place."
+)]
+pub struct Args {
+    /// The folder for this node's data
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where peers reach this node; its traffic to them leaves from this address too
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Where clients reach this node
+    #[arg(long, value_name = "IP:PORT")]
+    client: SocketAddr,
+    /// The site, so that replicas can be spread over sites
+    #[arg(long, value_name = "NAME", default_value = "default", value_parser = flags::name)]
+    site: String,
+    /// The machine, so that no two replicas share one [default: the hostname]
+    #[arg(long, value_name = "NAME", value_parser = flags::name)]
+    host: Option<String>,
+    /// Start a new ring, unless the data folder already belongs to one
+    #[arg(long, conflicts_with = "join")]
+    found: bool,
+    /// Enter the ring of these peer addresses; not needed once the node has data
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
+    join: Vec<SocketAddr>,
+    /// With --found: the copies of each key, 3, 5 or 7
+    #[arg(long, value_name = "N", default_value_t = flags::DEFAULT_REPLICAS, value_parser = flags::replicas)]
+    replicas: u8,
+    /// Allow plain text on addresses other than loopback
+    #[arg(long)]
+    insecure: bool,
+    /// How long old revisions stay readable
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().history.as_secs())]
+    #[arg(value_parser = value_parser!(u64).range(1..=YEAR_SECS))]
+    history_secs: u64,
+    /// How long a whole site may be away before its replicas are made again elsewhere
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().site_grace.as_secs())]
+    #[arg(value_parser = value_parser!(u64).range(..=YEAR_SECS))]
+    site_grace_secs: u64,
+    /// The most that this node fetches for repairs and moves
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().copy_bandwidth / MIB)]
+    #[arg(value_parser = value_parser!(u64).range(1..=1_000_000))]
+    copy_mib_per_second: u64,
+    /// Declare a live peer dead on this share of probes
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = flags::share)]
+    #[arg(help_heading = "Fault drills")]
+    suspect_rate: f64,
+    /// Shift this node's wall clock, forwards or backwards
+    #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
+    #[arg(value_parser = value_parser!(i64).range(-YEAR_MS..=YEAR_MS), help_heading = "Fault drills")]
+    clock_offset_ms: i64,
+    /// For launchers: their process id, which this node must not outlive
+    #[arg(long, hide = true)]
+    die_with_parent: Option<i32>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    if let Some(parent) = args.die_with_parent {
+        set_pdeathsig(Signal::SIGKILL)?;
+        ensure!(getppid().as_raw() == parent, "the process that started this node has already ended");
+    }
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+    match torc_node::run(args.into_settings()?)? {
+        Ending::Interrupted => tracing::info!("stopped; this node keeps its place in the ring"),
+        Ending::HandedOver => tracing::info!("left the ring; others hold all that this node held"),
+        Ending::NobodyToTakeOver => {
+            tracing::warn!("stopped, but nobody could take over: keep the data folder")
+        }
+    }
+    Ok(())
+}
+
+impl Args {
+    fn into_settings(self) -> Result<Settings> {
+        let host = match self.host {
+            Some(host) => host,
+            None => gethostname().context("cannot tell the hostname; give --host")?.to_string_lossy().into(),
+        };
+        let config = Config {
+            address: self.listen,
+            client_address: self.client,
+            location: Location { site: self.site.into(), host: host.into() },
+            found_with_replicas: self.found.then_some(self.replicas),
+            seeds: self.join,
+            tuning: Tuning {
+                suspect_rate: self.suspect_rate,
+                history: Duration::from_secs(self.history_secs),
+                site_grace: Duration::from_secs(self.site_grace_secs),
+                copy_bandwidth: self.copy_mib_per_second * MIB,
+                ..Tuning::default()
+            },
+        };
+        Ok(Settings {
+            data: self.data,
+            config,
+            insecure: self.insecure,
+            clock_offset_ms: self.clock_offset_ms,
+        })
+    }
+}

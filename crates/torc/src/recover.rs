@@ -1,0 +1,144 @@
+//! `torc recover`: lets segments without a majority stop waiting for members that are gone for good.
+//!
+//! It says first what is at stake, and changes nothing without confirmation.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use tokio::time::{Instant, sleep};
+use torc_node::Loss;
+use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
+
+use crate::flags::Entrance;
+use crate::survey::{Caller, Member, Segment, Standing, Survey};
+
+const CONFIRMATION: &str = "recover";
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    entrance: Entrance,
+    /// Confirm, without being asked, that the unreachable members will never return
+    #[arg(long)]
+    yes: bool,
+    /// How long to wait for the segments to serve again
+    #[arg(long, value_name = "N", default_value_t = 120)]
+    wait_secs: u32,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let caller = Caller::new()?;
+    let survey = Survey::take(&caller, args.entrance.endpoint).await?;
+    let stuck: Vec<_> = survey.segments.iter().filter(|segment| !segment.serves()).collect();
+    for range in &survey.uncovered {
+        println!("Keys {range:?}: no reachable node holds them, so there is nothing to recover them from.\n");
+    }
+    stuck.iter().for_each(|segment| explain(segment));
+
+    let unreachable = stuck.iter().flat_map(|segment| segment.with(Standing::Unreachable));
+    let lost: BTreeSet<_> = unreachable.map(|member| member.peer.id).collect();
+    if !lost.is_empty() {
+        confirm(&lost, args.yes)?;
+        declare_until_served(&caller, &args, &stuck, Loss { lost: lost.into_iter().collect() }).await?;
+        println!("These segments serve again.");
+    } else if stuck.is_empty() && survey.uncovered.is_empty() {
+        println!("Every segment has a majority. There is nothing to recover.");
+    }
+    ensure!(survey.uncovered.is_empty(), "some keys stay unavailable until one of their nodes returns");
+    Ok(())
+}
+
+fn explain(segment: &Segment) {
+    let (voting, members) = (segment.count(Standing::Voting), segment.members.len());
+    println!(
+        "Keys {:?}: {voting} of {members} members vote, and {} must.",
+        segment.range,
+        segment.majority()
+    );
+    for Member { peer, location, .. } in segment.with(Standing::Unreachable) {
+        println!(
+            "  unreachable: {:?} at {} (host {}, site {})",
+            peer.id, peer.address, location.host, location.site
+        );
+    }
+    println!("  {}\n", stakes(segment));
+}
+
+fn stakes(segment: &Segment) -> &'static str {
+    let whole_disks = segment.count(Standing::Voting) + segment.count(Standing::Complete);
+    if segment.count(Standing::Unreachable) == 0 {
+        "Every member is reachable, so it needs no help to come back."
+    } else if whole_disks >= segment.majority() {
+        "A majority still has its data. Nothing is lost, unless one of those disks is an old copy."
+    } else if whole_disks > 0 {
+        "Only a minority has its data. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
+    } else {
+        "No reachable member has ever caught up. ANY OF THESE KEYS MAY BE LOST."
+    }
+}
+
+fn confirm(lost: &BTreeSet<NodeId>, already_confirmed: bool) -> Result<()> {
+    println!("This declares the nodes {lost:?} lost for good. They must never run with their data again.");
+    if already_confirmed {
+        return Ok(());
+    }
+    println!("If they can be brought back, do that instead. Otherwise type \"{CONFIRMATION}\":");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == CONFIRMATION, "not confirmed; nothing was changed");
+    Ok(())
+}
+
+/// Repeats the declaration, since a survivor may miss it or restart.
+async fn declare_until_served(caller: &Caller, args: &Args, stuck: &[&Segment], loss: Loss) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
+    let was_stuck = |range: &KeyRange| stuck.iter().any(|segment| segment.range.overlaps(range));
+    let mut survivors = reachable_members(stuck.iter().copied());
+    loop {
+        for &survivor in &survivors {
+            if let Err(error) = caller.declare(survivor, &loss).await {
+                eprintln!("could not tell {survivor}: {error}");
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+
+        let survey = Survey::take(caller, args.entrance.endpoint).await?;
+        let waiting: Vec<_> =
+            survey.segments.iter().filter(|it| !it.serves() && was_stuck(&it.range)).collect();
+        if waiting.is_empty() && !survey.uncovered.iter().any(was_stuck) {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            bail!("the loss is declared, but some segments do not serve yet; `torc status` shows which");
+        }
+        survivors = reachable_members(waiting.into_iter());
+    }
+}
+
+fn reachable_members<'a>(segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<SocketAddr> {
+    segments.flat_map(|segment| &segment.members).filter_map(|member| member.client).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::report::SeatReport;
+
+    use super::*;
+    use crate::survey::fixtures::{node, seat, survey};
+
+    #[test]
+    fn promises_no_loss_only_with_a_majority_of_complete_disks() {
+        let restarted = |number, complete| {
+            node(number, [SeatReport { voting: false, complete, ..seat("", "", 1, [1, 2, 3]) }])
+        };
+        let with_second_disk =
+            |complete| stakes(&survey([restarted(1, true), restarted(2, complete)]).segments[0]);
+        assert!(with_second_disk(true).contains("Nothing is lost"));
+        assert!(with_second_disk(false).contains("MAY BE LOST"));
+    }
+}

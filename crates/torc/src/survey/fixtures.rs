@@ -1,0 +1,41 @@
+//! Made-up reports. Node `n` runs on a host of its own, at site `n % 3`.
+
+use torc_protocol::identity::{Charter, Location, NodeId, Peer, RingId};
+use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::report::{Report, SeatReport};
+
+use super::Survey;
+
+fn member(number: u16) -> (Peer, Location) {
+    let peer = Peer { id: NodeId(number.into()), address: ([127, 0, 0, 2], number).into() };
+    (peer, Location { site: format!("site-{}", number % 3).into(), host: format!("host-{number}").into() })
+}
+
+/// An empty `end` is the open one.
+pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3]) -> SeatReport {
+    let end = if end.is_empty() { End::Open } else { End::Before(end.into()) };
+    let range = KeyRange { start: start.into(), end };
+    SeatReport { range, epoch, members: members.map(member).into(), voting: true, complete: true, bytes: 0 }
+}
+
+pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
+    let (peer, location) = member(number);
+    Report {
+        peer,
+        client_address: ([127, 0, 0, 1], number).into(),
+        location,
+        charter: Some(Charter { ring: RingId(1), replicas: 3 }),
+        position: None,
+        bytes: 0,
+        ops_per_second: 0,
+        pointers: Vec::new(),
+        contacts: Vec::new(),
+        seats: seats.into(),
+        intents: 0,
+        open_dockets: 0,
+    }
+}
+
+pub fn survey(nodes: impl Into<Vec<Report>>) -> Survey {
+    Survey::of(nodes.into(), Vec::new())
+}

@@ -1,0 +1,130 @@
+//! Settles what the nodes say about segments: for each key, the view with the highest epoch wins.
+
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
+
+use torc_protocol::identity::{Location, NodeId, Peer};
+use torc_protocol::keys::{End, Key, KeyRange};
+use torc_protocol::report::{Report, SeatReport};
+
+pub struct Segment {
+    pub range: KeyRange,
+    pub epoch: u64,
+    pub bytes: u64,
+    pub members: Vec<Member>,
+}
+
+pub struct Member {
+    pub peer: Peer,
+    pub location: Location,
+    /// Known only if it answered.
+    pub client: Option<SocketAddr>,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Voting,
+    /// Its disk has caught up with the group before, but it does not vote now.
+    Complete,
+    Incomplete,
+    Unreachable,
+}
+
+impl Segment {
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    pub fn with(&self, standing: Standing) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.standing == standing)
+    }
+
+    pub fn count(&self, standing: Standing) -> usize {
+        self.with(standing).count()
+    }
+
+    pub fn serves(&self) -> bool {
+        self.count(Standing::Voting) >= self.majority()
+    }
+}
+
+/// The segments, and the ranges that no view covers.
+pub fn piece_together(nodes: &[Report]) -> (Vec<Segment>, Vec<KeyRange>) {
+    let seats = || nodes.iter().flat_map(|node| &node.seats);
+    let edges = seats().flat_map(|seat| [Some(&seat.range.start), seat.range.end.key()]).flatten();
+    let borders = Vec::from_iter(edges.cloned().chain([Key::new()]).collect::<BTreeSet<_>>());
+
+    // Each view claims the pieces that begin at the borders inside its range.
+    let mut pieces: Vec<(&Key, Option<&SeatReport>)> = borders.iter().map(|border| (border, None)).collect();
+    for seat in seats() {
+        let first = borders.partition_point(|border| *border < seat.range.start);
+        for (_, winner) in pieces[first..].iter_mut().take_while(|(start, _)| seat.range.contains(start)) {
+            if winner.is_none_or(|other| (other.epoch, other.voting) < (seat.epoch, seat.voting)) {
+                *winner = Some(seat);
+            }
+        }
+    }
+    pieces.dedup_by_key(|(_, winner)| winner.map(|view| (&view.range, view.epoch)));
+
+    let by_id: HashMap<_, _> = nodes.iter().map(|node| (node.peer.id, node)).collect();
+    let ends = pieces.iter().skip(1).map(|(next, _)| End::Before(Key::clone(next))).chain([End::Open]);
+    let (mut segments, mut uncovered) = (Vec::new(), Vec::new());
+    for ((start, winner), end) in pieces.iter().zip(ends) {
+        let range = KeyRange { start: Key::clone(start), end };
+        match winner {
+            Some(view) => segments.push(segment(range, view, &by_id)),
+            None => uncovered.push(range),
+        }
+    }
+    (segments, uncovered)
+}
+
+fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>) -> Segment {
+    let member = |(peer, location): &(Peer, Location)| {
+        let node = nodes.get(&peer.id);
+        let standing = node.map_or(Standing::Unreachable, |node| standing(node, &range, view.epoch));
+        Member {
+            peer: *peer,
+            location: location.clone(),
+            client: node.map(|node| node.client_address),
+            standing,
+        }
+    };
+    let members = view.members.iter().map(member).collect();
+    Segment { range, epoch: view.epoch, bytes: view.bytes, members }
+}
+
+fn standing(node: &Report, range: &KeyRange, epoch: u64) -> Standing {
+    let seats = || node.seats.iter().filter(|seat| seat.range.covers(range));
+    if seats().any(|seat| seat.voting && seat.epoch == epoch) {
+        Standing::Voting
+    } else if seats().any(|seat| seat.complete) {
+        Standing::Complete
+    } else {
+        Standing::Incomplete
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Standing::*;
+    use crate::survey::fixtures::{node, seat, survey};
+
+    #[test]
+    fn a_newer_view_hides_only_the_keys_that_it_covers() {
+        let survey = survey([
+            node(1, [seat("", "t", 4, [1, 2, 3])]),
+            node(2, [seat("", "m", 5, [1, 2, 4])]),
+            node(4, []),
+        ]);
+        let found: Vec<_> = survey.segments.iter().map(|it| format!("{:?} {}", it.range, it.epoch)).collect();
+        assert_eq!(found, ["[..m) 5", "[m..t) 4"]);
+        assert_eq!(format!("{:?}", survey.uncovered), "[[t..)]");
+
+        let standings =
+            |index: usize| Vec::from_iter(survey.segments[index].members.iter().map(|it| it.standing));
+        assert_eq!(standings(0), [Complete, Voting, Incomplete]);
+        assert_eq!(standings(1), [Voting, Incomplete, Unreachable]);
+    }
+}

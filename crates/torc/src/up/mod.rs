@@ -1,0 +1,110 @@
+//! `torc up`: a ring of real node processes on this machine, spread over three pretend sites.
+
+mod layout;
+mod process;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use clap::value_parser;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+
+use crate::flags;
+use crate::survey::Caller;
+use layout::Layout;
+use process::NodeProcess;
+
+const SEEDS: usize = 5;
+const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+#[command(after_help = "Ctrl-C or SIGTERM stops every node. The same folder starts the same ring again.")]
+pub struct Args {
+    /// How many nodes to run; more than before adds nodes [default: as before, or 9]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// The folder for the nodes' data and logs, and for the lists `endpoints` and `peers`
+    #[arg(long, value_name = "DIR", default_value = "torc-data")]
+    data: PathBuf,
+    /// Clients use the ports P, P+2 ... and peers P+1, P+3 ... [default: as before, or 2379]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// For a new ring: the copies of each key, 3, 5 or 7
+    #[arg(long, value_name = "N", default_value_t = flags::DEFAULT_REPLICAS, value_parser = flags::replicas)]
+    replicas: u8,
+    /// Have each node declare a live peer dead on this share of probes
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = flags::share)]
+    suspect_rate: f64,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let layout = Layout::plan(args.data.clone(), args.nodes, args.base_port)?;
+    let replicas = args.replicas;
+    ensure!(
+        layout.founded || layout.nodes >= replicas.into(),
+        "{replicas} replicas need at least {replicas} nodes; raise --nodes or lower --replicas"
+    );
+    let _claim = layout.claim()?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+
+    let mut nodes = Vec::new();
+    let outcome = tokio::select! {
+        outcome = supervise(&args, &layout, &mut nodes) => outcome,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    };
+    process::stop_all(nodes).await;
+    outcome.and(layout.withdraw())
+}
+
+/// Returns only when there is no ring left to look after.
+async fn supervise(args: &Args, layout: &Layout, nodes: &mut Vec<NodeProcess>) -> Result<()> {
+    let mut child_ended = signal(SignalKind::child())?;
+    eprintln!("Starting {} nodes in {}", layout.nodes, args.data.display());
+    for (index, place) in layout.places().enumerate() {
+        nodes.push(NodeProcess::spawn(place, &node_flags(args, layout, index))?);
+    }
+
+    wait_until_healthy(nodes).await?;
+    layout.announce()?;
+    let (first, list) = (nodes[0].place.client, layout.endpoints());
+    eprintln!("The ring serves at {first}, and at the other addresses in {}", list.display());
+    eprintln!("See it at http://{first}/ and stop it with Ctrl-C");
+
+    while !nodes.is_empty() {
+        child_ended.recv().await;
+        nodes.retain_mut(|node| node.obituary().inspect(|news| eprintln!("{news}")).is_none());
+    }
+    bail!("every node has ended")
+}
+
+fn node_flags(args: &Args, layout: &Layout, index: usize) -> Vec<String> {
+    let mut flags = vec![format!("--suspect-rate={}", args.suspect_rate)];
+    if index == 0 && !layout.founded {
+        flags.extend(["--found".into(), format!("--replicas={}", args.replicas)]);
+    } else {
+        let others = layout.places().enumerate().filter(|(other, _)| *other != index);
+        flags.extend(others.take(SEEDS).map(|(_, seed)| format!("--join={}", seed.peer)));
+    }
+    flags
+}
+
+/// A node that ends this early could not start, and the list of endpoints would never be true.
+async fn wait_until_healthy(nodes: &mut [NodeProcess]) -> Result<()> {
+    let caller = Caller::new()?;
+    let mut healthy = 0;
+    while let Some(next) = nodes.get(healthy) {
+        if caller.is_healthy(next.place.client).await {
+            healthy += 1;
+        } else {
+            sleep(HEALTH_INTERVAL).await;
+        }
+        if let Some(news) = nodes.iter_mut().find_map(NodeProcess::obituary) {
+            bail!(news);
+        }
+    }
+    Ok(())
+}

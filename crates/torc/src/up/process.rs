@@ -1,0 +1,65 @@
+//! One node of a local ring. It cannot outlive its launcher, and gets no signal from the terminal.
+
+use std::fs::{self, File};
+use std::process::Stdio;
+use std::time::Duration;
+use std::{env, process};
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, timeout_at};
+
+use super::layout::Place;
+
+const STOPPING_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct NodeProcess {
+    pub place: Place,
+    child: Child,
+}
+
+impl NodeProcess {
+    pub fn spawn(place: Place, flags: &[String]) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(&place.log);
+        let log = log.with_context(|| format!("cannot write {}", place.log.display()))?;
+        let child = Command::new(env::current_exe()?)
+            .args(["node", "--data"])
+            .arg(&place.data)
+            .args(["--listen", &place.peer.to_string(), "--client", &place.client.to_string()])
+            .args(["--site", place.site, "--host", &place.name])
+            .args(["--die-with-parent", &process::id().to_string()])
+            .args(flags)
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(log)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot start {}", place.name))?;
+        Ok(Self { place, child })
+    }
+
+    /// If the node has ended: how, and the last thing that it said.
+    pub fn obituary(&mut self) -> Option<String> {
+        let status = self.child.try_wait().ok()??;
+        let Place { name, log, .. } = &self.place;
+        let said = fs::read_to_string(log).unwrap_or_default();
+        let last_words = said.lines().last().unwrap_or_default();
+        Some(format!("{name} has ended ({status}). The last line of {}:\n  {last_words}", log.display()))
+    }
+}
+
+/// Uses SIGINT, after which every node keeps its place.
+pub async fn stop_all(nodes: Vec<NodeProcess>) {
+    for id in nodes.iter().filter_map(|node| node.child.id()) {
+        // It may have ended by itself just now.
+        let _ = kill(Pid::from_raw(id as i32), Signal::SIGINT);
+    }
+    let deadline = Instant::now() + STOPPING_PATIENCE;
+    for mut node in nodes {
+        if timeout_at(deadline, node.child.wait()).await.is_err() && node.child.kill().await.is_ok() {
+            eprintln!("{} did not stop, and was killed", node.place.name);
+        }
+    }
+}

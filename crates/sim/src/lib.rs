@@ -1,1 +1,23 @@
-//! Drives the protocol with a seeded network, disk and clock.
+//! Drives real protocol nodes with a seeded network, disk and clock.
+//!
+//! A run is a pure function of its seed and its [`Options`]: nothing here reads a clock, iterates in
+//! hash order or draws from an unseeded source, and tracing a run does not change it.
+
+mod character;
+mod clients;
+mod dice;
+mod faults;
+mod healing;
+mod options;
+mod panics;
+mod run;
+mod scenario;
+mod survey;
+mod world;
+
+pub use faults::Fault;
+pub use options::Options;
+pub use run::{Tally, Verdict, simulate};
+pub use scenario::Scenario;
+pub use survey::{Group, Survey};
+pub use world::{CallId, Envelope, Fate, MachineId, Trace, Turn, World};

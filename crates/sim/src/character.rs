@@ -1,0 +1,128 @@
+//! What kind of run a seed is. Each seed leaves some faults out and overdoes others, because a bug
+//! that one fault exposes is often hidden by another (Groce and others, "Swarm Testing", 2012).
+
+use std::time::Duration;
+
+use strum::VariantArray;
+use torc_protocol::config::Tuning;
+
+use crate::clients::Load;
+use crate::dice::Dice;
+use crate::faults::Fault;
+use crate::options::Options;
+use crate::world::{Blueprint, Weather};
+
+#[derive(Debug)]
+pub struct Character {
+    pub blueprint: Blueprint,
+    pub weather: Weather,
+    pub load: Load,
+    pub faults: Vec<Fault>,
+    /// The mean time from one fault to the next.
+    pub fault_gap: Duration,
+    pub faults_last: Duration,
+    /// Whether the faults begin before the ring is founded.
+    pub troubled_founding: bool,
+}
+
+impl Character {
+    pub fn draw(dice: &mut Dice, options: &Options) -> Self {
+        let share_on = dice.one_of([0.25, 0.5, 0.5, 0.75, 1.0]);
+        let drawn = Fault::VARIANTS.iter().copied().filter(|_| dice.chance(share_on)).collect();
+        let faults: Vec<Fault> = options.faults.clone().unwrap_or(drawn);
+        let faults_last = dice.millis(15e3, 30e3);
+        Self {
+            blueprint: blueprint(&mut dice.fork(), options, &faults),
+            weather: weather(&mut dice.fork(), &faults),
+            load: load(&mut dice.fork(), faults_last),
+            fault_gap: dice.millis(400.0, 4e3),
+            troubled_founding: dice.chance(0.1) && !faults.is_empty(),
+            faults_last,
+            faults,
+        }
+    }
+}
+
+fn blueprint(dice: &mut Dice, options: &Options, faults: &[Fault]) -> Blueprint {
+    let replicas = options.replicas.unwrap_or(dice.one_of([3, 3, 5, 5, 5, 7]));
+    let most_nodes = if dice.chance(0.05) { 40 } else { dice.one_of([replicas.into(), 8, 14, 14]) };
+    let nodes = options.nodes.map_or(dice.among(replicas.into()..=most_nodes), usize::from);
+    let nodes = nodes.max(replicas.into());
+
+    let rate = dice.one_of([0.005, 0.005, 0.005, 0.02, 0.05, 0.2, 0.5]);
+    let rate = if faults.contains(&Fault::Suspicion) { rate } else { 0.0 };
+    let mut tuning = Tuning {
+        suspect_rate: options.suspect_rate.unwrap_or(rate),
+        planted_bug: options.bug,
+        ..Tuning::default()
+    };
+    if !options.default_tuning {
+        if dice.chance(0.9) {
+            shrink_sizes(&mut tuning, dice);
+        }
+        if dice.chance(0.8) {
+            shorten_timings(&mut tuning, dice);
+        }
+    }
+
+    let skewed = faults.contains(&Fault::Clock);
+    Blueprint {
+        replicas,
+        nodes,
+        sites: dice.one_of([&[0][..], &[0, 1], &[0, 0, 1], &[0, 1, 2], &[0, 1, 2], &[0, 1, 0, 2, 0, 1]]),
+        nodes_per_host: dice.one_of([1, 1, 2, 4]),
+        site_latency: dice.millis(0.5, 15.0),
+        clock_skew: Duration::from_millis(if skewed { dice.one_of([5, 500, 500, 3000, 180_000]) } else { 0 }),
+        clock_drift: if skewed { dice.magnitude(1e-5, 0.05) } else { 0.0 },
+        batching: dice.one_of([0.0, 0.2, 0.9]),
+        tuning,
+    }
+}
+
+/// Makes a few hundred small keys split, move and page as if they were millions.
+fn shrink_sizes(tuning: &mut Tuning, dice: &mut Dice) {
+    tuning.chunk_rows = dice.among(2..=8);
+    tuning.chunk_bytes = dice.magnitude(32.0, 1024.0) as usize;
+    tuning.sample_bytes = dice.one_of([8, 16, 16, 32]);
+    tuning.min_segment_bytes = dice.magnitude(64.0, 400.0) as u64;
+    tuning.max_segment_bytes = tuning.min_segment_bytes * dice.one_of([4, 8, 32]);
+}
+
+fn shorten_timings(tuning: &mut Tuning, dice: &mut Dice) {
+    tuning.probe_interval = dice.millis(200.0, 500.0);
+    tuning.repair_after = dice.millis(300.0, 4e3);
+    tuning.site_grace = dice.millis(1e3, 10e3);
+    tuning.commit_patience = dice.millis(20.0, 400.0);
+    tuning.max_lateness = dice.millis(500.0, 3e3);
+    tuning.fence_patience = dice.millis(20.0, 150.0);
+    tuning.history = dice.millis(2e3, 10e3);
+}
+
+fn weather(dice: &mut Dice, faults: &[Fault]) -> Weather {
+    let mut share = |fault, low, high| {
+        let share = dice.magnitude(low, high);
+        if faults.contains(&fault) { share } else { 0.0 }
+    };
+    Weather {
+        loss: share(Fault::Loss, 0.001, 0.15),
+        duplication: share(Fault::Duplication, 0.002, 0.2),
+        reordering: share(Fault::Delay, 0.01, 0.5),
+        long_delays: share(Fault::Delay, 0.0002, 0.02),
+        slow_links: share(Fault::Delay, 0.005, 0.2),
+        slow_syncs: share(Fault::SlowDisk, 0.005, 0.2),
+    }
+}
+
+fn load(dice: &mut Dice, lasting: Duration) -> Load {
+    let clients = dice.among(2..=8);
+    let calls = dice.magnitude(200.0, 1000.0);
+    Load {
+        clients,
+        cells: dice.magnitude(3.0, 60.0) as usize,
+        beat: Duration::from_millis(
+            (lasting.as_millis() as f64 * clients as f64 * Load::BURST / calls) as u64,
+        ),
+        in_step: dice.chance(0.7),
+        short_timeouts: dice.one_of([0.0, 0.03, 0.2]),
+    }
+}

@@ -1,0 +1,118 @@
+//! Clients that run the checker's workload through random nodes.
+//!
+//! They call in bursts, so that a few hundred calls spread over many seconds still collide.
+
+pub mod translate;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use torc_checker::{Kind, Request, Workload};
+
+use crate::dice::Dice;
+use crate::world::{Agenda, World};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub clients: usize,
+    /// The keys that they fight over.
+    pub cells: usize,
+    /// The time from one of a client's bursts to its next.
+    pub beat: Duration,
+    /// Whether all clients' bursts begin together.
+    pub in_step: bool,
+    /// The share of calls whose timeout may well end in mid-commit.
+    pub short_timeouts: f64,
+}
+
+impl Load {
+    /// The mean number of calls in a burst.
+    pub const BURST: f64 = 4.0;
+
+    pub fn next_beat(&self, now: Duration) -> Duration {
+        self.beat * (now.as_micros() / self.beat.as_micros() + 1) as u32
+    }
+}
+
+pub struct Clients {
+    load: Load,
+    dice: Dice,
+    workload: Workload,
+    /// The clients that are not waiting for an answer.
+    idle: Agenda<usize>,
+    last_asked: Vec<Kind>,
+    calls_seen: usize,
+    never_answered: BTreeSet<Kind>,
+}
+
+impl Clients {
+    pub fn new(load: Load, mut dice: Dice) -> Self {
+        let mut idle = Agenda::default();
+        (0..load.clients).for_each(|client| _ = idle.plan(Duration::ZERO, client));
+        Self {
+            load,
+            workload: Workload::new(dice.seed(), "", load.cells),
+            dice,
+            idle,
+            last_asked: vec![Kind::Get; load.clients],
+            calls_seen: 0,
+            never_answered: Kind::all().collect(),
+        }
+    }
+
+    pub fn next_at(&self) -> Duration {
+        self.idle.next_at()
+    }
+
+    /// Learns from the calls that have ended, and makes those that are due.
+    pub fn act(&mut self, world: &mut World) {
+        self.take_answers(world);
+        while let Some((_, client)) = self.idle.take_due(world.now()) {
+            let mut nodes = world.running();
+            // A paused node would soon hold every client captive.
+            if self.dice.chance(0.9) {
+                nodes.retain(|&node| !world.is_paused(node));
+            }
+            let Some(via) = self.dice.pick(&nodes) else {
+                self.idle.plan(self.load.next_beat(world.now()), client);
+                continue;
+            };
+            let is_hasty = self.dice.chance(self.load.short_timeouts);
+            let timeout = if is_hasty { self.dice.millis(1.0, 300.0) } else { self.dice.millis(700.0, 5e3) };
+            let (kind, request) = self.workload.next(client);
+            self.last_asked[client] = kind;
+            world.submit(via, client, request, timeout);
+        }
+    }
+
+    /// From now on clients hardly rest, and only new answers count.
+    pub fn start_afresh(&mut self, world: &World) {
+        self.take_answers(world);
+        self.load.beat = Duration::from_millis(100);
+        self.never_answered = Kind::all().collect();
+    }
+
+    pub fn never_answered(&self) -> &BTreeSet<Kind> {
+        &self.never_answered
+    }
+
+    pub fn final_read(&self) -> Request {
+        self.workload.final_read()
+    }
+
+    fn take_answers(&mut self, world: &World) {
+        for operation in &world.ended_calls()[self.calls_seen..] {
+            self.calls_seen += 1;
+            self.workload.learn(operation);
+            if operation.response().is_some() {
+                self.never_answered.remove(&self.last_asked[operation.client]);
+            }
+            let ready = match (self.dice.chance(1.0 / Load::BURST), self.load.in_step) {
+                (false, _) => world.now(),
+                (true, true) => self.load.next_beat(world.now()),
+                (true, false) => world.now() + self.load.beat * self.dice.among(0..=2) as u32,
+            };
+            self.idle.plan(ready + self.dice.millis(0.002, 10.0), operation.client);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Between the checker's terms and the protocol's. A write that asks for what it replaces becomes a
+//! read and then the write.
+
+use torc_checker::{self as checker, Request, Response, Span, Step};
+use torc_protocol::api::{
+    Answer, Condition, Detail, Effect, Entry, Operand, Operation, Page, Read, Relation, Transaction,
+};
+use torc_protocol::keys::{Direction, KeyRange};
+use torc_protocol::time::Timestamp;
+
+pub fn transaction(request: &Request) -> Transaction {
+    Transaction {
+        conditions: request.compares.iter().map(condition).collect(),
+        then: request.success.iter().flat_map(operations).collect(),
+        otherwise: request.failure.iter().flat_map(operations).collect(),
+    }
+}
+
+/// Panics if the answer does not have the shape of the request.
+pub fn response(request: &Request, Answer { timestamp, outcome }: Answer) -> Response {
+    let mut effects = outcome.effects.into_iter();
+    let steps = request.branch(outcome.conditions_held);
+    let answers: Option<_> = steps.iter().map(|step| answer(step, &mut effects)).collect();
+    match (answers, effects.next()) {
+        (Some(answers), None) => {
+            Response { revision: timestamp.0 as i64, succeeded: outcome.conditions_held, answers }
+        }
+        _ => panic!("the effects in an answer do not match the steps of {request}"),
+    }
+}
+
+fn range(span: &Span) -> KeyRange {
+    KeyRange::new(span.start.clone(), span.end.clone())
+}
+
+fn condition(compare: &checker::Compare) -> Condition {
+    let relation = match compare.relation {
+        checker::Relation::Equal => Relation::Equal,
+        checker::Relation::NotEqual => Relation::NotEqual,
+        checker::Relation::Less => Relation::Less,
+        checker::Relation::Greater => Relation::Greater,
+    };
+    let operand = match compare.operand.clone() {
+        checker::Operand::Value(value) => Operand::Value(value.into()),
+        checker::Operand::Version(version) => Operand::Generation(version),
+        checker::Operand::CreateRevision(revision) => Operand::Created(revision),
+        checker::Operand::ModRevision(revision) => Operand::Modified(revision),
+    };
+    Condition { range: range(&compare.span), relation, operand }
+}
+
+fn operations(step: &Step) -> Vec<Operation> {
+    let look_at = |span: &Span| Operation::Read(Read::of(range(span)));
+    match step {
+        Step::Read(read) => vec![Operation::Read(Read {
+            range: range(&read.span),
+            direction: if read.descending { Direction::Descending } else { Direction::Ascending },
+            limit: read.limit,
+            detail: if read.count_only { Detail::Count } else { Detail::Values },
+            at: read.revision.map(|revision| Timestamp(revision as u64)),
+        })],
+        Step::Put { key, value, previous } => {
+            let put = Operation::Put { key: key.clone().into(), value: value.clone().into() };
+            previous.then(|| look_at(&Span::key(key))).into_iter().chain([put]).collect()
+        }
+        Step::Delete(span) => vec![look_at(span), Operation::Delete { range: range(span) }],
+    }
+}
+
+fn answer(step: &Step, effects: &mut impl Iterator<Item = Effect>) -> Option<checker::Answer> {
+    match (step, effects.next()?) {
+        (Step::Read(_), Effect::Read(read)) => Some(checker::Answer::Read(page(read))),
+        (Step::Put { previous: false, .. }, Effect::Written) => Some(checker::Answer::Put { previous: None }),
+        (Step::Put { previous: true, .. }, Effect::Read(before)) => {
+            let Effect::Written = effects.next()? else { return None };
+            Some(checker::Answer::Put { previous: page(before).entries.pop() })
+        }
+        (Step::Delete(_), Effect::Read(before)) => {
+            let Effect::Deleted { count } = effects.next()? else { return None };
+            Some(checker::Answer::Delete { count: count as usize, previous: page(before).entries })
+        }
+        _ => None,
+    }
+}
+
+fn page(Page { entries, more, count }: Page) -> checker::Page {
+    checker::Page { entries: entries.into_iter().map(entry).collect(), more, count: count as usize }
+}
+
+fn entry(entry: Entry) -> checker::Entry {
+    checker::Entry {
+        key: String::from_utf8_lossy(&entry.key).into_owned(),
+        value: String::from_utf8_lossy(&entry.value).into_owned(),
+        version: entry.generation as i64,
+        create_revision: entry.created.0 as i64,
+        mod_revision: entry.modified.0 as i64,
+    }
+}

@@ -1,0 +1,51 @@
+//! Keeps the loss of disks within the promise: every group retains a majority of survivors.
+//!
+//! A survivor has synced a complete copy, and has been neither destroyed since nor rolled back since it
+//! last began to vote. A group may have chosen a view that nobody has reported yet, and that view may
+//! name any recent casualty. So each casualty counts against every group until it is made good in all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use torc_protocol::identity::NodeId;
+
+use crate::survey::{Group, Survey};
+use crate::world::World;
+
+/// Even a casualty that no view names counts for this long, in case one is about to.
+const MOURNING: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Budget {
+    /// The victims that are not yet made good, and when each was struck.
+    victims: BTreeMap<NodeId, Duration>,
+}
+
+impl Budget {
+    /// Counts `victim` as a casualty, if the ring can bear that.
+    pub fn spend(&mut self, world: &World, victim: NodeId) -> bool {
+        let machines = world.machines();
+        let on_disk = Survey::new(machines.iter().filter_map(|&id| world.report_from_disk(id)));
+        let survey = Survey::new(machines.iter().filter_map(|&id| world.last_report(id)));
+        let is_missed = |node, since: Duration| {
+            world.now() < since + MOURNING
+                || survey.groups.iter().any(|group| group.names(node) && !survey.votes(group, node))
+        };
+        self.victims.retain(|&node, &mut since| is_missed(node, since));
+
+        // Disks also go after a graceful leave, and a view may come to name a disk that is long gone.
+        let destroyed = world.destroyed().iter().filter(|&(&node, &since)| is_missed(node, since));
+        let casualties: BTreeSet<_> =
+            destroyed.chain(&self.victims).map(|(&node, _)| node).chain([victim]).collect();
+        let bears_it = |group: &Group| {
+            let others = group.members.iter().filter(|member| !casualties.contains(&member.id));
+            let incomplete = others.filter(|member| !on_disk.is_complete(group, member.id)).count();
+            2 * (casualties.len() + incomplete) < group.members.len()
+        };
+        let affordable = survey.groups.iter().all(bears_it);
+        if affordable {
+            self.victims.insert(victim, world.now());
+        }
+        affordable
+    }
+}

@@ -1,0 +1,249 @@
+//! Strikes the world at random, and undoes each blow after a while.
+
+mod budget;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use torc_protocol::identity::NodeId;
+
+use crate::character::Character;
+use crate::clients::Load;
+use crate::dice::Dice;
+use crate::world::{Agenda, Image, Links, MachineId, Partition, Turn, World};
+use budget::Budget;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Fault {
+    Loss,
+    Duplication,
+    /// Reordering, slow links, and packets that take seconds.
+    Delay,
+    /// Skew and drift.
+    Clock,
+    /// Live peers are declared dead.
+    Suspicion,
+    /// Slow syncs, and disks that hang.
+    SlowDisk,
+    Partition,
+    Pause,
+    /// Of one node, a site or the whole ring, with a restart.
+    Crash,
+    /// In the middle of a turn of a commit.
+    CoordinatorCrash,
+    Join,
+    Leave,
+    /// A machine is lost for good, and a new one comes at a new address.
+    Replace,
+    Wipe,
+    RollBack,
+}
+
+impl Fault {
+    /// The others are part of the weather or the blueprint, and never let up.
+    fn strikes(self) -> bool {
+        !matches!(self, Self::Loss | Self::Duplication | Self::Delay | Self::Clock | Self::Suspicion)
+    }
+}
+
+enum Deed {
+    Strike,
+    Start(MachineId),
+    Resume(MachineId),
+    Add {
+        site: u8,
+    },
+    /// Ends the partition with this number, unless another has replaced it.
+    Mend(u64),
+    RollBack {
+        machine: MachineId,
+        node: NodeId,
+        copy: Box<Image>,
+    },
+}
+
+pub struct Nemesis {
+    dice: Dice,
+    repertoire: Vec<Fault>,
+    mean_gap: Duration,
+    load: Load,
+    plans: Agenda<Deed>,
+    budget: Budget,
+    partitions: u64,
+    /// How many more turns of coordinators pass before one of them crashes.
+    ambush: Option<usize>,
+    pub struck: BTreeMap<Fault, u64>,
+}
+
+impl Nemesis {
+    pub fn new(character: &Character, dice: Dice) -> Self {
+        let mut plans = Agenda::default();
+        plans.plan(Duration::ZERO, Deed::Strike);
+        Self {
+            dice,
+            repertoire: character.faults.iter().copied().filter(|fault| fault.strikes()).collect(),
+            mean_gap: character.fault_gap,
+            load: character.load,
+            plans,
+            budget: Budget::default(),
+            partitions: 0,
+            ambush: None,
+            struck: BTreeMap::new(),
+        }
+    }
+
+    pub fn next_at(&self) -> Duration {
+        self.plans.next_at()
+    }
+
+    pub fn act(&mut self, world: &mut World) {
+        while let Some((_, deed)) = self.plans.take_due(world.now()) {
+            match deed {
+                Deed::Strike => self.strike(world),
+                Deed::Start(machine) => world.start(machine),
+                Deed::Resume(machine) => world.resume(machine),
+                Deed::Add { site } => _ = world.add_machine_at(site),
+                Deed::Mend(number) if number == self.partitions => world.partition(None),
+                Deed::Mend(_) => {}
+                Deed::RollBack { machine, node, copy } => self.roll_back(world, machine, node, copy),
+            }
+        }
+    }
+
+    pub fn watch(&mut self, world: &mut World, turn: &Turn) {
+        let Some(turns_left) = self.ambush else { return };
+        if turn.packets() > 0 && world.is_coordinating_a_write(turn.machine) {
+            self.ambush = turns_left.checked_sub(1);
+            if self.ambush.is_none() {
+                let share_out = self.dice.one_of([0.2, 0.5, 0.8, 1.0]);
+                world.crash_during(turn, |_| self.dice.chance(share_out));
+                self.later(world, Deed::Start(turn.machine));
+                self.count(Fault::CoordinatorCrash);
+            }
+        }
+    }
+
+    fn strike(&mut self, world: &mut World) {
+        let Some(fault) = self.dice.pick(&self.repertoire) else { return };
+        if let Some(victim) = self.dice.pick(&world.machines())
+            && self.inflict(world, fault, victim)
+        {
+            self.count(fault);
+        }
+        let gap_ms = self.mean_gap.as_millis() as f64 * self.dice.between(0.0, 2.0);
+        let mut next = world.now() + Duration::from_millis(gap_ms as u64 + 1);
+        if self.load.in_step && self.dice.chance(0.3) {
+            next = self.load.next_beat(next) + self.dice.millis(0.1, 100.0);
+        }
+        self.plans.plan(next, Deed::Strike);
+    }
+
+    /// Returns whether the fault has happened, rather than been planned or found too costly.
+    fn inflict(&mut self, world: &mut World, fault: Fault, victim: MachineId) -> bool {
+        match fault {
+            Fault::SlowDisk => world.hang_disk(victim, self.dice.millis(300.0, 10e3)),
+            Fault::Partition => self.partition(world, victim),
+            Fault::Pause => {
+                world.pause(victim);
+                self.later(world, Deed::Resume(victim));
+            }
+            Fault::Crash => {
+                let victims = match self.dice.among(1..=10) {
+                    1 => world.machines().into_iter().collect(),
+                    2 => site_of(world, victim),
+                    _ => BTreeSet::from([victim]),
+                };
+                for victim in victims {
+                    world.crash(victim);
+                    self.later(world, Deed::Start(victim));
+                }
+            }
+            Fault::Join => _ = world.add_machine(),
+            // The founder of a ring that nobody has joined would take the ring with it.
+            Fault::Leave if world.report(victim).is_some_and(|report| !report.contacts.is_empty()) => {
+                world.leave(victim);
+                if world.machines().len() <= world.blueprint.replicas.into() || self.dice.chance(0.5) {
+                    self.later(world, Deed::Add { site: world.site(victim) });
+                }
+            }
+            Fault::Replace if self.may_lose(world, victim) => {
+                world.destroy(victim);
+                self.later(world, Deed::Add { site: world.site(victim) });
+            }
+            Fault::Wipe if self.may_lose(world, victim) => {
+                world.wipe(victim);
+                self.later(world, Deed::Start(victim));
+            }
+            Fault::CoordinatorCrash => {
+                self.ambush = Some(self.dice.among(0..=8));
+                return false;
+            }
+            Fault::RollBack => {
+                // A copy from before the node joined would be a wipe by another name.
+                let joined = world.report_from_disk(victim).filter(|report| report.charter.is_some());
+                if let (Some(report), Some(copy)) = (joined, world.copy_disk(victim)) {
+                    world.note(format_args!("{victim:?} has its disk copied"));
+                    self.later(
+                        world,
+                        Deed::RollBack { machine: victim, node: report.peer.id, copy: copy.into() },
+                    );
+                }
+                return false;
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn partition(&mut self, world: &mut World, victim: MachineId) {
+        let side = match self.dice.among(1..=3) {
+            1 => BTreeSet::from([victim]),
+            2 if world.blueprint.sites.len() > 1 => site_of(world, victim),
+            _ => {
+                let machines = self.dice.shuffled(world.machines());
+                machines[..machines.len() / 2].iter().copied().collect()
+            }
+        };
+        world.partition(Some(match self.dice.among(1..=6) {
+            1 => Partition::Mute(side),
+            2 => Partition::Deaf(side),
+            3 => Partition::Links(Links { share: self.dice.between(0.1, 0.5), salt: self.dice.seed() }),
+            _ => Partition::Apart(side),
+        }));
+        self.partitions += 1;
+        self.later(world, Deed::Mend(self.partitions));
+    }
+
+    fn roll_back(&mut self, world: &mut World, machine: MachineId, node: NodeId, copy: Box<Image>) {
+        if world.destroyed().contains_key(&node) {
+            return;
+        }
+        if self.budget.spend(world, node) {
+            world.roll_back(machine, *copy);
+            self.later(world, Deed::Start(machine));
+            self.count(Fault::RollBack);
+        } else {
+            self.later(world, Deed::RollBack { machine, node, copy });
+        }
+    }
+
+    fn may_lose(&mut self, world: &World, victim: MachineId) -> bool {
+        world.last_report(victim).is_some_and(|report| self.budget.spend(world, report.peer.id))
+    }
+
+    /// Sometimes within a round trip, sometimes after every timeout has run out.
+    fn later(&mut self, world: &World, deed: Deed) {
+        let wait =
+            if self.dice.chance(0.3) { self.dice.millis(1.0, 500.0) } else { self.dice.millis(500.0, 10e3) };
+        self.plans.plan(world.now() + wait, deed);
+    }
+
+    fn count(&mut self, fault: Fault) {
+        *self.struck.entry(fault).or_default() += 1;
+    }
+}
+
+fn site_of(world: &World, member: MachineId) -> BTreeSet<MachineId> {
+    world.machines().into_iter().filter(|&other| world.site(other) == world.site(member)).collect()
+}

@@ -1,0 +1,128 @@
+//! Runs many seeds, or tells the story of one.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write, stdout};
+use std::ops::Range;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use torc_sim::{Options, Tally, Trace, Verdict, simulate};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Drives torc's protocol through seeded faults, and judges what its clients saw.
+#[derive(Parser)]
+#[command(name = "torc-sim")]
+enum Command {
+    /// Runs many seeds on all cores
+    Run {
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// Begins no more seeds once this many have failed
+        #[arg(long, default_value_t = 20)]
+        max_failures: u64,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Runs one seed, and prints its character, faults, calls and changes of view
+    Replay {
+        seed: u64,
+        /// Prints every turn and packet too
+        #[arg(long)]
+        trace: bool,
+        #[command(flatten)]
+        options: Options,
+    },
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Run { seeds, first, max_failures, options } => {
+            run(first..first.saturating_add(seeds), max_failures, &options)
+        }
+        Command::Replay { seed, trace, options } => {
+            replay(seed, &options, if trace { Trace::Packets } else { Trace::Story })
+        }
+    };
+    if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, options: &Options, trace: Trace) -> io::Result<bool> {
+    let Verdict { failure, digest, tally } = simulate(seed, options, trace);
+    print_tally(&tally.into_iter().filter(|&(_, count)| count > 0).collect())?;
+    match &failure {
+        Some(failure) => writeln!(stdout(), "seed {seed} FAILED: {failure}")?,
+        None => writeln!(stdout(), "seed {seed} passed, with digest {digest:016x}")?,
+    }
+    Ok(failure.is_none())
+}
+
+fn run(seeds: Range<u64>, max_failures: u64, options: &Options) -> io::Result<bool> {
+    let (next_seed, failed) = (&AtomicU64::new(seeds.start), &AtomicU64::new(0));
+    let (began, mut passed, mut sum) = (Instant::now(), 0, Tally::new());
+    let cores = thread::available_parallelism()?.get();
+    // A seed is sent once without a verdict as it begins, so that one that never ends can be named.
+    let (sender, news) = mpsc::sync_channel::<(u64, Option<Verdict>)>(cores);
+
+    thread::scope(|scope| {
+        for sender in vec![sender; cores] {
+            scope.spawn(move || {
+                loop {
+                    let seed = next_seed.fetch_add(1, Relaxed);
+                    if seed >= seeds.end || failed.load(Relaxed) >= max_failures {
+                        return Some(());
+                    }
+                    sender.send((seed, None)).ok()?;
+                    sender.send((seed, Some(simulate(seed, options, Trace::Silent)))).ok()?;
+                }
+            });
+        }
+        let (news, mut running, mut last_progress) = (news, BTreeMap::new(), began);
+        loop {
+            match news.recv_timeout(PROGRESS_INTERVAL) {
+                Ok((seed, None)) => _ = running.insert(seed, Instant::now()),
+                Ok((seed, Some(Verdict { failure, tally, .. }))) => {
+                    running.remove(&seed);
+                    tally.into_iter().for_each(|(name, count)| *sum.entry(name).or_default() += count);
+                    match failure.as_deref().and_then(|failure| failure.lines().next()) {
+                        Some(reason) => {
+                            failed.fetch_add(1, Relaxed);
+                            writeln!(
+                                stdout(),
+                                "seed {seed} FAILED: {reason}\n    torc-sim replay {seed}{options}"
+                            )?;
+                        }
+                        None => passed += 1,
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return io::Result::Ok(()),
+            }
+            if last_progress.elapsed() >= PROGRESS_INTERVAL {
+                last_progress = Instant::now();
+                let slow = running.iter().filter(|(_, since)| since.elapsed() >= PROGRESS_INTERVAL);
+                let slow: Vec<_> = slow.map(|(seed, _)| seed).collect();
+                eprintln!("{passed} passed and {} failed so far; slow seeds: {slow:?}", failed.load(Relaxed));
+            }
+        }
+    })?;
+
+    print_tally(&sum)?;
+    let failed = failed.load(Relaxed);
+    writeln!(
+        stdout(),
+        "{passed} seeds passed and {failed} failed, in {:.1?} on {cores} cores",
+        began.elapsed()
+    )?;
+    Ok(failed == 0)
+}
+
+fn print_tally(tally: &Tally) -> io::Result<()> {
+    tally.iter().try_for_each(|(name, count)| writeln!(stdout(), "{count:>14} {name}"))
+}

@@ -1,0 +1,68 @@
+//! What can be fixed by hand instead of drawn from the seed.
+
+use std::fmt;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use strum::VariantArray;
+use torc_protocol::config::Bug;
+
+use crate::faults::Fault;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// Exactly these classes of fault, separated by commas, or `none`
+    #[arg(long, value_parser = faults)]
+    pub faults: Option<FaultList>,
+    /// The size of the ring; never fewer than the replicas
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..=1000))]
+    pub nodes: Option<u16>,
+    /// The copies of each key
+    #[arg(long, value_parser = PossibleValuesParser::new(["3", "5", "7"]).try_map(|f| f.parse::<u8>()))]
+    pub replicas: Option<u8>,
+    /// The share of probes on which a live peer is declared dead
+    #[arg(long, value_parser = share)]
+    pub suspect_rate: Option<f64>,
+    /// Keeps every timing and size at its default
+    #[arg(long)]
+    pub default_tuning: bool,
+    /// Switches on a known wrong shortcut, which some seed should then expose
+    #[arg(long, value_parser = named::<Bug>)]
+    pub bug: Option<Bug>,
+}
+
+/// Under its own name, because clap takes a plain `Vec` for a flag that is repeated.
+type FaultList = Vec<Fault>;
+
+fn faults(list: &str) -> Result<FaultList, String> {
+    list.split(',').filter(|name| *name != "none").map(named).collect()
+}
+
+fn named<T: VariantArray + fmt::Display + Copy>(name: &str) -> Result<T, String> {
+    let found = T::VARIANTS.iter().copied().find(|variant| variant.to_string() == name);
+    found.ok_or_else(|| format!("choose from {}", comma_separated(T::VARIANTS)))
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1")
+}
+
+fn comma_separated(items: &[impl fmt::Display]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}
+
+/// The flags that give these options again, each after a space.
+impl fmt::Display for Options {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list =
+            |faults: &FaultList| if faults.is_empty() { "none".into() } else { comma_separated(faults) };
+        let flags = [
+            self.faults.as_ref().map(|faults| format!("faults {}", list(faults))),
+            self.nodes.map(|nodes| format!("nodes {nodes}")),
+            self.replicas.map(|replicas| format!("replicas {replicas}")),
+            self.suspect_rate.map(|rate| format!("suspect-rate {rate}")),
+            self.default_tuning.then(|| "default-tuning".into()),
+            self.bug.map(|bug| format!("bug {bug}")),
+        ];
+        flags.into_iter().flatten().try_for_each(|flag| write!(f, " --{flag}"))
+    }
+}

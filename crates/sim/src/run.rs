@@ -1,0 +1,123 @@
+//! One seed from start to verdict: found a ring, strike it under load, heal it, judge the history.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torc_checker::Outcome;
+
+use crate::character::Character;
+use crate::clients::Clients;
+use crate::dice::Dice;
+use crate::faults::Nemesis;
+use crate::healing::{self, Healing};
+use crate::options::Options;
+use crate::panics;
+use crate::survey::{FullReplication, Survey};
+use crate::world::{Trace, World};
+
+/// Counts by name, of what the simulator did and of the nodes' own events.
+pub type Tally = BTreeMap<String, u64>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// Its first line is a summary.
+    pub failure: Option<String>,
+    /// The same whenever the same seed is run.
+    pub digest: u64,
+    pub tally: Tally,
+}
+
+pub fn simulate(seed: u64, options: &Options, trace: Trace) -> Verdict {
+    let mut run = Run::new(seed, options, trace);
+    let quiet = trace == Trace::Silent;
+    let lived = panics::catch(seed, quiet, || run.live()).map_err(|panic| {
+        let culprit = run.world.acting().map(|id| format!(" on {id:?}")).unwrap_or_default();
+        format!("{panic} (at {:.6} s{culprit})", run.world.now().as_secs_f64())
+    });
+    let judged = panics::catch(seed, quiet, || run.world.judge());
+    // A wrong answer says more than a ring that then fails to heal, and a panic more than either.
+    let failure = lived.and_then(|healed| judged.flatten().and(healed)).err();
+    if failure.is_some() {
+        run.world.note(format_args!("=== failed; the nodes report"));
+        // A node that has panicked may well do so again.
+        let _ = panics::catch(seed, true, || run.world.show_reports());
+    }
+    Verdict { failure, digest: run.world.digest(), tally: run.tally() }
+}
+
+/// Adds the blueprint's machines one after another.
+pub(crate) fn add_machines(world: &mut World) {
+    for _ in 0..world.blueprint.nodes {
+        world.add_machine();
+        world.run_for(Duration::from_millis(10));
+    }
+}
+
+pub(crate) fn await_founding(world: &mut World) -> Result<(), String> {
+    let mut replication = FullReplication::of(world);
+    let founded = world.await_that(healing::patience(world), |world| replication.demand(&Survey::of(world)));
+    founded.map_err(|complaint| format!("never founded: {complaint}"))
+}
+
+struct Run {
+    character: Character,
+    world: World,
+    clients: Clients,
+    nemesis: Nemesis,
+    healing: Healing,
+}
+
+impl Run {
+    fn new(seed: u64, options: &Options, trace: Trace) -> Self {
+        let mut dice = Dice::new(seed);
+        let character = Character::draw(&mut dice.fork(), options);
+        Self {
+            world: World::new(character.blueprint.clone(), dice.fork(), trace),
+            clients: Clients::new(character.load, dice.fork()),
+            nemesis: Nemesis::new(&character, dice.fork()),
+            healing: Healing::default(),
+            character,
+        }
+    }
+
+    fn live(&mut self) -> Result<(), String> {
+        let Self { character, world, clients, nemesis, healing } = self;
+        world.note(format_args!("{character:#?}"));
+        add_machines(world);
+        if !character.troubled_founding {
+            await_founding(world)?;
+        }
+
+        world.note(format_args!("=== load and faults begin"));
+        world.weather = character.weather;
+        let end = world.now() + character.faults_last;
+        while world.now() < end {
+            if let Some(turn) = world.step(end.min(clients.next_at()).min(nemesis.next_at())) {
+                nemesis.watch(world, &turn);
+            }
+            nemesis.act(world);
+            clients.act(world);
+        }
+        healing.run(world, clients)
+    }
+
+    fn tally(&self) -> Tally {
+        let mut tally = Tally::from([
+            ("sim.packets".into(), self.world.packets_sent()),
+            ("sim.virtual_seconds".into(), self.world.now().as_secs()),
+            ("sim.operator_calls".into(), self.healing.operator_calls),
+        ]);
+        for operation in self.world.ended_calls() {
+            let name = match operation.outcome {
+                Outcome::Answered(_) => "call.answered",
+                Outcome::Refused => "call.refused",
+                Outcome::Unknown => "call.unknown",
+            };
+            *tally.entry(name.into()).or_default() += 1;
+        }
+        tally.extend(self.nemesis.struck.iter().map(|(fault, &count)| (format!("fault.{fault}"), count)));
+        let events = self.world.events();
+        tally.extend(events.iter().map(|(event, count)| (format!("node.{}", <&str>::from(event)), count)));
+        tally
+    }
+}

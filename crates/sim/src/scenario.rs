@@ -1,0 +1,85 @@
+//! A calm ring for scripted tests, in which nothing goes wrong unless the script says so.
+//!
+//! The same arguments always build the same ring, so a test can return to one moment again and again.
+
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use torc_checker::{Outcome, Request, Response};
+use torc_protocol::config::Tuning;
+
+use crate::dice::Dice;
+use crate::run::{add_machines, await_founding};
+use crate::survey::Survey;
+use crate::world::{Blueprint, MachineId, Trace, World};
+
+/// A [`World`] with a founded ring. Its methods panic when the ring lets the script down.
+pub struct Scenario(World);
+
+impl Scenario {
+    /// The machines are dealt to three sites, whose round trips are 20, 40 and 60 ms.
+    pub fn calm(seed: u64, nodes: usize, replicas: u8, tuning: Tuning) -> Self {
+        let blueprint = Blueprint {
+            replicas,
+            nodes,
+            sites: &[0, 1, 2],
+            nodes_per_host: 1,
+            site_latency: Duration::from_millis(10),
+            clock_skew: Duration::ZERO,
+            clock_drift: 0.0,
+            batching: 0.0,
+            tuning,
+        };
+        let mut world = World::new(blueprint, Dice::new(seed), Trace::Silent);
+        add_machines(&mut world);
+        await_founding(&mut world).unwrap_or_else(|complaint| panic!("{complaint}"));
+        Self(world)
+    }
+
+    /// Runs until every group is fully replicated and none has changed for a few seconds.
+    pub fn settle(&mut self) -> Survey {
+        let (mut groups, mut changed_at) = (Vec::new(), self.now());
+        let settled = self.await_that(Duration::from_secs(300), |world| {
+            let survey = Survey::of(world);
+            let is_whole = |group| survey.voters(group).len() == usize::from(world.blueprint.replicas);
+            if survey.groups != groups || !survey.groups.iter().all(is_whole) {
+                (groups, changed_at) = (survey.groups, world.now());
+            }
+            let is_still = world.now() >= changed_at + Duration::from_secs(5);
+            is_still.then_some(()).ok_or_else(|| "the ring has not settled".into())
+        });
+        settled.unwrap_or_else(|complaint| panic!("{complaint}"));
+        Survey::of(self)
+    }
+
+    /// Makes a new request for each attempt, since no value may be written twice, until one is answered.
+    pub fn insist(
+        &mut self,
+        via: MachineId,
+        deadline: Duration,
+        mut request: impl FnMut(usize) -> Request,
+    ) -> Option<Response> {
+        let mut attempts = 0..;
+        while self.now() < deadline {
+            let timeout = (deadline - self.now()).min(Duration::from_secs(2));
+            if let Outcome::Answered(response) = self.call(via, request(attempts.next()?), timeout) {
+                return (self.now() <= deadline).then_some(response);
+            }
+            self.run_for(Duration::from_millis(20));
+        }
+        None
+    }
+}
+
+impl Deref for Scenario {
+    type Target = World;
+    fn deref(&self) -> &World {
+        &self.0
+    }
+}
+
+impl DerefMut for Scenario {
+    fn deref_mut(&mut self) -> &mut World {
+        &mut self.0
+    }
+}

@@ -1,0 +1,143 @@
+//! The whole ring as no node can see it, pieced together from every node's report.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torc_protocol::identity::{NodeId, Peer};
+use torc_protocol::keys::{End, Key, KeyRange};
+use torc_protocol::report::{Report, SeatReport};
+
+use crate::world::{MachineId, World};
+
+/// A run of keys, and the newest view of it that any node knows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    pub range: KeyRange,
+    pub epoch: u64,
+    /// Empty if no node knows a view.
+    pub members: Vec<Peer>,
+}
+
+impl Group {
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.members.iter().map(|member| MachineId::at(member.address)).collect()
+    }
+
+    pub(crate) fn names(&self, node: NodeId) -> bool {
+        self.members.iter().any(|member| member.id == node)
+    }
+}
+
+pub struct Survey {
+    pub(crate) reports: BTreeMap<NodeId, Report>,
+    /// In key order, and covering every key.
+    pub groups: Vec<Group>,
+}
+
+impl Survey {
+    /// As the running nodes tell it.
+    pub fn of(world: &World) -> Self {
+        Self::new(world.running().into_iter().filter_map(|id| world.report(id)))
+    }
+
+    pub(crate) fn new(reports: impl Iterator<Item = Report>) -> Self {
+        let reports: BTreeMap<_, _> = reports.map(|report| (report.peer.id, report)).collect();
+        let groups = newest_views(&reports.values().flat_map(|report| &report.seats).collect::<Vec<_>>());
+        Self { reports, groups }
+    }
+
+    pub fn group_of(&self, key: &str) -> &Group {
+        self.groups.iter().find(|group| group.range.contains(key.as_bytes())).expect("groups cover every key")
+    }
+
+    /// The node's own account of its place in the group, if it knows the present members.
+    pub(crate) fn seat(&self, group: &Group, node: NodeId) -> Option<&SeatReport> {
+        let knows_members = |seat: &SeatReport| seat.members.iter().map(|(peer, _)| peer).eq(&group.members);
+        let mut seats = self.reports.get(&node)?.seats.iter();
+        seats.find(|seat| seat.range.contains(&group.range.start) && knows_members(seat))
+    }
+
+    pub(crate) fn votes(&self, group: &Group, node: NodeId) -> bool {
+        self.seat(group, node).is_some_and(|seat| seat.voting && seat.epoch == group.epoch)
+    }
+
+    pub(crate) fn is_complete(&self, group: &Group, node: NodeId) -> bool {
+        self.seat(group, node).is_some_and(|seat| seat.complete)
+    }
+
+    /// The distinct machines that vote in the group's newest epoch.
+    pub(crate) fn voters(&self, group: &Group) -> BTreeSet<MachineId> {
+        let voting = group.members.iter().filter(|member| self.votes(group, member.id));
+        voting.map(|member| MachineId::at(member.address)).collect()
+    }
+
+    /// Every node must point first at the next one by position; spares come first, by id.
+    pub(crate) fn demand_one_ring(&self) -> Result<(), String> {
+        let mut ring: Vec<_> = self.reports.values().collect();
+        ring.sort_by_key(|report| (&report.position, report.peer.id));
+        let name = |report: &Report| format!("{:?}:{:?}", MachineId::at(report.peer.address), report.peer.id);
+        let mut neighbours = ring.iter().zip(ring.iter().cycle().skip(1));
+        neighbours.try_for_each(|(node, next)| match node.pointers.first() {
+            Some(&successor) if successor == next.peer.id => Ok(()),
+            other => Err(format!("not one ring: {} points at {other:?}, not at {}", name(node), name(next))),
+        })
+    }
+
+    pub(crate) fn demand_no_leftovers(&self) -> Result<(), String> {
+        self.reports.values().try_for_each(|report| match (report.intents, report.open_dockets) {
+            (0, 0) => Ok(()),
+            (intents, dockets) => {
+                let machine = MachineId::at(report.peer.address);
+                Err(format!("leftovers: {machine:?} has {intents} intents and {dockets} open dockets"))
+            }
+        })
+    }
+}
+
+/// Cuts the keys at every seat's bounds, and gives each piece the highest epoch that covers it.
+fn newest_views(seats: &[&SeatReport]) -> Vec<Group> {
+    let bounds = seats.iter().flat_map(|seat| [Some(&seat.range.start), seat.range.end.key()]).flatten();
+    let mut newest: BTreeMap<Key, Option<&SeatReport>> =
+        bounds.cloned().chain([Key::new()]).map(|start| (start, None)).collect();
+    for &seat in seats {
+        for (_, best) in newest.range_mut::<Key, _>(seat.range.bounds()) {
+            if best.is_none_or(|best| best.epoch < seat.epoch) {
+                *best = Some(seat);
+            }
+        }
+    }
+    let ends = newest.keys().skip(1).cloned().map(End::Before).chain([End::Open]);
+    let group = |((start, seat), end): ((&Key, &Option<&SeatReport>), End)| Group {
+        range: KeyRange { start: start.clone(), end },
+        epoch: seat.map_or(0, |seat| seat.epoch),
+        members: seat.iter().flat_map(|seat| &seat.members).map(|(peer, _)| *peer).collect(),
+    };
+    newest.iter().zip(ends).map(group).collect()
+}
+
+/// Waits for every key to be seen with all its replicas voting. They need not all be so at once,
+/// since a large or suspicious ring always has some handoff under way.
+pub(crate) struct FullReplication {
+    replicas: usize,
+    unseen: Vec<KeyRange>,
+}
+
+impl FullReplication {
+    pub fn of(world: &World) -> Self {
+        Self { replicas: world.blueprint.replicas.into(), unseen: vec![KeyRange::ALL] }
+    }
+
+    pub fn demand(&mut self, survey: &Survey) -> Result<(), String> {
+        let short = survey.groups.iter().filter(|group| survey.voters(group).len() != self.replicas);
+        let short: Vec<_> =
+            short.filter(|group| self.unseen.iter().any(|it| it.overlaps(&group.range))).collect();
+        let pieces = short.iter().flat_map(|group| self.unseen.iter().map(|it| it.intersect(&group.range)));
+        self.unseen = pieces.filter(|piece| !piece.is_empty()).collect();
+        short.first().map_or(Ok(()), |group| {
+            let (range, epoch, members, voters) =
+                (&group.range, group.epoch, group.machines(), survey.voters(group));
+            Err(format!(
+                "short of replicas: {range:?} in epoch {epoch} has {members:?}, of which {voters:?} vote"
+            ))
+        })
+    }
+}

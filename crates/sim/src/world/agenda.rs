@@ -1,0 +1,48 @@
+//! Things to come, in order of time and then of planning.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Names one entry, so that it can be called off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot {
+    pub at: Duration,
+    serial: u64,
+}
+
+pub struct Agenda<T> {
+    entries: BTreeMap<Slot, T>,
+    planned: u64,
+}
+
+impl<T> Default for Agenda<T> {
+    fn default() -> Self {
+        Self { entries: BTreeMap::new(), planned: 0 }
+    }
+}
+
+impl<T> Agenda<T> {
+    pub fn plan(&mut self, at: Duration, entry: T) -> Slot {
+        self.planned += 1;
+        let slot = Slot { at, serial: self.planned };
+        self.entries.insert(slot, entry);
+        slot
+    }
+
+    pub fn cancel(&mut self, slot: Slot) -> Option<T> {
+        self.entries.remove(&slot)
+    }
+
+    pub fn next_at(&self) -> Duration {
+        self.entries.first_key_value().map_or(Duration::MAX, |(slot, _)| slot.at)
+    }
+
+    pub fn take_due(&mut self, by: Duration) -> Option<(Duration, T)> {
+        let first = self.entries.first_entry().filter(|first| first.key().at <= by)?;
+        Some((first.key().at, first.remove()))
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.entries.len()
+    }
+}

@@ -1,0 +1,106 @@
+//! The record of what clients sent and got back.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::Hash;
+use std::time::Duration;
+
+use torc_checker::{Operation, Outcome, Request};
+use torc_protocol::api::{Answer, Refusal};
+
+use super::process::Input;
+use super::{MachineId, World};
+use crate::clients::translate;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(pub(super) u64);
+
+impl fmt::Debug for CallId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "call #{}", self.0)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Calls {
+    open: BTreeMap<CallId, Operation>,
+    /// In the order in which they ended.
+    ended: Vec<Operation>,
+    place_in_ended: BTreeMap<CallId, usize>,
+}
+
+impl Calls {
+    pub fn may_write(&self, call: CallId) -> bool {
+        self.open.get(&call).is_some_and(|operation| operation.request.may_write())
+    }
+}
+
+impl World {
+    /// Sends a request to a running node. It takes effect only as the world runs on.
+    pub fn submit(&mut self, via: MachineId, client: usize, request: Request, timeout: Duration) -> CallId {
+        assert!(self.process(via).is_some(), "{via:?} is down, and takes no requests");
+        let call = CallId((self.calls.open.len() + self.calls.ended.len()) as u64);
+        self.note(format_args!("{via:?} gets {call:?} from client {client}, {timeout:.3?} to go: {request}"));
+        self.feed(via, Input::Request { call, transaction: translate::transaction(&request), timeout });
+        let began = self.now.as_micros() as u64;
+        let operation = Operation { client, began, ended: began, request, outcome: Outcome::Unknown };
+        self.calls.open.insert(call, operation);
+        call
+    }
+
+    /// `None` while the call is open.
+    pub fn outcome(&self, call: CallId) -> Option<&Outcome> {
+        self.calls.place_in_ended.get(&call).map(|&place| &self.calls.ended[place].outcome)
+    }
+
+    /// Submits a request, and runs the world until it has ended.
+    pub fn call(&mut self, via: MachineId, request: Request, timeout: Duration) -> Outcome {
+        // Equal times order nothing, and this call is to come after those that have ended.
+        self.run_for(Duration::from_micros(1));
+        let call = self.submit(via, 0, request, timeout);
+        let overdue = self.now + 2 * timeout + Duration::from_secs(1);
+        loop {
+            if let Some(outcome) = self.outcome(call) {
+                return outcome.clone();
+            }
+            assert!(self.step(overdue).is_some(), "{via:?} sleeps through the timeout of {call:?}");
+        }
+    }
+
+    /// The calls that have ended, in that order.
+    pub(crate) fn ended_calls(&self) -> &[Operation] {
+        &self.calls.ended
+    }
+
+    pub(crate) fn open_calls(&self) -> usize {
+        self.calls.open.len()
+    }
+
+    /// Has the checker judge every call so far; the open ones may or may not take effect.
+    pub fn judge(&self) -> Result<(), String> {
+        let history: Vec<_> = self.calls.ended.iter().chain(self.calls.open.values()).cloned().collect();
+        torc_checker::check(&history).map_err(|violation| format!("wrong answer: {violation}"))
+    }
+
+    /// Without a `result`, the node went down first.
+    pub(super) fn end_call(&mut self, call: CallId, result: Option<Result<Answer, Refusal>>) {
+        let mut operation = self.calls.open.remove(&call).expect("a node owes only open calls");
+        let refusal = result.as_ref().and_then(|result| result.as_ref().err().copied());
+        operation.ended = self.now.as_micros() as u64;
+        operation.outcome = match result {
+            Some(Ok(answer)) => {
+                answer.timestamp.hash(&mut self.digest);
+                Outcome::Answered(translate::response(&operation.request, answer))
+            }
+            Some(Err(Refusal::OutcomeUnknown)) | None => Outcome::Unknown,
+            Some(Err(_)) => Outcome::Refused,
+        };
+        (call.0, self.now).hash(&mut self.digest);
+        match refusal {
+            Some(refusal) => self.note(format_args!("{call:?} ends: {operation} ({refusal:?})")),
+            None => self.note(format_args!("{call:?} ends: {operation}")),
+        }
+        self.calls.place_in_ended.insert(call, self.calls.ended.len());
+        self.calls.ended.push(operation);
+    }
+}

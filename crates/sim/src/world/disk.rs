@@ -1,0 +1,162 @@
+//! A disk that keeps exactly what [`Store`] promises: in a crash, every batch written before the last
+//! completed sync began, and some prefix of the later ones.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Bound, ControlFlow};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use strum::VariantArray;
+use torc_protocol::keys::Direction;
+use torc_protocol::store::{Change, Store, Table, Visitor};
+
+use crate::dice::Dice;
+
+/// The contents of a disk at one moment.
+#[derive(Clone, Default)]
+pub struct Image([BTreeMap<Vec<u8>, Vec<u8>>; Table::VARIANTS.len()]);
+
+impl Image {
+    fn rows<'a>(
+        &'a self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+    ) -> impl DoubleEndedIterator<Item = (&'a Vec<u8>, &'a Vec<u8>)> + use<'a> {
+        let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start)));
+        self.0[table as usize].range::<[u8], _>((Bound::Included(start), end))
+    }
+
+    fn apply(&mut self, batch: impl IntoIterator<Item = Change>) {
+        for change in batch {
+            match change {
+                Change::Put { table, key, value } => drop(self.0[table as usize].insert(key, value)),
+                Change::Delete { table, key } => drop(self.0[table as usize].remove(&key)),
+                Change::DeleteRange { table, start, end } => {
+                    let doomed = self.rows(table, &start, end.as_deref()).map(|(key, _)| key.clone());
+                    self.apply(doomed.map(|key| Change::Delete { table, key }).collect::<Vec<_>>());
+                }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Platter {
+    durable: Image,
+    durable_batches: usize,
+    unsynced: VecDeque<Vec<Change>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk(Arc<Mutex<Platter>>);
+
+impl Disk {
+    pub fn holding(image: Image) -> Self {
+        Self(Arc::new(Mutex::new(Platter { durable: image, ..Platter::default() })))
+    }
+
+    /// What is sure to outlast a crash.
+    pub fn image(&self) -> Image {
+        self.platter().durable.clone()
+    }
+
+    pub fn mount(&self) -> Box<dyn Store> {
+        Box::new(Mounted { visible: self.image(), disk: self.clone() })
+    }
+
+    pub fn batches_written(&self) -> usize {
+        let platter = self.platter();
+        platter.durable_batches + platter.unsynced.len()
+    }
+
+    /// Makes the first `batches` that were ever written durable.
+    pub fn persist(&self, batches: usize) {
+        let platter = &mut *self.platter();
+        let newly_durable = batches.saturating_sub(platter.durable_batches);
+        platter.durable.apply(platter.unsynced.drain(..newly_durable).flatten());
+        platter.durable_batches += newly_durable;
+    }
+
+    /// Returns how many batches were lost.
+    pub fn lose_power(&self, dice: &mut Dice) -> usize {
+        let unsynced = self.platter().unsynced.len();
+        let lost = if dice.chance(0.5) { unsynced } else { dice.among(0..=unsynced) };
+        self.persist(self.batches_written() - lost);
+        self.platter().unsynced.clear();
+        lost
+    }
+
+    fn platter(&self) -> MutexGuard<'_, Platter> {
+        self.0.lock().expect("nothing panics while it holds the disk")
+    }
+}
+
+/// A running node's view of its disk. Reads take no lock, so a visitor may read again.
+struct Mounted {
+    visible: Image,
+    disk: Disk,
+}
+
+impl Store for Mounted {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        self.visible.0[table as usize].get(key).cloned()
+    }
+
+    fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
+        let mut rows = self.visible.rows(table, start, end);
+        let _: ControlFlow<()> = match direction {
+            Direction::Ascending => rows.try_for_each(|(key, value)| visit(key, value)),
+            Direction::Descending => rows.rev().try_for_each(|(key, value)| visit(key, value)),
+        };
+    }
+
+    fn write(&mut self, batch: Vec<Change>) {
+        self.visible.apply(batch.iter().cloned());
+        self.disk.platter().unsynced.push_back(batch);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn keys(store: &dyn Store, start: &[u8], end: Option<&[u8]>, direction: Direction) -> Vec<u8> {
+        let mut keys = Vec::new();
+        store.scan(Table::Current, start, end, direction, &mut |key, _| {
+            keys.extend(key);
+            ControlFlow::Continue(())
+        });
+        keys
+    }
+
+    fn write_four(disk: &Disk) -> Box<dyn Store> {
+        let mut store = disk.mount();
+        for key in 0..4 {
+            store.write(vec![Change::Put { table: Table::Current, key: vec![key], value: vec![] }]);
+        }
+        store
+    }
+
+    #[test]
+    fn a_crash_keeps_what_was_synced_and_any_prefix_of_the_rest() {
+        let kept = (0..100).map(|seed| {
+            let disk = Disk::default();
+            write_four(&disk);
+            disk.persist(2);
+            disk.lose_power(&mut Dice::new(seed));
+            keys(&*disk.mount(), &[], None, Direction::Ascending)
+        });
+        assert_eq!(kept.collect::<BTreeSet<_>>(), [vec![0, 1], vec![0, 1, 2], vec![0, 1, 2, 3]].into());
+    }
+
+    #[test]
+    fn ranges_leave_out_their_end_and_may_be_inverted() {
+        let mut store = write_four(&Disk::default());
+        assert_eq!(keys(&*store, &[1], Some(&[3]), Direction::Descending), [2, 1]);
+        assert_eq!(keys(&*store, &[3], Some(&[1]), Direction::Ascending), [0u8; 0]);
+        store.write(vec![Change::DeleteRange { table: Table::Current, start: vec![1], end: Some(vec![3]) }]);
+        assert_eq!(keys(&*store, &[], None, Direction::Ascending), [0, 3]);
+    }
+}

@@ -1,0 +1,227 @@
+//! An address, a disk, and whatever can befall them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use torc_protocol::Node;
+use torc_protocol::config::Config;
+use torc_protocol::identity::{Location, NodeId};
+use torc_protocol::report::Report;
+use torc_protocol::time::{Instant, Timestamp};
+
+use super::World;
+use super::clock::Clock;
+use super::disk::{Disk, Image};
+use super::process::{Input, Process};
+
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
+const WALL_CLOCK_AT_ZERO: Timestamp = Timestamp(1_800_000_000_000_000);
+const SEEDS: usize = 3;
+
+/// Machine `n7` has the address 10.0.0.7. Numbers are never used twice.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MachineId(pub usize);
+
+impl MachineId {
+    pub fn at(address: SocketAddr) -> Self {
+        let SocketAddr::V4(address) = address else { panic!("no machine has the address {address}") };
+        Self(address.ip().to_bits().wrapping_sub(FIRST_ADDRESS.to_bits()) as usize)
+    }
+
+    fn address(self, port: u16) -> SocketAddr {
+        (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.0 as u32), port).into()
+    }
+}
+
+impl fmt::Debug for MachineId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "n{}", self.0)
+    }
+}
+
+pub(super) struct Machine {
+    site: u8,
+    /// Only the first disk of the first machine may found a ring.
+    founder: bool,
+    seeds: Vec<MachineId>,
+    /// `None` once the machine is gone for good.
+    pub disk: Option<Disk>,
+    /// No sync that begins from now on ends before this.
+    pub disk_busy_until: Duration,
+    pub starts: u32,
+    pub process: Option<Process>,
+}
+
+impl World {
+    /// Those that still have a disk, whether they run or not.
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.machines_that(|machine| machine.disk.is_some())
+    }
+
+    /// Paused ones too.
+    pub fn running(&self) -> Vec<MachineId> {
+        self.machines_that(|machine| machine.process.is_some())
+    }
+
+    pub fn site(&self, id: MachineId) -> u8 {
+        self.machines[id.0].site
+    }
+
+    pub fn report(&self, id: MachineId) -> Option<Report> {
+        self.process(id).map(|process| process.node.report())
+    }
+
+    /// What the node would know if it were started now from what it has synced.
+    pub(crate) fn report_from_disk(&self, id: MachineId) -> Option<Report> {
+        let store = Disk::holding(self.copy_disk(id)?).mount();
+        Some(Node::start(self.config(id), store, id.0 as u64, Instant(0), WALL_CLOCK_AT_ZERO).report())
+    }
+
+    /// From the node if it runs, and otherwise from its disk.
+    pub(crate) fn last_report(&self, id: MachineId) -> Option<Report> {
+        self.report(id).or_else(|| self.report_from_disk(id))
+    }
+
+    /// Starts a new machine with an empty disk.
+    pub fn add_machine(&mut self) -> MachineId {
+        let sites = self.blueprint.sites;
+        self.add_machine_at(sites[self.machines.len() % sites.len()])
+    }
+
+    pub(crate) fn add_machine_at(&mut self, site: u8) -> MachineId {
+        let id = MachineId(self.machines.len());
+        self.machines.push(Machine {
+            site,
+            founder: id.0 == 0,
+            seeds: Vec::new(),
+            disk: Some(Disk::default()),
+            disk_busy_until: Duration::ZERO,
+            starts: 0,
+            process: None,
+        });
+        self.start(id);
+        id
+    }
+
+    /// Does nothing if the machine runs already, or is gone.
+    pub fn start(&mut self, id: MachineId) {
+        let Machine { disk: Some(disk), process: None, .. } = &self.machines[id.0] else { return };
+        let store = disk.mount();
+        self.machines[id.0].seeds = self.choose_seeds(id);
+        let clock = Clock::draw(&mut self.dice, self.blueprint.clock_drift);
+        let skew = self.blueprint.clock_skew.mul_f64(self.dice.between(0.0, 1.0));
+        let wall = WALL_CLOCK_AT_ZERO + self.now + skew;
+
+        self.acting = Some(id);
+        let node = Node::start(self.config(id), store, self.dice.seed(), clock.read(Duration::ZERO), wall);
+        self.acting = None;
+
+        let machine = &mut self.machines[id.0];
+        machine.starts += 1;
+        machine.process = Some(Process::new(node, clock, self.now));
+        self.note(format_args!("{id:?} starts at site {}, its clock {skew:.3?} ahead", self.site(id)));
+        self.plan_turn(id, self.now);
+    }
+
+    /// Cuts the power. Does nothing if the machine is not running.
+    pub fn crash(&mut self, id: MachineId) {
+        let machine = &mut self.machines[id.0];
+        let (Some(process), Some(disk)) = (machine.process.take(), &machine.disk) else { return };
+        let lost = disk.lose_power(&mut self.dice);
+        machine.disk_busy_until = Duration::ZERO;
+        self.note(format_args!("{id:?} goes down, and loses {lost} unsynced batches"));
+        self.bury(process);
+    }
+
+    /// Asks the node to hand over. If it does, the machine is destroyed; if it cannot, it only stops.
+    pub fn leave(&mut self, id: MachineId) {
+        self.note(format_args!("{id:?} is asked to leave"));
+        self.feed(id, Input::Leave);
+    }
+
+    pub fn destroy(&mut self, id: MachineId) {
+        self.swap_disk(id, None);
+        self.note(format_args!("{id:?} is gone for good"));
+    }
+
+    /// Leaves the machine down, with an empty disk.
+    pub fn wipe(&mut self, id: MachineId) {
+        self.swap_disk(id, Some(Disk::default()));
+        self.note(format_args!("{id:?} has its disk wiped"));
+    }
+
+    pub(crate) fn copy_disk(&self, id: MachineId) -> Option<Image> {
+        self.machines[id.0].disk.as_ref().map(Disk::image)
+    }
+
+    /// Leaves the machine down, with an earlier copy of its own disk.
+    pub(crate) fn roll_back(&mut self, id: MachineId, copy: Image) {
+        self.crash(id);
+        self.machines[id.0].disk = Some(Disk::holding(copy));
+        self.note(format_args!("{id:?} has its disk rolled back"));
+    }
+
+    pub(crate) fn hang_disk(&mut self, id: MachineId, span: Duration) {
+        self.note(format_args!("{id:?} has its disk hang for {span:.3?}"));
+        let busy_until = &mut self.machines[id.0].disk_busy_until;
+        *busy_until = (self.now + span).max(*busy_until);
+    }
+
+    /// The disks that no longer exist, and since when.
+    pub(crate) fn destroyed(&self) -> &BTreeMap<NodeId, Duration> {
+        &self.destroyed
+    }
+
+    /// Tells every running node which disks no longer exist.
+    pub fn declare_lost(&mut self) {
+        let lost: Vec<_> = self.destroyed.keys().copied().collect();
+        self.note(format_args!("an operator declares lost: {lost:?}"));
+        for id in self.running() {
+            self.feed(id, Input::DeclareLost(lost.clone()));
+        }
+    }
+
+    /// Whether none of the seeds that the node was started with could let it in.
+    pub(crate) fn has_only_dead_seeds(&self, id: MachineId) -> bool {
+        let seeds = &self.machines[id.0].seeds;
+        !seeds.is_empty() && !seeds.iter().any(|&seed| self.is_in_ring(seed))
+    }
+
+    pub(crate) fn is_in_ring(&self, id: MachineId) -> bool {
+        self.report(id).is_some_and(|report| report.charter.is_some())
+    }
+
+    fn swap_disk(&mut self, id: MachineId, disk: Option<Disk>) {
+        self.destroyed.extend(self.last_report(id).map(|report| (report.peer.id, self.now)));
+        self.crash(id);
+        self.machines[id.0].disk = disk;
+        self.machines[id.0].founder = false;
+    }
+
+    /// A few members of the ring, or the oldest machines if no member runs.
+    fn choose_seeds(&mut self, id: MachineId) -> Vec<MachineId> {
+        let others: Vec<_> = self.machines().into_iter().filter(|&other| other != id).collect();
+        let members = self.dice.shuffled(others.clone()).into_iter().filter(|&other| self.is_in_ring(other));
+        let members: Vec<_> = members.take(SEEDS).collect();
+        if members.is_empty() { others.into_iter().take(SEEDS).collect() } else { members }
+    }
+
+    fn config(&self, id: MachineId) -> Config {
+        let Machine { site, founder, seeds, .. } = &self.machines[id.0];
+        let host = id.0 / self.blueprint.nodes_per_host;
+        Config {
+            address: id.address(1),
+            client_address: id.address(2),
+            location: Location { site: format!("s{site}").into(), host: format!("s{site}h{host}").into() },
+            found_with_replicas: founder.then_some(self.blueprint.replicas),
+            seeds: seeds.iter().map(|seed| seed.address(1)).collect(),
+            tuning: self.blueprint.tuning.clone(),
+        }
+    }
+
+    fn machines_that(&self, qualify: impl Fn(&Machine) -> bool) -> Vec<MachineId> {
+        (0..self.machines.len()).filter(|&index| qualify(&self.machines[index])).map(MachineId).collect()
+    }
+}

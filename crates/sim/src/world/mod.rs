@@ -1,0 +1,183 @@
+//! Machines, their disks and clocks, and the network between them, in virtual time.
+//!
+//! The world is a driver like any other: it keeps its side of the contract with [`torc_protocol::Node`],
+//! and panics when a node breaks the other side.
+
+mod agenda;
+mod calls;
+mod clock;
+mod disk;
+mod machine;
+mod network;
+mod process;
+mod trace;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
+use std::time::Duration;
+
+use torc_protocol::SyncTicket;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Events;
+use torc_protocol::identity::NodeId;
+
+use crate::dice::Dice;
+pub(crate) use agenda::Agenda;
+pub use calls::CallId;
+use calls::Calls;
+pub(crate) use disk::Image;
+use machine::Machine;
+pub use machine::MachineId;
+use network::Network;
+pub use network::{Envelope, Fate};
+pub(crate) use network::{Links, Partition};
+use process::Input;
+pub use process::Turn;
+pub use trace::Trace;
+
+/// More packets in flight than this, for each machine, is a storm that feeds itself.
+const MAX_BACKLOG: usize = 20_000;
+
+/// What stays the same for the whole of a run.
+#[derive(Clone, Debug)]
+pub(crate) struct Blueprint {
+    pub replicas: u8,
+    pub nodes: usize,
+    /// New machines are dealt to sites in this pattern, over and over.
+    pub sites: &'static [u8],
+    pub nodes_per_host: usize,
+    /// One way, between the two nearest sites.
+    pub site_latency: Duration,
+    pub clock_skew: Duration,
+    pub clock_drift: f64,
+    /// The share of inputs that wait a moment, for others to join them in one turn.
+    pub batching: f64,
+    pub tuning: Tuning,
+}
+
+/// Background trouble, each as a share of the packets, links or syncs. The default is none.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    pub reordering: f64,
+    pub long_delays: f64,
+    pub slow_links: f64,
+    pub slow_syncs: f64,
+}
+
+enum Happening {
+    Arrival(Envelope),
+    Turn(MachineId),
+    SyncDone { machine: MachineId, start: u32, ticket: SyncTicket, batches: usize },
+}
+
+pub struct World {
+    pub(crate) blueprint: Blueprint,
+    pub(crate) weather: Weather,
+    now: Duration,
+    dice: Dice,
+    agenda: Agenda<Happening>,
+    machines: Vec<Machine>,
+    network: Network,
+    calls: Calls,
+    destroyed: BTreeMap<NodeId, Duration>,
+    /// Of the processes that have ended.
+    past_events: Events,
+    /// Set while a node's own code runs, so that a panic can be laid at its door.
+    acting: Option<MachineId>,
+    packets_sent: u64,
+    digest: DefaultHasher,
+    trace: Trace,
+}
+
+impl World {
+    /// A world without machines. The first to be added founds the ring.
+    pub(crate) fn new(blueprint: Blueprint, mut dice: Dice, trace: Trace) -> Self {
+        let mut network = Network::default();
+        network.slow_link_salt = dice.seed();
+        Self {
+            blueprint,
+            weather: Weather::default(),
+            now: Duration::ZERO,
+            dice,
+            agenda: Agenda::default(),
+            machines: Vec::new(),
+            network,
+            calls: Calls::default(),
+            destroyed: BTreeMap::new(),
+            past_events: Events::default(),
+            acting: None,
+            packets_sent: 0,
+            digest: DefaultHasher::new(),
+            trace,
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Runs until some node has taken one turn. Gives `None` once the time is `until`.
+    pub fn step(&mut self, until: Duration) -> Option<Turn> {
+        assert!(self.agenda.backlog() <= MAX_BACKLOG * self.machines.len(), "a storm of packets");
+        while let Some((at, happening)) = self.agenda.take_due(until) {
+            self.now = at;
+            match happening {
+                Happening::Turn(machine) => return Some(self.take_turn(machine)),
+                Happening::Arrival(Envelope { from, to, packet, .. }) => {
+                    self.feed(to, Input::Packet { from, packet });
+                }
+                Happening::SyncDone { machine, start, ticket, batches } => {
+                    self.finish_sync(machine, start, ticket, batches);
+                }
+            }
+        }
+        self.now = self.now.max(until);
+        None
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let until = self.now + span;
+        while self.step(until).is_some() {}
+    }
+
+    /// Asks `demand` now and then until it is met, or gives its last complaint when `patience` ends.
+    pub fn await_that(
+        &mut self,
+        patience: Duration,
+        mut demand: impl FnMut(&mut World) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let began = self.now;
+        while let Err(complaint) = demand(self) {
+            let waited = self.now - began;
+            if waited >= patience {
+                return Err(format!("after {} s, {complaint}", waited.as_secs()));
+            }
+            self.run_for(Duration::from_millis(200 + waited.as_millis() as u64 / 50));
+        }
+        Ok(())
+    }
+
+    /// Summed over every process that has ever run.
+    pub fn events(&self) -> Events {
+        let mut events = self.past_events.clone();
+        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
+            process.node.events().iter().for_each(|(event, count)| events.add(event, count));
+        }
+        events
+    }
+
+    pub(crate) fn acting(&self) -> Option<MachineId> {
+        self.acting
+    }
+
+    pub(crate) fn packets_sent(&self) -> u64 {
+        self.packets_sent
+    }
+
+    /// Differs between two runs that sent or answered anything differently.
+    pub(crate) fn digest(&self) -> u64 {
+        self.digest.finish()
+    }
+}

@@ -1,0 +1,144 @@
+//! What becomes of a packet between two machines. It is never altered or misdelivered.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use torc_protocol::Packet;
+
+use super::agenda::Slot;
+use super::{Happening, MachineId, World};
+use crate::dice::Dice;
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub from: MachineId,
+    pub to: MachineId,
+    pub packet: Packet,
+    pub bulk: bool,
+}
+
+impl Envelope {
+    pub fn carries(&self, kind: &str) -> bool {
+        self.packet.kinds().any(|carried| carried == kind)
+    }
+}
+
+/// A script's ruling on a packet that is being sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Deliver,
+    Drop,
+    /// Until [`World::release`].
+    Hold,
+}
+
+#[derive(Clone, Debug)]
+pub enum Partition {
+    /// These machines and the others do not hear each other.
+    Apart(BTreeSet<MachineId>),
+    /// These hear the others, but are not heard.
+    Mute(BTreeSet<MachineId>),
+    /// These are heard, but do not hear the others.
+    Deaf(BTreeSet<MachineId>),
+    Links(Links),
+}
+
+impl Partition {
+    fn cuts(&self, from: MachineId, to: MachineId) -> bool {
+        match self {
+            Self::Apart(side) => side.contains(&from) != side.contains(&to),
+            Self::Mute(side) => side.contains(&from) && !side.contains(&to),
+            Self::Deaf(side) => !side.contains(&from) && side.contains(&to),
+            Self::Links(links) => links.include(from, to),
+        }
+    }
+}
+
+/// A random share of the one-way links, which needs no table however many machines there are.
+#[derive(Clone, Copy, Debug)]
+pub struct Links {
+    pub share: f64,
+    pub salt: u64,
+}
+
+impl Links {
+    fn include(self, from: MachineId, to: MachineId) -> bool {
+        self.share > 0.0 && Dice::new(self.salt ^ ((from.0 as u64) << 32 | to.0 as u64)).chance(self.share)
+    }
+}
+
+type Rule = Box<dyn FnMut(&Envelope) -> Fate>;
+
+#[derive(Default)]
+pub(super) struct Network {
+    pub slow_link_salt: u64,
+    partition: Option<Partition>,
+    rule: Option<Rule>,
+    held: Vec<Envelope>,
+}
+
+impl World {
+    /// Lets `rule` decide the fate of every packet from now on, in place of any earlier rule.
+    pub fn intercept(&mut self, rule: impl FnMut(&Envelope) -> Fate + 'static) {
+        self.network.rule = Some(Box::new(rule));
+    }
+
+    /// Sends on the held packets that `chosen` picks.
+    pub fn release(&mut self, mut chosen: impl FnMut(&Envelope) -> bool) {
+        let released: Vec<_> = self.network.held.extract_if(.., |envelope| chosen(envelope)).collect();
+        for envelope in released {
+            self.launch(envelope);
+        }
+    }
+
+    pub(crate) fn partition(&mut self, partition: Option<Partition>) {
+        match &partition {
+            Some(partition) => self.note(format_args!("partition: {partition:?}")),
+            None => self.note(format_args!("no partition")),
+        }
+        self.network.partition = partition;
+    }
+
+    /// Returns when the packet, and any duplicate of it, will arrive.
+    pub(super) fn send(&mut self, envelope: Envelope) -> impl Iterator<Item = Slot> + use<> {
+        let fate = self.network.rule.as_mut().map_or(Fate::Deliver, |rule| rule(&envelope));
+        let is_cut = self.network.partition.as_ref().is_some_and(|it| it.cuts(envelope.from, envelope.to));
+        let mut arrivals = [None, None];
+        if fate == Fate::Hold {
+            self.trace_packet(&envelope, format_args!("held"));
+            self.network.held.push(envelope);
+        } else if is_cut {
+            self.trace_packet(&envelope, format_args!("cut off"));
+        } else if fate == Fate::Drop || self.dice.chance(self.weather.loss) {
+            self.trace_packet(&envelope, format_args!("lost"));
+        } else {
+            let duplicate = self.dice.chance(self.weather.duplication).then(|| envelope.clone());
+            arrivals = [Some(self.launch(envelope)), duplicate.map(|duplicate| self.launch(duplicate))];
+        }
+        arrivals.into_iter().flatten()
+    }
+
+    fn launch(&mut self, envelope: Envelope) -> Slot {
+        let at = self.now + self.delay(&envelope);
+        self.trace_packet(&envelope, format_args!("due {:.6}", at.as_secs_f64()));
+        self.agenda.plan(at, Happening::Arrival(envelope))
+    }
+
+    fn delay(&mut self, &Envelope { from, to, bulk, .. }: &Envelope) -> Duration {
+        let (here, there) = (self.site(from), self.site(to));
+        // Sites 0, 1 and 2 lie one, two and three `site_latency` apart.
+        let distance = if here == there { 0 } else { u32::from(here + there) };
+        let base = Duration::from_micros(100) + self.blueprint.site_latency * distance;
+        let mut delay = Duration::from_micros((base.as_micros() as f64 * self.dice.between(1.0, 1.5)) as u64);
+        if bulk || self.dice.chance(self.weather.reordering) {
+            delay += self.dice.millis(0.1, 30.0);
+        }
+        if (Links { share: self.weather.slow_links, salt: self.network.slow_link_salt }).include(from, to) {
+            delay += self.dice.millis(50.0, 400.0);
+        }
+        if self.dice.chance(self.weather.long_delays) {
+            delay += self.dice.millis(300.0, 12e3);
+        }
+        delay
+    }
+}

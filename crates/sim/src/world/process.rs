@@ -1,0 +1,270 @@
+//! One run of one node: its inputs wait in an inbox, and it takes turns.
+
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::mem;
+use std::time::Duration;
+
+use torc_protocol::api::Transaction;
+use torc_protocol::identity::NodeId;
+use torc_protocol::time::Instant;
+use torc_protocol::{Node, Output, Packet, RequestId, Stop, SyncTicket};
+
+use super::agenda::Slot;
+use super::clock::Clock;
+use super::trace::Shown;
+use super::{CallId, Envelope, Happening, MachineId, World};
+
+/// Packets beyond this many are lost on a paused node, as in a full socket buffer.
+const PAUSED_INBOX: usize = 512;
+/// How long after its timeout an answer still counts as punctual.
+const ANSWER_SLACK: Duration = Duration::from_millis(100);
+/// A node that asks this often in a row to be woken at once would burn a core for ever.
+const MAX_RESTLESS_TURNS: u32 = 10_000;
+/// Encoding every packet would double the cost of a run.
+const ENCODE_ONE_IN: u64 = 16;
+
+pub(super) enum Input {
+    Packet { from: MachineId, packet: Packet },
+    Request { call: CallId, transaction: Transaction, timeout: Duration },
+    Synced(SyncTicket),
+    Leave,
+    DeclareLost(Vec<NodeId>),
+}
+
+pub(super) struct Process {
+    pub node: Node,
+    pub shown: Shown,
+    clock: Clock,
+    started_at: Duration,
+    inbox: Vec<Input>,
+    next_turn: Option<Slot>,
+    /// The calls that the node has yet to answer, and by when.
+    owed: BTreeMap<CallId, Instant>,
+    paused: bool,
+    leaving: bool,
+    restless_turns: u32,
+}
+
+impl Process {
+    pub fn new(node: Node, clock: Clock, started_at: Duration) -> Self {
+        Self {
+            node,
+            shown: Shown::default(),
+            clock,
+            started_at,
+            inbox: Vec::new(),
+            next_turn: None,
+            owed: BTreeMap::new(),
+            paused: false,
+            leaving: false,
+            restless_turns: 0,
+        }
+    }
+
+    /// Gives the node its inputs and takes its outputs; also returns when it next wants a turn.
+    fn run(&mut self, time: Duration) -> (Vec<Output>, Duration) {
+        let now = self.clock.read(time - self.started_at);
+        for input in mem::take(&mut self.inbox) {
+            match input {
+                Input::Packet { packet, .. } => self.node.receive(now, packet),
+                Input::Synced(ticket) => self.node.synced(now, ticket),
+                Input::DeclareLost(lost) => self.node.declare_lost(now, lost),
+                Input::Leave => self.node.leave(now),
+                Input::Request { call, transaction, timeout } => {
+                    self.owed.insert(call, now + timeout);
+                    self.node.submit(now, RequestId(call.0), transaction, timeout);
+                }
+            }
+        }
+        let mut outputs = Vec::new();
+        self.node.take_outputs(now, &mut outputs);
+
+        for output in &outputs {
+            if let Output::Answer { request, .. } = output {
+                let call = CallId(request.0);
+                assert!(self.owed.remove(&call).is_some(), "an answer to {call:?}, which was not owed one");
+            }
+        }
+        for (call, &deadline) in &self.owed {
+            assert!(now <= deadline + ANSWER_SLACK, "no answer to {call:?} by its timeout");
+        }
+        let wake = self.node.next_wake();
+        self.restless_turns = if wake <= now { self.restless_turns + 1 } else { 0 };
+        assert!(self.restless_turns < MAX_RESTLESS_TURNS, "the node always wants to be woken at once");
+
+        (outputs, (self.started_at + self.clock.uptime_at(wake)).max(time + Duration::from_micros(1)))
+    }
+}
+
+/// One node's turn, just taken.
+pub struct Turn {
+    pub machine: MachineId,
+    arrivals: Vec<Slot>,
+}
+
+impl Turn {
+    /// How many packets it put on their way.
+    pub fn packets(&self) -> usize {
+        self.arrivals.len()
+    }
+}
+
+impl World {
+    /// Crashes a node as if in the midst of its last turn: only the packets whose number `left` picks get out.
+    pub fn crash_during(&mut self, turn: &Turn, mut left: impl FnMut(usize) -> bool) {
+        for (number, &slot) in turn.arrivals.iter().enumerate() {
+            if !left(number)
+                && let Some(Happening::Arrival(envelope)) = self.agenda.cancel(slot)
+            {
+                self.trace_packet(&envelope, format_args!("never left after all"));
+            }
+        }
+        self.crash(turn.machine);
+    }
+
+    pub fn pause(&mut self, id: MachineId) {
+        let Some(process) = &mut self.machines[id.0].process else { return };
+        process.paused = true;
+        if let Some(slot) = process.next_turn.take() {
+            self.agenda.cancel(slot);
+        }
+        self.note(format_args!("{id:?} is paused"));
+    }
+
+    pub fn resume(&mut self, id: MachineId) {
+        if self.machines[id.0].process.as_mut().is_some_and(|process| mem::take(&mut process.paused)) {
+            self.note(format_args!("{id:?} resumes"));
+            self.plan_turn(id, self.now);
+        }
+    }
+
+    pub(crate) fn is_paused(&self, id: MachineId) -> bool {
+        self.process(id).is_some_and(|process| process.paused)
+    }
+
+    pub(crate) fn is_leaving(&self, id: MachineId) -> bool {
+        self.process(id).is_some_and(|process| process.leaving)
+    }
+
+    pub(crate) fn is_coordinating_a_write(&self, id: MachineId) -> bool {
+        self.process(id).is_some_and(|process| process.owed.keys().any(|&call| self.calls.may_write(call)))
+    }
+
+    pub(super) fn process(&self, id: MachineId) -> Option<&Process> {
+        self.machines[id.0].process.as_ref()
+    }
+
+    /// Input for a machine that is down is lost.
+    pub(super) fn feed(&mut self, id: MachineId, input: Input) {
+        let Some(process) = &mut self.machines[id.0].process else { return };
+        if process.paused && process.inbox.len() >= PAUSED_INBOX && matches!(input, Input::Packet { .. }) {
+            return;
+        }
+        process.leaving |= matches!(input, Input::Leave);
+        process.inbox.push(input);
+        if process.inbox.len() == 1 {
+            let lingers = self.dice.chance(self.blueprint.batching);
+            let wait = if lingers { self.dice.millis(0.01, 2.0) } else { Duration::ZERO };
+            self.plan_turn(id, self.now + wait);
+        }
+    }
+
+    /// Makes sure of a turn no later than `at`, unless the node is paused.
+    pub(super) fn plan_turn(&mut self, id: MachineId, at: Duration) {
+        let Some(process) = &mut self.machines[id.0].process else { return };
+        if !process.paused
+            && process.next_turn.is_none_or(|planned| at < planned.at)
+            && let Some(later) = process.next_turn.replace(self.agenda.plan(at, Happening::Turn(id)))
+        {
+            self.agenda.cancel(later);
+        }
+    }
+
+    pub(super) fn take_turn(&mut self, id: MachineId) -> Turn {
+        self.trace_inputs(id, &self.process(id).expect("a crash cancels the next turn").inbox);
+        let process = self.machines[id.0].process.as_mut().expect("a crash cancels the next turn");
+        process.next_turn = None;
+        self.acting = Some(id);
+        let (outputs, wake) = process.run(self.now);
+        self.trace_changes(id);
+        self.plan_turn(id, wake);
+
+        let mut turn = Turn { machine: id, arrivals: Vec::new() };
+        let mut stop = None;
+        for output in outputs {
+            match output {
+                Output::Send { to, packet, bulk } => {
+                    let to = MachineId::at(to);
+                    let packet = self.take_in(id, to, packet);
+                    turn.arrivals.extend(self.send(Envelope { from: id, to, packet, bulk }));
+                }
+                Output::Answer { request, result } => self.end_call(CallId(request.0), Some(result)),
+                Output::Sync(ticket) => self.begin_sync(id, ticket),
+                Output::Stop(reason) => stop = Some(reason),
+            }
+        }
+        if let Some(reason) = stop {
+            self.stop(id, reason);
+        }
+        self.acting = None;
+        turn
+    }
+
+    /// Counts a packet into the digest, and passes some through the encoding used on the wire.
+    fn take_in(&mut self, from: MachineId, to: MachineId, packet: Packet) -> Packet {
+        assert!(to.0 < self.machines.len(), "a packet to an address that nobody ever had");
+        self.packets_sent += 1;
+        (self.now, from, to).hash(&mut self.digest);
+        if !self.packets_sent.is_multiple_of(ENCODE_ONE_IN) {
+            return packet;
+        }
+        let bytes = postcard::to_stdvec(&packet).expect("a packet can be encoded");
+        bytes.hash(&mut self.digest);
+        postcard::from_bytes(&bytes).expect("an encoded packet can be decoded")
+    }
+
+    fn stop(&mut self, id: MachineId, reason: Stop) {
+        self.note(format_args!("{id:?} stops: {reason:?}"));
+        match reason {
+            Stop::HandedOver if self.is_leaving(id) => self.destroy(id),
+            Stop::NobodyToTakeOver if self.is_leaving(id) => self.crash(id),
+            _ => panic!("the node stopped without cause: {reason:?}"),
+        }
+    }
+
+    fn begin_sync(&mut self, id: MachineId, ticket: SyncTicket) {
+        let is_slow = self.dice.chance(self.weather.slow_syncs);
+        let latency = if is_slow { self.dice.millis(10.0, 600.0) } else { self.dice.millis(0.1, 4.0) };
+        let machine = &mut self.machines[id.0];
+        let batches = machine.disk.as_ref().expect("a running machine has a disk").batches_written();
+        machine.disk_busy_until = machine.disk_busy_until.max(self.now + latency);
+        let done = Happening::SyncDone { machine: id, start: machine.starts, ticket, batches };
+        self.agenda.plan(machine.disk_busy_until, done);
+    }
+
+    pub(super) fn finish_sync(&mut self, id: MachineId, start: u32, ticket: SyncTicket, batches: usize) {
+        let machine = &self.machines[id.0];
+        if let (Some(disk), Some(_)) = (&machine.disk, &machine.process)
+            && machine.starts == start
+        {
+            disk.persist(batches);
+            self.feed(id, Input::Synced(ticket));
+        }
+    }
+
+    /// Clears up after a process that has ended. Its clients never hear back.
+    pub(super) fn bury(&mut self, process: Process) {
+        if let Some(slot) = process.next_turn {
+            self.agenda.cancel(slot);
+        }
+        process.node.events().iter().for_each(|(event, count)| self.past_events.add(event, count));
+        let unread = process.inbox.iter().filter_map(|input| match input {
+            Input::Request { call, .. } => Some(*call),
+            _ => None,
+        });
+        for call in process.owed.into_keys().chain(unread) {
+            self.end_call(call, None);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! A commit across two segments loses its coordinator after each of its steps in turn. Within ten
+//! seconds its keys must be readable and writable through other nodes, and show all of it or none.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_sim::{CallId, MachineId, Scenario, Turn};
+
+const PROMISE: Duration = Duration::from_secs(10);
+/// One more than two groups can occupy, so that some node belongs to neither.
+const NODES: usize = 11;
+const KEYS: [&str; 2] = ["a", "z"];
+/// A coordinator still has the decision to spread after it has answered.
+const AFTERMATH: Duration = Duration::from_millis(500);
+
+/// Which packets of the coordinator's last step get out.
+#[derive(Clone, Copy, Debug)]
+enum Delivery {
+    All,
+    First,
+    EveryOther,
+    AllButFirst,
+}
+
+impl Delivery {
+    const EACH: [Self; 4] = [Self::All, Self::First, Self::EveryOther, Self::AllButFirst];
+
+    fn includes(self, packet: usize) -> bool {
+        match self {
+            Self::All => true,
+            Self::First => packet == 0,
+            Self::EveryOther => packet.is_multiple_of(2),
+            Self::AllButFirst => packet > 0,
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Crash {
+    coordinator: MachineId,
+    step: usize,
+    delivery: Delivery,
+    also_down: Vec<MachineId>,
+}
+
+fn put(key: &str, value: String) -> Step {
+    Step::Put { key: key.into(), value, previous: false }
+}
+
+fn write_both(tag: &str) -> Request {
+    Request::of(KEYS.map(|key| put(key, format!("{tag} {key}"))))
+}
+
+/// Returns the ring, and the replicas of each key. Timings are the defaults; only sizes are small.
+fn ring_with_keys_apart() -> (Scenario, [Vec<MachineId>; 2]) {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 256, max_segment_bytes: 2048, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, NODES, 5, tuning);
+    let deadline = ring.now() + PROMISE;
+    let filler =
+        |attempt| Request::of((0..48).map(|n| put(&format!("m{n:02}"), format!("{attempt} {n:050}"))));
+    ring.insist(MachineId(0), deadline, filler).expect("a calm ring takes writes");
+    ring.insist(MachineId(0), deadline, |attempt| write_both(&format!("old{attempt}")))
+        .expect("a calm ring takes writes");
+    let survey = ring.settle();
+    let groups = KEYS.map(|key| survey.group_of(key));
+    assert_ne!(groups[0].range, groups[1].range, "the filler should have split the keys' segment");
+    (ring, groups.map(|group| group.machines()))
+}
+
+/// A commit under way, taken one of the coordinator's steps at a time.
+struct Commit {
+    ring: Scenario,
+    coordinator: MachineId,
+    call: CallId,
+    ends_at: Duration,
+}
+
+impl Commit {
+    fn begin(coordinator: MachineId) -> Self {
+        let (mut ring, _) = ring_with_keys_apart();
+        let call = ring.submit(coordinator, 1, write_both("new"), PROMISE);
+        Self { ends_at: ring.now() + PROMISE, ring, coordinator, call }
+    }
+
+    fn is_acknowledged(&self) -> bool {
+        matches!(self.ring.outcome(self.call), Some(Outcome::Answered(_)))
+    }
+}
+
+impl Iterator for Commit {
+    type Item = Turn;
+
+    /// A turn that sends nothing looks to everyone else like the one before, so it is no step.
+    fn next(&mut self) -> Option<Turn> {
+        loop {
+            let turn = self.ring.step(self.ends_at)?;
+            if self.is_acknowledged() {
+                self.ends_at = self.ends_at.min(self.ring.now() + AFTERMATH);
+            }
+            if turn.machine == self.coordinator && turn.packets() > 0 {
+                return Some(turn);
+            }
+        }
+    }
+}
+
+fn survive(crash: &Crash) -> Result<(), String> {
+    let mut commit = Commit::begin(crash.coordinator);
+    let turn = commit.nth(crash.step).expect("the commit runs as it did before");
+    let acknowledged = commit.is_acknowledged();
+    let ring = &mut commit.ring;
+    ring.crash_during(&turn, |packet| crash.delivery.includes(packet));
+    crash.also_down.iter().for_each(|&manager| ring.crash(manager));
+
+    let deadline = ring.now() + PROMISE;
+    let others = ring.running();
+    let (reader, writer) = (others[crash.step % others.len()], others[(crash.step + 1) % others.len()]);
+    let read_both = |_| Request::of(KEYS.map(|key| Step::Read(Read::of(Span::key(key)))));
+    let seen = ring.insist(reader, deadline, read_both).ok_or("the keys are not readable in time")?;
+    let entries = seen.answers.iter().flat_map(|answer| answer.entries());
+    match entries.filter(|entry| entry.value.starts_with("new")).count() {
+        0 if acknowledged => return Err("an acknowledged commit is lost".into()),
+        1 => return Err("half of the commit shows".into()),
+        _ => {}
+    }
+    ring.insist(writer, deadline, |attempt| write_both(&format!("later{attempt}")))
+        .ok_or("the keys are not writable in time")?;
+    ring.insist(reader, deadline + PROMISE, read_both).ok_or("the keys are not readable afterwards")?;
+    ring.judge()
+}
+
+/// Tries every step and delivery, each with `tries` of the `companies` that go down too, in rotation.
+fn survive_every_step(coordinator: MachineId, companies: &[Vec<MachineId>], tries: usize) {
+    let mut undisturbed = Commit::begin(coordinator);
+    let steps = undisturbed.by_ref().count();
+    assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");
+
+    let moments = (0..steps).flat_map(|step| Delivery::EACH.map(|delivery| (step, delivery)));
+    let crashes: Vec<_> = moments
+        .flat_map(|moment| vec![moment; tries.min(companies.len())])
+        .zip(companies.iter().cloned().cycle())
+        .map(|((step, delivery), also_down)| Crash { coordinator, step, delivery, also_down })
+        .collect();
+    let failure = |crash| survive(crash).err().map(|reason| format!("{crash:?}: {reason}"));
+    let failures: Vec<_> = crashes.par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} of {} fail:\n{}", failures.len(), crashes.len(), failures.join("\n"));
+}
+
+fn outsider(groups: &[Vec<MachineId>]) -> MachineId {
+    let is_outside = |node: &MachineId| groups.iter().all(|group| !group.contains(node));
+    (0..NODES).map(MachineId).find(is_outside).expect("two groups leave a node over")
+}
+
+#[test]
+fn a_commit_outlives_its_coordinator() {
+    let (_, groups) = ring_with_keys_apart();
+    for coordinator in [outsider(&groups), groups[0][0], groups[1][1]] {
+        survive_every_step(coordinator, &[Vec::new()], 1);
+    }
+}
+
+#[test]
+fn a_commit_outlives_its_coordinator_and_two_managers() {
+    let (_, groups) = ring_with_keys_apart();
+    // Either segment may be the home, so the pairs come from both.
+    let mut pairs = BTreeSet::new();
+    for group in &groups {
+        for &one in group {
+            pairs.extend(group.iter().filter(|&&other| one < other).map(|&other| vec![one, other]));
+        }
+    }
+    survive_every_step(outsider(&groups), &Vec::from_iter(pairs), rayon::current_num_threads());
+}

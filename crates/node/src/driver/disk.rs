@@ -1,16 +1,28 @@
 //! Group commit. A thread of its own waits for the disk, and all the requests that arrive during
 //! one sync share the next.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::{io, thread};
+use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
 use torc_protocol::SyncTicket;
 
 pub struct Disk<Ticket = SyncTicket> {
     desk: Arc<Mutex<Desk<Ticket>>>,
+    /// Dropping it ends the thread, so it must come first.
     bell: SyncSender<()>,
+    _thread: Joined,
+}
+
+/// The thread may be the last to hold the store, and RocksDB aborts if it closes during exit.
+struct Joined(Option<JoinHandle<()>>);
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        let _ = self.0.take().map(JoinHandle::join);
+    }
 }
 
 struct Desk<Ticket> {
@@ -28,11 +40,11 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
     /// `sync` is given the newest ticket that was requested before the call.
     pub fn start(mut sync: impl FnMut(Ticket) + Send + 'static) -> io::Result<Self> {
         let (bell, rings) = sync_channel(1);
-        let disk = Self { desk: Arc::new(Mutex::new(Desk { newest: None, syncs: 0 })), bell };
-        let desk = disk.desk.clone();
-        let work = move || rings.iter().filter_map(|()| desk.lock().begin_sync()).for_each(&mut sync);
-        thread::Builder::new().name("disk".into()).spawn(work)?;
-        Ok(disk)
+        let desk = Arc::new(Mutex::new(Desk { newest: None, syncs: 0 }));
+        let shared = desk.clone();
+        let work = move || rings.iter().filter_map(|()| shared.lock().begin_sync()).for_each(&mut sync);
+        let thread = thread::Builder::new().name("disk".into()).spawn(work)?;
+        Ok(Self { desk, bell, _thread: Joined(Some(thread)) })
     }
 
     pub fn request(&self, ticket: Ticket) {

@@ -35,10 +35,11 @@ const INPUTS_PER_TURN: usize = 256;
 pub struct Driver {
     node: Node,
     timer: Timer,
-    disk: Disk,
     transport: Arc<Transport<Packet>>,
     packets: mpsc::Receiver<Packet>,
     commands: mpsc::Receiver<Command>,
+    /// Dropped after `commands`, where its thread may be waiting for room.
+    disk: Disk,
     /// The protocol answers every request, and bounds how many it takes on.
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,

@@ -1,0 +1,92 @@
+//! The options of `torc drill`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use clap::builder::RangedU64ValueParser;
+
+use crate::fault::Fault;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// How many nodes to run, at three sites
+    #[arg(long, default_value_t = 9, value_parser = between(3, 1000))]
+    pub nodes: usize,
+
+    /// Copies of each key: 3, 5 or 7
+    #[arg(long, default_value_t = 5)]
+    pub replicas: usize,
+
+    /// How long to keep starting faults
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+
+    /// Decides the requests, the faults and their victims, but not their timing [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+
+    /// The faults to inject, separated by commas; none, if no value follows [default: all]
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::value_variants().to_vec(), hide_default_value = true)]
+    pub faults: Vec<Fault>,
+
+    /// The share of probes on which a node declares a live peer dead
+    #[arg(long, default_value_t = 0.005)]
+    pub suspect_rate: f64,
+
+    /// How far apart the nodes' clocks may be
+    #[arg(long, default_value_t = 500)]
+    pub clock_spread_ms: u32,
+
+    /// The percentage of the nodes to replace each hour, on top of the other faults
+    #[arg(long, default_value_t = 100)]
+    pub replace_percent: u32,
+
+    /// Concurrent clients
+    #[arg(long, default_value_t = 24, value_parser = between(1, 1000))]
+    pub clients: usize,
+
+    /// The most operations a second, from all clients together. Each takes about 1 KB of memory until the end
+    #[arg(long, default_value_t = 500, value_parser = between(1, 1_000_000))]
+    pub rate: usize,
+
+    /// How many keys the clients fight over
+    #[arg(long, default_value_t = 32, value_parser = between(4, 250))]
+    pub keys: usize,
+
+    /// How long the ring may take to be whole and serving again after a fault
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
+    pub patience: Duration,
+
+    /// Fail unless the nodes count EVENT at least N times; may be repeated
+    #[arg(long, value_name = "EVENT=N", value_parser = parse_requirement)]
+    pub require: Vec<(String, u64)>,
+
+    /// Where to make the run's folder, which is kept only on failure [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+}
+
+impl Args {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        ensure!([3, 5, 7].contains(&self.replicas), "--replicas must be 3, 5 or 7");
+        ensure!(self.nodes >= self.replicas, "{0} replicas need at least {0} nodes", self.replicas);
+        ensure!((0.0..=1.0).contains(&self.suspect_rate), "--suspect-rate must be between 0 and 1");
+        Ok(())
+    }
+
+    /// How many of its members a group can lose and keep a majority.
+    pub(crate) fn spare(&self) -> usize {
+        self.replicas / 2
+    }
+}
+
+fn between(least: u64, most: u64) -> RangedU64ValueParser<usize> {
+    (least..=most).into()
+}
+
+fn parse_requirement(text: &str) -> anyhow::Result<(String, u64)> {
+    let (event, count) = text.split_once('=').context("expected EVENT=N")?;
+    Ok((event.to_owned(), count.parse()?))
+}

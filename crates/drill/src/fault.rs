@@ -1,0 +1,186 @@
+//! The faults. Each starts from a whole ring, and ends with as many nodes running and no link cut.
+//!
+//! None takes more disks than a group can spare, even if all its victims are in the same group.
+
+use std::fmt::{self, Display, Formatter};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use crate::coordinator;
+use crate::drill::Drill;
+use crate::ring::{Id, SITES};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Fault {
+    /// kill -9 of a node with commits in flight, whose keys must be free within 10 s; then a restart
+    Coordinator,
+    /// kill -9, and a restart
+    Kill,
+    /// SIGINT, and a restart
+    Restart,
+    /// SIGSTOP, and later SIGCONT
+    Pause,
+    /// SIGTERM, and later a new node
+    Leave,
+    /// A new node, and later SIGTERM to an old one
+    Join,
+    /// kill -9, the disk deleted, and a new node at a new address
+    Replace,
+    /// kill -9, and a restart with an empty disk
+    Wipe,
+    /// kill -9, and a restart with an old copy of the disk
+    Rollback,
+    /// kill -9 of all nodes at once, and a restart
+    Blackout,
+    /// One site cannot reach the others
+    PartitionSite,
+    /// A random half of the nodes cannot reach the other
+    PartitionHalves,
+    /// Some nodes cannot call the others, but can be called
+    PartitionOneWay,
+}
+
+impl Fault {
+    pub(crate) fn needs_firewall(self) -> bool {
+        matches!(self, Self::PartitionSite | Self::PartitionHalves | Self::PartitionOneWay)
+    }
+}
+
+impl Display for Fault {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.to_possible_value().map_or(Ok(()), |value| f.write_str(value.get_name()))
+    }
+}
+
+impl Drill<'_> {
+    /// Half of all faults are over before the failure detector can act, and the others give it time to.
+    fn draw_outage(&mut self) -> Duration {
+        let seconds = if self.rng.random() { 0.1..2.0 } else { 2.0..15.0 };
+        Duration::from_secs_f64(self.rng.random_range(seconds))
+    }
+
+    pub fn draw_victims(&mut self, fault: Fault) -> Vec<Id> {
+        let mut nodes = self.ring.running();
+        nodes.shuffle(&mut self.rng);
+        let count = match fault {
+            Fault::PartitionSite => {
+                let site = self.rng.random_range(0..SITES);
+                nodes.retain(|id| self.ring.nodes[*id].site == site);
+                nodes.len()
+            }
+            Fault::Blackout => nodes.len(),
+            Fault::PartitionHalves => nodes.len() / 2,
+            Fault::PartitionOneWay => self.rng.random_range(1..nodes.len()),
+            Fault::Coordinator | Fault::Leave | Fault::Join => 1,
+            Fault::Kill | Fault::Restart | Fault::Pause | Fault::Replace | Fault::Wipe | Fault::Rollback => {
+                self.rng.random_range(1..=self.args.spare())
+            }
+        };
+        nodes.sample(&mut self.rng, count).copied().collect()
+    }
+
+    pub async fn inject(&mut self, fault: Fault, victims: &[Id]) -> Result<()> {
+        let outage = self.draw_outage();
+        match fault {
+            Fault::Coordinator => {
+                let trial =
+                    coordinator::trial(&mut self.ring, victims[0], &self.load, self.args.patience).await?;
+                self.trials.push(trial);
+                self.ring.start(victims)
+            }
+            Fault::Kill | Fault::Blackout => {
+                self.ring.kill(victims).await?;
+                sleep(outage).await;
+                self.ring.start(victims)
+            }
+            Fault::Restart => {
+                self.stop(victims, Signal::INT).await?;
+                sleep(outage).await;
+                self.ring.start(victims)
+            }
+            Fault::Pause => {
+                self.ring.signal(victims, Signal::STOP)?;
+                sleep(outage).await;
+                self.ring.signal(victims, Signal::CONT)
+            }
+            Fault::Leave => {
+                self.stop(victims, Signal::TERM).await?;
+                self.wipe(victims)?;
+                sleep(outage).await;
+                self.add_successors(victims)
+            }
+            Fault::Join => {
+                self.add_successors(victims)?;
+                self.recover().await?;
+                self.stop(victims, Signal::TERM).await?;
+                self.wipe(victims)
+            }
+            Fault::Replace => {
+                self.ring.kill(victims).await?;
+                self.wipe(victims)?;
+                self.add_successors(victims)
+            }
+            Fault::Wipe => {
+                self.ring.kill(victims).await?;
+                self.wipe(victims)?;
+                sleep(outage).await;
+                self.ring.start(victims)
+            }
+            Fault::Rollback => self.roll_back(victims).await,
+            Fault::PartitionSite | Fault::PartitionHalves | Fault::PartitionOneWay => {
+                self.partition(victims, fault == Fault::PartitionOneWay, outage).await
+            }
+        }
+    }
+
+    async fn roll_back(&mut self, victims: &[Id]) -> Result<()> {
+        self.ring.kill(victims).await?;
+        for &id in victims {
+            self.ring.nodes[id].back_up().await?;
+        }
+        self.ring.start(victims)?;
+        // They now vote on writes that the copies lack.
+        self.recover().await?;
+        self.ring.kill(victims).await?;
+        victims.iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
+        self.ring.start(victims)
+    }
+
+    async fn partition(&self, victims: &[Id], one_way: bool, outage: Duration) -> Result<()> {
+        let firewall = self.firewall.as_ref().context("partitions need a firewall")?;
+        let side = |is_cut_off| -> Vec<SocketAddr> {
+            let ids = self.ring.running().into_iter().filter(|id| victims.contains(id) == is_cut_off);
+            ids.map(|id| self.ring.nodes[id].peer).collect()
+        };
+        if one_way {
+            firewall.silence(&side(true), &side(false))?;
+        } else {
+            firewall.separate(&side(true), &side(false))?;
+        }
+        sleep(outage).await;
+        firewall.heal()
+    }
+
+    async fn stop(&mut self, victims: &[Id], signal: Signal) -> Result<()> {
+        for &id in victims {
+            self.ring.stop(id, signal).await?;
+        }
+        Ok(())
+    }
+
+    fn wipe(&mut self, victims: &[Id]) -> Result<()> {
+        victims.iter().try_for_each(|id| self.ring.nodes[*id].wipe())
+    }
+
+    /// A new node at the site of each victim, so that the sites stay equal.
+    fn add_successors(&mut self, victims: &[Id]) -> Result<()> {
+        victims.iter().try_for_each(|id| self.ring.add(self.ring.nodes[*id].site))
+    }
+}

@@ -1,0 +1,85 @@
+//! A client that makes one call at a time, and records every one that may have reached a node.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use rand::seq::IndexedRandom;
+use tokio::time::{Instant, sleep};
+use tonic::transport::{Channel, Endpoint};
+use torc_checker::{Operation, Outcome, Request, Response};
+use torc_etcd_api::pb::kv_client::KvClient;
+
+use super::{Load, wire};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub struct Client {
+    pub id: usize,
+    load: Arc<Load>,
+    connection: Option<KvClient<Channel>>,
+}
+
+impl Client {
+    pub(super) fn new(id: usize, load: Arc<Load>) -> Self {
+        Self { id, load, connection: None }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
+    }
+
+    pub async fn connect_to(&mut self, node: SocketAddr) {
+        let connect = async {
+            Endpoint::new(format!("http://{node}"))?.connect_timeout(CONNECT_TIMEOUT).connect().await
+        };
+        self.connection = connect.await.ok().map(KvClient::new);
+    }
+
+    /// Moves to any node that has a process, be it paused, cut off or just restarted.
+    pub async fn roam(&mut self) {
+        let node = self.load.endpoints.lock().choose(&mut rand::rng()).copied();
+        if let Some(node) = node {
+            self.connect_to(node).await;
+        }
+    }
+
+    /// Sends nothing without a connection, and gives the connection up after an error.
+    pub async fn call(&mut self, request: Request) -> Option<Operation> {
+        let mut kv = self.connection.take()?;
+        let began = self.load.now();
+        // Stands if this call is abandoned.
+        let mut operation =
+            Operation { client: self.id, began, ended: began, request, outcome: Outcome::Unknown };
+        let index = self.load.record_begun(operation.clone());
+        let result = self.load.wire.call(&mut kv, &operation.request).await;
+        operation.ended = self.load.now();
+        match result {
+            Ok(response) => (operation.outcome, self.connection) = (Outcome::Answered(response), Some(kv)),
+            Err(status) => {
+                if wire::is_refusal(&status) {
+                    operation.outcome = Outcome::Refused;
+                }
+                self.load.record_error(format!("{:?}: {}", status.code(), status.message()));
+            }
+        }
+        self.load.record_ended(index, operation.clone());
+        Some(operation)
+    }
+
+    /// Tries node after node until one answers. Each try is a fresh `request`, since values are written only once.
+    pub async fn insist(&mut self, deadline: Instant, request: impl Fn() -> Request) -> Result<Response> {
+        loop {
+            if !self.is_connected() {
+                self.roam().await;
+            }
+            match self.call(request()).await.map(|operation| operation.outcome) {
+                Some(Outcome::Answered(response)) => return Ok(response),
+                _ if Instant::now() >= deadline => return Err(anyhow!("no node answered {}", request())),
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Sends the checker's requests through etcd's gRPC API, and reports exactly what came back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+use torc_checker::{
+    Answer, Compare, Entry, Key, Operand, Page, Read, Relation, Request, Response, Span, Step,
+};
+use torc_etcd_api::pb;
+use torc_etcd_api::pb::compare::{CompareResult, CompareTarget, TargetUnion};
+use torc_etcd_api::pb::kv_client::KvClient;
+use torc_etcd_api::pb::range_request::SortOrder;
+use torc_etcd_api::pb::request_op::Request as Asked;
+use torc_etcd_api::pb::response_op::Response as Told;
+
+/// How long a client waits for an answer.
+const DEADLINE: Duration = Duration::from_secs(3);
+
+/// Whether an error says that the request had no effect. Any other leaves its outcome unknown.
+pub fn is_refusal(status: &Status) -> bool {
+    let is_from = |server| status.message().starts_with(server);
+    match status.code() {
+        Code::InvalidArgument | Code::OutOfRange | Code::ResourceExhausted => {
+            is_from("torc: ") || is_from("etcdserver: ")
+        }
+        Code::Unavailable => is_from("torc: "),
+        _ => false,
+    }
+}
+
+/// Spreads the keys over the whole key space, in their order, so that they span many segments wherever the ring
+/// draws its borders. Each gets a first byte that rises with the number of fences at or below it.
+pub struct Wire {
+    pub fences: Vec<Key>,
+}
+
+impl Wire {
+    pub async fn call(&self, kv: &mut KvClient<Channel>, request: &Request) -> Result<Response, Status> {
+        let (header, succeeded, told) = match request.lone_step().map(|step| self.step(step)) {
+            Some(Asked::RequestRange(range)) => {
+                let response = kv.range(with_deadline(range)).await?.into_inner();
+                (response.header, true, vec![Told::ResponseRange(response)])
+            }
+            Some(Asked::RequestPut(put)) => {
+                let response = kv.put(with_deadline(put)).await?.into_inner();
+                (response.header, true, vec![Told::ResponsePut(response)])
+            }
+            Some(Asked::RequestDeleteRange(delete)) => {
+                let response = kv.delete_range(with_deadline(delete)).await?.into_inner();
+                (response.header, true, vec![Told::ResponseDeleteRange(response)])
+            }
+            Some(Asked::RequestTxn(_)) | None => {
+                let response = kv.txn(with_deadline(self.txn(request))).await?.into_inner();
+                (
+                    response.header,
+                    response.succeeded,
+                    response.responses.into_iter().filter_map(|op| op.response).collect(),
+                )
+            }
+        };
+        // Whatever is missing or out of place here, the checker finds malformed.
+        let answers = told.into_iter().filter_map(|told| self.answer(told)).collect();
+        Ok(Response { revision: header.map_or(0, |header| header.revision), succeeded, answers })
+    }
+
+    fn txn(&self, request: &Request) -> pb::TxnRequest {
+        let branch = |steps: &[Step]| {
+            steps.iter().map(|step| pb::RequestOp { request: Some(self.step(step)) }).collect()
+        };
+        pb::TxnRequest {
+            compare: request.compares.iter().map(|compare| self.compare(compare)).collect(),
+            success: branch(&request.success),
+            failure: branch(&request.failure),
+        }
+    }
+
+    fn step(&self, step: &Step) -> Asked {
+        match step {
+            Step::Read(read) => Asked::RequestRange(self.range(read)),
+            Step::Put { key, value, previous } => Asked::RequestPut(pb::PutRequest {
+                key: self.key(key),
+                value: value.clone().into(),
+                prev_kv: *previous,
+                ..Default::default()
+            }),
+            Step::Delete(span) => {
+                let (key, range_end) = self.span(span);
+                Asked::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv: true })
+            }
+        }
+    }
+
+    fn range(&self, read: &Read) -> pb::RangeRequest {
+        let (key, range_end) = self.span(&read.span);
+        pb::RangeRequest {
+            key,
+            range_end,
+            limit: read.limit.unwrap_or(0) as i64,
+            revision: read.revision.unwrap_or(0),
+            sort_order: if read.descending { SortOrder::Descend } else { SortOrder::None }.into(),
+            count_only: read.count_only,
+            ..Default::default()
+        }
+    }
+
+    fn compare(&self, compare: &Compare) -> pb::Compare {
+        let (key, range_end) = self.span(&compare.span);
+        let result = match compare.relation {
+            Relation::Equal => CompareResult::Equal,
+            Relation::NotEqual => CompareResult::NotEqual,
+            Relation::Less => CompareResult::Less,
+            Relation::Greater => CompareResult::Greater,
+        };
+        let (target, operand) = match compare.operand.clone() {
+            Operand::Value(value) => (CompareTarget::Value, TargetUnion::Value(value.into())),
+            Operand::Version(version) => (CompareTarget::Version, TargetUnion::Version(version)),
+            Operand::CreateRevision(revision) => {
+                (CompareTarget::Create, TargetUnion::CreateRevision(revision))
+            }
+            Operand::ModRevision(revision) => (CompareTarget::Mod, TargetUnion::ModRevision(revision)),
+        };
+        pb::Compare {
+            result: result.into(),
+            target: target.into(),
+            key,
+            range_end,
+            target_union: Some(operand),
+        }
+    }
+
+    fn span(&self, span: &Span) -> (Bytes, Bytes) {
+        (self.key(&span.start), if span.single_key().is_some() { Bytes::new() } else { self.key(&span.end) })
+    }
+
+    fn key(&self, key: &str) -> Bytes {
+        let rank = self.fences.partition_point(|fence| fence.as_str() <= key);
+        [&[(rank * 255 / (self.fences.len() + 1)) as u8], key.as_bytes()].concat().into()
+    }
+
+    fn answer(&self, told: Told) -> Option<Answer> {
+        let entries = |kvs: Vec<_>| kvs.into_iter().map(|kv| self.entry(kv)).collect();
+        match told {
+            Told::ResponseRange(range) => Some(Answer::Read(Page {
+                entries: entries(range.kvs),
+                more: range.more,
+                count: range.count.try_into().ok()?,
+            })),
+            Told::ResponsePut(put) => Some(Answer::Put { previous: put.prev_kv.map(|kv| self.entry(kv)) }),
+            Told::ResponseDeleteRange(delete) => Some(Answer::Delete {
+                count: delete.deleted.try_into().ok()?,
+                previous: entries(delete.prev_kvs),
+            }),
+            Told::ResponseTxn(_) => None,
+        }
+    }
+
+    fn entry(&self, kv: pb::KeyValue) -> Entry {
+        let name = String::from_utf8_lossy(kv.key.get(1..).unwrap_or_default());
+        Entry {
+            key: if self.key(&name) == kv.key { name.into_owned() } else { format!("{:?}", kv.key) },
+            value: String::from_utf8_lossy(&kv.value).into_owned(),
+            version: kv.version,
+            create_revision: kv.create_revision,
+            mod_revision: kv.mod_revision,
+        }
+    }
+}
+
+fn with_deadline<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.set_timeout(DEADLINE);
+    request
+}

@@ -1,0 +1,186 @@
+//! The node processes under test, and what can be done to them.
+
+mod node;
+mod status;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rustix::process::Signal;
+use tokio::time::{Instant, sleep};
+
+use crate::args::Args;
+pub use node::Node;
+use status::{Browser, Status};
+
+pub const SITES: usize = 3;
+const POLL: Duration = Duration::from_millis(250);
+/// A ring must look whole for this long, since news of a fault takes a moment to reach its status.
+const STEADY: Duration = Duration::from_secs(1);
+
+/// The client addresses of the nodes that have a process, however unwell.
+pub type Endpoints = Arc<Mutex<Vec<SocketAddr>>>;
+
+/// A node's place in [`Ring::nodes`]. Nodes that are gone keep theirs.
+pub type Id = usize;
+
+pub struct Ring<'a> {
+    args: &'a Args,
+    folder: &'a Path,
+    rng: SmallRng,
+    browser: Browser,
+    pub nodes: Vec<Node>,
+    pub endpoints: Endpoints,
+    /// The last counters seen of each run of each node.
+    events: BTreeMap<(u16, usize), Vec<(String, u64)>>,
+}
+
+impl<'a> Ring<'a> {
+    pub fn new(args: &'a Args, seed: u64, folder: &'a Path) -> Result<Self> {
+        let (rng, browser) = (SmallRng::seed_from_u64(seed), Browser::new()?);
+        Ok(Self {
+            args,
+            folder,
+            rng,
+            browser,
+            nodes: Vec::new(),
+            endpoints: Endpoints::default(),
+            events: BTreeMap::new(),
+        })
+    }
+
+    pub fn running(&self) -> Vec<Id> {
+        (0..self.nodes.len()).filter(|id| self.nodes[*id].is_running()).collect()
+    }
+
+    /// Starts a new node with an empty disk. The first one founds the ring.
+    pub fn add(&mut self, site: usize) -> Result<()> {
+        let number = u16::try_from(self.nodes.len() + 1).context("the drill has run out of addresses")?;
+        self.nodes.push(Node::new(number, site, self.folder));
+        self.start(&[self.nodes.len() - 1])
+    }
+
+    pub fn start(&mut self, ids: &[Id]) -> Result<()> {
+        let members: BTreeSet<_> = self.running().into_iter().chain(ids.iter().copied()).collect();
+        for &id in ids {
+            // The oldest are the likeliest to be in the ring already.
+            let peers: Vec<_> = members
+                .iter()
+                .filter(|other| **other != id)
+                .take(5)
+                .map(|other| self.nodes[*other].peer.to_string())
+                .collect();
+            let entry = if peers.is_empty() {
+                vec!["--found".to_owned(), format!("--replicas={}", self.args.replicas)]
+            } else {
+                vec![format!("--join={}", peers.join(","))]
+            };
+            let spread = i64::from(self.args.clock_spread_ms);
+            let offset = self.rng.random_range(0..=spread) - spread / 2;
+            let flaws = vec![
+                format!("--suspect-rate={}", self.args.suspect_rate),
+                format!("--clock-offset-ms={offset}"),
+            ];
+            self.nodes[id].start(&[entry, flaws].concat())?;
+        }
+        self.publish_endpoints();
+        Ok(())
+    }
+
+    pub fn signal(&self, ids: &[Id], signal: Signal) -> Result<()> {
+        ids.iter().try_for_each(|id| self.nodes[*id].signal(signal))
+    }
+
+    /// `kill -9`, of all at once.
+    pub async fn kill(&mut self, ids: &[Id]) -> Result<()> {
+        self.ensure_none_crashed()?;
+        self.signal(ids, Signal::KILL)?;
+        for &id in ids {
+            self.nodes[id].kill().await?;
+        }
+        self.publish_endpoints();
+        Ok(())
+    }
+
+    /// Asks a node to stop, and waits until it has. After SIGTERM it must report success.
+    pub async fn stop(&mut self, id: Id, signal: Signal) -> Result<()> {
+        self.signal(&[id], signal)?;
+        let deadline = Instant::now() + self.args.patience;
+        let status = loop {
+            self.count_events(&[id]).await;
+            if let Some(status) = self.nodes[id].reap()? {
+                break status;
+            }
+            ensure!(Instant::now() < deadline, "{} did not stop", self.nodes[id]);
+            sleep(POLL).await;
+        };
+        self.publish_endpoints();
+        ensure!(status.success() || signal != Signal::TERM, "{} left with {status}", self.nodes[id]);
+        Ok(())
+    }
+
+    /// Waits until every node is healthy and every segment has all its members caught up.
+    pub async fn await_whole(&mut self) -> Result<()> {
+        let deadline = Instant::now() + self.args.patience;
+        let mut whole_since = None;
+        loop {
+            self.ensure_none_crashed()?;
+            match self.ensure_whole().await {
+                Ok(()) if whole_since.get_or_insert_with(Instant::now).elapsed() >= STEADY => return Ok(()),
+                Ok(()) => {}
+                Err(_) if Instant::now() < deadline => whole_since = None,
+                Err(flaw) => return Err(flaw.context("the ring did not become whole")),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    pub fn ensure_none_crashed(&mut self) -> Result<()> {
+        for node in &mut self.nodes {
+            if let Some(status) = node.reap()? {
+                bail!("{node} ended by itself, with {status}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the nodes' counters, which a restart would lose.
+    pub async fn count_events(&mut self, ids: &[Id]) {
+        let nodes = ids.iter().map(|id| &self.nodes[*id]);
+        let pages = join_all(nodes.clone().map(|node| self.browser.events(node.client))).await;
+        self.events.extend(
+            nodes.zip(pages).filter_map(|(node, events)| Some(((node.number, node.runs), events.ok()?))),
+        );
+    }
+
+    /// Ends every process, and returns the sums of their counters.
+    pub async fn shut_down(mut self) -> Result<BTreeMap<String, u64>> {
+        self.count_events(&self.running()).await;
+        try_join_all(self.nodes.iter_mut().map(Node::kill)).await?;
+        let mut sums = BTreeMap::new();
+        for (event, count) in self.events.into_values().flatten() {
+            *sums.entry(event).or_default() += count;
+        }
+        Ok(sums)
+    }
+
+    async fn ensure_whole(&self) -> Result<()> {
+        let running: BTreeSet<_> = self.endpoints.lock().iter().copied().collect();
+        try_join_all(running.iter().map(|node| self.browser.ensure_healthy(*node))).await?;
+        let witness = *running.iter().choose(&mut rand::rng()).context("no node is running")?;
+        Status::ask(witness).await?.ensure_whole(&running, self.args.replicas)
+    }
+
+    fn publish_endpoints(&self) {
+        *self.endpoints.lock() = self.running().into_iter().map(|id| self.nodes[id].client).collect();
+    }
+}

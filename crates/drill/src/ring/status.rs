@@ -1,0 +1,88 @@
+//! What the ring says of itself, through `torc status`, `/health` and `/metrics`.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::process::Command;
+use tokio::time::timeout;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize)]
+pub struct Status {
+    nodes: Vec<Listed>,
+    segments: Vec<Segment>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    client: SocketAddr,
+}
+
+#[derive(Deserialize)]
+struct Segment {
+    start: Value,
+    end: Value,
+    members: BTreeSet<SocketAddr>,
+}
+
+impl Status {
+    pub async fn ask(endpoint: SocketAddr) -> Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["status", "--json", "--endpoint", &endpoint.to_string()]).kill_on_drop(true);
+        let output = timeout(STATUS_TIMEOUT, command.output()).await.context("torc status hangs")??;
+        ensure!(
+            output.status.success(),
+            "torc status failed: {}",
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
+        serde_json::from_slice(&output.stdout).context("torc status printed no status")
+    }
+
+    /// Fails unless the `running` nodes are one ring, in which each segment has all its members caught up.
+    pub fn ensure_whole(&self, running: &BTreeSet<SocketAddr>, replicas: usize) -> Result<()> {
+        let listed = self.nodes.iter().map(|node| node.client).collect();
+        let missing: Vec<_> = running.difference(&listed).collect();
+        ensure!(missing.is_empty(), "the ring lacks {missing:?}");
+        let adjoin = self.segments.windows(2).all(|pair| pair[0].end == pair[1].start);
+        ensure!(adjoin && !self.segments.is_empty(), "the segments leave a gap");
+        for Segment { start, members, .. } in &self.segments {
+            let caught_up = members.intersection(running).count();
+            ensure!(caught_up >= replicas, "the segment from {start} has {caught_up} of {replicas} members");
+        }
+        Ok(())
+    }
+}
+
+/// Fetches the pages on the nodes' client ports.
+pub struct Browser(reqwest::Client);
+
+impl Browser {
+    pub fn new() -> Result<Self> {
+        Ok(Self(
+            reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(PAGE_TIMEOUT).build()?,
+        ))
+    }
+
+    pub async fn ensure_healthy(&self, node: SocketAddr) -> Result<()> {
+        self.get(node, "health").await.map(drop).with_context(|| format!("{node} is not healthy"))
+    }
+
+    /// What the node has counted since it started.
+    pub async fn events(&self, node: SocketAddr) -> Result<Vec<(String, u64)>> {
+        let event = |line: &str| {
+            let (name, count) = line.strip_prefix("torc_events_total{event=\"")?.split_once("\"} ")?;
+            Some((name.to_owned(), count.trim().parse().ok()?))
+        };
+        Ok(self.get(node, "metrics").await?.lines().filter_map(event).collect())
+    }
+
+    async fn get(&self, node: SocketAddr, page: &str) -> reqwest::Result<String> {
+        self.0.get(format!("http://{node}/{page}")).send().await?.error_for_status()?.text().await
+    }
+}

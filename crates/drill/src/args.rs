@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     pub duration: Duration,
 
-    /// Decides the requests, the faults and their victims, but not their timing [default: random]
+    /// Decides the mix of requests, the faults and their victims, but not their timing [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
 
@@ -47,7 +47,7 @@ pub struct Args {
     #[arg(long, default_value_t = 24, value_parser = between(1, 1000))]
     pub clients: usize,
 
-    /// The most operations a second, from all clients together. Each takes about 1 KB of memory until the end
+    /// The most operations a second, from all clients together. All are kept in memory until the end
     #[arg(long, default_value_t = 500, value_parser = between(1, 1_000_000))]
     pub rate: usize,
 

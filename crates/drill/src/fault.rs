@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::coordinator;
@@ -101,17 +101,17 @@ impl Drill<'_> {
                 self.ring.start(victims)
             }
             Fault::Restart => {
-                self.stop(victims, Signal::INT).await?;
+                self.stop(victims, Signal::SIGINT).await?;
                 sleep(outage).await;
                 self.ring.start(victims)
             }
             Fault::Pause => {
-                self.ring.signal(victims, Signal::STOP)?;
+                self.ring.signal(victims, Signal::SIGSTOP)?;
                 sleep(outage).await;
-                self.ring.signal(victims, Signal::CONT)
+                self.ring.signal(victims, Signal::SIGCONT)
             }
             Fault::Leave => {
-                self.stop(victims, Signal::TERM).await?;
+                self.stop(victims, Signal::SIGTERM).await?;
                 self.wipe(victims)?;
                 sleep(outage).await;
                 self.add_successors(victims)
@@ -119,7 +119,7 @@ impl Drill<'_> {
             Fault::Join => {
                 self.add_successors(victims)?;
                 self.recover().await?;
-                self.stop(victims, Signal::TERM).await?;
+                self.stop(victims, Signal::SIGTERM).await?;
                 self.wipe(victims)
             }
             Fault::Replace => {

@@ -70,7 +70,7 @@ fn drop_packets(from: &[SocketAddr], to: &[SocketAddr], port_field: &str) -> Res
 
 fn unshare() -> Command {
     let mut command = Command::new("unshare");
-    command.arg("--net").args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+    command.arg("--net").args((!nix::unistd::geteuid().is_root()).then_some("--map-root-user"));
     command
 }
 

@@ -26,6 +26,8 @@ enum Command {
     Recover(recover::Args),
     /// Offer the Tallgrass workload to a ring, or to etcd, and check its answers
     Bench(torc_bench::Args),
+    /// Run a ring under load and faults, and check every answer against the promises
+    Drill(torc_drill::Args),
 }
 
 fn main() -> ExitCode {
@@ -42,6 +44,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(args) => block_on(status::run(args))?,
         Command::Recover(args) => block_on(recover::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
+        Command::Drill(args) => return torc_drill::run(args),
     }
     Ok(ExitCode::SUCCESS)
 }

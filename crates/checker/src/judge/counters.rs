@@ -16,13 +16,20 @@ pub fn check(timelines: &mut Timelines) -> Verdict {
             match (version.value, version.counters) {
                 (None, _) => {}
                 (Some(_), Some(counters)) => reconcile(timeline, anchor, index, counters)?,
-                (Some(_), None) if timeline.possible_writes.is_empty() => {
-                    let fresh = Counters { version: 0, create_revision: version.revision };
-                    count_on(timeline, timeline.versions[anchor].counters.unwrap_or(fresh), index, index);
-                }
                 (Some(_), None) => continue,
             }
             anchor = index;
+        }
+        // Nobody saw the last puts, but a compare may have.
+        if let Some(next) = timeline.versions.get(anchor + 1).filter(|_| timeline.possible_writes.is_empty())
+        {
+            let fresh = Counters { version: 0, create_revision: next.revision };
+            count_on(
+                timeline,
+                timeline.versions[anchor].counters.unwrap_or(fresh),
+                anchor + 1,
+                timeline.versions.len() - 1,
+            );
         }
     }
     Ok(())

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
+use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use crate::args::Args;
@@ -103,7 +103,7 @@ impl<'a> Ring<'a> {
     /// `kill -9`, of all at once.
     pub async fn kill(&mut self, ids: &[Id]) -> Result<()> {
         self.ensure_none_crashed()?;
-        self.signal(ids, Signal::KILL)?;
+        self.signal(ids, Signal::SIGKILL)?;
         for &id in ids {
             self.nodes[id].kill().await?;
         }
@@ -124,7 +124,7 @@ impl<'a> Ring<'a> {
             sleep(POLL).await;
         };
         self.publish_endpoints();
-        ensure!(status.success() || signal != Signal::TERM, "{} left with {status}", self.nodes[id]);
+        ensure!(status.success() || signal != Signal::SIGTERM, "{} left with {status}", self.nodes[id]);
         Ok(())
     }
 

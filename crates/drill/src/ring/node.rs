@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio::process::{Child, Command};
 
 pub struct Node {
@@ -63,8 +64,8 @@ impl Node {
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        let pid = self.process.as_ref().and_then(Child::id).and_then(|id| Pid::from_raw(id.try_into().ok()?));
-        Ok(kill_process(pid.with_context(|| format!("{self} is not running"))?, signal)?)
+        let pid = self.process.as_ref().and_then(Child::id).map(|id| Pid::from_raw(id.cast_signed()));
+        Ok(kill(pid.with_context(|| format!("{self} is not running"))?, signal)?)
     }
 
     /// How the process ended, if it has done so since the last call.

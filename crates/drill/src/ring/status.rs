@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use serde_json::Value;
 use tokio::process::Command;
 use tokio::time::timeout;
 
@@ -26,8 +25,8 @@ struct Listed {
 
 #[derive(Deserialize)]
 struct Segment {
-    start: Value,
-    end: Value,
+    start: String,
+    end: String,
     members: BTreeSet<SocketAddr>,
 }
 
@@ -49,11 +48,16 @@ impl Status {
         let listed = self.nodes.iter().map(|node| node.client).collect();
         let missing: Vec<_> = running.difference(&listed).collect();
         ensure!(missing.is_empty(), "the ring lacks {missing:?}");
-        let adjoin = self.segments.windows(2).all(|pair| pair[0].end == pair[1].start);
+        // The last one's open end is written like the first one's start.
+        let successors = self.segments.iter().cycle().skip(1);
+        let adjoin = self.segments.iter().zip(successors).all(|(segment, next)| segment.end == next.start);
         ensure!(adjoin && !self.segments.is_empty(), "the segments leave a gap");
         for Segment { start, members, .. } in &self.segments {
             let caught_up = members.intersection(running).count();
-            ensure!(caught_up >= replicas, "the segment from {start} has {caught_up} of {replicas} members");
+            ensure!(
+                caught_up >= replicas,
+                "the segment from {start:?} has {caught_up} of {replicas} members"
+            );
         }
         Ok(())
     }

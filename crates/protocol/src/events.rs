@@ -9,6 +9,40 @@ pub enum Event {
     RequestRefused,
     Committed,
     Aborted,
+    /// A commit met a replica that had moved on to a newer view.
+    CommitStraddledHandoff,
+    /// An undecided transaction was carried to a newcomer.
+    IntentInherited,
+    CommitRecovered,
+    IntentExpired,
+    SnapshotQuiet,
+    SnapshotFenced,
+    FenceDropped,
+    PrepareDeferred,
+    ValueRefetched,
+    Hedged,
+    LookupAnswered,
+    LookupHops,
+    Suspected,
+    ViewChosen,
+    /// A proposer found that another node had claimed the same change of view first.
+    RivalClaim,
+    SegmentSplit,
+    SegmentsJoined,
+    SeatRepaired,
+    SeatMoved,
+    /// This node learned that it had been replaced while it was running.
+    EvictedAlive,
+    MergedFromMajority,
+    MergedFromRollCall,
+    RecoveredByOperator,
+    /// A disk was too stale to be a head start.
+    CopiedInFull,
+    BytesCopied,
+    VersionsLevelled,
+    VersionsCollected,
+    TombstonesCollected,
+    DecisionsForgotten,
 }
 
 #[derive(Clone, Debug)]

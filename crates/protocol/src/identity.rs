@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 macro_rules! random_id {
     ($(#[$doc:meta])* $name:ident) => {
@@ -37,11 +38,25 @@ random_id! {
     Tenure
 }
 
+impl Tenure {
+    /// The tenure in a joined segment, which only a node that had both halves' can claim.
+    pub(crate) fn joined(left: Tenure, right: Tenure) -> Tenure {
+        Tenure(xxh3_64_with_seed(&right.0.to_le_bytes(), left.0))
+    }
+}
+
 /// A node, and where to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {
     pub id: NodeId,
     pub address: SocketAddr,
+}
+
+/// One run of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sender {
+    pub peer: Peer,
+    pub incarnation: Incarnation,
 }
 
 /// What a node shares its fate with.

@@ -1,5 +1,7 @@
 //! Keys are byte strings in lexicographic order. Nothing is ever hashed.
 
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Bound;
 
@@ -81,6 +83,35 @@ impl KeyRange {
         KeyRange { start: (&self.start).max(&other.start).clone(), end: (&self.end).min(&other.end).clone() }
     }
 
+    /// What is left of this range below and above `other`, which overlaps it.
+    pub fn without(&self, other: &KeyRange) -> impl Iterator<Item = KeyRange> + use<> {
+        let below = KeyRange::new(self.start.clone(), other.start.clone());
+        let above = other.end.key().map(|end| KeyRange { start: end.clone(), end: self.end.clone() });
+        [Some(below), above].into_iter().flatten().filter(|rest| !rest.is_empty())
+    }
+
+    /// The smallest range that covers both.
+    pub fn hull(&self, other: &KeyRange) -> KeyRange {
+        KeyRange { start: (&self.start).min(&other.start).clone(), end: (&self.end).max(&other.end).clone() }
+    }
+
+    /// Cuts the range into the part that a walk has covered once it has visited `key`, and the rest.
+    pub fn split_after(&self, key: &Key, direction: Direction) -> (KeyRange, KeyRange) {
+        let at = |border: Key| {
+            (
+                KeyRange::new(self.start.clone(), border.clone()),
+                KeyRange { start: border, end: self.end.clone() },
+            )
+        };
+        match direction {
+            Direction::Ascending => at(successor(key)),
+            Direction::Descending => {
+                let (below, above) = at(key.clone());
+                (above, below)
+            }
+        }
+    }
+
     /// For `BTreeMap::range`, which panics if the end lies below the start.
     pub fn bounds(&self) -> (Bound<&Key>, Bound<&Key>) {
         let end = self.end.key().map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(&self.start)));
@@ -102,4 +133,87 @@ impl fmt::Debug for KeyRange {
 pub enum Direction {
     Ascending,
     Descending,
+}
+
+impl Direction {
+    /// Which of two keys a walk in this direction meets first.
+    pub fn order(self, a: &[u8], b: &[u8]) -> Ordering {
+        match self {
+            Direction::Ascending => a.cmp(b),
+            Direction::Descending => b.cmp(a),
+        }
+    }
+}
+
+/// Something that covers a range of keys.
+pub(crate) trait Ranged: Clone {
+    fn range(&self) -> &KeyRange;
+    fn set_range(&mut self, range: KeyRange);
+}
+
+/// Items whose ranges do not overlap, in key order.
+#[derive(Debug)]
+pub(crate) struct RangeMap<T>(BTreeMap<Key, T>);
+
+impl<T> Default for RangeMap<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T: Ranged> RangeMap<T> {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.0.values()
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&T> {
+        self.0
+            .range::<Key, _>(..=key)
+            .next_back()
+            .map(|(_, item)| item)
+            .filter(|item| item.range().end.is_above(key))
+    }
+
+    /// The item that holds the keys just below `key`.
+    pub fn below(&self, key: &Key) -> Option<&T> {
+        let (_, item) = self.0.range::<Key, _>(..key).next_back()?;
+        item.range().end.key().is_none_or(|end| end >= key).then_some(item)
+    }
+
+    pub fn get_mut(&mut self, key: &Key) -> Option<&mut T> {
+        let (_, item) = self.0.range_mut::<Key, _>(..=key).next_back()?;
+        item.range().end.is_above(key).then_some(item)
+    }
+
+    pub fn overlapping<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a T> {
+        let first = self.get(&range.start).map_or(&range.start, |item| &item.range().start);
+        self.0.range::<Key, _>(first..).map(|(_, item)| item).take_while(|item| item.range().overlaps(range))
+    }
+
+    /// Removes and returns what lies in `range`. Items that stick out are cut, and the rest stays.
+    pub fn carve(&mut self, range: &KeyRange) -> Vec<T> {
+        let starts: Vec<Key> = self.overlapping(range).map(|item| item.range().start.clone()).collect();
+        let mut carved = Vec::new();
+        for start in starts {
+            let Some(mut item) = self.0.remove(&start) else { continue };
+            for rest in item.range().without(range) {
+                let mut remainder = item.clone();
+                remainder.set_range(rest);
+                self.insert(remainder);
+            }
+            item.set_range(item.range().intersect(range));
+            carved.push(item);
+        }
+        carved
+    }
+
+    /// The item's range must be free.
+    pub fn insert(&mut self, item: T) {
+        debug_assert!(self.overlapping(item.range()).next().is_none());
+        self.0.insert(item.range().start.clone(), item);
+    }
 }

@@ -1,14 +1,215 @@
 //! Everything that nodes say to each other.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
+
+use crate::commit::{Decision, Prepare, Promise, Vote, Votes};
+use crate::identity::{Charter, NodeId, Sender};
+use crate::keys::{Key, KeyRange};
+use crate::replica::{FenceId, FenceToken, Objection, Query, Readout, Row, TxnId};
+use crate::ring::{Card, Lookup, Probe, ProbeReply};
+use crate::runtime::{Ballot, CallId};
+use crate::segment::{SegmentRef, Standing, View};
+use crate::time::Timestamp;
+use crate::upkeep::{Chunk, Invitation, LedgerCursor, LedgerPage, PullCursor, Survey, ViewPromise};
 
 /// The messages for one peer from one turn of a node. It may be lost, doubled or overtaken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Packet {}
+pub struct Packet {
+    /// Unknown to a node that has never reached its ring.
+    pub(crate) charter: Option<Charter>,
+    pub(crate) from: Sender,
+    /// Unknown when knocking at a seed. Otherwise a new node at an old address must ignore the packet.
+    pub(crate) to: Option<NodeId>,
+    pub(crate) clock: Timestamp,
+    pub(crate) messages: Vec<Message>,
+}
 
 impl Packet {
     /// The names of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = &'static str> {
-        std::iter::empty()
+        self.messages.iter().map(|message| match message {
+            Message::Request { request, .. } => request.into(),
+            Message::Reply { reply, .. } => reply.into(),
+            other => other.into(),
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
+pub(crate) enum Message {
+    Request {
+        call: CallId,
+        segment: SegmentRef,
+        request: Request,
+    },
+    Reply {
+        call: CallId,
+        reply: Reply,
+    },
+
+    /// From a participant straight to a manager.
+    Vote(Vote),
+    /// To the managers: every segment has what it needs, so the docket can be closed.
+    Finished {
+        id: TxnId,
+        home: Key,
+        decision: Decision,
+    },
+
+    Probe(Probe),
+    ProbeReply(ProbeReply),
+    ForeignRing,
+    Lookup(Lookup),
+    /// Travels to the ring owner of a seat that a stand-in holds, so that lookups still find it.
+    Announce {
+        view: Arc<View>,
+        arc: u8,
+        hops: u8,
+    },
+    Views(Vec<Arc<View>>),
+
+    Standings(Vec<Standing>),
+    Invite(Invitation),
+    Decline(Arc<Card>),
+}
+
+/// Asked of the members of one view, and served only in that view's epoch.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
+pub(crate) enum Request {
+    /// `since` is the replica's own clock as the reader last heard it, before the read began.
+    Read {
+        query: Arc<Query>,
+        since: Timestamp,
+        with_values: bool,
+    },
+    /// Asks one member for a snapshot, which it shares among all who are waiting for one.
+    Establish {
+        ranges: Vec<KeyRange>,
+    },
+    Fence {
+        id: FenceId,
+        ranges: Vec<KeyRange>,
+        patience: Duration,
+    },
+    Settle {
+        ranges: Vec<KeyRange>,
+        id: FenceId,
+        at: Timestamp,
+    },
+    Release {
+        id: FenceId,
+    },
+
+    Prepare(Arc<Prepare>),
+    /// `writes` follow only for a replica that has said it lacks them.
+    Decide {
+        id: TxnId,
+        scope: KeyRange,
+        decision: Decision,
+        writes: Option<Vec<Row>>,
+    },
+    PromiseVotes {
+        id: TxnId,
+        ballot: Ballot,
+    },
+    AcceptVotes {
+        id: TxnId,
+        ballot: Ballot,
+        votes: Votes,
+    },
+
+    PromiseView {
+        ballot: Ballot,
+    },
+    AcceptView {
+        ballot: Ballot,
+        next: Vec<Arc<View>>,
+    },
+    Survey,
+    Ledger(LedgerCursor),
+    Pull(PullCursor),
+}
+
+impl Request {
+    /// The others are about views and disks, and their replies say how far they can be trusted.
+    pub fn needs_voter(&self) -> bool {
+        use Request::*;
+        !matches!(self, PromiseView { .. } | AcceptView { .. } | Survey | Ledger(_) | Pull(_))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
+pub(crate) enum Reply {
+    /// The request's epoch is over; here is a later view.
+    Moved(Arc<View>),
+    /// The member has not heard of the request's epoch.
+    Behind,
+    /// The member is in that epoch, but cannot vouch for an answer.
+    NotServing,
+
+    Readout(Readout),
+    /// The range was written to since the read began. Ask again at `highest` or above.
+    Disturbed {
+        highest: Timestamp,
+        busy: bool,
+    },
+    Collected,
+    Established(Timestamp),
+    Fenced {
+        token: FenceToken,
+        highest: Timestamp,
+    },
+    Settled,
+    Released(Option<FenceToken>),
+
+    Objection(Objection),
+    /// Phase 2b of ballot 0, for every instance that this manager has accepted so far.
+    Accepted(Votes),
+    Applied,
+    Missing,
+    Promised(Promise),
+    AcceptedVotes,
+    Closed(Decision),
+    Forgotten,
+
+    PromisedView(ViewPromise),
+    AcceptedView {
+        voter: bool,
+    },
+    Outbid(Ballot),
+    Surveyed(Survey),
+    LedgerPage(LedgerPage),
+    Chunk(Chunk),
+    /// The journal no longer reaches back to where the pull began.
+    Truncated,
+}
+
+impl Message {
+    /// Roughly the bytes of payload, to keep packets from growing without bound.
+    pub fn weight(&self) -> usize {
+        let payload = match self {
+            Message::Request { request: Request::Prepare(prepare), .. } => prepare.share.weight(),
+            Message::Request { request: Request::Decide { writes: Some(rows), .. }, .. } => Row::weigh(rows),
+            Message::Request { request: Request::Read { query, .. }, .. } => {
+                query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum()
+            }
+            Message::Reply { reply: Reply::Readout(readout), .. } => {
+                readout.pages.iter().map(|page| Row::weigh(&page.rows)).sum()
+            }
+            Message::Reply { reply: Reply::Chunk(chunk), .. } => Row::weigh(&chunk.rows),
+            Message::Reply { reply: Reply::LedgerPage(page), .. } => {
+                page.intents.iter().map(|intent| intent.share.weight()).sum()
+            }
+            _ => 0,
+        };
+        payload + 256
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Message::Reply { reply: Reply::Chunk(chunk), .. } if !chunk.rows.is_empty())
     }
 }

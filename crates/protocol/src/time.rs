@@ -38,8 +38,12 @@ impl Sub<Duration> for Timestamp {
 }
 
 /// Microseconds on the driver's monotonic clock, from any origin.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Instant(pub u64);
+
+impl Instant {
+    pub const NEVER: Instant = Instant(u64::MAX);
+}
 
 impl Add<Duration> for Instant {
     type Output = Instant;

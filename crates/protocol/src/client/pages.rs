@@ -1,0 +1,57 @@
+//! Merges a majority's pages of one slice into what is true of it.
+
+use crate::config::Bug;
+use crate::keys::Key;
+use crate::replica::{Page, Row, Slice};
+use crate::runtime::Context;
+use crate::time::Timestamp;
+
+/// One replica's page, with what its reply said about all its pages.
+pub(super) struct Testimony {
+    pub page: Page,
+    pub with_values: bool,
+    pub swept: Timestamp,
+}
+
+/// The newest version of each key, as far as every page is complete.
+/// Gives nothing if a value is wanted and its newest version came without it.
+pub(super) fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option<Page> {
+    let order = |a: &Key, b: &Key| slice.direction.order(a, b);
+    let cuts = testimonies.iter().filter_map(|testimony| testimony.page.cut.clone());
+    let cut = if cx.planted(Bug::PageWithoutCut) { cuts.max_by(order) } else { cuts.min_by(order) };
+    for testimony in &mut testimonies {
+        let rows = &mut testimony.page.rows;
+        rows.truncate(
+            rows.partition_point(|row| cut.as_ref().is_none_or(|cut| order(&row.key, cut).is_le())),
+        );
+    }
+    testimonies.sort_by_key(|testimony| !testimony.with_values);
+    let (first, others) = testimonies.split_first_mut()?;
+    let same = |a: &Row, b: &Row| a.version == b.version && a.key == b.key;
+    let agrees = |other: &Testimony| {
+        other.page.rows.len() == first.page.rows.len()
+            && other.page.rows.iter().zip(&first.page.rows).all(|(a, b)| same(a, b))
+    };
+    if first.with_values && others.iter().all(agrees) {
+        return Some(Page { rows: std::mem::take(&mut first.page.rows), cut });
+    }
+
+    let mut rows: Vec<(&Row, bool)> = testimonies
+        .iter()
+        .flat_map(|testimony| testimony.page.rows.iter().map(|row| (row, testimony.with_values)))
+        .collect();
+    rows.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
+    rows.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
+    // One reply may come from before a deletion reached that replica, and another from after the
+    // tombstone was swept.
+    rows.retain(|(row, _)| {
+        let lacks_it = |testimony: &Testimony| {
+            testimony.page.rows.binary_search_by(|other| order(&other.key, &row.key)).is_err()
+        };
+        !testimonies.iter().any(|testimony| row.version.at <= testimony.swept && lacks_it(testimony))
+    });
+    let usable = |&(row, with_value): &(&Row, bool)| {
+        (with_value || !slice.values || !row.version.is_live()).then(|| row.clone())
+    };
+    Some(Page { rows: rows.iter().map(usable).collect::<Option<_>>()?, cut })
+}

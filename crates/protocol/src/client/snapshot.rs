@@ -1,0 +1,226 @@
+//! Establishes snapshots of busy ranges with fences, one at a time, each shared by all the readers
+//! who asked before it began.
+//!
+//! 1. Fence a majority of each segment. The timestamp is the highest that any of them has applied
+//!    or has pending, so it covers every write that has taken effect.
+//! 2. Have those same replicas mark it, and wait for the writers at or below it.
+//! 3. Release, and learn whether the fences held all along. If so, there was an instant at which
+//!    every write up to the timestamp had taken effect, and no later one could have.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use crate::config::Bug;
+use crate::events::Event;
+use crate::identity::Peer;
+use crate::keys::{Key, KeyRange};
+use crate::message::{Reply, Request};
+use crate::replica::{FenceId, FenceToken};
+use crate::runtime::{Call, Caller, Context};
+use crate::segment::{Epoch, View};
+use crate::time::{Instant, Timestamp};
+
+const MAX_READERS: usize = 1 << 14;
+/// A reader who is still there has asked again by then.
+const READER_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+struct Reader {
+    caller: Caller,
+    ranges: Vec<KeyRange>,
+    since: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Round {
+    Fence,
+    Settle,
+    Release,
+}
+
+/// One segment's part in an attempt.
+#[derive(Debug)]
+struct Post {
+    id: FenceId,
+    key: Key,
+    ranges: Vec<KeyRange>,
+    guards: Vec<(Peer, FenceToken)>,
+    call: Call,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    round: Round,
+    posts: Vec<Post>,
+    at: Timestamp,
+    expires: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct SharedSnapshots {
+    /// The first `served` are those whom the running attempt is for.
+    readers: Vec<Reader>,
+    served: usize,
+    attempt: Option<Attempt>,
+    failures: u32,
+}
+
+impl SharedSnapshots {
+    pub fn enlist(&mut self, now: Instant, caller: Caller, ranges: Vec<KeyRange>) {
+        if self.readers.len() < MAX_READERS {
+            self.readers.push(Reader { caller, ranges, since: now });
+        }
+    }
+
+    /// Ready when nobody is left waiting.
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
+        loop {
+            let Some(attempt) = &mut self.attempt else {
+                self.readers.retain(|reader| cx.now - reader.since < READER_PATIENCE);
+                if self.readers.is_empty() {
+                    return Poll::Ready(());
+                }
+                let patience = (cx.tuning.fence_patience + 4 * cx.detector.slow_round_trip())
+                    * (2 + self.failures.min(16))
+                    / 2;
+                self.attempt = Some(ready!(Attempt::begin(cx, &self.readers, patience)));
+                self.served = self.readers.len();
+                continue;
+            };
+            match ready!(attempt.advance(cx)) {
+                Some(at) => {
+                    self.failures = 0;
+                    cx.count(Event::SnapshotFenced);
+                    self.readers
+                        .drain(..self.served)
+                        .for_each(|reader| cx.reply(reader.caller, Reply::Established(at)));
+                }
+                None => {
+                    self.failures += 1;
+                    if attempt.round != Round::Release {
+                        attempt.next_round(cx, Round::Release);
+                    }
+                }
+            }
+            self.attempt = None;
+        }
+    }
+}
+
+impl Attempt {
+    fn begin(cx: &mut Context, readers: &[Reader], patience: Duration) -> Poll<Self> {
+        let mut ranges: Vec<KeyRange> = readers
+            .iter()
+            .flat_map(|reader| &reader.ranges)
+            .filter(|range| !range.is_empty())
+            .cloned()
+            .collect();
+        ranges.sort();
+        ranges.dedup_by(|next, range| {
+            let touches = range.overlaps(next);
+            if touches {
+                *range = range.hull(next);
+            }
+            touches
+        });
+        let mut by_view: BTreeMap<(Key, Epoch), (Arc<View>, Vec<KeyRange>)> = BTreeMap::new();
+        for tiling in ranges.iter().map(|range| cx.tile(range)).collect::<Vec<_>>() {
+            for tile in ready!(tiling) {
+                let name = (tile.view.range.start.clone(), tile.view.epoch);
+                by_view.entry(name).or_insert_with(|| (tile.view, Vec::new())).1.push(tile.range);
+            }
+        }
+        let post = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
+            let (id, key) = (FenceId(cx.rng.u64(..)), ranges[0].start.clone());
+            let members = cx.detector.nearest_first(cx.now, cx.me.peer, &view, 0);
+            let targets = members
+                .iter()
+                .map(|member| (member.peer, Request::Fence { id, ranges: ranges.clone(), patience }));
+            let call = Call::hedged(cx, &view, &key, targets, view.majority());
+            Post { id, key, ranges, guards: Vec::new(), call }
+        };
+        let posts = by_view.into_values().map(post).collect();
+        Poll::Ready(Self {
+            round: Round::Fence,
+            posts,
+            at: super::reading::recent(cx),
+            expires: cx.now + patience,
+        })
+    }
+
+    fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
+        loop {
+            let mut complete = true;
+            for Post { call, guards, .. } in &mut self.posts {
+                let is_superseded = call.poll(cx).is_err();
+                let answer_of =
+                    |guard: &Peer| call.answers().find(|answered| answered.from.peer.id == guard.id);
+                let mut silent =
+                    guards.iter().map(|(guard, _)| guard).filter(|guard| answer_of(guard).is_none());
+                complete &=
+                    call.answers().count() >= call.view().majority() && silent.clone().next().is_none();
+                // After the fences have lapsed, wait on while the guards are alive. They are held up by
+                // an undecided writer, and new fences would only stop everyone else for as long.
+                let is_gone = |guard: &Peer| {
+                    cx.detector.is_doubtful(cx.now, guard.id) || call.heard_from().any(|peer| peer == *guard)
+                };
+                let is_hopeless = self.round != Round::Settle || silent.any(is_gone);
+                if is_superseded
+                    || (cx.reached(self.expires) && is_hopeless && !complete)
+                    || cx.reached(self.expires + READER_PATIENCE)
+                {
+                    return Poll::Ready(None);
+                }
+            }
+            if !complete {
+                return Poll::Pending;
+            }
+            match self.round {
+                Round::Fence => {
+                    for post in &mut self.posts {
+                        for answered in post.call.answers() {
+                            let Reply::Fenced { token, highest } = answered.reply else {
+                                return Poll::Ready(None);
+                            };
+                            post.guards.push((answered.from.peer, token));
+                            self.at = self.at.max(highest);
+                        }
+                    }
+                    self.next_round(cx, Round::Settle);
+                }
+                Round::Settle => self.next_round(cx, Round::Release),
+                Round::Release => {
+                    let unchecked =
+                        cx.planted(Bug::SkipFenceConfirmation) || cx.planted(Bug::ReadWithoutFence);
+                    return Poll::Ready((unchecked || self.posts.iter().all(Post::held)).then_some(self.at));
+                }
+            }
+        }
+    }
+
+    fn next_round(&mut self, cx: &mut Context, round: Round) {
+        self.round = round;
+        for Post { id, key, ranges, guards, call } in &mut self.posts {
+            let view = call.view().clone();
+            *call = if round == Round::Settle {
+                let settle = Request::Settle { id: *id, ranges: ranges.clone(), at: self.at };
+                Call::each(cx, &view, key, guards.iter().map(|&(guard, _)| (guard, settle.clone())))
+                    .patient(cx.tuning.fence_patience)
+            } else {
+                // Everyone, since a hedge may have set fences that were not needed.
+                Call::everyone(cx, &view, key, Request::Release { id: *id })
+            };
+        }
+    }
+}
+
+impl Post {
+    fn held(&self) -> bool {
+        self.guards.iter().all(|&(guard, token)| {
+            let mut answers = self.call.answers().filter(|answered| answered.from.peer.id == guard.id);
+            answers.any(|answered| matches!(answered.reply, Reply::Released(Some(shown)) if shown == token))
+        })
+    }
+}

@@ -1,0 +1,81 @@
+//! All that a node keeps on behalf of its segments, and the changes that touch several parts of it.
+
+use crate::commit::Manager;
+use crate::keys::{Key, KeyRange};
+use crate::replica::layout::Timeline;
+use crate::replica::{Replica, versions};
+use crate::runtime::Context;
+use crate::segment::{Contents, Holding, Holdings, Standing};
+use crate::store::Table;
+use crate::time::Timestamp;
+
+#[derive(Debug)]
+pub(crate) struct Local {
+    pub holdings: Holdings,
+    pub replica: Replica,
+    pub manager: Manager,
+}
+
+impl Local {
+    pub fn load(cx: &Context) -> Self {
+        let mut local =
+            Self { holdings: Holdings::load(cx), replica: Replica::load(cx), manager: Manager::load(cx) };
+        local.measure(cx, &KeyRange::ALL);
+        local
+    }
+
+    /// Estimates the size of the holdings in `range` afresh.
+    pub fn measure(&mut self, cx: &Context, range: &KeyRange) {
+        let kept = self.holdings.overlapping(range).filter(|holding| holding.contents != Contents::Nothing);
+        for key in kept.map(|holding| holding.range.start.clone()).collect::<Vec<_>>() {
+            if let Some(holding) = self.holdings.get_mut(&key) {
+                holding.bytes = versions::estimate_bytes(cx.disk.store(), &holding.range);
+            }
+        }
+    }
+
+    pub fn standing(&self, cx: &Context, holding: &Holding) -> Standing {
+        Standing {
+            segment: holding.segment(),
+            voting: holding.is_serving(cx.me),
+            complete: holding.is_complete(cx.me),
+            progress: holding.progress,
+            closed: self.replica.closed(&holding.range),
+            settled: self.manager.settled(&holding.range).min(self.replica.floor()),
+            latest: holding.latest,
+        }
+    }
+
+    /// An intent at or below the level has either been applied here or will never commit.
+    pub fn raise_level(&mut self, cx: &mut Context, key: &Key, level: Timestamp) {
+        let Some(holding) = self.holdings.get_mut(key) else { return };
+        if level > holding.progress.level {
+            holding.progress.level = level;
+            holding.save(cx);
+        }
+        let (range, level) = (holding.range.clone(), holding.progress.level);
+        self.replica.discard(cx, &mut self.holdings, &range, |intent| intent.id.at <= level);
+    }
+
+    pub fn raise_forgotten(&mut self, cx: &mut Context, key: &Key, forgotten: Timestamp) {
+        let Some(holding) = self.holdings.get_mut(key) else { return };
+        if forgotten > holding.progress.forgotten {
+            holding.progress.forgotten = forgotten;
+            holding.save(cx);
+        }
+        self.manager.discard(&holding.range, holding.progress.forgotten);
+    }
+
+    /// Deletes everything about a segment but the newest known view.
+    pub fn drop_contents(&mut self, cx: &mut Context, key: &Key) {
+        let Some(holding) = self.holdings.get_mut(key) else { return };
+        holding.disown(Contents::Nothing);
+        let range = holding.range.clone();
+        let mut batch = vec![holding.record()];
+        batch.extend(versions::clear(cx.disk.store(), &range));
+        batch.extend(Timeline::clear(cx.disk.store(), Table::Dockets, &range));
+        cx.disk.write(batch);
+        self.manager.discard(&range, Timestamp::MAX);
+        self.replica.discard(cx, &mut self.holdings, &range, |_| true);
+    }
+}

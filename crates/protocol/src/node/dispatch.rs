@@ -1,0 +1,209 @@
+//! Hands each message to the part of the node that it is for.
+
+use std::sync::Arc;
+
+use super::Node;
+use super::tasks::Task;
+use crate::client::SharedSnapshots;
+use crate::commit::{Decision, Prepare, Vote};
+use crate::events::Event;
+use crate::identity::Sender;
+use crate::keys::KeyRange;
+use crate::local::Local;
+use crate::message::{Message, Reply, Request};
+use crate::runtime::{Caller, Context};
+use crate::segment::{Contents, Origin, SegmentRef, View};
+use crate::upkeep;
+
+impl Node {
+    pub(super) fn dispatch(&mut self, from: Sender, message: Message) {
+        let Self { cx, local, ring, .. } = self;
+        match message {
+            Message::Request { call, segment, request } => {
+                self.serve(Caller { peer: from.peer, call }, &segment, request)
+            }
+            Message::Reply { call, reply } => {
+                if let Reply::Moved(view) = &reply {
+                    self.learn(view, false);
+                }
+                self.run(call.task, Some((call, from, reply)));
+            }
+            Message::Vote(vote) => on_vote(cx, local, &vote),
+            Message::Finished { id, home, decision } => {
+                if let Some(holding) =
+                    local.holdings.get_mut(&home).filter(|holding| holding.contents != Contents::Nothing)
+                {
+                    local.manager.close(cx, holding, id, &home, decision);
+                }
+            }
+
+            Message::Probe(probe) => ring.on_probe(cx, probe),
+            Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
+            Message::ForeignRing => {}
+            Message::Lookup(lookup) => {
+                let is_member =
+                    local.holdings.get(&lookup.target.key).is_some_and(|holding| holding.is_serving(cx.me));
+                ring.on_lookup(cx, lookup, is_member);
+            }
+            Message::Announce { view, arc, hops } => {
+                ring.announce(cx, view.clone(), arc, hops);
+                self.learn(&view, false);
+            }
+            Message::Views(views) => views.iter().for_each(|view| self.learn(view, false)),
+
+            Message::Standings(standings) => {
+                standings.into_iter().for_each(|standing| self.upkeep.on_standing(cx, local, from, standing));
+            }
+            Message::Invite(invitation) => {
+                self.learn(&invitation.view, true);
+                self.upkeep.on_invite(&mut self.cx, &self.local, &self.ring.card, from, invitation);
+                self.tasks.wake(self.upkeep_task);
+            }
+            Message::Decline(card) => {
+                self.upkeep.shun(cx, card.peer.id);
+                ring.learn(cx, [card]);
+            }
+        }
+    }
+
+    /// Every view, however it was come by, passes through here.
+    fn learn(&mut self, view: &Arc<View>, is_invited: bool) {
+        let Self { cx, local, .. } = self;
+        if !self.identity.charter.is_some_and(|charter| view.is_well_formed(charter.replicas)) {
+            return;
+        }
+        if cx.directory.learn(view) {
+            std::mem::take(&mut cx.directory.waiting).into_iter().for_each(|task| self.tasks.wake(task));
+        }
+        let me = cx.me.peer.id;
+        let mut held = local.holdings.overlapping(&view.range).peekable();
+        let concerns_us = is_invited || view.mentions(me) || held.peek().is_some();
+        let was_voting = held.any(|holding| holding.is_voter(cx.me));
+        drop(held);
+        if concerns_us && let Some(touched) = local.holdings.adopt(cx, view) {
+            let was_given_away =
+                |arc: usize| matches!(view.members[arc].origin, Origin::Relieves { evicted: false, .. });
+            if was_voting && view.arc_of(me).is_none() && !view.relievers_of(me).any(was_given_away) {
+                cx.count(Event::EvictedAlive);
+            }
+            local.measure(cx, &touched);
+            local.replica.on_view_change(cx, &mut local.holdings);
+            self.upkeep.on_view_change(cx, local, &mut self.ring, &touched);
+            self.tasks.wake(self.upkeep_task);
+        }
+    }
+
+    fn serve(&mut self, caller: Caller, segment: &SegmentRef, request: Request) {
+        let Self { cx, local: Local { holdings, replica, .. }, .. } = self;
+        let mut has_applied = false;
+        match &request {
+            // A decision is true in every epoch. Only the confirmation must come from this one.
+            Request::Decide { id, scope, decision, writes } => {
+                has_applied = replica.resolve(cx, holdings, *id, scope, *decision) || writes.is_some();
+                if *decision == Decision::Abort {
+                    return;
+                }
+                replica.apply_committed(cx, holdings, writes.as_deref().unwrap_or_default());
+            }
+            Request::Settle { id, at, .. } => {
+                replica.open_fence(*id, *at);
+                vote_on_freed(cx, &mut self.local);
+            }
+            _ => {}
+        }
+        let Self { cx, local: Local { holdings, replica, manager }, .. } = self;
+        let holding = match holdings.admit(cx, segment, request.needs_voter()) {
+            Ok(holding) => holding,
+            Err(reply) => return cx.reply(caller, reply),
+        };
+        let promise = match request {
+            Request::Read { query, since, with_values } => {
+                return replica.on_read(cx, holding, caller, query, since, with_values);
+            }
+            Request::Establish { ranges } => return self.enlist(caller, segment, ranges),
+            Request::Fence { id, ranges, patience } => {
+                let reply = replica.on_fence(cx, holding, id, ranges, patience);
+                return cx.reply(caller, reply);
+            }
+            Request::Settle { ranges, at, .. } => return replica.settle(cx, holding, caller, &ranges, at),
+            Request::Release { id } => {
+                cx.reply(caller, replica.on_release(id));
+                return vote_on_freed(cx, &mut self.local);
+            }
+
+            Request::Prepare(prepare) => {
+                if replica.receive_prepare(cx, holding, caller, &prepare) {
+                    vote_on(cx, &mut self.local, caller, segment, prepare);
+                }
+                return;
+            }
+            Request::Decide { id, .. } if has_applied || id.at <= holding.progress.level => {
+                return cx.send_synced_soon(
+                    caller.peer,
+                    Message::Reply { call: caller.call, reply: Reply::Applied },
+                );
+            }
+            Request::Decide { id, .. } => {
+                holding.latest = holding.latest.max(id.at);
+                return cx.reply(caller, Reply::Missing);
+            }
+            Request::PromiseVotes { id, ballot } => {
+                manager.on_ballot(cx, holding, (id, &segment.key), ballot, None)
+            }
+            Request::AcceptVotes { id, ballot, votes } => {
+                manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes))
+            }
+
+            Request::PromiseView { ballot } => upkeep::on_ballot(cx, holding, ballot, None),
+            Request::AcceptView { ballot, next } => upkeep::on_ballot(cx, holding, ballot, Some(next)),
+            Request::Survey => upkeep::on_survey(cx, holding, replica),
+            Request::Ledger(cursor) => {
+                let reply = upkeep::on_ledger(cx, holding, replica, &cursor);
+                return cx.reply(caller, reply);
+            }
+            Request::Pull(cursor) => {
+                let reply = self.upkeep.on_pull(cx, holding, caller.peer.id, &cursor);
+                return cx.reply(caller, reply);
+            }
+        };
+        cx.reply_synced(caller, promise);
+    }
+
+    fn enlist(&mut self, caller: Caller, segment: &SegmentRef, ranges: Vec<KeyRange>) {
+        let start_of =
+            |key| self.cx.directory.view_at(key).map(|view| view.range.start.clone()).unwrap_or_default();
+        let first = ranges.iter().map(|range| &range.start).min().unwrap_or(&segment.key);
+        let span = (start_of(first), start_of(&segment.key));
+        let spawn = || self.tasks.spawn(Task::Snapshots(span.clone(), SharedSnapshots::default()));
+        let task = *self.snapshots.entry(span.clone()).or_insert_with(spawn);
+        if let Some(Task::Snapshots(_, snapshots)) = self.tasks.get_mut(task) {
+            snapshots.enlist(self.cx.now, caller, ranges);
+        }
+    }
+}
+
+pub(super) fn vote_on_freed(cx: &mut Context, local: &mut Local) {
+    for deferred in local.replica.take_freed() {
+        vote_on(cx, local, deferred.caller, &deferred.segment, deferred.prepare);
+    }
+}
+
+fn vote_on(cx: &mut Context, local: &mut Local, caller: Caller, segment: &SegmentRef, prepare: Arc<Prepare>) {
+    match local.holdings.admit(cx, segment, true) {
+        Ok(holding) => {
+            if !prepare.scopes.is_empty() && prepare.id.at > local.replica.floor() {
+                local.manager.on_prepare(cx, holding, &prepare);
+            }
+            local.replica.vote(cx, holding, caller, prepare);
+        }
+        Err(reply) => cx.reply(caller, reply),
+    }
+}
+
+fn on_vote(cx: &mut Context, local: &mut Local, vote: &Vote) {
+    match local.holdings.admit(cx, &vote.home, true) {
+        Ok(holding) if vote.id.at > local.replica.floor() => local.manager.on_vote(cx, holding, vote),
+        Err(moved @ Reply::Moved(_)) => cx.reply(vote.learner, moved),
+        _ => {}
+    }
+}

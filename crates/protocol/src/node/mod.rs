@@ -1,0 +1,333 @@
+//! One node, as a state machine that a driver feeds.
+
+mod dispatch;
+mod membership;
+mod tasks;
+mod watchdog;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::task::Poll;
+use std::time::Duration;
+
+use membership::Identity;
+use tasks::{Span, Task, Tasks};
+
+use crate::api::{Answer, Refusal, Transaction};
+use crate::client::Operation;
+use crate::commit::Finisher;
+use crate::config::Config;
+use crate::events::{Event, Events};
+use crate::identity::{Incarnation, NodeId, Peer, Sender};
+use crate::local::Local;
+use crate::message::{Packet, Reply};
+use crate::replica::TxnId;
+use crate::report::{ContactReport, Report, SeatReport};
+use crate::ring::{Card, Ring};
+use crate::runtime::{CallId, Context, Disk, Outbox, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
+use crate::store::Store;
+use crate::time::{Clock, Instant, Timestamp};
+use crate::upkeep::Upkeep;
+
+/// After handing over, a node waits at most this many beats for the requests that it is serving.
+const FAREWELL_BEATS: u32 = 4;
+
+/// A driver calls any number of the input methods, then [`Node::take_outputs`], then sleeps until
+/// more input arrives or [`Node::next_wake`] is reached.
+pub struct Node {
+    cx: Context,
+    identity: Identity,
+    ring: Ring,
+    local: Local,
+    upkeep: Upkeep,
+
+    tasks: Tasks,
+    upkeep_task: TaskId,
+    snapshots: BTreeMap<Span, TaskId>,
+    finishing: BTreeSet<TxnId>,
+    requests: usize,
+    answers: Vec<Output>,
+
+    /// Nothing is sent until this has been synced, so that nobody relies on an identity that a crash undoes.
+    started: SyncTicket,
+    next_beat: Instant,
+    next_watch: Instant,
+    /// The seeds given at the start, until one of them has answered from the right ring.
+    unconfirmed_seeds: Vec<SocketAddr>,
+    farewell_beats: u32,
+    stop: Option<Stop>,
+}
+
+impl Node {
+    /// `seed` must differ on every start: ids are drawn from it.
+    pub fn start(config: Config, store: Box<dyn Store>, seed: u64, now: Instant, wall: Timestamp) -> Self {
+        let Config { address, client_address, location, found_with_replicas, seeds, tuning } = config;
+        let (mut rng, mut disk) = (fastrand::Rng::with_seed(seed), Disk::new(store));
+        let identity = Identity::load_or_create(&mut disk, &mut rng, found_with_replicas);
+        let me = Sender { peer: Peer { id: identity.id, address }, incarnation: Incarnation(rng.u64(1..)) };
+        let mut tasks = Tasks::new(TaskId(rng.u64(..1 << 48)));
+        let upkeep_task = tasks.spawn(Task::Upkeep);
+        disk.sync_by(now);
+        let mut cx = Context {
+            now,
+            me,
+            tuning,
+            rng,
+            clock: Clock::new(now, wall),
+            outbox: Outbox::new(identity.id),
+            detector: Default::default(),
+            directory: Default::default(),
+            events: Events::default(),
+            turn: Turn { task: upkeep_task, delivery: None, wake: Instant::NEVER },
+            serial: 0,
+            disk,
+        };
+        let local = Local::load(&cx);
+        for holding in local.holdings.iter() {
+            cx.directory.learn(&holding.view);
+        }
+        let card = Card {
+            peer: me.peer,
+            incarnation: me.incarnation,
+            client_address,
+            location,
+            position: None,
+            load: Default::default(),
+            leaving: false,
+            is_founded: identity.is_founded,
+            issued: wall,
+        };
+        Self {
+            ring: Ring::new(&cx, card, seeds.clone()),
+            started: cx.disk.unsynced().unwrap_or_default(),
+            cx,
+            identity,
+            local,
+            upkeep: Upkeep::default(),
+            tasks,
+            upkeep_task,
+            snapshots: BTreeMap::new(),
+            finishing: BTreeSet::new(),
+            requests: 0,
+            answers: Vec::new(),
+            next_beat: Instant::NEVER,
+            next_watch: Instant::NEVER,
+            unconfirmed_seeds: seeds,
+            farewell_beats: 0,
+            stop: None,
+        }
+    }
+
+    pub fn receive(&mut self, now: Instant, packet: Packet) {
+        self.cx.now = now;
+        if packet.clock.0 < Timestamp::MAX.0 / 2
+            && self.cx.disk.is_synced(self.started)
+            && self.is_welcome(&packet)
+        {
+            self.cx.clock.hear(now, packet.clock);
+            self.cx.detector.note_packet(now, packet.from, packet.clock);
+            self.upkeep.lost.remove(&packet.from.peer.id);
+            for message in packet.messages {
+                self.dispatch(packet.from, message);
+            }
+        }
+    }
+
+    pub fn submit(&mut self, now: Instant, request: RequestId, transaction: Transaction, timeout: Duration) {
+        self.cx.now = now;
+        if self.requests >= self.cx.tuning.max_requests {
+            self.answer(request, Err(Refusal::Overloaded));
+        } else if self.farewell_beats > 0 {
+            self.answer(request, Err(Refusal::Unavailable));
+        } else {
+            self.requests += 1;
+            self.tasks.spawn(Task::Operation(Box::new(Operation::new(request, transaction, now + timeout))));
+        }
+    }
+
+    pub fn synced(&mut self, now: Instant, ticket: SyncTicket) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        if !cx.disk.is_synced(self.started) {
+            self.next_beat = now;
+        }
+        cx.disk.note_synced(ticket);
+        cx.outbox.release(&cx.disk);
+    }
+
+    /// Begins handing over every segment; ends in [`Output::Stop`].
+    pub fn leave(&mut self, now: Instant) {
+        self.cx.now = now;
+        self.upkeep.begin_leave(&mut self.cx, &mut self.ring);
+    }
+
+    /// An operator's word that these disks are gone for good, so segments need not wait for them.
+    pub fn declare_lost(&mut self, now: Instant, lost: Vec<NodeId>) {
+        self.cx.now = now;
+        self.upkeep.lost.extend(lost.into_iter().filter(|&node| node != self.identity.id));
+    }
+
+    /// Runs whatever is due, and appends what the driver must do.
+    pub fn take_outputs(&mut self, now: Instant, outputs: &mut Vec<Output>) {
+        self.cx.now = now;
+        if self.next_beat <= now {
+            self.beat();
+        }
+        self.local.replica.drop_expired_fences(&mut self.cx);
+        self.run_until_idle();
+        self.watch_commits();
+        self.run_until_idle();
+
+        let cx = &mut self.cx;
+        for key in std::mem::take(&mut cx.directory.wanted) {
+            self.identity
+                .charter
+                .into_iter()
+                .for_each(|charter| self.ring.look_up(cx, key.clone(), charter.replicas));
+        }
+        outputs.extend(cx.disk.take_sync_request(now).map(Output::Sync));
+        let blank = Packet {
+            charter: self.identity.charter,
+            from: cx.me,
+            to: None,
+            clock: cx.timestamp(),
+            messages: Vec::new(),
+        };
+        cx.outbox.flush(&blank, outputs);
+        outputs.append(&mut self.answers);
+        outputs.extend(self.stop.take().map(Output::Stop));
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        let own = self.next_beat.min(self.next_watch).min(self.cx.disk.sync_due());
+        own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.cx.events
+    }
+
+    pub fn report(&self) -> Report {
+        let Self { cx, ring, local, .. } = self;
+        let card = &ring.card;
+        let contact = |card: &std::sync::Arc<Card>| ContactReport {
+            peer: card.peer,
+            client_address: card.client_address,
+            suspected: cx.detector.suspects(card.peer.id),
+        };
+        let seated = local.holdings.iter().filter(|holding| holding.view.arc_of(card.peer.id).is_some());
+        let seats = seated.map(|holding| SeatReport {
+            range: holding.range.clone(),
+            epoch: holding.view.epoch.0,
+            members: holding
+                .view
+                .members
+                .iter()
+                .map(|member| (member.peer, member.location.clone()))
+                .collect(),
+            relieved: holding
+                .view
+                .members
+                .iter()
+                .filter_map(|member| Some(member.predecessor()?.0))
+                .collect(),
+            voting: holding.is_serving(cx.me) && cx.disk.is_synced(holding.merged),
+            complete: holding.is_complete(cx.me) && cx.disk.is_synced(holding.merged),
+            bytes: holding.bytes,
+        });
+        Report {
+            peer: card.peer,
+            client_address: card.client_address,
+            location: card.location.clone(),
+            charter: self.identity.charter,
+            position: card.position.clone().map(|position| (position.arc, position.key)),
+            bytes: card.load.bytes,
+            ops_per_second: card.load.ops_per_second,
+            pointers: ring.pointers().to_vec(),
+            contacts: ring.contacts.all().map(contact).collect(),
+            seats: seats.collect(),
+            intents: local.replica.intents.len(),
+            open_dockets: local.manager.open_dockets().len(),
+        }
+    }
+
+    fn beat(&mut self) {
+        self.tend_founding();
+        let Self { cx, local, ring, upkeep, .. } = self;
+        // Uneven beats keep the nodes of a ring that started together from acting in step.
+        self.next_beat = cx.now + cx.tuning.probe_interval * 7 / 8 + cx.jitter(cx.tuning.probe_interval / 4);
+        cx.turn.task = self.upkeep_task;
+        upkeep.beat(cx, local, ring);
+        ring.beat(cx);
+        cx.directory.forget_old_lookups(cx.now);
+        local.replica.forget_stale_readers(cx.now);
+        self.tasks.wake(self.upkeep_task);
+
+        if let Some(stop) = ring.card.leaving.then(|| upkeep.departure(cx, local, ring)).flatten() {
+            self.farewell_beats += 1;
+            let is_done = self.requests == 0 && self.finishing.is_empty();
+            // One more beat lets the last probes tell everyone, and a seat that was just won turn up.
+            if self.farewell_beats > if is_done { 1 } else { FAREWELL_BEATS } {
+                self.stop = Some(stop);
+            }
+        }
+    }
+
+    /// Delivers the node's messages to itself and runs its tasks, until neither is left.
+    fn run_until_idle(&mut self) {
+        loop {
+            dispatch::vote_on_freed(&mut self.cx, &mut self.local);
+            if let Some(message) = self.cx.outbox.next_loopback() {
+                self.dispatch(self.cx.me, message);
+            } else if let Some(task) = self.tasks.next_runnable(self.cx.now) {
+                self.run(task, None);
+            } else {
+                self.local.manager.report_votes(&mut self.cx, &self.local.holdings);
+                if !self.cx.outbox.has_loopback() {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn run(&mut self, id: TaskId, delivery: Option<(CallId, Sender, Reply)>) {
+        let Self { cx, local, .. } = self;
+        let Some(task) = self.tasks.get_mut(id) else { return };
+        cx.turn = Turn { task: id, delivery, wake: Instant::NEVER };
+        let mut finishers = Vec::new();
+        let polled = match task {
+            Task::Operation(operation) => {
+                let request = operation.request;
+                operation.advance(cx, &mut finishers).map(|result| {
+                    self.requests -= 1;
+                    self.answer(request, result);
+                })
+            }
+            Task::Finisher(finisher) => {
+                finisher.advance(cx, local).map(|()| _ = self.finishing.remove(&finisher.id))
+            }
+            Task::Snapshots(span, snapshots) => {
+                snapshots.advance(cx).map(|()| _ = self.snapshots.remove(span))
+            }
+            Task::Upkeep => {
+                self.upkeep.advance(cx, local, &self.ring);
+                Poll::Pending
+            }
+        };
+        match polled {
+            Poll::Ready(()) => self.tasks.end(id),
+            Poll::Pending => self.tasks.sleep_until(id, self.cx.turn.wake),
+        }
+        finishers.into_iter().for_each(|finisher| self.spawn_finisher(finisher));
+    }
+
+    fn spawn_finisher(&mut self, finisher: Finisher) {
+        self.finishing.insert(finisher.id);
+        self.tasks.spawn(Task::Finisher(finisher));
+    }
+
+    fn answer(&mut self, request: RequestId, result: Result<Answer, Refusal>) {
+        self.cx.count(if result.is_ok() { Event::RequestAnswered } else { Event::RequestRefused });
+        self.answers.push(Output::Answer { request, result });
+    }
+}

@@ -1,0 +1,72 @@
+//! The work that a node has in progress, and when each piece of it wants to run again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::client::{Operation, SharedSnapshots};
+use crate::commit::Finisher;
+use crate::keys::Key;
+use crate::runtime::TaskId;
+use crate::time::Instant;
+
+/// Readers share fences if their ranges begin in the same segment and end in the same one.
+pub(super) type Span = (Key, Key);
+
+#[derive(Debug)]
+pub(super) enum Task {
+    Operation(Box<Operation>),
+    Finisher(Finisher),
+    Snapshots(Span, SharedSnapshots),
+    Upkeep,
+}
+
+#[derive(Debug)]
+pub(super) struct Tasks {
+    tasks: BTreeMap<TaskId, (Task, Instant)>,
+    timers: BTreeSet<(Instant, TaskId)>,
+    woken: VecDeque<TaskId>,
+    last_id: TaskId,
+}
+
+impl Tasks {
+    pub fn new(first_id: TaskId) -> Self {
+        Self { tasks: BTreeMap::new(), timers: BTreeSet::new(), woken: VecDeque::new(), last_id: first_id }
+    }
+
+    pub fn spawn(&mut self, task: Task) -> TaskId {
+        self.last_id.0 += 1;
+        self.tasks.insert(self.last_id, (task, Instant::NEVER));
+        self.woken.push_back(self.last_id);
+        self.last_id
+    }
+
+    pub fn get_mut(&mut self, id: TaskId) -> Option<&mut Task> {
+        self.tasks.get_mut(&id).map(|(task, _)| task)
+    }
+
+    pub fn wake(&mut self, id: TaskId) {
+        if self.woken.back() != Some(&id) {
+            self.woken.push_back(id);
+        }
+    }
+
+    pub fn sleep_until(&mut self, id: TaskId, wake: Instant) {
+        if let Some((_, armed)) = self.tasks.get_mut(&id).filter(|(_, armed)| *armed != wake) {
+            self.timers.remove(&(std::mem::replace(armed, wake), id));
+            self.timers.extend((wake != Instant::NEVER).then_some((wake, id)));
+        }
+    }
+
+    pub fn end(&mut self, id: TaskId) {
+        if let Some((_, armed)) = self.tasks.remove(&id) {
+            self.timers.remove(&(armed, id));
+        }
+    }
+
+    pub fn next_runnable(&mut self, now: Instant) -> Option<TaskId> {
+        self.woken.pop_front().or_else(|| self.timers.first().filter(|(at, _)| *at <= now).map(|&(_, id)| id))
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.timers.first().map_or(Instant::NEVER, |&(at, _)| at)
+    }
+}

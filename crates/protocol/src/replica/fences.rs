@@ -1,0 +1,172 @@
+//! A fence holds new writers back from a busy range, so that a reader can catch it at rest.
+//!
+//! A replica may drop a fence at any time. It then cannot show the fence's token when asked, and
+//! the reader starts again. Fences cannot deadlock: once a fence knows its timestamp it lets lower
+//! ones through, and waits only for those.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::read::Owed;
+use super::{Replica, TxnId};
+use crate::commit::Prepare;
+use crate::config::Bug;
+use crate::events::Event;
+use crate::keys::KeyRange;
+use crate::message::Reply;
+use crate::runtime::{Caller, Context};
+use crate::segment::{Holding, SegmentRef};
+use crate::time::{Instant, Timestamp};
+
+const MAX_FENCES: usize = 256;
+const MAX_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Drawn by the reader for each attempt and segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FenceId(pub u64);
+
+/// Names one setting of a fence at one replica. A fence that is set again gets another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FenceToken(u64);
+
+#[derive(Debug)]
+pub(super) struct Fence {
+    id: FenceId,
+    token: FenceToken,
+    pub segment: SegmentRef,
+    ranges: Vec<KeyRange>,
+    expires: Instant,
+}
+
+#[derive(Debug)]
+pub(crate) struct Deferred {
+    pub caller: Caller,
+    pub segment: SegmentRef,
+    pub prepare: Arc<Prepare>,
+    /// Only the fences that stood when it came. Later ones count it as pending, so writers cannot starve.
+    behind: Vec<FenceToken>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Fences {
+    standing: Vec<Fence>,
+    deferred: Vec<Deferred>,
+    /// Whether some deferred prepare may have come free.
+    loosened: bool,
+}
+
+impl Fences {
+    /// Returns whether the prepare has to wait.
+    pub fn defer(&mut self, caller: Caller, holding: &Holding, prepare: &Arc<Prepare>) -> bool {
+        let in_the_way = self.standing.iter().filter(|fence| prepare.share.writes_in(&fence.ranges));
+        let behind: Vec<FenceToken> = in_the_way.map(|fence| fence.token).collect();
+        let must_wait = !behind.is_empty();
+        if must_wait {
+            self.deferred.push(Deferred {
+                caller,
+                segment: holding.segment(),
+                prepare: prepare.clone(),
+                behind,
+            });
+        }
+        must_wait
+    }
+
+    /// Takes out the deferred prepares of a transaction that has been decided without them.
+    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> Vec<Deferred> {
+        let decided =
+            |waiting: &mut Deferred| waiting.prepare.id == id && waiting.prepare.share.scope.overlaps(scope);
+        self.deferred.extract_if(.., decided).collect()
+    }
+
+    pub fn drop_where(&mut self, doomed: impl Fn(&Fence) -> bool) -> Option<FenceToken> {
+        let dropped: Vec<FenceToken> =
+            self.standing.extract_if(.., |fence| doomed(fence)).map(|fence| fence.token).collect();
+        dropped.iter().for_each(|&token| self.let_through(token, Timestamp::MAX));
+        dropped.first().copied()
+    }
+
+    fn let_through(&mut self, token: FenceToken, up_to: Timestamp) {
+        for waiting in self.deferred.iter_mut().filter(|waiting| waiting.prepare.id.at <= up_to) {
+            waiting.behind.retain(|&fence| fence != token);
+            self.loosened = true;
+        }
+    }
+}
+
+impl Replica {
+    pub fn on_fence(
+        &mut self,
+        cx: &mut Context,
+        holding: &Holding,
+        id: FenceId,
+        ranges: Vec<KeyRange>,
+        patience: Duration,
+    ) -> Reply {
+        let applied = ranges.iter().map(|range| self.written.highest(range));
+        let prepared = ranges.iter().flat_map(|range| self.intents.writers_in(range));
+        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.prepare);
+        let pending = prepared
+            .chain(deferred.filter(|prepare| prepare.share.writes_in(&ranges)).map(|prepare| prepare.id));
+        let pending = pending.map(|writer| writer.at).filter(|_| !cx.planted(Bug::FenceIgnoresPending));
+        let highest = applied.chain(pending).max().unwrap_or_default();
+
+        let standing = &mut self.fences.standing;
+        if let Some(fence) = standing.iter().find(|fence| fence.id == id) {
+            return Reply::Fenced { token: fence.token, highest };
+        }
+        let token = FenceToken(cx.next_serial());
+        if standing.len() < MAX_FENCES && !cx.planted(Bug::ReadWithoutFence) {
+            let expires = cx.now + patience.min(MAX_PATIENCE);
+            standing.push(Fence { id, token, segment: holding.segment(), ranges, expires });
+        }
+        Reply::Fenced { token, highest }
+    }
+
+    /// The first half of settling. The prepares that this frees must be served before the second.
+    pub fn open_fence(&mut self, id: FenceId, up_to: Timestamp) {
+        if let Some(token) = self.fences.standing.iter().find(|fence| fence.id == id).map(|fence| fence.token)
+        {
+            self.fences.let_through(token, up_to);
+        }
+    }
+
+    /// Answers once every writer that may commit in `ranges` at or below `at` has been decided.
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        holding: &mut Holding,
+        caller: Caller,
+        ranges: &[KeyRange],
+        at: Timestamp,
+    ) {
+        ranges.iter().for_each(|range| self.mark(cx, range, at));
+        let writers = ranges.iter().flat_map(|range| self.intents.writers_in(range));
+        let awaited = writers.filter(|writer| writer.at <= at).collect();
+        self.answer_when_decided(cx, holding, caller, Owed::Settled { at }, awaited);
+    }
+
+    pub fn on_release(&mut self, id: FenceId) -> Reply {
+        Reply::Released(self.fences.drop_where(|fence| fence.id == id))
+    }
+
+    pub fn next_fence_expiry(&self) -> Instant {
+        self.fences.standing.iter().map(|fence| fence.expires).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn drop_expired_fences(&mut self, cx: &mut Context) {
+        if self.fences.drop_where(|fence| fence.expires <= cx.now).is_some() {
+            cx.count(Event::FenceDropped);
+        }
+    }
+
+    /// The deferred prepares that no fence holds any more.
+    pub fn take_freed(&mut self) -> Vec<Deferred> {
+        if !std::mem::take(&mut self.fences.loosened) {
+            return Vec::new();
+        }
+        self.fences.deferred.extract_if(.., |waiting| waiting.behind.is_empty()).collect()
+    }
+}

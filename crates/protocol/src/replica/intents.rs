@@ -1,0 +1,222 @@
+//! Prepared transactions and the locks that they hold. An intent is on disk before its vote leaves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::{Bound, ControlFlow};
+
+use serde::{Deserialize, Serialize};
+
+use super::Row;
+use crate::identity::NodeId;
+use crate::keys::{Direction, Key, KeyRange};
+use crate::runtime::Context;
+use crate::segment::Epoch;
+use crate::store::{Change, Table, decode};
+use crate::time::{Instant, Timestamp};
+
+/// Names one attempt to commit. It commits at `at` or not at all; a retry takes a new id.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TxnId {
+    pub at: Timestamp,
+    pub nonce: u64,
+}
+
+impl fmt::Debug for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "txn:{}/{:04x}", self.at.0, self.nonce >> 48)
+    }
+}
+
+/// A range that a transaction read, with the versions that it found there, in key order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Observation {
+    pub range: KeyRange,
+    pub rows: Vec<Row>,
+}
+
+/// What a transaction read and writes within `scope`. Every key written was also read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub scope: KeyRange,
+    pub reads: Vec<Observation>,
+    pub writes: Vec<Row>,
+}
+
+impl Share {
+    pub fn weight(&self) -> usize {
+        let read = |read: &Observation| 2 * read.range.start.len() + Row::weigh(&read.rows);
+        Row::weigh(&self.writes) + self.reads.iter().map(read).sum::<usize>()
+    }
+
+    pub fn within(&self, range: &KeyRange) -> Share {
+        let rows = |rows: &[Row]| rows.iter().filter(|row| range.contains(&row.key)).cloned().collect();
+        let clip =
+            |read: &Observation| Observation { range: read.range.intersect(range), rows: rows(&read.rows) };
+        Share {
+            scope: self.scope.intersect(range),
+            reads: self.reads.iter().filter(|read| read.range.overlaps(range)).map(clip).collect(),
+            writes: rows(&self.writes),
+        }
+    }
+
+    pub fn writes_in(&self, ranges: &[KeyRange]) -> bool {
+        ranges.iter().any(|range| {
+            range.overlaps(&self.scope) && self.writes.iter().any(|row| range.contains(&row.key))
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub id: TxnId,
+    /// The replicas of this key are the transaction's managers.
+    pub home: Key,
+    pub coordinator: NodeId,
+    /// The epoch in which it was prepared.
+    pub epoch: Epoch,
+    pub share: Share,
+    #[serde(skip)]
+    pub arrived: Instant,
+    /// Its managers have forgotten it, so only levelling can tell whether it committed.
+    #[serde(skip)]
+    pub expired: bool,
+}
+
+/// A node holds one intent for each of its segments that a transaction touches.
+pub(crate) type IntentKey = (TxnId, Key);
+
+#[derive(Debug, Default)]
+pub(crate) struct Intents {
+    intents: BTreeMap<IntentKey, Intent>,
+    /// Inherited intents may conflict with each other, so even a write lock can have several holders.
+    write_locks: BTreeSet<(Key, TxnId)>,
+    key_read_locks: BTreeSet<(Key, TxnId)>,
+    range_read_locks: Vec<(KeyRange, TxnId)>,
+}
+
+impl Intents {
+    pub fn load(cx: &Context) -> Self {
+        let mut intents = Self::default();
+        cx.disk.store().scan(Table::Intents, &[], None, Direction::Ascending, &mut |_, record| {
+            intents.index(Intent { arrived: cx.now, ..decode(record) });
+            ControlFlow::Continue(())
+        });
+        intents
+    }
+
+    pub fn len(&self) -> usize {
+        self.intents.len()
+    }
+
+    /// Oldest timestamp first.
+    pub fn iter(&self) -> impl Iterator<Item = &Intent> {
+        self.intents.values()
+    }
+
+    pub fn from(&self, first: IntentKey) -> impl Iterator<Item = &Intent> {
+        self.intents.range(first..).map(|(_, intent)| intent)
+    }
+
+    pub fn of(&self, id: TxnId) -> impl Iterator<Item = &Intent> {
+        self.from((id, Key::new())).take_while(move |intent| intent.id == id)
+    }
+
+    pub fn mark_expired(&mut self, id: TxnId) {
+        let pieces = self.intents.range_mut((id, Key::new())..).map(|(_, intent)| intent);
+        pieces.take_while(|intent| intent.id == id).for_each(|intent| intent.expired = true);
+    }
+
+    pub fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = TxnId> {
+        holders(&self.write_locks, range)
+    }
+
+    /// Whether `share` conflicts with the locks of a transaction other than `id`.
+    pub fn blocks(&self, id: TxnId, share: &Share) -> bool {
+        let is_read = |key: &Key| {
+            let readers = self.key_read_locks.range((key.clone(), TxnId::default())..);
+            readers.take_while(|(locked, _)| locked == key).any(|&(_, reader)| reader != id)
+                || self.range_read_locks.iter().any(|(range, reader)| *reader != id && range.contains(key))
+        };
+        share.reads.iter().any(|read| self.writers_in(&read.range).any(|writer| writer != id))
+            || share.writes.iter().any(|row| is_read(&row.key))
+    }
+
+    /// Adds whatever part of the intent is not here yet.
+    pub fn insert(&mut self, cx: &mut Context, intent: Intent) {
+        let held =
+            self.of(intent.id).map(|held| &held.share.scope).find(|held| held.overlaps(&intent.share.scope));
+        if let Some(held) = held {
+            return intent.without(&held.clone()).for_each(|rest| self.insert(cx, rest));
+        }
+        cx.disk.write(vec![Change::put(Table::Intents, intent.place(), &intent)]);
+        self.index(intent);
+    }
+
+    /// Takes out what `id` holds within `range`. The caller must apply the writes, if it is going
+    /// to, before it writes the returned deletions.
+    pub fn take(&mut self, id: TxnId, range: &KeyRange) -> (Vec<Intent>, Vec<Change>) {
+        let keys: Vec<IntentKey> =
+            self.of(id).filter(|held| held.share.scope.overlaps(range)).map(Intent::key).collect();
+        let (mut taken, mut batch) = (Vec::new(), Vec::new());
+        for mut intent in keys.iter().filter_map(|key| self.intents.remove(key)).collect::<Vec<_>>() {
+            self.unindex(&intent);
+            batch.push(Change::Delete { table: Table::Intents, key: intent.place() });
+            if !range.covers(&intent.share.scope) {
+                for rest in intent.without(range) {
+                    batch.push(Change::put(Table::Intents, rest.place(), &rest));
+                    self.index(rest);
+                }
+                intent.share = intent.share.within(range);
+            }
+            taken.push(intent);
+        }
+        (taken, batch)
+    }
+
+    fn index(&mut self, intent: Intent) {
+        let id = intent.id;
+        self.write_locks.extend(intent.share.writes.iter().map(|row| (row.key.clone(), id)));
+        for Observation { range, .. } in &intent.share.reads {
+            match range.only_key().map(|key| (key.clone(), id)) {
+                Some(lock) if self.write_locks.contains(&lock) => {}
+                Some(lock) => self.key_read_locks.extend([lock]),
+                None => self.range_read_locks.push((range.clone(), id)),
+            }
+        }
+        self.intents.insert(intent.key(), intent);
+    }
+
+    fn unindex(&mut self, intent: &Intent) {
+        let Intent { id, share, .. } = intent;
+        for row in &share.writes {
+            self.write_locks.remove(&(row.key.clone(), *id));
+        }
+        for key in share.reads.iter().filter_map(|read| read.range.only_key()) {
+            self.key_read_locks.remove(&(key.clone(), *id));
+        }
+        self.range_read_locks.retain(|(range, reader)| reader != id || !share.scope.covers(range));
+    }
+}
+
+fn holders<'a>(locks: &'a BTreeSet<(Key, TxnId)>, range: &'a KeyRange) -> impl Iterator<Item = TxnId> {
+    let onward = locks.range((Bound::Included((range.start.clone(), TxnId::default())), Bound::Unbounded));
+    onward.take_while(|(key, _)| range.end.is_above(key)).map(|&(_, id)| id)
+}
+
+impl Intent {
+    pub fn key(&self) -> IntentKey {
+        (self.id, self.share.scope.start.clone())
+    }
+
+    pub fn within(&self, range: &KeyRange) -> Intent {
+        Intent { home: self.home.clone(), share: self.share.within(range), ..*self }
+    }
+
+    fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {
+        self.share.scope.without(range).map(|rest| self.within(&rest)).collect::<Vec<_>>().into_iter()
+    }
+
+    fn place(&self) -> Vec<u8> {
+        [&self.id.at.0.to_be_bytes()[..], &self.id.nonce.to_be_bytes(), &self.share.scope.start].concat()
+    }
+}

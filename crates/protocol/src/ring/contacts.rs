@@ -1,0 +1,133 @@
+//! A bounded sample of the ring's nodes, kept fresh by gossip. No node needs to know them all.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Incarnation, Location, NodeId, Peer};
+use crate::keys::Key;
+use crate::runtime::Context;
+use crate::time::Timestamp;
+
+const CAPACITY: usize = 72;
+/// Some suspects are kept and probed now and then: they are the way back after a partition.
+const MAX_SUSPECTS: usize = 16;
+/// In probe intervals. Older cards are not passed on, so those of dead nodes die out.
+const CARD_LIFETIME: u32 = 120;
+
+/// A place on the ring: `arc` whole copies of the key space, and then `key`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub arc: u8,
+    pub key: Key,
+}
+
+/// Orders nodes round the ring. Spares, whose stretch is empty, come before the first arc.
+pub(crate) type Place<'a> = (Option<&'a Position>, NodeId);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub bytes: u64,
+    pub ops_per_second: u64,
+}
+
+/// What a node says about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Card {
+    pub peer: Peer,
+    pub incarnation: Incarnation,
+    pub client_address: SocketAddr,
+    pub location: Location,
+    /// Where its stretch begins. The stretch ends where its successor's begins.
+    pub position: Option<Position>,
+    pub load: Load,
+    pub leaving: bool,
+    /// Whether it knows that the ring has been founded.
+    pub is_founded: bool,
+    pub issued: Timestamp,
+}
+
+impl Card {
+    pub fn place(&self) -> Place<'_> {
+        (self.position.as_ref(), self.peer.id)
+    }
+
+    pub fn is_spare(&self) -> bool {
+        self.position.is_none()
+    }
+}
+
+/// Sorts places by how far round the ring they lie from `origin`, which itself comes last.
+pub(crate) fn clockwise<'a>(origin: Place<'_>, place: Place<'a>) -> (bool, Place<'a>) {
+    (place <= origin, place)
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Contacts {
+    cards: BTreeMap<NodeId, Arc<Card>>,
+    /// Cards issued before this are stale.
+    cutoff: Timestamp,
+}
+
+impl Contacts {
+    pub fn learn(&mut self, cx: &Context, card: Arc<Card>) {
+        let known = self.cards.get(&card.peer.id);
+        if card.peer.id != cx.me.peer.id && card.issued > known.map_or(self.cutoff, |known| known.issued) {
+            self.cards.insert(card.peer.id, card);
+        }
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Arc<Card>> {
+        self.cards.get(&node)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Card>> {
+        self.cards.values()
+    }
+
+    pub fn live<'a>(&'a self, cx: &Context) -> Vec<&'a Arc<Card>> {
+        self.all().filter(|card| card.issued > self.cutoff && !cx.detector.suspects(card.peer.id)).collect()
+    }
+
+    pub fn snapshot(&self, cx: &Context) -> Vec<Arc<Card>> {
+        self.live(cx).into_iter().cloned().collect()
+    }
+
+    /// The live contacts in ring order, beginning after `origin`.
+    pub fn clockwise_from<'a>(&'a self, cx: &Context, origin: Place<'_>) -> Vec<&'a Arc<Card>> {
+        let mut cards = self.live(cx);
+        cards.retain(|card| card.peer.id != origin.1);
+        cards.sort_by(|a, b| clockwise(origin, a.place()).cmp(&clockwise(origin, b.place())));
+        cards
+    }
+
+    /// The contact after `node` by id, so that all get their turn.
+    pub fn next_after(&self, node: NodeId) -> Option<&Arc<Card>> {
+        self.all().find(|card| card.peer.id > node).or_else(|| self.all().next())
+    }
+
+    /// A few live contacts at random. One is a spare if there is any: those are what others look for.
+    pub fn gossip(&self, cx: &mut Context, count: usize) -> Vec<Arc<Card>> {
+        let mut cards = self.live(cx);
+        cx.rng.shuffle(&mut cards);
+        let spare = cards.iter().skip(count).find(|card| card.is_spare());
+        cards.iter().take(count).chain(spare).map(|&card| card.clone()).collect()
+    }
+
+    pub fn trim(&mut self, cx: &mut Context, pinned: impl Fn(NodeId) -> bool) {
+        let lifetime: Duration = cx.tuning.probe_interval * CARD_LIFETIME;
+        self.cutoff = cx.timestamp() - lifetime;
+        let mut loose: Vec<&Arc<Card>> = self.all().filter(|card| !pinned(card.peer.id)).collect();
+        loose.sort_by_key(|card| std::cmp::Reverse(card.issued));
+        let (suspects, others): (Vec<_>, Vec<_>) =
+            loose.into_iter().map(|card| card.peer.id).partition(|&node| cx.detector.suspects(node));
+        for node in
+            suspects.into_iter().skip(MAX_SUSPECTS).chain(others.into_iter().skip(CAPACITY - MAX_SUSPECTS))
+        {
+            self.cards.remove(&node);
+        }
+    }
+}

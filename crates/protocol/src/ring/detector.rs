@@ -1,0 +1,157 @@
+//! What this node has noticed about its peers: who seems dead, who is near, who is slow.
+//! All of it may be wrong, and none of it decides whether an answer is right.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::identity::{Incarnation, NodeId, Peer, Sender};
+use crate::segment::{Member, View};
+use crate::time::{Instant, Timestamp};
+
+/// Counted in probes, not in time, so that a node which was paused does not blame everyone else.
+const MISSED_PROBES: u32 = 3;
+const LEAST_PATIENCE: Duration = Duration::from_millis(8);
+/// Peers whose round trips differ by less than this are equally near, and share the load.
+const NEARNESS_STEP: Duration = Duration::from_millis(6);
+const LATE_FOR: Duration = Duration::from_secs(1);
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+struct Observations {
+    last_contact: Instant,
+    heard_at: Option<Instant>,
+    clock: (Incarnation, Timestamp),
+    round_trip: Option<RoundTrip>,
+    unanswered: u32,
+    suspected_since: Option<Instant>,
+    late_until: Instant,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct RoundTrip {
+    /// Follows the fastest samples, and so the distance.
+    floor: Duration,
+    /// Follows the slowest, and so the queues on the way.
+    peak: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Detector {
+    peers: BTreeMap<NodeId, Observations>,
+    slow_round_trip: Duration,
+}
+
+impl Detector {
+    pub fn note_packet(&mut self, now: Instant, from: Sender, clock: Timestamp) {
+        let peer = self.peers.entry(from.peer.id).or_default();
+        (peer.last_contact, peer.heard_at, peer.late_until) = (now, Some(now), now);
+        if peer.clock.0 != from.incarnation || peer.clock.1 < clock {
+            peer.clock = (from.incarnation, clock);
+        }
+    }
+
+    /// Returns whether this makes the peer a suspect.
+    pub fn note_probe(&mut self, now: Instant, node: NodeId) -> bool {
+        let peer = self.peers.entry(node).or_default();
+        peer.last_contact = now;
+        peer.unanswered = peer.unanswered.saturating_add(1);
+        peer.unanswered > MISSED_PROBES && self.declare_dead(now, node)
+    }
+
+    /// Only a reply clears a suspect: hearing a peer does not show that it hears us.
+    pub fn note_probe_reply(&mut self, node: NodeId, believed: bool) {
+        let peer = self.peers.entry(node).or_default();
+        peer.unanswered = 0;
+        peer.suspected_since.take_if(|_| believed);
+    }
+
+    /// Returns whether that is news.
+    pub fn declare_dead(&mut self, now: Instant, node: NodeId) -> bool {
+        let since = &mut self.peers.entry(node).or_default().suspected_since;
+        let news = since.is_none();
+        since.get_or_insert(now);
+        news
+    }
+
+    pub fn note_round_trip(&mut self, node: NodeId, sample: Duration) {
+        let follow_peak =
+            |peak: Duration| if sample > peak { (peak * 3 + sample) / 4 } else { (peak * 31 + sample) / 32 };
+        let sample_is_plausible = sample < LATE_FOR;
+        if sample_is_plausible && let Some(peer) = self.peers.get_mut(&node) {
+            let RoundTrip { floor, peak } =
+                peer.round_trip.unwrap_or(RoundTrip { floor: sample, peak: sample });
+            let floor = sample.min((floor * 63 + sample) / 64);
+            peer.round_trip = Some(RoundTrip { floor, peak: follow_peak(peak) });
+            self.slow_round_trip = follow_peak(self.slow_round_trip);
+        }
+    }
+
+    /// A request made at `asked_at` is overdue. If the peer has been silent since, others go first.
+    pub fn note_waiting(&mut self, now: Instant, node: NodeId, asked_at: Instant) {
+        let peer = self.peers.entry(node).or_default();
+        peer.last_contact = now;
+        if peer.heard_at.is_none_or(|heard_at| heard_at <= asked_at) {
+            peer.late_until = now + LATE_FOR;
+        }
+    }
+
+    pub fn suspected_since(&self, node: NodeId) -> Option<Instant> {
+        self.peers.get(&node)?.suspected_since
+    }
+
+    pub fn suspects(&self, node: NodeId) -> bool {
+        self.suspected_since(node).is_some()
+    }
+
+    pub fn is_doubtful(&self, now: Instant, node: NodeId) -> bool {
+        let doubtful = |peer: &Observations| peer.suspected_since.is_some() || peer.late_until > now;
+        self.peers.get(&node).is_some_and(doubtful)
+    }
+
+    /// Whether a probe is outstanding that has not led to a verdict yet.
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.unanswered > 0 && peer.suspected_since.is_none())
+    }
+
+    pub fn heard_within(&self, now: Instant, node: NodeId, span: Duration) -> bool {
+        self.peers.get(&node).and_then(|peer| peer.heard_at).is_some_and(|heard_at| now - heard_at < span)
+    }
+
+    /// A reading that this member's clock is known to have passed already.
+    pub fn clock_of(&self, member: &Member) -> Timestamp {
+        let clock = self.peers.get(&member.peer.id).map(|peer| peer.clock);
+        clock.filter(|(run, _)| *run == member.incarnation).map_or(Timestamp::ZERO, |(_, reading)| reading)
+    }
+
+    /// A round trip that few take longer than.
+    pub fn slow_round_trip(&self) -> Duration {
+        self.slow_round_trip
+    }
+
+    /// How long to wait for a peer before asking another.
+    pub fn patience(&self, node: NodeId) -> Duration {
+        let peak = self.round_trip(node).map_or(self.slow_round_trip, |round_trip| round_trip.peak);
+        peak * 3 / 2 + LEAST_PATIENCE
+    }
+
+    /// The members in the order in which to ask them. `turn` rotates among those equally near.
+    pub fn nearest_first<'a>(&self, now: Instant, me: Peer, view: &'a View, turn: usize) -> Vec<&'a Member> {
+        let size = view.members.len();
+        let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + turn) % size]).collect();
+        members.sort_by_cached_key(|member| {
+            let node = member.peer.id;
+            let distance =
+                self.round_trip(node).map_or(0, |trip| trip.floor.as_micros() / NEARNESS_STEP.as_micros());
+            (self.is_doubtful(now, node), node != me.id, distance)
+        });
+        members
+    }
+
+    pub fn forget_strangers(&mut self, now: Instant) {
+        self.peers.retain(|_, peer| now - peer.last_contact < FORGET_AFTER);
+    }
+
+    fn round_trip(&self, node: NodeId) -> Option<RoundTrip> {
+        self.peers.get(&node)?.round_trip
+    }
+}

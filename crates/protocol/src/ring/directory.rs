@@ -1,0 +1,117 @@
+//! A cache of views, so that a warm request goes straight to its replicas.
+//! An entry may be stale; the members it names then say so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use crate::keys::{End, Key, KeyRange, RangeMap};
+use crate::runtime::{Context, TaskId};
+use crate::segment::{Epoch, Tile, View};
+use crate::time::Instant;
+
+const CAPACITY: usize = 1 << 15;
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Default)]
+pub(crate) struct Directory {
+    tiles: RangeMap<Tile>,
+    looked_up: BTreeMap<Key, Instant>,
+    /// Keys whose lookups the ring has yet to send.
+    pub wanted: Vec<Key>,
+    /// Tasks to run again when a view is learned.
+    pub waiting: BTreeSet<TaskId>,
+}
+
+impl Directory {
+    /// Returns whether the view was news.
+    pub fn learn(&mut self, view: &Arc<View>) -> bool {
+        if self.tiles.overlapping(&view.range).any(|tile| tile.view.epoch >= view.epoch) {
+            return self.fill_gaps(view);
+        }
+        if self.tiles.len() >= CAPACITY {
+            self.tiles = RangeMap::default();
+        }
+        self.tiles.carve(&view.range);
+        self.tiles.insert(Tile { range: view.range.clone(), view: view.clone() });
+        true
+    }
+
+    /// A view that is partly out of date still says whom to ask about the rest of its range.
+    fn fill_gaps(&mut self, view: &Arc<View>) -> bool {
+        let gaps = self.gaps(&view.range);
+        for range in &gaps {
+            self.tiles.insert(Tile { range: range.clone(), view: view.clone() });
+        }
+        !gaps.is_empty()
+    }
+
+    pub fn view_at(&self, key: &Key) -> Option<&Arc<View>> {
+        self.tiles.get(key).map(|tile| &tile.view)
+    }
+
+    /// The view whose range ends at `key`.
+    pub fn view_below(&self, key: &Key) -> Option<&Arc<View>> {
+        self.tiles.below(key).map(|tile| &tile.view)
+    }
+
+    pub fn epoch_at(&self, key: &Key) -> Epoch {
+        self.view_at(key).map(|view| view.epoch).unwrap_or_default()
+    }
+
+    /// The view at `key` and some after it, since whoever asks for one often needs the next.
+    pub fn views_from(&self, key: &Key, count: usize) -> Vec<Arc<View>> {
+        let onward = KeyRange { start: key.clone(), end: End::Open };
+        self.tiles.overlapping(&onward).take(count).map(|tile| tile.view.clone()).collect()
+    }
+
+    /// Asks the ring for a newer view of `key` than the cached one, unless it was asked just now.
+    pub fn look_up(&mut self, now: Instant, key: &Key) {
+        if self.looked_up.get(key).is_none_or(|&at| now - at >= LOOKUP_INTERVAL) {
+            self.looked_up.insert(key.clone(), now);
+            self.wanted.push(key.clone());
+        }
+    }
+
+    pub fn forget_old_lookups(&mut self, now: Instant) {
+        self.looked_up.retain(|_, at| now - *at < LOOKUP_INTERVAL);
+    }
+
+    fn gaps(&self, range: &KeyRange) -> Vec<KeyRange> {
+        let mut gaps = Vec::new();
+        let mut covered_to = Some(&range.start);
+        for tile in self.tiles.overlapping(range) {
+            let gap = covered_to.filter(|&start| *start < tile.range.start);
+            gaps.extend(gap.map(|start| KeyRange::new(start.clone(), tile.range.start.clone())));
+            covered_to = tile.range.end.key();
+        }
+        let last = covered_to.filter(|start| range.end.is_above(start));
+        gaps.extend(last.map(|start| KeyRange { start: start.clone(), end: range.end.clone() }));
+        gaps
+    }
+}
+
+impl Context {
+    /// Cuts `range` along the borders of the cached views, once lookups have filled every gap.
+    pub fn tile(&mut self, range: &KeyRange) -> Poll<Vec<Tile>> {
+        if let Some(tile) = self.directory.tiles.get(&range.start).filter(|tile| tile.range.covers(range)) {
+            return Poll::Ready(vec![Tile { range: range.clone(), view: tile.view.clone() }]);
+        }
+        let gaps = self.directory.gaps(range);
+        if gaps.is_empty() {
+            let clip = |tile: &Tile| Tile { range: tile.range.intersect(range), view: tile.view.clone() };
+            return Poll::Ready(self.directory.tiles.overlapping(range).map(clip).collect());
+        }
+        for gap in gaps {
+            self.directory.look_up(self.now, &gap.start);
+        }
+        self.directory.waiting.insert(self.turn.task);
+        self.reached(self.now + LOOKUP_INTERVAL);
+        Poll::Pending
+    }
+
+    pub fn view_of(&mut self, key: &Key) -> Poll<Arc<View>> {
+        self.tile(&KeyRange::single(key)).map(|mut tiles| tiles.swap_remove(0).view)
+    }
+}

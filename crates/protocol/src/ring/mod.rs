@@ -1,0 +1,243 @@
+//! The Chord# ring (Schütt, Schintke and Reinefeld, 2006): how a node finds the view of any key.
+//!
+//! A position is an arc and a key, with no hashing. Pointers count nodes instead of keys, each one
+//! reaching twice as far as the one before, so a lookup takes a logarithmic number of hops however
+//! the keys are skewed. Everything here is a hint: a wrong ring delays a lookup and nothing more.
+
+mod contacts;
+mod detector;
+mod directory;
+mod routing;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use contacts::clockwise;
+pub(crate) use contacts::{Card, Contacts, Load, Position};
+pub(crate) use detector::Detector;
+pub(crate) use directory::Directory;
+pub(crate) use routing::Lookup;
+use serde::{Deserialize, Serialize};
+
+use crate::events::Event;
+use crate::identity::{NodeId, Peer};
+use crate::message::Message;
+use crate::runtime::Context;
+use crate::store::{Change, Table};
+use crate::time::Instant;
+
+const SUCCESSORS: usize = 3;
+const PREDECESSORS: usize = 2;
+const GOSSIP: usize = 4;
+/// In probe intervals: how often to knock at a seed, and to write down whom to try after a restart.
+const SLOW_BEAT: u64 = 20;
+const REMEMBERED_KEY: &[u8] = b"contacts";
+const REMEMBERED: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    card: Arc<Card>,
+    sent: Instant,
+    /// Asks for the receiver's pointer of this rank, for the sender's neighbours and for gossip.
+    /// Without it, the probe only asks whether the receiver is alive.
+    rank: Option<u8>,
+    gossip: Vec<Arc<Card>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ProbeReply {
+    card: Arc<Card>,
+    sent: Instant,
+    pointer: Option<(u8, Option<Arc<Card>>)>,
+    gossip: Vec<Arc<Card>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Ring {
+    pub card: Arc<Card>,
+    pub contacts: Contacts,
+    /// Entry `i` is the node 2^i places on.
+    pointers: Vec<NodeId>,
+    successors: Vec<NodeId>,
+    predecessors: Vec<NodeId>,
+    /// The addresses given at the start, then those remembered from the last run.
+    seeds: Vec<SocketAddr>,
+    remembered: Vec<SocketAddr>,
+    /// Peers to probe at the next beat besides the ring's own choice.
+    watched: BTreeMap<NodeId, Peer>,
+    last_sampled: NodeId,
+    beats: u64,
+}
+
+impl Ring {
+    pub fn new(cx: &Context, card: Card, mut seeds: Vec<SocketAddr>) -> Self {
+        let remembered: Vec<SocketAddr> = cx.disk.load(Table::Meta, REMEMBERED_KEY).unwrap_or_default();
+        seeds.extend(&remembered);
+        seeds.retain(|&seed| seed != card.peer.address);
+        Self {
+            card: Arc::new(card),
+            contacts: Contacts::default(),
+            pointers: Vec::new(),
+            successors: Vec::new(),
+            predecessors: Vec::new(),
+            seeds,
+            remembered,
+            watched: BTreeMap::new(),
+            last_sampled: NodeId::default(),
+            beats: 0,
+        }
+    }
+
+    pub fn pointers(&self) -> &[NodeId] {
+        &self.pointers
+    }
+
+    pub fn update_card(&mut self, cx: &mut Context, change: impl FnOnce(&mut Card)) {
+        let card = Arc::make_mut(&mut self.card);
+        change(card);
+        card.issued = cx.timestamp();
+    }
+
+    pub fn watch(&mut self, peer: Peer) {
+        self.watched.insert(peer.id, peer);
+    }
+
+    /// Probes the successor, one pointer and one other contact, and everyone who is being watched.
+    pub fn beat(&mut self, cx: &mut Context) {
+        self.beats += 1;
+        self.find_neighbours(cx);
+        let pinned = [&self.pointers, &self.successors, &self.predecessors];
+        self.contacts.trim(cx, |node| {
+            self.watched.contains_key(&node) || pinned.iter().any(|ids| ids.contains(&node))
+        });
+
+        let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
+        let in_doubt = self.contacts.all().filter(|card| self.is_in_doubt(cx, card)).map(|card| card.peer);
+        probes.extend(self.watched.values().copied().chain(in_doubt).map(|peer| (peer.id, (peer, None))));
+        self.watched.clear();
+        if let Some(card) = self.contacts.next_after(self.last_sampled) {
+            self.last_sampled = card.peer.id;
+            probes.insert(card.peer.id, (card.peer, Some(0)));
+        }
+        for rank in [0, self.beats as usize % self.pointers.len().max(1)] {
+            let card = self.pointers.get(rank).and_then(|&node| self.contacts.get(node));
+            probes.extend(card.map(|card| (card.peer.id, (card.peer, Some(rank as u8)))));
+        }
+        probes.remove(&cx.me.peer.id);
+        for (peer, rank) in probes.into_values() {
+            if cx.detector.note_probe(cx.now, peer.id) {
+                cx.count(Event::Suspected);
+            }
+            let probe = self.probe(cx, rank);
+            cx.send(peer, probe);
+        }
+
+        if self.successors.is_empty() {
+            self.seeds.iter().for_each(|&seed| self.knock(cx, seed));
+        } else if self.beats.is_multiple_of(SLOW_BEAT) || self.remembered.is_empty() {
+            self.remember_contacts(cx);
+            if let Some(&seed) = cx.rng.choice(&self.seeds) {
+                self.knock(cx, seed);
+            }
+            cx.detector.forget_strangers(cx.now);
+        }
+    }
+
+    pub fn on_probe(&mut self, cx: &mut Context, probe: Probe) {
+        let prober = probe.card.clone();
+        self.learn(cx, probe.gossip.into_iter().chain([probe.card]));
+        let mut gossip = Vec::new();
+        if probe.rank.is_some() {
+            // The prober's best neighbours as seen from here. This is all there is to stabilization,
+            // and coming from random contacts it also joins rings that a partition left apart.
+            let around = self.contacts.clockwise_from(cx, prober.place());
+            let before = around.iter().skip(SUCCESSORS).rev().take(PREDECESSORS);
+            gossip.extend(around.iter().take(SUCCESSORS).chain(before).map(|&card| card.clone()));
+            gossip.extend(self.contacts.gossip(cx, GOSSIP));
+        }
+        let card_at = |rank: u8| self.contacts.get(*self.pointers.get(usize::from(rank))?).cloned();
+        let pointer = probe.rank.map(|rank| (rank, card_at(rank)));
+        let reply = ProbeReply { card: self.card.clone(), sent: probe.sent, pointer, gossip };
+        cx.send(prober.peer, Message::ProbeReply(reply));
+    }
+
+    pub fn on_probe_reply(&mut self, cx: &mut Context, reply: ProbeReply) {
+        let node = reply.card.peer.id;
+        let believed = cx.rng.f64() >= cx.tuning.suspect_rate;
+        cx.detector.note_probe_reply(node, believed);
+        cx.detector.note_round_trip(node, cx.now - reply.sent);
+        if !believed && cx.detector.declare_dead(cx.now, node) {
+            cx.count(Event::Suspected);
+        }
+        let their_pointer = reply.pointer.iter().flat_map(|(_, card)| card.clone());
+        self.learn(cx, reply.gossip.into_iter().chain(their_pointer).chain([reply.card.clone()]));
+        if let Some((rank, card)) = reply.pointer {
+            self.double_pointer(usize::from(rank), &reply.card, card.as_deref());
+        }
+    }
+
+    pub fn learn(&mut self, cx: &Context, cards: impl IntoIterator<Item = Arc<Card>>) {
+        cards.into_iter().for_each(|card| self.contacts.learn(cx, card));
+        if self.successors.is_empty() {
+            self.find_neighbours(cx);
+        }
+    }
+
+    /// Our pointer after `rank` is that node's own pointer of the same rank, unless it laps us.
+    fn double_pointer(&mut self, rank: usize, pointee: &Card, beyond: Option<&Card>) {
+        if self.pointers.get(rank) != Some(&pointee.peer.id) {
+            return;
+        }
+        let here = self.card.place();
+        let is_further = |card: &&Card| {
+            card.peer.id != here.1 && clockwise(here, card.place()) > clockwise(here, pointee.place())
+        };
+        match beyond.filter(is_further) {
+            Some(card) if rank + 1 < self.pointers.len() => self.pointers[rank + 1] = card.peer.id,
+            Some(card) if rank < 32 => self.pointers.push(card.peer.id),
+            _ => self.pointers.truncate(rank + 1),
+        }
+    }
+
+    fn find_neighbours(&mut self, cx: &Context) {
+        let around = self.contacts.clockwise_from(cx, self.card.place());
+        self.successors = around.iter().take(SUCCESSORS).map(|card| card.peer.id).collect();
+        self.predecessors = around.iter().rev().take(PREDECESSORS).map(|card| card.peer.id).collect();
+        match (self.successors.first(), self.pointers.first_mut()) {
+            (Some(&successor), Some(first)) => *first = successor,
+            (successor, _) => self.pointers = successor.into_iter().copied().collect(),
+        }
+    }
+
+    /// Whether a contact needs another probe at once: to reach a verdict, or because it has shown
+    /// signs of life since the verdict.
+    fn is_in_doubt(&self, cx: &Context, card: &Card) -> bool {
+        let node = card.peer.id;
+        let recently = cx.tuning.probe_interval * 4;
+        cx.detector.awaits(node)
+            || cx.detector.suspects(node)
+                && (cx.detector.heard_within(cx.now, node, recently)
+                    || card.issued + recently > self.card.issued)
+    }
+
+    fn probe(&self, cx: &mut Context, rank: Option<u8>) -> Message {
+        let gossip = if rank.is_some() { self.contacts.gossip(cx, GOSSIP) } else { Vec::new() };
+        Message::Probe(Probe { card: self.card.clone(), sent: cx.now, rank, gossip })
+    }
+
+    fn knock(&self, cx: &mut Context, seed: SocketAddr) {
+        let probe = self.probe(cx, Some(0));
+        cx.outbox.knock(seed, probe);
+    }
+
+    fn remember_contacts(&mut self, cx: &mut Context) {
+        let live: Vec<SocketAddr> =
+            self.contacts.live(cx).iter().take(REMEMBERED).map(|card| card.peer.address).collect();
+        if live != self.remembered {
+            cx.disk.write(vec![Change::put(Table::Meta, REMEMBERED_KEY, &live)]);
+            cx.disk.sync_soon(cx.now);
+            self.remembered = live;
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! One question put to the members of one view.
+//!
+//! Members serve a request only in the epoch that it names, so the replies to one call can be
+//! counted together, and replies to different calls never are. A call hedges, repeats what may have
+//! been lost and brings lagging members up to date. Its owner must poll it on every advance.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use super::{CallId, Context};
+use crate::events::Event;
+use crate::identity::{Peer, Sender};
+use crate::keys::Key;
+use crate::message::{Message, Reply, Request};
+use crate::segment::{SegmentRef, View};
+use crate::time::Instant;
+
+const FIRST_REPEAT: Duration = Duration::from_millis(250);
+const SLOWEST_REPEAT: Duration = Duration::from_secs(1);
+
+/// The view is no longer the newest known; start again with the directory's.
+#[derive(Debug)]
+pub(crate) struct Superseded;
+
+#[derive(Debug)]
+pub(crate) struct Answered {
+    pub from: Sender,
+    pub reply: Reply,
+}
+
+#[derive(Debug)]
+enum State {
+    InReserve,
+    Asked,
+    Declined,
+    Answered(Answered),
+}
+
+#[derive(Debug)]
+struct Target {
+    peer: Peer,
+    request: Request,
+    state: State,
+}
+
+#[derive(Debug)]
+pub(crate) struct Call {
+    id: CallId,
+    view: Arc<View>,
+    key: Key,
+    targets: Vec<Target>,
+    began: Instant,
+    next_nudge: Instant,
+    repeat_after: Duration,
+    /// Whether reply times still say something about the network.
+    timed: bool,
+    /// How many of those in reserve are asked at each nudge.
+    hedge_width: usize,
+}
+
+impl Call {
+    /// Asks each of `targets` at once. `key` says which of their segments is meant.
+    pub fn each(
+        cx: &mut Context,
+        view: &Arc<View>,
+        key: &Key,
+        targets: impl IntoIterator<Item = (Peer, Request)>,
+    ) -> Self {
+        let mut call = Self::unsent(cx, view, key, targets);
+        while call.ask_reserve(cx) {}
+        call
+    }
+
+    pub fn everyone(cx: &mut Context, view: &Arc<View>, key: &Key, request: Request) -> Self {
+        Self::each(cx, view, key, view.peers().map(|peer| (peer, request.clone())))
+    }
+
+    /// Asks the first `count` of `targets`, and the others only if those decline or are slow.
+    pub fn hedged(
+        cx: &mut Context,
+        view: &Arc<View>,
+        key: &Key,
+        targets: impl IntoIterator<Item = (Peer, Request)>,
+        count: usize,
+    ) -> Self {
+        let mut call = Self::unsent(cx, view, key, targets);
+        let patience =
+            call.targets.iter().take(count).map(|target| cx.detector.patience(target.peer.id)).max();
+        call.next_nudge = cx.now + patience.unwrap_or_default();
+        call.timed = true;
+        for _ in 0..count {
+            call.ask_reserve(cx);
+        }
+        call
+    }
+
+    /// For requests that are slow or large by nature: waits this long before hedging or repeating.
+    pub fn patient(mut self, patience: Duration) -> Self {
+        self.next_nudge = self.began + patience;
+        self.repeat_after = self.repeat_after.max(patience);
+        self.timed = false;
+        self
+    }
+
+    /// For requests that are costly to serve.
+    pub fn one_at_a_time(self) -> Self {
+        Self { hedge_width: 1, ..self }
+    }
+
+    fn unsent(
+        cx: &mut Context,
+        view: &Arc<View>,
+        key: &Key,
+        targets: impl IntoIterator<Item = (Peer, Request)>,
+    ) -> Self {
+        let target = |(peer, request)| Target { peer, request, state: State::InReserve };
+        Self {
+            id: cx.new_call_id(),
+            view: view.clone(),
+            key: key.clone(),
+            targets: targets.into_iter().map(target).collect(),
+            began: cx.now,
+            next_nudge: cx.now + FIRST_REPEAT,
+            repeat_after: FIRST_REPEAT,
+            timed: false,
+            hedge_width: usize::MAX,
+        }
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = &Answered> + Clone {
+        self.targets.iter().filter_map(|target| match &target.state {
+            State::Answered(answered) => Some(answered),
+            _ => None,
+        })
+    }
+
+    pub fn replies(&self) -> impl Iterator<Item = &Reply> + Clone {
+        self.answers().map(|answered| &answered.reply)
+    }
+
+    pub fn into_answers(self) -> impl Iterator<Item = Answered> {
+        self.targets.into_iter().filter_map(|target| match target.state {
+            State::Answered(answered) => Some(answered),
+            _ => None,
+        })
+    }
+
+    /// Those who have answered or declined.
+    pub fn heard_from(&self) -> impl Iterator<Item = Peer> + Clone {
+        let heard = |target: &&Target| matches!(target.state, State::Declined | State::Answered(_));
+        self.targets.iter().filter(heard).map(|target| target.peer)
+    }
+
+    /// Discards the answers that `unfit` picks, and asks those members for `request` instead.
+    pub fn ask_again(
+        &mut self,
+        cx: &mut Context,
+        unfit: impl Fn(&Reply) -> bool,
+        request: impl Fn() -> Request,
+    ) {
+        for index in 0..self.targets.len() {
+            if matches!(&self.targets[index].state, State::Answered(answered) if unfit(&answered.reply)) {
+                self.targets[index].request = request();
+                self.ask(cx, index);
+            }
+        }
+    }
+
+    /// Counts the answers that `unfit` picks as declined, so that they are asked again in a while.
+    pub fn ask_later(&mut self, unfit: impl Fn(&Reply) -> bool) {
+        for target in &mut self.targets {
+            if matches!(&target.state, State::Answered(answered) if unfit(&answered.reply)) {
+                target.state = State::Declined;
+            }
+        }
+    }
+
+    pub fn poll_majority(&mut self, cx: &mut Context) -> Poll<Result<(), Superseded>> {
+        self.poll_count(cx, self.view.majority())
+    }
+
+    pub fn poll_count(&mut self, cx: &mut Context, count: usize) -> Poll<Result<(), Superseded>> {
+        if self.answers().count() < count {
+            self.poll(cx)?;
+        }
+        if self.answers().count() >= count { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Takes in a reply if one has come, and nudges the silent if it is time.
+    pub fn poll(&mut self, cx: &mut Context) -> Result<(), Superseded> {
+        if let Some((from, reply)) = cx.take_reply(self.id) {
+            self.absorb(cx, from, reply)?;
+        }
+        if cx.reached(self.next_nudge) {
+            if cx.directory.epoch_at(&self.key) > self.view.epoch {
+                return Err(Superseded);
+            }
+            self.nudge(cx);
+        }
+        Ok(())
+    }
+
+    fn absorb(&mut self, cx: &mut Context, from: Sender, reply: Reply) -> Result<(), Superseded> {
+        let unanswered = |target: &Target| matches!(target.state, State::Asked | State::Declined);
+        let Some(index) =
+            self.targets.iter().position(|target| target.peer.id == from.peer.id && unanswered(target))
+        else {
+            return Ok(());
+        };
+        match reply {
+            Reply::Moved(_) => {
+                self.targets[index].state = State::Declined;
+                return Err(Superseded);
+            }
+            Reply::Behind if matches!(self.targets[index].state, State::Asked) => {
+                cx.send(from.peer, Message::Views(vec![self.view.clone()]));
+                self.ask(cx, index);
+                self.targets[index].state = State::Declined;
+                self.ask_reserve(cx);
+            }
+            Reply::Behind | Reply::NotServing => {
+                self.targets[index].state = State::Declined;
+                self.ask_reserve(cx);
+            }
+            reply => {
+                if self.timed {
+                    cx.detector.note_round_trip(from.peer.id, cx.now - self.began);
+                }
+                self.targets[index].state = State::Answered(Answered { from, reply });
+            }
+        }
+        Ok(())
+    }
+
+    fn nudge(&mut self, cx: &mut Context) {
+        self.timed = false;
+        for target in self.targets.iter().filter(|target| matches!(target.state, State::Asked)) {
+            cx.detector.note_waiting(cx.now, target.peer.id, self.began);
+        }
+        if (0..self.hedge_width).take_while(|_| self.ask_reserve(cx)).count() > 0 {
+            cx.count(Event::Hedged);
+        } else {
+            // The members may be gone, with nobody left among them to say so.
+            cx.directory.look_up(cx.now, &self.key);
+            for index in 0..self.targets.len() {
+                if !matches!(self.targets[index].state, State::Answered(_)) {
+                    self.ask(cx, index);
+                }
+            }
+            self.repeat_after = (2 * self.repeat_after).min(SLOWEST_REPEAT).max(self.repeat_after);
+        }
+        self.next_nudge = cx.now + self.repeat_after;
+        cx.reached(self.next_nudge);
+    }
+
+    fn ask_reserve(&mut self, cx: &mut Context) -> bool {
+        let next = self.targets.iter().position(|target| matches!(target.state, State::InReserve));
+        next.inspect(|&index| self.ask(cx, index)).is_some()
+    }
+
+    fn ask(&mut self, cx: &mut Context, index: usize) {
+        let target = &mut self.targets[index];
+        target.state = State::Asked;
+        let segment = SegmentRef { key: self.key.clone(), epoch: self.view.epoch };
+        cx.send(target.peer, Message::Request { call: self.id, segment, request: target.request.clone() });
+    }
+}

@@ -1,0 +1,189 @@
+//! What every part of the protocol works with: time, randomness, the disk, and ways to be heard.
+//!
+//! Work that takes several round trips is a task: a state machine with one `advance` method, which
+//! runs whenever a reply for it arrives or a deadline that it named has come.
+
+mod call;
+mod disk;
+mod outbox;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+pub(crate) use call::Call;
+pub(crate) use disk::Disk;
+pub use disk::SyncTicket;
+pub(crate) use outbox::Outbox;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Answer, Refusal};
+use crate::config::{Bug, Tuning};
+use crate::events::{Event, Events};
+use crate::identity::{Incarnation, Peer, Sender};
+use crate::message::{Message, Packet, Reply};
+use crate::ring::{Detector, Directory};
+use crate::time::{Clock, Instant, Timestamp};
+
+/// Chosen by the driver, to match answers to requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Debug)]
+pub enum Output {
+    /// Bulk packets are large and in no hurry, so they should not queue in front of others.
+    Send {
+        to: SocketAddr,
+        packet: Packet,
+        bulk: bool,
+    },
+    /// Every request gets exactly one, by its timeout at the latest.
+    Answer {
+        request: RequestId,
+        result: Result<Answer, Refusal>,
+    },
+    /// Make the store durable, then call [`Node::synced`](crate::Node::synced).
+    Sync(SyncTicket),
+    Stop(Stop),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// After a leave: others hold everything that this node held.
+    HandedOver,
+    /// After a leave: nobody could take some of its segments, so its disk is still needed.
+    NobodyToTakeOver,
+    /// This seed belongs to another ring than the node's disk does.
+    ForeignRing(SocketAddr),
+}
+
+/// Counts up from a random start, so that a reply meant for an earlier run matches no task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TaskId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CallId {
+    pub task: TaskId,
+    serial: u32,
+}
+
+/// Where a reply goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Caller {
+    pub peer: Peer,
+    pub call: CallId,
+}
+
+/// A Paxos ballot. The default is ballot 0, which no recovering proposer ever uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    round: u32,
+    /// No two attempts share these, not even of one node.
+    proposer: (Incarnation, u64),
+}
+
+/// The task that is running: what woke it, and when it wants to run again.
+#[derive(Debug)]
+pub(crate) struct Turn {
+    pub task: TaskId,
+    pub delivery: Option<(CallId, Sender, Reply)>,
+    pub wake: Instant,
+}
+
+pub(crate) struct Context {
+    pub now: Instant,
+    pub me: Sender,
+    pub tuning: Tuning,
+    pub rng: fastrand::Rng,
+    pub clock: Clock,
+    pub disk: Disk,
+    pub outbox: Outbox,
+    pub detector: Detector,
+    pub directory: Directory,
+    pub events: Events,
+    pub turn: Turn,
+    /// Counts up, for whatever must be unique within this run.
+    pub serial: u64,
+}
+
+impl Context {
+    pub fn timestamp(&mut self) -> Timestamp {
+        self.clock.read(self.now)
+    }
+
+    pub fn count(&mut self, event: Event) {
+        self.events.add(event, 1);
+    }
+
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn ballot_above(&mut self, rival: Ballot) -> Ballot {
+        Ballot { round: rival.round.saturating_add(1), proposer: (self.me.incarnation, self.next_serial()) }
+    }
+
+    /// A random span between nothing and `most`.
+    pub fn jitter(&mut self, most: Duration) -> Duration {
+        Duration::from_micros(self.rng.u64(..=most.as_micros() as u64))
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    pub fn planted(&self, bug: Bug) -> bool {
+        self.tuning.planted_bug == Some(bug)
+    }
+
+    #[cfg(not(feature = "planted-bugs"))]
+    pub fn planted(&self, _: Bug) -> bool {
+        false
+    }
+
+    pub fn send(&mut self, to: Peer, message: Message) {
+        self.outbox.push(to, message);
+    }
+
+    /// Sends once everything written so far is on disk. Every promise leaves this way.
+    pub fn send_synced(&mut self, to: Peer, message: Message) {
+        self.disk.sync_by(self.now);
+        self.send_behind_disk(to, message);
+    }
+
+    /// The same, but nobody is waiting, so it can ride on a sync that someone else needs.
+    pub fn send_synced_soon(&mut self, to: Peer, message: Message) {
+        self.disk.sync_soon(self.now);
+        self.send_behind_disk(to, message);
+    }
+
+    fn send_behind_disk(&mut self, to: Peer, message: Message) {
+        match self.disk.unsynced() {
+            Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => self.outbox.hold(ticket, to, message),
+            _ => self.outbox.push(to, message),
+        }
+    }
+
+    pub fn reply(&mut self, to: Caller, reply: Reply) {
+        self.send(to.peer, Message::Reply { call: to.call, reply });
+    }
+
+    pub fn reply_synced(&mut self, to: Caller, reply: Reply) {
+        self.send_synced(to.peer, Message::Reply { call: to.call, reply });
+    }
+
+    /// An address for replies to the running task.
+    pub fn new_call_id(&mut self) -> CallId {
+        CallId { task: self.turn.task, serial: self.next_serial() as u32 }
+    }
+
+    pub fn take_reply(&mut self, call: CallId) -> Option<(Sender, Reply)> {
+        let (_, from, reply) = self.turn.delivery.take_if(|(id, ..)| *id == call)?;
+        Some((from, reply))
+    }
+
+    /// Whether `deadline` has come. If not, the running task will run again by then.
+    pub fn reached(&mut self, deadline: Instant) -> bool {
+        if deadline > self.now {
+            self.turn.wake = self.turn.wake.min(deadline);
+        }
+        deadline <= self.now
+    }
+}

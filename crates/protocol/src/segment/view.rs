@@ -1,0 +1,133 @@
+//! Who replicates a segment, and the arithmetic of its quorums.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Incarnation, Location, NodeId, Peer, Tenure};
+use crate::keys::{Key, KeyRange, Ranged};
+
+/// Of two views that share a key, the later has the higher epoch. The first view's is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Epoch(pub u64);
+
+impl Epoch {
+    pub fn next(self) -> Self {
+        Epoch(self.0.saturating_add(1))
+    }
+}
+
+/// Names a view: the one that held `key` in `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentRef {
+    pub key: Key,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub range: KeyRange,
+    pub epoch: Epoch,
+    /// Member `i` holds the replica on arc `i`. No node is there twice.
+    pub members: Vec<Member>,
+    pub joining: Joining,
+}
+
+/// Two neighbours with the same members become one in three views: the left offers, the right
+/// pledges itself, and the left chooses the joined view. Both serve all along.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Joining {
+    No,
+    Absorbing,
+    /// This segment chooses nothing until it knows what followed its left neighbour's view of this epoch.
+    Pledged(Epoch),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub peer: Peer,
+    pub location: Location,
+    /// Only this run of the node may vote. A later one needs a new view.
+    pub incarnation: Incarnation,
+    pub tenure: Tenure,
+    pub origin: Origin,
+}
+
+/// Where a member's share of the segment's past is to be found until it has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// It has been there from the first view, in one run, so there is no past to catch up on.
+    Founder,
+    /// It took over from `peer`, who keeps its data until this member has caught up.
+    Relieves { peer: Peer, tenure: Tenure, evicted: bool, restarted_since: bool },
+    /// It has caught up at least once.
+    Established,
+    /// Its seat's past was empty, or an operator has given it up.
+    Excused,
+    /// An operator has given up on this very node, and nobody was there to take its seat.
+    Lost,
+}
+
+impl Member {
+    pub fn predecessor(&self) -> Option<(Peer, Tenure)> {
+        match self.origin {
+            Origin::Relieves { peer, tenure, .. } => Some((peer, tenure)),
+            _ => None,
+        }
+    }
+}
+
+impl View {
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    /// How many members the segment can do without.
+    pub fn slack(&self) -> usize {
+        self.members.len() - self.majority()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Peer> + Clone {
+        self.members.iter().map(|member| member.peer)
+    }
+
+    pub fn arc_of(&self, node: NodeId) -> Option<usize> {
+        self.members.iter().position(|member| member.peer.id == node)
+    }
+
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.peer.id == node)
+    }
+
+    /// The arcs on which a member has taken over from `node`, and may still need its data.
+    pub fn relievers_of(&self, node: NodeId) -> impl Iterator<Item = usize> {
+        let relieves = move |member: &Member| member.predecessor().is_some_and(|(peer, _)| peer.id == node);
+        (0..self.members.len()).filter(move |&arc| relieves(&self.members[arc]))
+    }
+
+    pub fn mentions(&self, node: NodeId) -> bool {
+        self.arc_of(node).is_some() || self.relievers_of(node).next().is_some()
+    }
+
+    pub fn is_well_formed(&self, replicas: u8) -> bool {
+        let distinct = self.peers().enumerate().all(|(arc, peer)| self.arc_of(peer.id) == Some(arc));
+        distinct && self.members.len() == usize::from(replicas) && !self.range.is_empty()
+    }
+}
+
+/// Part of a view's range.
+#[derive(Clone, Debug)]
+pub(crate) struct Tile {
+    pub range: KeyRange,
+    pub view: Arc<View>,
+}
+
+impl Ranged for Tile {
+    fn range(&self) -> &KeyRange {
+        &self.range
+    }
+
+    fn set_range(&mut self, range: KeyRange) {
+        self.range = range;
+    }
+}

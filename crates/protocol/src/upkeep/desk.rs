@@ -1,0 +1,108 @@
+//! What a node is doing about one segment, and what it has heard from the other members.
+//! A desk lasts for one epoch: a new view cancels whatever was under way.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::change::Change;
+use super::handoff::Handoff;
+use super::level::Levelling;
+use super::merge::Merge;
+use super::sweep::Sweeper;
+use crate::identity::{NodeId, Peer, Sender};
+use crate::runtime::{Ballot, Context};
+use crate::segment::{Standing, View};
+use crate::time::{Instant, Timestamp};
+
+/// In probe intervals: how long a standing says something about its sender's health.
+const STANDING_LIFETIME: u32 = 4;
+const PIN_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(super) enum Chore {
+    Change(Change),
+    Merge(Merge),
+    Level(Levelling),
+    Handoff(Box<Handoff>),
+}
+
+#[derive(Debug)]
+struct Heard {
+    at: Instant,
+    from: Sender,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Offer {
+    pub arc: usize,
+    pub candidate: Peer,
+    pub since: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Desk {
+    pub opened: Instant,
+    /// When a chore last ended here.
+    pub last_busy: Instant,
+    pub chore: Option<Chore>,
+    pub rest_until: Instant,
+    pub rival: Ballot,
+    pub offer: Option<Offer>,
+    pub sweeper: Sweeper,
+    heard: BTreeMap<NodeId, Heard>,
+    /// Those who are copying from here, and the level beyond which sweeping would set them back.
+    pins: BTreeMap<NodeId, (Instant, Timestamp)>,
+}
+
+impl Desk {
+    pub fn new(now: Instant) -> Self {
+        Self { opened: now, last_busy: now, ..Self::default() }
+    }
+
+    pub fn hear(&mut self, now: Instant, from: Sender, standing: Standing) {
+        self.heard.insert(from.peer.id, Heard { at: now, from, standing });
+    }
+
+    pub fn last_heard(&self, node: NodeId) -> Instant {
+        self.heard.get(&node).map_or(self.opened, |heard| heard.at)
+    }
+
+    /// Whether the member said lately that it votes.
+    pub fn is_healthy(&self, cx: &Context, node: NodeId) -> bool {
+        let is_recent = |heard: &&Heard| cx.now - heard.at < cx.tuning.probe_interval * STANDING_LIFETIME;
+        self.heard.get(&node).filter(is_recent).is_some_and(|heard| heard.standing.voting)
+            && !cx.detector.suspects(node)
+    }
+
+    pub fn healthy(&self, cx: &Context) -> Vec<(Sender, &Standing)> {
+        let healthy = self.heard.values().filter(|heard| self.is_healthy(cx, heard.from.peer.id));
+        healthy.map(|heard| (heard.from, &heard.standing)).collect()
+    }
+
+    pub fn all_healthy(&self, cx: &Context, view: &View) -> bool {
+        view.peers().all(|peer| self.is_healthy(cx, peer.id))
+    }
+
+    /// Every member's standing in this epoch, if each was voting when it spoke.
+    pub fn everyone(&self, view: &View) -> Option<Vec<&Standing>> {
+        view.peers()
+            .map(|peer| {
+                self.heard.get(&peer.id).map(|heard| &heard.standing).filter(|standing| standing.voting)
+            })
+            .collect()
+    }
+
+    pub fn is_complete(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.standing.complete)
+    }
+
+    pub fn pin(&mut self, now: Instant, puller: NodeId, level: Timestamp) {
+        self.pins.insert(puller, (now, level));
+    }
+
+    pub fn pinned_level(&mut self, now: Instant) -> Timestamp {
+        self.pins.retain(|_, (at, _)| now - *at < PIN_LIFETIME);
+        self.pins.values().map(|&(_, level)| level).fold(Timestamp::MAX, Timestamp::min)
+    }
+}

@@ -1,0 +1,63 @@
+//! Brings a voter level with its group in the background, and so proves how far it is complete.
+//!
+//! Every commit was prepared at a majority. If a majority has no intent left at or below some
+//! timestamp, and will take none, then between them they have every write up to it.
+
+use std::task::{Poll, ready};
+
+use super::pull::{Failed, Pull, Throttle};
+use crate::identity::Sender;
+use crate::keys::Key;
+use crate::local::Local;
+use crate::replica::layout::whole_buckets;
+use crate::replica::{Replica, TxnId};
+use crate::runtime::Context;
+use crate::segment::{Holding, Standing};
+use crate::time::Timestamp;
+
+#[derive(Debug)]
+pub(super) struct Levelling {
+    pulls: Vec<Pull>,
+    level: Timestamp,
+    /// If one of these committed, a majority has applied it, and the pulls will bring its writes.
+    expired: Vec<TxnId>,
+}
+
+impl Levelling {
+    /// `others` are the other voters that seem alive. Gives nothing if there is nothing to gain.
+    pub fn begin(holding: &Holding, replica: &Replica, mut others: Vec<(Sender, &Standing)>) -> Option<Self> {
+        others.sort_by_key(|(_, standing)| std::cmp::Reverse(standing.closed));
+        let sources = others.get(..holding.view.majority() - 1)?;
+        let closed = sources
+            .iter()
+            .map(|(_, standing)| standing.closed)
+            .fold(replica.closed(&holding.range), Timestamp::min);
+        let level = whole_buckets(closed);
+        let expired = replica
+            .intents
+            .iter()
+            .filter(|intent| intent.expired && intent.share.scope.overlaps(&holding.range));
+        let expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
+        let is_behind = holding.progress.level < level.min(holding.latest);
+        let until = expired.iter().map(|id| id.at).fold(level, Timestamp::max);
+        let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
+        (is_behind || !expired.is_empty()).then_some(Self { pulls, level, expired })
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        local: &mut Local,
+        key: &Key,
+        throttle: &mut Throttle,
+    ) -> Poll<Result<(), Failed>> {
+        while let Some(pull) = self.pulls.last_mut() {
+            ready!(pull.advance(cx, local, key, throttle))?;
+            self.pulls.pop();
+        }
+        let range = local.holdings.get(key).ok_or(Failed)?.range.clone();
+        local.replica.discard(cx, &mut local.holdings, &range, |intent| self.expired.contains(&intent.id));
+        local.raise_level(cx, key, self.level);
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,297 @@
+//! How a new or restarted member earns its vote: it takes over everything that its seat might be
+//! counted on for, from members who have sealed the epochs before its own.
+//!
+//! The sources are a majority of voters, with the member's predecessor standing for its own seat.
+//! Failing that they are everyone, since any two of five disks may be old copies.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::pull::{Failed, Pull, Throttle};
+use crate::commit::DocketRow;
+use crate::config::Bug;
+use crate::events::Event;
+use crate::identity::{NodeId, Sender, Tenure};
+use crate::keys::Key;
+use crate::local::Local;
+use crate::message::{Reply, Request};
+use crate::replica::layout::Timeline;
+use crate::replica::{Intent, IntentKey, Replica, versions};
+use crate::runtime::{Call, Context};
+use crate::segment::{Contents, Holding, Member, Origin, Progress, View};
+use crate::store::{Table, decode};
+use crate::time::{Instant, Timestamp};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a possible source says about its copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    voter: bool,
+    fresh: bool,
+    tenure: Option<Tenure>,
+    whole: bool,
+    progress: Progress,
+    floor: Timestamp,
+    /// No mark or version of its own lies above this.
+    high_water: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LedgerCursor {
+    Intents(IntentKey),
+    Dockets(Vec<u8>),
+}
+
+/// Part of a source's commit state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LedgerPage {
+    pub intents: Vec<Intent>,
+    dockets: Vec<DocketRow>,
+    forgotten: Timestamp,
+    next: Option<LedgerCursor>,
+}
+
+pub(crate) fn on_survey(cx: &Context, holding: &Holding, replica: &Replica) -> Reply {
+    let earlier_runs = if holding.fresh { Timestamp::ZERO } else { replica.ceiling_at_start };
+    Reply::Surveyed(Survey {
+        voter: holding.is_serving(cx.me),
+        fresh: holding.fresh,
+        tenure: holding.tenure,
+        whole: holding.contents == Contents::Whole,
+        progress: holding.progress,
+        floor: replica.floor(),
+        high_water: replica.high_water(&holding.range).max(earlier_runs),
+    })
+}
+
+pub(crate) fn on_ledger(cx: &Context, holding: &Holding, replica: &Replica, cursor: &LedgerCursor) -> Reply {
+    let forgotten = holding.progress.forgotten;
+    let mut page = LedgerPage { intents: Vec::new(), dockets: Vec::new(), forgotten, next: None };
+    match cursor {
+        _ if holding.contents != Contents::Whole => return Reply::NotServing,
+        LedgerCursor::Intents(first) => {
+            // What was prepared in this epoch found its majority without the newcomer.
+            let is_owed = |intent: &&Intent| {
+                intent.epoch < holding.view.epoch && intent.share.scope.overlaps(&holding.range)
+            };
+            let mut bytes = 0;
+            page.next = Some(LedgerCursor::Dockets(Vec::new()));
+            for intent in replica.intents.from(first.clone()).filter(is_owed) {
+                // A cursor names a whole transaction, since its pieces may be cut anew in between.
+                let is_new = page.intents.last().is_some_and(|last: &Intent| last.id != intent.id);
+                if is_new && bytes >= cx.tuning.chunk_bytes {
+                    page.next = Some(LedgerCursor::Intents((intent.id, Key::new())));
+                    break;
+                }
+                bytes += intent.share.weight();
+                page.intents.push(intent.within(&holding.range));
+            }
+        }
+        LedgerCursor::Dockets(start) => {
+            let dockets = Timeline {
+                table: Table::Dockets,
+                range: &holding.range,
+                after: forgotten,
+                until: Timestamp::MAX,
+            };
+            let stopped_at = dockets.scan(cx.disk.store(), start, |row| {
+                if page.dockets.len() >= cx.tuning.chunk_rows {
+                    return ControlFlow::Break(());
+                }
+                page.dockets.push(decode(row.value));
+                ControlFlow::Continue(())
+            });
+            page.next = stopped_at.map(LedgerCursor::Dockets);
+        }
+    }
+    Reply::LedgerPage(page)
+}
+
+#[derive(Debug)]
+enum Step {
+    /// Comes first because it may wipe the range, and with it a commit that an inherited intent led to.
+    HeadStart(Pull),
+    /// Intents come before versions, or a commit could slip between the two.
+    Ledger(Sender, LedgerCursor, Option<(Call, Instant)>),
+    Versions(Pull),
+}
+
+#[derive(Debug)]
+pub(super) struct Merge {
+    survey: Option<(Call, Instant)>,
+    sources: Vec<(Sender, Survey)>,
+    is_roll_call: bool,
+    /// Last first.
+    steps: Vec<Step>,
+}
+
+impl Merge {
+    pub fn begin(cx: &mut Context, holding: &Holding) -> Self {
+        let view = &holding.view;
+        let predecessors = view.members.iter().filter_map(|member| Some(member.predecessor()?.0));
+        let asked: BTreeSet<_> =
+            view.peers().chain(predecessors.filter(|peer| view.arc_of(peer.id).is_none())).collect();
+        let call =
+            Call::each(cx, view, &holding.range.start, asked.into_iter().map(|peer| (peer, Request::Survey)));
+        Self {
+            survey: Some((call, cx.now + PATIENCE)),
+            sources: Vec::new(),
+            is_roll_call: false,
+            steps: Vec::new(),
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        local: &mut Local,
+        key: &Key,
+        throttle: &mut Throttle,
+    ) -> Poll<Result<(), Failed>> {
+        if let Some((call, deadline)) = &mut self.survey {
+            if call.poll(cx).is_err() || cx.reached(*deadline) {
+                return Poll::Ready(Err(Failed));
+            }
+            let Some((sources, is_roll_call)) = choose_sources(cx, call) else { return Poll::Pending };
+            (self.survey, self.sources, self.is_roll_call) = (None, sources, is_roll_call);
+            self.plan(cx, local.holdings.get_mut(key).ok_or(Failed)?);
+        }
+        while let Some(step) = self.steps.last_mut() {
+            match step {
+                Step::HeadStart(pull) | Step::Versions(pull) => {
+                    ready!(pull.advance(cx, local, key, throttle))?
+                }
+                Step::Ledger(source, cursor, call) => {
+                    ready!(inherit_ledger(cx, local, key, *source, cursor, call))?
+                }
+            }
+            self.steps.pop();
+        }
+        let holding = local.holdings.get_mut(key).ok_or(Failed)?;
+        for (_, survey) in &self.sources {
+            local.replica.raise_floor(cx, survey.floor);
+            local.replica.inherit_high_water(cx, &holding.range, survey.high_water);
+        }
+        holding.tenure = holding.view.member(cx.me.peer.id).map(|seat| seat.tenure);
+        (holding.fresh, holding.latest) = (true, holding.latest.max(cx.timestamp()));
+        holding.merged = cx.disk.write(vec![holding.record()]);
+        cx.count(if self.is_roll_call { Event::MergedFromRollCall } else { Event::MergedFromMajority });
+        Poll::Ready(Ok(()))
+    }
+
+    fn plan(&mut self, cx: &mut Context, holding: &mut Holding) {
+        let mut others: Vec<_> = self
+            .sources
+            .iter()
+            .filter(|(from, survey)| survey.whole && from.peer.id != cx.me.peer.id)
+            .collect();
+        // Once we are level with the best, a rolled-back source cannot slip us a key that was deleted.
+        others.sort_by_key(|(_, survey)| std::cmp::Reverse(survey.progress.level));
+        let is_stale = others.iter().any(|(_, survey)| survey.progress.swept > holding.progress.level);
+        match others.first() {
+            Some(&&(best, _)) if is_stale || holding.contents != Contents::Whole => {
+                self.steps.push(Step::HeadStart(Pull::everything(best)));
+            }
+            None if holding.contents != Contents::Whole => {
+                holding.disown(Contents::Whole);
+                let mut batch = versions::clear(cx.disk.store(), &holding.range);
+                batch.push(holding.record());
+                cx.disk.write(batch);
+            }
+            _ => {}
+        }
+        self.steps.extend(
+            others
+                .iter()
+                .map(|(source, _)| Step::Ledger(*source, LedgerCursor::Intents(Default::default()), None)),
+        );
+        self.steps
+            .extend(others.iter().map(|(source, _)| Step::Versions(Pull::recent(*source, Timestamp::MAX))));
+        self.steps.reverse();
+    }
+}
+
+/// The sources, and whether they are a roll call; or nothing if the answers so far do not suffice.
+fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, bool)> {
+    let view: &View = call.view();
+    let surveys: Vec<(Sender, Survey)> = call
+        .answers()
+        .filter_map(|answered| match answered.reply {
+            Reply::Surveyed(survey) => Some((answered.from, survey)),
+            _ => None,
+        })
+        .collect();
+    let survey_of = |node: NodeId| surveys.iter().find(|(from, _)| from.peer.id == node);
+
+    let mut sources: Vec<_> = surveys.iter().filter(|(_, survey)| survey.voter).copied().collect();
+    if let Origin::Relieves { peer, tenure, restarted_since: false, .. } = view.member(cx.me.peer.id)?.origin
+    {
+        sources
+            .extend(survey_of(peer.id).filter(|(_, survey)| survey.fresh && survey.tenure == Some(tenure)));
+    }
+    let needed = if cx.planted(Bug::MergeFromOne) { 1 } else { view.majority() };
+    if sources.len() >= needed {
+        sources.truncate(needed);
+        return Some((sources, false));
+    }
+
+    // Whether the seat's past is on a disk that has answered, or was given up; nothing if unknown.
+    let is_accounted_for = |member: &Member| {
+        if member.origin == Origin::Lost || survey_of(member.peer.id)?.1.tenure == Some(member.tenure) {
+            return Some(true);
+        }
+        Some(match member.origin {
+            Origin::Relieves { peer, tenure, .. } => survey_of(peer.id)?.1.tenure == Some(tenure),
+            Origin::Established => false,
+            Origin::Founder | Origin::Excused | Origin::Lost => true,
+        })
+    };
+    let accounted: Vec<bool> = view.members.iter().map(is_accounted_for).collect::<Option<_>>()?;
+    (accounted.into_iter().filter(|&is_there| is_there).count() >= view.majority()).then_some((surveys, true))
+}
+
+fn inherit_ledger(
+    cx: &mut Context,
+    local: &mut Local,
+    key: &Key,
+    source: Sender,
+    cursor: &mut LedgerCursor,
+    asking: &mut Option<(Call, Instant)>,
+) -> Poll<Result<(), Failed>> {
+    loop {
+        let view = local.holdings.get(key).ok_or(Failed)?.view.clone();
+        let (call, deadline) = asking.get_or_insert_with(|| {
+            (Call::each(cx, &view, key, [(source.peer, Request::Ledger(cursor.clone()))]), cx.now + PATIENCE)
+        });
+        if cx.reached(*deadline) {
+            return Poll::Ready(Err(Failed));
+        }
+        ready!(call.poll_count(cx, 1)).map_err(|_| Failed)?;
+        let answered = asking.take().and_then(|(call, _)| call.into_answers().next());
+        let page = match answered
+            .filter(|answered| answered.from.incarnation == source.incarnation)
+            .ok_or(Failed)?
+            .reply
+        {
+            Reply::LedgerPage(page) => page,
+            _ => return Poll::Ready(Err(Failed)),
+        };
+        local.raise_forgotten(cx, key, page.forgotten);
+        let holding = local.holdings.get_mut(key).ok_or(Failed)?;
+        for intent in page.intents.into_iter().filter(|intent| intent.id.at > holding.progress.level) {
+            cx.count(Event::IntentInherited);
+            // Its decision may have passed by already, so it counts as having waited for long.
+            local.replica.intents.insert(cx, Intent { arrived: Instant(0), ..intent });
+        }
+        page.dockets.into_iter().for_each(|row| local.manager.inherit(cx, holding, row));
+        match page.next {
+            Some(next) => *cursor = next,
+            None => return Poll::Ready(Ok(())),
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! Fetches from one source the versions that this node lacks.
+//!
+//! Usually that means comparing journals above the own level, so only what was missed travels. If
+//! the source's journal no longer reaches back that far, tombstones may be gone that this disk never
+//! saw. The disk is then no head start at all, and is replaced by a full copy.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::config::Bug;
+use crate::events::Event;
+use crate::identity::Sender;
+use crate::keys::{Direction, Key, KeyRange};
+use crate::local::Local;
+use crate::message::{Reply, Request};
+use crate::replica::layout::Timeline;
+use crate::replica::{Row, versions};
+use crate::runtime::{Call, Context};
+use crate::segment::{Contents, Holding, Progress};
+use crate::store::Table;
+use crate::time::{Instant, Timestamp};
+
+const REPEAT_AFTER: Duration = Duration::from_millis(700);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Place {
+    Journal(Vec<u8>),
+    /// At this key, the versions at or below this timestamp.
+    Keys(Key, Timestamp),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PullCursor {
+    from: Place,
+    /// The puller has, or will have, everything up to here. The source must not sweep beyond it.
+    pub after: Timestamp,
+    pub until: Timestamp,
+    /// Hashes of the puller's own journal entries, from `from` up to `listed_to`.
+    have: Vec<u64>,
+    listed_to: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub rows: Vec<Row>,
+    next: Option<Place>,
+    progress: Progress,
+}
+
+/// Keeps all of a node's copying within the bandwidth that its donor allows.
+#[derive(Debug, Default)]
+pub(super) struct Throttle {
+    next_at: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct Failed;
+
+#[derive(Debug)]
+pub(super) struct Pull {
+    source: Sender,
+    until: Timestamp,
+    may_replace_disk: bool,
+    place: Place,
+    /// The source's level when this pass began, which is ours once it ends.
+    promised_level: Option<Timestamp>,
+    call: Option<(Call, Instant)>,
+}
+
+impl Pull {
+    /// Only adds to what is here.
+    pub fn recent(source: Sender, until: Timestamp) -> Self {
+        Self {
+            source,
+            until,
+            may_replace_disk: false,
+            place: Place::Journal(Vec::new()),
+            promised_level: None,
+            call: None,
+        }
+    }
+
+    pub fn everything(source: Sender) -> Self {
+        Self { may_replace_disk: true, ..Self::recent(source, Timestamp::MAX) }
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        local: &mut Local,
+        key: &Key,
+        throttle: &mut Throttle,
+    ) -> Poll<Result<(), Failed>> {
+        loop {
+            let holding = local.holdings.get_mut(key).ok_or(Failed)?;
+            let Some((call, asked_at)) = &mut self.call else {
+                if self.until == Timestamp::MAX && !cx.reached(throttle.next_at) {
+                    return Poll::Pending;
+                }
+                let request = Request::Pull(self.cursor(cx, holding)?);
+                let call =
+                    Call::each(cx, &holding.view, key, [(self.source.peer, request)]).patient(REPEAT_AFTER);
+                self.call = Some((call, cx.now));
+                continue;
+            };
+            let polled = call.poll_count(cx, 1);
+            if polled.is_pending()
+                && (cx.reached(*asked_at + GIVE_UP_AFTER)
+                    || cx.detector.suspects(self.source.peer.id) && cx.now - *asked_at > REPEAT_AFTER)
+            {
+                return Poll::Ready(Err(Failed));
+            }
+            ready!(polled).map_err(|_| Failed)?;
+            let (answered, asked_at) = self
+                .call
+                .take()
+                .and_then(|(call, at)| Some((call.into_answers().next()?, at)))
+                .ok_or(Failed)?;
+            match answered.reply {
+                _ if answered.from.incarnation != self.source.incarnation => return Poll::Ready(Err(Failed)),
+                Reply::Chunk(chunk) => {
+                    let bytes = Row::weigh(&chunk.rows) as u64;
+                    cx.events.add(Event::BytesCopied, bytes);
+                    let spent = Duration::from_micros(bytes * 1_000_000 / cx.tuning.copy_bandwidth.max(1));
+                    throttle.next_at = throttle.next_at.max(asked_at) + spent;
+                    if self.absorb(cx, local, key, chunk)? {
+                        return Poll::Ready(Ok(()));
+                    }
+                }
+                Reply::Truncated if self.may_replace_disk => self.begin_full_copy(),
+                _ => return Poll::Ready(Err(Failed)),
+            }
+        }
+    }
+
+    fn begin_full_copy(&mut self) {
+        (self.place, self.promised_level) = (Place::Keys(Key::new(), Timestamp::MAX), None);
+    }
+
+    fn cursor(&mut self, cx: &mut Context, holding: &mut Holding) -> Result<PullCursor, Failed> {
+        match (holding.contents, &self.place) {
+            (Contents::Whole, _) | (Contents::Fragments, Place::Keys(..)) => {}
+            _ if !self.may_replace_disk => return Err(Failed),
+            (Contents::Fragments, _) => self.begin_full_copy(),
+            (Contents::Nothing, _) => {
+                holding.contents = Contents::Whole;
+                holding.save(cx);
+            }
+        }
+        let (from, until) = (self.place.clone(), self.until);
+        let Place::Journal(start) = &from else {
+            let after = self.promised_level.unwrap_or(Timestamp::MAX);
+            return Ok(PullCursor { from, after, until, have: Vec::new(), listed_to: None });
+        };
+        let (after, mut have) = (holding.progress.level, Vec::new());
+        let listed_to = Timeline { table: Table::Journal, range: &holding.range, after, until }.scan(
+            cx.disk.store(),
+            start,
+            |entry| {
+                if have.len() >= cx.tuning.chunk_rows {
+                    return ControlFlow::Break(());
+                }
+                have.push(xxh3_64(entry.place));
+                ControlFlow::Continue(())
+            },
+        );
+        Ok(PullCursor { from, after, until, have, listed_to })
+    }
+
+    /// Returns whether the pull is done.
+    fn absorb(
+        &mut self,
+        cx: &mut Context,
+        local: &mut Local,
+        key: &Key,
+        chunk: Chunk,
+    ) -> Result<bool, Failed> {
+        let holding = local.holdings.get_mut(key).ok_or(Failed)?;
+        let Chunk { mut rows, next, progress: theirs } = chunk;
+        rows.retain(|row| holding.range.contains(&row.key));
+        let is_full_copy = matches!(self.place, Place::Keys(..));
+        if is_full_copy && self.promised_level.is_none() {
+            cx.count(Event::CopiedInFull);
+            holding.disown(Contents::Fragments);
+            holding.progress.level = theirs.level;
+            let mut batch = vec![holding.record()];
+            if !cx.planted(Bug::KeepCollectedKeys) {
+                batch.extend(versions::clear(cx.disk.store(), &holding.range));
+            }
+            cx.disk.write(batch);
+        }
+        let level = *self.promised_level.get_or_insert(theirs.level);
+        // What the source has collected never arrives, so we cannot be read below its horizon either.
+        if theirs.horizon > holding.progress.horizon
+            && (is_full_copy || theirs.horizon > holding.progress.level)
+        {
+            holding.progress.horizon = theirs.horizon;
+            holding.save(cx);
+        }
+        if is_full_copy {
+            if theirs.swept > level {
+                return Err(Failed);
+            }
+            holding.progress.swept = holding.progress.swept.max(theirs.swept);
+            rows.iter().for_each(|row| local.replica.restore(cx, holding, row));
+        } else {
+            rows.iter().for_each(|row| local.replica.apply(cx, holding, row));
+            if self.until < Timestamp::MAX {
+                cx.events.add(Event::VersionsLevelled, rows.len() as u64);
+            }
+        }
+        match next {
+            Some(place) => self.place = place,
+            None if is_full_copy => {
+                holding.contents = Contents::Whole;
+                holding.save(cx);
+                (self.place, self.promised_level) = (Place::Journal(Vec::new()), None);
+            }
+            None => {
+                local.raise_level(cx, key, level.min(self.until));
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The source's side.
+pub(crate) fn on_pull(cx: &Context, holding: &Holding, cursor: &PullCursor) -> Reply {
+    let (rows, next) = match &cursor.from {
+        _ if holding.contents != Contents::Whole => return Reply::NotServing,
+        Place::Journal(_) if cursor.after < holding.progress.swept => return Reply::Truncated,
+        Place::Journal(start) => missing_from_journal(cx, holding, cursor, start),
+        Place::Keys(key, at) => all_versions(cx, holding, key, *at),
+    };
+    Reply::Chunk(Chunk { rows, next, progress: holding.progress })
+}
+
+fn missing_from_journal(
+    cx: &Context,
+    holding: &Holding,
+    cursor: &PullCursor,
+    start: &[u8],
+) -> (Vec<Row>, Option<Place>) {
+    let have: BTreeSet<u64> = cursor.have.iter().copied().collect();
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let journal =
+        Timeline { table: Table::Journal, range: &holding.range, after: cursor.after, until: cursor.until };
+    let mut visited = 0;
+    let stopped_at = journal.scan(cx.disk.store(), start, |entry| {
+        let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.place >= &end[..]);
+        if is_unlisted || visited >= 2 * cx.tuning.chunk_rows || bytes >= cx.tuning.chunk_bytes {
+            return ControlFlow::Break(());
+        }
+        visited += 1;
+        if !have.contains(&xxh3_64(entry.place))
+            && let Some(row) = versions::exact(cx.disk.store(), entry.key, entry.at)
+        {
+            bytes += row.weight();
+            rows.push(row);
+        }
+        ControlFlow::Continue(())
+    });
+    (rows, stopped_at.map(Place::Journal))
+}
+
+/// Leaves out what a sweep would delete, since the copy gets no journal entries for that.
+fn all_versions(
+    cx: &Context,
+    holding: &Holding,
+    first: &Key,
+    first_at: Timestamp,
+) -> (Vec<Row>, Option<Place>) {
+    let store = cx.disk.store();
+    let range = holding.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
+    let (mut rows, mut visited, mut bytes, mut next) = (Vec::new(), 0, 0, None);
+    versions::scan_current(store, &range, Direction::Ascending, |key, newest| {
+        let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
+        let key = Key::copy_from_slice(key);
+        let mut offer = |record: &[u8]| {
+            let (version, value) = versions::parse(record);
+            let is_last_needed = version.at <= holding.progress.swept;
+            if version.at <= up_to {
+                if visited >= cx.tuning.chunk_rows || bytes >= cx.tuning.chunk_bytes {
+                    next = Some(Place::Keys(key.clone(), version.at));
+                    return ControlFlow::Break(());
+                }
+                (visited, bytes) = (visited + 1, bytes + versions::size_of_row(&key, value));
+                if version.is_live() || !is_last_needed {
+                    rows.push(versions::row_of(key.clone(), record));
+                }
+            }
+            if is_last_needed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        if offer(newest).is_continue() {
+            versions::scan_history(store, &key, up_to, &mut offer);
+        }
+        if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    (rows, next)
+}

@@ -1,0 +1,99 @@
+//! The members of a group tell each other where they stand, once a beat. That is how a laggard hears
+//! of new views, how floors rise, and how a relieved node learns that it may let go.
+
+use std::collections::BTreeMap;
+
+use super::{Upkeep, sweep};
+use crate::identity::{Peer, Sender};
+use crate::keys::{Key, KeyRange};
+use crate::local::Local;
+use crate::message::Message;
+use crate::ring::{Lookup, Ring};
+use crate::runtime::Context;
+use crate::segment::{Contents, Joining, Standing};
+
+/// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
+const KEEP_UNNEEDED: u32 = 10;
+
+impl Upkeep {
+    /// Standings are promises, so they wait for the disk.
+    pub(super) fn send_standings(&mut self, cx: &mut Context, local: &Local, range: &KeyRange) {
+        let mut by_peer: BTreeMap<Peer, Vec<Standing>> = BTreeMap::new();
+        for holding in
+            local.holdings.overlapping(range).filter(|holding| holding.view.mentions(cx.me.peer.id))
+        {
+            let Some(desk) = self.desks.get_mut(&holding.range.start) else { continue };
+            let mut standing = local.standing(cx, holding);
+            standing.progress.level = standing.progress.level.min(desk.pinned_level(cx.now));
+            holding.view.peers().for_each(|peer| by_peer.entry(peer).or_default().push(standing.clone()));
+        }
+        for (peer, standings) in by_peer {
+            cx.send_synced_soon(peer, Message::Standings(standings));
+        }
+    }
+
+    pub fn on_standing(&mut self, cx: &mut Context, local: &mut Local, from: Sender, standing: Standing) {
+        let key = standing.segment.key.clone();
+        let epoch = local.holdings.epoch_at(&key);
+        if epoch < standing.segment.epoch {
+            return cx.send(from.peer, Message::Lookup(Lookup::direct(cx.me.peer, key, epoch)));
+        }
+        let Some(holding) = local.holdings.get_mut(&key) else { return };
+        if epoch > standing.segment.epoch {
+            return cx.send(from.peer, Message::Views(vec![holding.view.clone()]));
+        }
+        let Some(desk) = self.desks.get_mut(&key).filter(|_| holding.is_intact()) else { return };
+        if holding.view.arc_of(from.peer.id).is_some() {
+            holding.latest = holding.latest.max(standing.latest);
+            let forgotten = standing.progress.forgotten;
+            desk.hear(cx.now, from, standing);
+            local.raise_forgotten(cx, &key, forgotten);
+        } else if holding
+            .view
+            .relievers_of(from.peer.id)
+            .any(|arc| holding.view.members[arc].peer.id == cx.me.peer.id)
+        {
+            let standings = local.holdings.get(&key).map(|holding| local.standing(cx, holding));
+            cx.send_synced_soon(from.peer, Message::Standings(standings.into_iter().collect()));
+        }
+    }
+
+    /// Acts on what has been heard about one segment.
+    pub(super) fn review(&mut self, cx: &mut Context, local: &mut Local, ring: &mut Ring, key: &Key) {
+        let (Some(desk), Some(holding)) = (self.desks.get_mut(key), local.holdings.get_mut(key)) else {
+            return;
+        };
+        let view = holding.view.clone();
+        let me = cx.me.peer.id;
+        let is_deserted =
+            desk.healthy(cx).len() < view.majority() && cx.now - desk.opened > 2 * cx.tuning.probe_interval;
+        if is_deserted && view.mentions(me) {
+            // The group may have moved on, and all who knew us may be gone.
+            cx.directory.look_up(cx.now, key);
+        }
+        if view.arc_of(me).is_none() {
+            let mut relievers = view.relievers_of(me).map(|arc| view.members[arc].peer.id).peekable();
+            let is_unneeded = match relievers.peek() {
+                Some(_) if holding.tenure.is_some() => relievers.all(|reliever| desk.is_complete(reliever)),
+                _ => cx.now - desk.last_busy > cx.tuning.probe_interval * KEEP_UNNEEDED,
+            };
+            if is_unneeded && desk.chore.is_none() && holding.contents != Contents::Nothing {
+                local.drop_contents(cx, key);
+            }
+            return;
+        }
+        view.peers().for_each(|peer| ring.watch(peer));
+        if holding.is_serving(cx.me) {
+            if view.joining != Joining::No {
+                holding.latest = holding.latest.max(cx.timestamp());
+            }
+            let progress = holding.progress;
+            if holding.latest > progress.level.min(progress.forgotten) {
+                let floor = cx.timestamp() - cx.tuning.max_lateness;
+                local.replica.raise_floor(cx, floor);
+            }
+            let forgotten = sweep::raise_floors(cx, holding, desk.everyone(&view));
+            local.raise_forgotten(cx, key, forgotten);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Keeps a group at full strength and well placed. The first healthy member takes this on. That is a
+//! convenience, not an office: two stewards only make rival proposals, and Paxos picks one.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::desk::Desk;
+use super::handoff::Reason;
+use super::placement::Shortfall;
+use crate::identity::NodeId;
+use crate::ring::Card;
+use crate::runtime::Context;
+use crate::segment::{Holding, Origin, View};
+use crate::time::Instant;
+
+/// The nodes that could be given a seat, as far as this one knows.
+pub(super) struct Candidates<'a> {
+    /// Every live contact.
+    pub live: Vec<&'a Arc<Card>>,
+    /// Those who are not leaving, and have not just said no.
+    pub willing: Vec<&'a Arc<Card>>,
+}
+
+impl<'a> Candidates<'a> {
+    pub fn outside(&self, view: &View) -> impl Iterator<Item = &'a Arc<Card>> {
+        self.willing.iter().copied().filter(|card| view.arc_of(card.peer.id).is_none())
+    }
+
+    /// The best heir to a seat. Small segments of one node all go the same way, to a spare or else
+    /// to the neighbour on the arc, so that stretches stay whole. Large ones scatter over stand-ins,
+    /// who can copy them all at once.
+    pub fn heir(&self, cx: &Context, holding: &Holding, arc: usize) -> Option<&'a Arc<Card>> {
+        let view = &holding.view;
+        let is_large = holding.bytes > cx.tuning.copy_bandwidth;
+        let neighbours = neighbours_on_arc(cx, view, arc);
+        let scatter = if is_large { &view.range.start[..] } else { &[] };
+        self.outside(view).min_by_key(|card| {
+            let closeness =
+                (!is_large).then(|| (!card.is_spare(), !neighbours.contains(&Some(card.peer.id))));
+            let lot = xxh3_64_with_seed(scatter, card.peer.id.0 ^ view.members[arc].peer.id.0);
+            (Shortfall::with(view, arc, &card.location), closeness, lot)
+        })
+    }
+}
+
+/// Who holds the same arc in the segments below and above, as far as the directory knows.
+pub(super) fn neighbours_on_arc(cx: &Context, view: &View, arc: usize) -> [Option<NodeId>; 2] {
+    let above = view.range.end.key().and_then(|end| cx.directory.view_at(end));
+    [cx.directory.view_below(&view.range.start), above].map(|next| Some(next?.members.get(arc)?.peer.id))
+}
+
+pub(super) fn is_steward(cx: &Context, holding: &Holding, desk: &Desk) -> bool {
+    let first = holding.view.peers().find(|peer| peer.id == cx.me.peer.id || desk.is_healthy(cx, peer.id));
+    holding.is_serving(cx.me) && first.is_some_and(|peer| peer.id == cx.me.peer.id)
+}
+
+/// The seat that most needs a new holder, why, and who should have it.
+pub(super) fn vacancy<'a>(
+    cx: &Context,
+    holding: &Holding,
+    desk: &Desk,
+    candidates: &Candidates<'a>,
+    is_leaving: impl Fn(NodeId) -> bool,
+) -> Option<(usize, Reason, &'a Arc<Card>)> {
+    let view = &holding.view;
+    let healthy = desk.healthy(cx).len();
+    if healthy < view.majority() {
+        return None;
+    }
+    let arcs = || 0..view.members.len();
+    let repair = arcs().find_map(|arc| {
+        let absent_since = absent_since(cx, view, desk, arc)?;
+        let heir = candidates.heir(cx, holding, arc)?;
+        // A whole site that is away usually comes back, and copying it all elsewhere is not free.
+        let site = &view.members[arc].location.site;
+        let site_is_away = *site != view.member(cx.me.peer.id)?.location.site
+            && candidates.live.iter().all(|card| card.location.site != *site);
+        let would_crowd = Shortfall::with(view, arc, &heir.location).sites > Shortfall::of_view(view).sites;
+        let waits = site_is_away && would_crowd && cx.now - absent_since < cx.tuning.site_grace;
+        (!waits).then_some((arc, Reason::Repair { healthy: healthy as u8 }, heir))
+    });
+    let leave = || {
+        let arc = arcs().find(|&arc| is_leaving(view.members[arc].peer.id))?;
+        Some((arc, Reason::Leave, candidates.heir(cx, holding, arc)?))
+    };
+    let placement = || {
+        let shortfall = Some(Shortfall::of_view(view))
+            .filter(|now| *now != Shortfall::default() && healthy == view.members.len())?;
+        let moves = arcs().filter_map(|arc| Some((arc, candidates.heir(cx, holding, arc)?)));
+        let rate = |(arc, heir): &(usize, &Arc<Card>)| {
+            (Shortfall::with(view, *arc, &heir.location), !heir.is_spare())
+        };
+        let (arc, heir) = moves.min_by_key(rate).filter(|best| rate(best).0 < shortfall)?;
+        Some((arc, Reason::Placement, heir))
+    };
+    repair.or_else(leave).or_else(placement)
+}
+
+/// Since when a member has been gone, if that is long enough to replace it. One that answers probes
+/// but sends no standings has a disk that no longer syncs.
+fn absent_since(cx: &Context, view: &View, desk: &Desk, arc: usize) -> Option<Instant> {
+    let member = &view.members[arc];
+    let suspected =
+        cx.detector.suspected_since(member.peer.id).filter(|&since| cx.now - since >= cx.tuning.repair_after);
+    let patience = 2 * cx.tuning.repair_after + 6 * cx.tuning.probe_interval;
+    let silent = Some(desk.last_heard(member.peer.id)).filter(|&since| cx.now - since >= patience);
+    (member.origin == Origin::Lost).then_some(Instant(0)).or(suspected).or(silent)
+}

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use torc_protocol::Stop;
 use torc_storage::{DiskStore, Folder, OpenError};
@@ -61,6 +62,8 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
 async fn serve(mut settings: Settings) -> Result<Ending, Error> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    // Once this is caught, a limit on the size of files is an error like any other full disk.
+    let _file_too_large = signal(SignalKind::from_raw(Signal::SIGXFSZ as i32))?;
 
     let config = &mut settings.config;
     let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));

@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use rocksdb::{ColumnFamily, DB, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
 use torc_protocol::keys::{Direction, successor};
@@ -9,6 +11,9 @@ use torc_protocol::store::{Change, Store, Table, Visitor};
 
 use crate::folder::{Folder, OpenError};
 use crate::options;
+
+/// Of a write and a sync that fail together only one is told the cause, so each lets the other speak.
+const LAST_WORDS: Duration = Duration::from_millis(250);
 
 pub struct DiskStore {
     engine: Arc<Engine>,
@@ -145,7 +150,10 @@ impl Engine {
                 Ok(()) => tracing::error!("the next start will set this store aside and begin empty"),
                 Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
             }
+        } else {
+            tracing::error!("all that was synced is kept: make room or mend the disk, and start again");
         }
+        thread::sleep(LAST_WORDS);
         // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
         signal_hook::low_level::exit(1)
     }

@@ -1,5 +1,6 @@
 //! The options of `torc drill`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,6 +9,8 @@ use clap::ValueEnum;
 use clap::builder::RangedU64ValueParser;
 
 use crate::fault::Fault;
+
+const LONG_RUN_MINUTES: u64 = 5;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -59,7 +62,8 @@ pub struct Args {
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     pub patience: Duration,
 
-    /// Fail unless the nodes count EVENT at least N times; may be repeated
+    /// Fail unless the nodes count EVENT at least N times; may be repeated. Runs of 5 minutes or more with every
+    /// fault require evicted_alive once in 5 minutes, and commit_straddled_handoff 10 times a minute
     #[arg(long, value_name = "EVENT=N", value_parser = parse_requirement)]
     pub require: Vec<(String, u64)>,
 
@@ -74,6 +78,17 @@ impl Args {
         ensure!(self.nodes >= self.replicas, "{0} replicas need at least {0} nodes", self.replicas);
         ensure!((0.0..=1.0).contains(&self.suspect_rate), "--suspect-rate must be between 0 and 1");
         Ok(())
+    }
+
+    /// The least that the nodes must have counted. A long run with every fault has to reach the rare paths.
+    pub(crate) fn requirements(&self) -> BTreeMap<&str, u64> {
+        let minutes = self.duration.as_secs() / 60;
+        let has_every_fault = Fault::value_variants().iter().all(|fault| self.faults.contains(fault));
+        let is_thorough = minutes >= LONG_RUN_MINUTES && has_every_fault && self.nodes > self.replicas;
+        let usual =
+            [("evicted_alive", minutes / LONG_RUN_MINUTES), ("commit_straddled_handoff", 10 * minutes)];
+        let asked = self.require.iter().map(|(event, count)| (event.as_str(), *count));
+        usual.into_iter().filter(|_| is_thorough).chain(asked).collect()
     }
 
     /// How many of its members a group can lose and keep a majority.

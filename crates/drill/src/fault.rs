@@ -37,13 +37,15 @@ pub enum Fault {
     Wipe,
     /// kill -9, and a restart with an old copy of the disk
     Rollback,
+    /// Writes to the disk fail, and later a restart with room
+    FullDisk,
     /// kill -9 of all nodes at once, and a restart
     Blackout,
     /// One site cannot reach the others
     PartitionSite,
     /// A random half of the nodes cannot reach the other
     PartitionHalves,
-    /// Some nodes cannot call the others, but can be called
+    /// Some nodes hear the others, but are not heard
     PartitionOneWay,
 }
 
@@ -79,9 +81,13 @@ impl Drill<'_> {
             Fault::PartitionHalves => nodes.len() / 2,
             Fault::PartitionOneWay => self.rng.random_range(1..nodes.len()),
             Fault::Coordinator | Fault::Leave | Fault::Join => 1,
-            Fault::Kill | Fault::Restart | Fault::Pause | Fault::Replace | Fault::Wipe | Fault::Rollback => {
-                self.rng.random_range(1..=self.args.spare())
-            }
+            Fault::Kill
+            | Fault::Restart
+            | Fault::Pause
+            | Fault::Replace
+            | Fault::Wipe
+            | Fault::Rollback
+            | Fault::FullDisk => self.rng.random_range(1..=self.args.spare()),
         };
         nodes.sample(&mut self.rng, count).copied().collect()
     }
@@ -134,6 +140,10 @@ impl Drill<'_> {
                 self.ring.start(victims)
             }
             Fault::Rollback => self.roll_back(victims).await,
+            Fault::FullDisk => {
+                self.ring.fill_disks(victims, outage).await?;
+                self.ring.start(victims)
+            }
             Fault::PartitionSite | Fault::PartitionHalves | Fault::PartitionOneWay => {
                 self.partition(victims, fault == Fault::PartitionOneWay, outage).await
             }

@@ -39,16 +39,15 @@ impl Firewall {
 
     /// Loses everything that passes between the two sides' peer ports.
     pub fn separate(&self, one: &[SocketAddr], other: &[SocketAddr]) -> Result<()> {
-        for (from, to) in [(one, other), (other, one)] {
-            drop_packets(from, to, "dport")?;
-            drop_packets(from, to, "sport")?;
-        }
-        Ok(())
+        drop_packets(one, other, "")?;
+        drop_packets(other, one, "")
     }
 
-    /// Loses what `from` sends on the connections that it opens to `to`. Those that `to` opens keep working.
+    /// Loses the data that `from` sends to `to`, whoever opened the connection. Handshakes and bare
+    /// acknowledgements pass, since without them TCP would carry nothing the other way either.
     pub fn silence(&self, from: &[SocketAddr], to: &[SocketAddr]) -> Result<()> {
-        drop_packets(from, to, "dport")
+        // Every write ends in a segment with this flag, and nothing after a lost one is delivered.
+        drop_packets(from, to, "tcp flags psh")
     }
 
     pub fn heal(&self) -> Result<()> {
@@ -57,15 +56,12 @@ impl Firewall {
 }
 
 /// All nodes have the same peer port.
-fn drop_packets(from: &[SocketAddr], to: &[SocketAddr], port_field: &str) -> Result<()> {
+fn drop_packets(from: &[SocketAddr], to: &[SocketAddr], condition: &str) -> Result<()> {
     let set =
         |side: &[SocketAddr]| side.iter().map(|peer| peer.ip().to_string()).collect::<Vec<_>>().join(", ");
     let port = to.first().context("a partition needs two sides")?.port();
-    nft(&format!(
-        "add rule ip drill cuts ip saddr {{ {} }} ip daddr {{ {} }} th {port_field} {port} drop",
-        set(from),
-        set(to)
-    ))
+    let rule = format!("add rule ip drill cuts ip saddr {{ {} }} ip daddr {{ {} }}", set(from), set(to));
+    nft(&["dport", "sport"].map(|field| format!("{rule} tcp {field} {port} {condition} drop")).join("; "))
 }
 
 fn unshare() -> Command {

@@ -28,10 +28,10 @@ impl<'a> Report<'a> {
         let mut report = Self { record, violation, verdicts: Vec::new() };
         let verdicts = report.promises().into_iter().chain(report.progress());
         report.verdicts = verdicts.map(|(name, verdict)| (name.to_owned(), verdict)).collect();
-        for (event, required) in &args.require {
+        for (event, required) in args.requirements() {
             let count = record.events.get(event).copied().unwrap_or(0);
             let verdict =
-                if count >= *required { Verdict::Kept } else { Verdict::Broken }(format!("counted {count}"));
+                if count >= required { Verdict::Kept } else { Verdict::Broken }(format!("counted {count}"));
             report.verdicts.push((format!("At least {required} of {event}"), verdict));
         }
         report

@@ -15,6 +15,7 @@ use torc_protocol::identity::Location;
 
 use crate::flags;
 
+const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 const YEAR_SECS: u64 = 365 * 24 * 3600;
 const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
@@ -71,6 +72,10 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
     #[arg(value_parser = value_parser!(i64).range(-YEAR_MS..=YEAR_MS), help_heading = "Fault drills")]
     clock_offset_ms: i64,
+    /// Split segments at this size, so that little data makes many [default: by the ring's data]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=MIB))]
+    #[arg(help_heading = "Fault drills")]
+    segment_kib: Option<u64>,
     /// For launchers: their process id, which this node must not outlive
     #[arg(long, hide = true)]
     die_with_parent: Option<i32>,
@@ -102,6 +107,7 @@ impl Args {
             Some(host) => host,
             None => gethostname().context("cannot tell the hostname; give --host")?.to_string_lossy().into(),
         };
+        let sizes = self.segment_kib.map_or_else(Tuning::default, |kib| with_segments_of(kib * KIB));
         let config = Config {
             address: self.listen,
             client_address: self.client,
@@ -113,7 +119,7 @@ impl Args {
                 history: Duration::from_secs(self.history_secs),
                 site_grace: Duration::from_secs(self.site_grace_secs),
                 copy_bandwidth: self.copy_mib_per_second * MIB,
-                ..Tuning::default()
+                ..sizes
             },
         };
         Ok(Settings {
@@ -123,4 +129,10 @@ impl Args {
             clock_offset_ms: self.clock_offset_ms,
         })
     }
+}
+
+fn with_segments_of(bytes: u64) -> Tuning {
+    let usual = Tuning::default();
+    let samples = usual.min_segment_bytes / usual.sample_bytes;
+    Tuning { min_segment_bytes: bytes, max_segment_bytes: bytes, sample_bytes: bytes / samples, ..usual }
 }

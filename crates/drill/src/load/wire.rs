@@ -17,6 +17,7 @@ use torc_etcd_api::pb::response_op::Response as Told;
 
 /// How long a client waits for an answer.
 const DEADLINE: Duration = Duration::from_secs(3);
+const CELL_BYTES: usize = 2048;
 
 /// Whether an error says that the request had no effect. Any other leaves its outcome unknown.
 pub fn is_refusal(status: &Status) -> bool {
@@ -32,6 +33,9 @@ pub fn is_refusal(status: &Status) -> bool {
 
 /// Spreads the keys over the whole key space, in their order, so that they span many segments wherever the ring
 /// draws its borders. Each gets a first byte that rises with the number of fences at or below it.
+///
+/// The fences are the cells. Their values are padded with spaces, which keeps their order, so that the ring finds
+/// them heavy enough to draw borders between them.
 pub struct Wire {
     pub fences: Vec<Key>,
 }
@@ -81,7 +85,7 @@ impl Wire {
             Step::Read(read) => Asked::RequestRange(self.range(read)),
             Step::Put { key, value, previous } => Asked::RequestPut(pb::PutRequest {
                 key: self.key(key),
-                value: value.clone().into(),
+                value: self.value(key, value),
                 prev_kv: *previous,
                 ..Default::default()
             }),
@@ -114,7 +118,9 @@ impl Wire {
             Relation::Greater => CompareResult::Greater,
         };
         let (target, operand) = match compare.operand.clone() {
-            Operand::Value(value) => (CompareTarget::Value, TargetUnion::Value(value.into())),
+            Operand::Value(value) => {
+                (CompareTarget::Value, TargetUnion::Value(self.value(&compare.span.start, &value)))
+            }
             Operand::Version(version) => (CompareTarget::Version, TargetUnion::Version(version)),
             Operand::CreateRevision(revision) => {
                 (CompareTarget::Create, TargetUnion::CreateRevision(revision))
@@ -139,6 +145,11 @@ impl Wire {
         [&[(rank * 255 / (self.fences.len() + 1)) as u8], key.as_bytes()].concat().into()
     }
 
+    fn value(&self, key: &str, value: &str) -> Bytes {
+        let is_cell = self.fences.binary_search_by(|fence| fence.as_str().cmp(key)).is_ok();
+        format!("{value:width$}", width = if is_cell { CELL_BYTES } else { 0 }).into()
+    }
+
     fn answer(&self, told: Told) -> Option<Answer> {
         let entries = |kvs: Vec<_>| kvs.into_iter().map(|kv| self.entry(kv)).collect();
         match told {
@@ -158,9 +169,15 @@ impl Wire {
 
     fn entry(&self, kv: pb::KeyValue) -> Entry {
         let name = String::from_utf8_lossy(kv.key.get(1..).unwrap_or_default());
+        let padded = String::from_utf8_lossy(&kv.value);
+        let value = padded.trim_end();
         Entry {
-            key: if self.key(&name) == kv.key { name.into_owned() } else { format!("{:?}", kv.key) },
-            value: String::from_utf8_lossy(&kv.value).into_owned(),
+            key: if self.key(&name) == kv.key { name.to_string() } else { format!("{:?}", kv.key) },
+            value: if self.value(&name, value) == kv.value {
+                value.to_owned()
+            } else {
+                format!("{:?}", kv.value)
+            },
             version: kv.version,
             create_revision: kv.create_revision,
             mod_revision: kv.mod_revision,

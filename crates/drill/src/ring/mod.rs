@@ -23,6 +23,8 @@ pub use node::Node;
 use status::{Browser, Status};
 
 pub const SITES: usize = 3;
+/// A few cells fill a segment, so that transactions span groups, and the growing listing keeps splitting its own.
+const SEGMENT_KIB: usize = 16;
 const POLL: Duration = Duration::from_millis(250);
 /// A ring must look whole for this long, since news of a fault takes a moment to reach its status.
 const STEADY: Duration = Duration::from_secs(1);
@@ -89,6 +91,7 @@ impl<'a> Ring<'a> {
             let flaws = vec![
                 format!("--suspect-rate={}", self.args.suspect_rate),
                 format!("--clock-offset-ms={offset}"),
+                format!("--segment-kib={SEGMENT_KIB}"),
             ];
             self.nodes[id].start(&[entry, flaws].concat())?;
         }
@@ -125,6 +128,20 @@ impl<'a> Ring<'a> {
         };
         self.publish_endpoints();
         ensure!(status.success() || signal != Signal::SIGTERM, "{} left with {status}", self.nodes[id]);
+        Ok(())
+    }
+
+    /// Lets the nodes' disks run full for a while. A node that has to write meanwhile must stop, and say why.
+    pub async fn fill_disks(&mut self, ids: &[Id], outage: Duration) -> Result<()> {
+        self.count_events(ids).await;
+        for &id in ids {
+            self.nodes[id].fill_disk().await?;
+        }
+        sleep(outage).await;
+        for &id in ids {
+            self.nodes[id].end_on_full_disk().await?;
+        }
+        self.publish_endpoints();
         Ok(())
     }
 

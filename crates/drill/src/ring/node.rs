@@ -11,6 +11,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
 
+const LAST_WORDS_BYTES: u64 = 4096;
+
 pub struct Node {
     pub number: u16,
     pub site: usize,
@@ -45,7 +47,7 @@ impl Node {
     }
 
     pub fn start(&mut self, options: &[String]) -> Result<()> {
-        let log = File::options().create(true).append(true).open(self.disk.with_extension("log"))?;
+        let log = File::options().create(true).append(true).open(self.log())?;
         // The kernel ends the node even if the drill is killed, and Ctrl-C reaches only the drill.
         let mut command = Command::new("setpriv");
         command
@@ -64,8 +66,7 @@ impl Node {
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        let pid = self.process.as_ref().and_then(Child::id).map(|id| Pid::from_raw(id.cast_signed()));
-        Ok(kill(pid.with_context(|| format!("{self} is not running"))?, signal)?)
+        Ok(kill(self.pid()?, signal)?)
     }
 
     /// How the process ended, if it has done so since the last call.
@@ -89,15 +90,27 @@ impl Node {
         fs::remove_dir_all(&self.disk).with_context(|| format!("cannot wipe {self}"))
     }
 
-    pub async fn back_up(&self) -> Result<()> {
-        let status = Command::new("cp")
-            .arg("-a")
-            .args([&self.disk, &self.backup()])
-            .kill_on_drop(true)
-            .status()
-            .await?;
-        ensure!(status.success(), "cannot copy the disk of {self}");
+    /// For the rest of this run, no file may grow much beyond the log, which needs room for the last words.
+    pub async fn fill_disk(&self) -> Result<()> {
+        let limit = fs::metadata(self.log())?.len() + LAST_WORDS_BYTES;
+        succeed(Command::new("prlimit").args([format!("--pid={}", self.pid()?), format!("--fsize={limit}")]))
+            .await
+            .with_context(|| format!("cannot fill the disk of {self}"))
+    }
+
+    /// Kills the node, unless it has met the full disk and stopped as it should.
+    pub async fn end_on_full_disk(&mut self) -> Result<()> {
+        let Some(status) = self.reap()? else { return self.kill().await };
+        let log = fs::read_to_string(self.log())?;
+        let advises = log.lines().last().is_some_and(|line| line.contains("make room"));
+        ensure!(status.code() == Some(1) && advises, "{self} did not explain why it ended with {status}");
         Ok(())
+    }
+
+    pub async fn back_up(&self) -> Result<()> {
+        succeed(Command::new("cp").arg("-a").args([&self.disk, &self.backup()]))
+            .await
+            .with_context(|| format!("cannot copy the disk of {self}"))
     }
 
     pub fn restore(&self) -> Result<()> {
@@ -109,6 +122,22 @@ impl Node {
     fn backup(&self) -> PathBuf {
         self.disk.with_extension("old")
     }
+
+    fn log(&self) -> PathBuf {
+        self.disk.with_extension("log")
+    }
+
+    fn pid(&self) -> Result<Pid> {
+        let id =
+            self.process.as_ref().and_then(Child::id).with_context(|| format!("{self} is not running"))?;
+        Ok(Pid::from_raw(id.cast_signed()))
+    }
+}
+
+async fn succeed(command: &mut Command) -> Result<()> {
+    let status = command.kill_on_drop(true).status().await?;
+    ensure!(status.success(), "{status}");
+    Ok(())
 }
 
 impl Display for Node {

@@ -40,8 +40,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     stuck.iter().for_each(|segment| explain(segment));
 
-    let unreachable = stuck.iter().flat_map(|segment| segment.with(Standing::Unreachable));
-    let lost: BTreeSet<_> = unreachable.map(|member| member.peer.id).collect();
+    let lost: BTreeSet<_> = stuck.iter().flat_map(|segment| segment.missing()).map(|peer| peer.id).collect();
     if !lost.is_empty() {
         confirm(&lost, args.yes)?;
         declare_until_served(&caller, &args, &stuck, Loss { lost: lost.into_iter().collect() }).await?;
@@ -66,12 +65,15 @@ fn explain(segment: &Segment) {
             peer.id, peer.address, location.host, location.site
         );
     }
+    for peer in &segment.missing_predecessors {
+        println!("  unreachable: {:?} at {}, which was being replaced", peer.id, peer.address);
+    }
     println!("  {}\n", stakes(segment));
 }
 
 fn stakes(segment: &Segment) -> &'static str {
     let whole_disks = segment.count(Standing::Voting) + segment.count(Standing::Complete);
-    if segment.count(Standing::Unreachable) == 0 {
+    if segment.missing().next().is_none() {
         "Every member is reachable, so it needs no help to come back."
     } else if whole_disks >= segment.majority() {
         "A majority still has its data. Nothing is lost, unless one of those disks is an old copy."
@@ -140,5 +142,19 @@ mod tests {
             |complete| stakes(&survey([restarted(1, true), restarted(2, complete)]).segments[0]);
         assert!(with_second_disk(true).contains("Nothing is lost"));
         assert!(with_second_disk(false).contains("MAY BE LOST"));
+    }
+
+    #[test]
+    fn misses_a_replaced_node_only_until_its_heir_has_caught_up() {
+        let replaced = node(9, []).peer;
+        let missing = |heir_is_complete| {
+            let restarted = |number| {
+                let (relieved, complete) = (vec![replaced], number != 3 || heir_is_complete);
+                node(number, [SeatReport { voting: false, complete, relieved, ..seat("", "", 1, [1, 2, 3]) }])
+            };
+            Vec::from_iter(survey([1, 2, 3].map(restarted)).segments[0].missing())
+        };
+        assert_eq!(missing(false), [replaced]);
+        assert_eq!(missing(true), []);
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use torc_protocol::identity::Location;
 use torc_protocol::keys::KeyRange;
 
+use super::abridge;
 use crate::survey::{Segment, Standing, Survey};
 
 const RANGES_NAMED: usize = 3;
@@ -69,7 +70,7 @@ fn most_sharing(segment: &Segment, fate: fn(&Location) -> &str) -> usize {
 }
 
 fn name_some(ranges: &[KeyRange]) -> String {
-    let named = Vec::from_iter(ranges.iter().take(RANGES_NAMED).map(|range| format!("{range:?}"))).join(", ");
+    let named = Vec::from_iter(ranges.iter().take(RANGES_NAMED).map(abridge::range)).join(", ");
     match ranges.len().saturating_sub(RANGES_NAMED) {
         0 => named,
         more => format!("{named} and {more} more"),

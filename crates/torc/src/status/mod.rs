@@ -1,5 +1,6 @@
 //! `torc status`: the state of a ring, for a person or for a script.
 
+mod abridge;
 mod concerns;
 
 use std::io::{self, Write};
@@ -85,14 +86,18 @@ fn as_text(survey: &Survey) -> String {
     });
     let segments = survey.segments.iter().map(|segment| {
         [
-            format!("{:?}", segment.range),
+            if segment.range.start.is_empty() {
+                "(the first key)".to_owned()
+            } else {
+                abridge::key(&segment.range.start)
+            },
             segment.epoch.to_string(),
             HumanBytes(segment.bytes).to_string(),
             Vec::from_iter(segment.members.iter().map(describe)).join(" "),
         ]
     });
     let nodes = table(["NODE", "CLIENT", "SITE", "HOST", "SEGMENTS", "SIZE", "OPS/S"], nodes);
-    let segments = table(["SEGMENT", "EPOCH", "SIZE", "MEMBERS"], segments);
+    let segments = table(["SEGMENT FROM", "EPOCH", "SIZE", "MEMBERS"], segments);
     [verdict, nodes, segments].join("\n\n")
 }
 

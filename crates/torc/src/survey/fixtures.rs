@@ -15,7 +15,15 @@ fn member(number: u16) -> (Peer, Location) {
 pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3]) -> SeatReport {
     let end = if end.is_empty() { End::Open } else { End::Before(end.into()) };
     let range = KeyRange { start: start.into(), end };
-    SeatReport { range, epoch, members: members.map(member).into(), voting: true, complete: true, bytes: 0 }
+    SeatReport {
+        range,
+        epoch,
+        members: members.map(member).into(),
+        relieved: Vec::new(),
+        voting: true,
+        complete: true,
+        bytes: 0,
+    }
 }
 
 pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {

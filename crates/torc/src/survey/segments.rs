@@ -12,6 +12,8 @@ pub struct Segment {
     pub epoch: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
+    /// Former members that do not answer, and that a member who has yet to catch up may be waiting for.
+    pub missing_predecessors: Vec<Peer>,
 }
 
 pub struct Member {
@@ -42,6 +44,13 @@ impl Segment {
 
     pub fn count(&self, standing: Standing) -> usize {
         self.with(standing).count()
+    }
+
+    /// The nodes that do not answer, although their disks may be needed.
+    pub fn missing(&self) -> impl Iterator<Item = Peer> {
+        self.with(Standing::Unreachable)
+            .map(|member| member.peer)
+            .chain(self.missing_predecessors.iter().copied())
     }
 
     pub fn serves(&self) -> bool {
@@ -91,8 +100,11 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
             standing,
         }
     };
-    let members = view.members.iter().map(member).collect();
-    Segment { range, epoch: view.epoch, bytes: view.bytes, members }
+    let members: Vec<_> = view.members.iter().map(member).collect();
+    let has_newcomer = members.iter().any(|member| member.standing == Standing::Incomplete);
+    let missing_predecessors =
+        view.relieved.iter().copied().filter(|peer| has_newcomer && !nodes.contains_key(&peer.id)).collect();
+    Segment { range, epoch: view.epoch, bytes: view.bytes, members, missing_predecessors }
 }
 
 fn standing(node: &Report, range: &KeyRange, epoch: u64) -> Standing {

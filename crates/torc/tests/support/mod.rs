@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "every test binary compiles this module, and uses only a part of it")]
 
 pub mod client;
+pub mod fleet;
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -15,7 +16,7 @@ use nix::unistd::Pid;
 use tempfile::TempDir;
 
 /// Only a process that hangs takes this long.
-const START_LIMIT: Duration = Duration::from_secs(120);
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A local ring, as `torc up` runs it.
 pub struct Ring {
@@ -28,7 +29,7 @@ impl Ring {
     /// Returns once the ring serves.
     pub fn start(nodes: u16) -> Self {
         let mut server = Server::spawn(
-            Command::new(env!("CARGO_BIN_EXE_torc"))
+            torc()
                 .args(["up", "--nodes", &nodes.to_string(), "--data", "ring"])
                 .args(["--base-port", &free_ports(4 * nodes).to_string()]),
         );
@@ -68,6 +69,10 @@ impl Etcd {
     }
 }
 
+pub fn torc() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_torc"))
+}
+
 pub fn etcdctl(endpoint: SocketAddr) -> Command {
     let mut command = Command::new("etcdctl");
     command.env("ETCDCTL_API", "3").args(["--endpoints", &endpoint.to_string(), "--command-timeout", "30s"]);
@@ -96,7 +101,7 @@ impl Server {
                 return result;
             }
             assert_eq!(self.process.try_wait().unwrap(), None, "the server exited before it served");
-            assert!(started.elapsed() < START_LIMIT, "the server did not come up");
+            assert!(started.elapsed() < PATIENCE, "the server did not come up");
             sleep(Duration::from_millis(50));
         }
     }

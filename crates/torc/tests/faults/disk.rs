@@ -1,0 +1,106 @@
+//! Data folders that are taken, foreign, damaged or full.
+
+use std::fs;
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::receipts::Receipts;
+use crate::support::fleet::Fleet;
+use crate::support::torc;
+
+/// The id that the ring knows a running node by.
+fn id_of(fleet: &Fleet, number: usize) -> Value {
+    let status = fleet.status();
+    let mut nodes = status["nodes"].as_array().unwrap().iter();
+    nodes.find(|node| node["client"] == fleet[number].client.to_string()).unwrap()["id"].clone()
+}
+
+#[tokio::test]
+async fn a_folder_in_use_is_refused_and_its_node_carries_on() {
+    let mut fleet = Fleet::found(5).await;
+    let (receipts, id) = (Receipts::collect(&fleet).await, id_of(&fleet, 0));
+
+    let flags = "node --listen 127.0.0.1:0 --client 127.0.0.1:0 --found --data";
+    let intruder = torc().args(flags.split(' ')).arg(&fleet[0].data).output().unwrap();
+    assert_eq!(intruder.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&intruder.stderr).contains("another process is using it"));
+
+    receipts.assert_honoured(&fleet).await;
+    assert!(fleet[0].stop(Signal::SIGINT).await.success());
+    fleet.start(0);
+    fleet.await_whole().await;
+    assert_eq!(id_of(&fleet, 0), id);
+}
+
+#[tokio::test]
+async fn a_folder_of_another_ring_is_refused_and_both_rings_stay_as_they_were() {
+    let (mut home, abroad) = (Fleet::found(5).await, Fleet::found(5).await);
+    let (at_home, from_abroad) = (Receipts::collect(&home).await, Receipts::collect(&abroad).await);
+    let (id, epoch_abroad) = (id_of(&home, 0), abroad.status()["segments"][0]["epoch"].take());
+
+    home[0].stop(Signal::SIGINT).await;
+    home[0].start(&[format!("--join={}", abroad[0].peer)]);
+    assert_eq!(home[0].ended().await.code(), Some(1));
+    assert!(home[0].log().contains("belongs to another ring"));
+
+    let status = abroad.status();
+    assert!(!status.to_string().contains(&home[0].client.to_string()), "{status:#}");
+    assert_eq!(status["segments"][0]["epoch"], epoch_abroad);
+    from_abroad.assert_honoured(&abroad).await;
+
+    home.start(0);
+    home.await_whole().await;
+    assert_eq!(id_of(&home, 0), id);
+    at_home.assert_honoured(&home).await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_damaged_disk_comes_back_as_a_new_one() {
+    let mut fleet = Fleet::found(5).await;
+    let (receipts, id) = (Receipts::collect(&fleet).await, id_of(&fleet, 0));
+    fleet.kill([0]).await;
+    let files = fs::read_dir(fleet[0].data.join("store")).unwrap().map(|file| file.unwrap().path());
+    let logs = files.filter(|file| file.extension().is_some_and(|extension| extension == "log"));
+    let log = logs.max_by_key(|log| log.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&log).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle..][..64].iter_mut().for_each(|byte| *byte ^= 0x55);
+    fs::write(log, bytes).unwrap();
+
+    fleet.start(0);
+    fleet.await_whole().await;
+    assert_ne!(id_of(&fleet, 0), id);
+    assert!(fleet[0].log().contains("the store is damaged") && fleet[0].data.join("damaged-1").exists());
+
+    // Every majority now needs the new node.
+    fleet.kill([1, 2]).await;
+    receipts.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn nodes_stop_on_a_full_disk_and_come_back_with_all_that_they_acknowledged() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::default();
+    let _writers = receipts.keep_writing(&fleet);
+    receipts.await_more().await;
+    let ids = Vec::from_iter((0..5).map(|number| id_of(&fleet, number)));
+
+    // A majority, so that some writes are on no other disks. The limit cuts a record of the log in two.
+    for node in &fleet.nodes[..3] {
+        let limit =
+            Command::new("prlimit").args([&format!("--pid={}", node.pid()), "--fsize=500000"]).status();
+        assert!(limit.unwrap().success());
+    }
+    for node in &mut fleet.nodes[..3] {
+        assert_eq!(node.ended().await.code(), Some(1));
+        assert!(node.log().contains("File too large") && node.log().contains("make room"));
+    }
+
+    (0..3).for_each(|number| fleet.start(number));
+    fleet.await_whole().await;
+    assert_eq!(Vec::from_iter((0..5).map(|number| id_of(&fleet, number))), ids);
+    receipts.assert_honoured(&fleet).await;
+    receipts.await_more().await;
+}

@@ -1,0 +1,11 @@
+//! What happens to real processes, disks and sockets, and to the writes that they have acknowledged.
+
+mod crash;
+mod disk;
+mod drill;
+mod peer_port;
+mod receipts;
+mod recover;
+mod signals;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,85 @@
+//! Ranges without a majority refuse until an operator gives their missing members up.
+
+use std::io::{Seek, Write};
+use std::time::Duration;
+
+use torc_etcd_api::pb;
+use torc_etcd_api::pb::kv_client::KvClient;
+
+use crate::receipts::Receipts;
+use crate::support::client::{Client, everything};
+use crate::support::fleet::{Fleet, eventually};
+use crate::support::torc;
+
+/// Long enough for the failure detector to give its verdict and for any repair to begin.
+const REFUSAL_DEADLINE: Duration = Duration::from_secs(8);
+
+/// Whether `torc recover` succeeds when it is given this answer, and what it prints.
+fn recover(fleet: &Fleet, answer: &str) -> (bool, String) {
+    let mut stdin = tempfile::tempfile().unwrap();
+    writeln!(stdin, "{answer}").and_then(|()| stdin.rewind()).unwrap();
+    let output = torc().args(["recover", &format!("--endpoint={}", fleet.endpoint())]).stdin(stdin).output();
+    let output = output.unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+async fn assert_refuses(fleet: &Fleet) {
+    fn with_deadline<T>(message: T) -> tonic::Request<T> {
+        let mut request = tonic::Request::new(message);
+        request.set_timeout(REFUSAL_DEADLINE);
+        request
+    }
+    let mut reader = KvClient::new(Client::new(fleet.endpoint()).channel);
+    let mut writer = reader.clone();
+    let put = pb::PutRequest { key: "refused".into(), ..Default::default() };
+    let (read, written) =
+        tokio::join!(reader.range(with_deadline(everything())), writer.put(with_deadline(put)));
+    assert!(read.is_err() && written.is_err(), "{read:?} {written:?}");
+}
+
+#[tokio::test]
+async fn a_lost_majority_refuses_until_its_loss_is_confirmed() {
+    let mut fleet = Fleet::found(8).await;
+    Receipts::collect(&fleet).await;
+    assert!(matches!(recover(&fleet, ""), (true, said) if said.contains("nothing to recover")));
+    let members = fleet.members();
+    fleet.kill(members[..3].iter().copied()).await;
+
+    let (succeeded, said) = recover(&fleet, "no");
+    assert!(!succeeded && said.contains("MAY BE LOST") && said.contains("nothing was changed"), "{said}");
+    assert_refuses(&fleet).await;
+
+    let (succeeded, said) = recover(&fleet, "recover");
+    assert!(succeeded && said.contains("serve again"), "{said}");
+    fleet.await_whole().await;
+    Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn three_survivors_of_a_blackout_lose_nothing() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::default();
+    let mut writers = receipts.keep_writing(&fleet);
+    receipts.await_more().await;
+    // So that two of the survivors lack the newest writes.
+    fleet.kill([0, 1]).await;
+    receipts.await_more().await;
+    fleet.kill(2..5).await;
+    writers.shutdown().await;
+
+    (0..3).for_each(|number| fleet.start(number));
+    eventually(async || {
+        let status = fleet.status();
+        status["nodes"].get(2).map(drop).ok_or(format!("the survivors have not met: {status:#}"))
+    })
+    .await;
+    assert_refuses(&fleet).await;
+
+    let (succeeded, said) = recover(&fleet, "recover");
+    assert!(succeeded && said.contains("Nothing is lost"), "{said}");
+    receipts.assert_honoured(&fleet).await;
+
+    (0..2).for_each(|_| fleet.add());
+    fleet.await_whole().await;
+    receipts.assert_honoured(&fleet).await;
+}

@@ -1,0 +1,61 @@
+//! SIGTERM hands a node's ranges over if it can. SIGINT stops it at once. Either way it exits with success.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::receipts::Receipts;
+use crate::support::fleet::Fleet;
+use crate::support::torc;
+
+/// Many times over, since closing the store races with the end of the process if it is done wrong.
+#[test]
+fn an_interrupted_node_exits_with_success() {
+    let dir = tempfile::tempdir().unwrap();
+    for _ in 0..20 {
+        let mut node = torc()
+            .args("node --data . --listen 127.0.0.1:0 --client 127.0.0.1:0 --found".split(' '))
+            .current_dir(&dir)
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut log = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert!(log.any(|line| line.contains("listening")));
+        kill(Pid::from_raw(node.id() as i32), Signal::SIGINT).unwrap();
+        let last_words: Vec<_> = log.collect();
+        assert!(node.wait().unwrap().success(), "{last_words:?}");
+    }
+}
+
+#[tokio::test]
+async fn terminated_nodes_hand_over_until_none_of_the_first_is_left() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::collect(&fleet).await;
+    for leaver in 0..5 {
+        fleet.add();
+        fleet.await_whole().await;
+        let _writers = receipts.keep_writing(&fleet);
+        assert!(fleet[leaver].stop(Signal::SIGTERM).await.success());
+        assert!(fleet[leaver].log().contains("left the ring"));
+        assert_eq!(fleet.members().len(), 5, "node{leaver} left before its heir had caught up");
+    }
+    receipts.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn terminated_nodes_with_nobody_to_take_over_keep_their_data() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::collect(&fleet).await;
+    assert!(fleet[0].stop(Signal::SIGTERM).await.success());
+    fleet.running().for_each(|node| node.signal(Signal::SIGTERM));
+    for node in &mut fleet.nodes[1..] {
+        assert!(node.ended().await.success());
+    }
+    assert!(fleet.nodes.iter().all(|node| node.log().contains("nobody could take over")));
+
+    (0..5).for_each(|number| fleet.start(number));
+    fleet.await_whole().await;
+    receipts.assert_honoured(&fleet).await;
+}

@@ -1,0 +1,185 @@
+//! A ring whose nodes the test starts, stops and damages one by one.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::{Index, IndexMut};
+use std::path::PathBuf;
+use std::process::{Child, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::{PATIENCE, free_ports, torc};
+
+const REPLICAS: usize = 5;
+
+/// Tries until it succeeds. The last error tells why a test gave up.
+pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) -> T {
+    let started = Instant::now();
+    loop {
+        match attempt().await {
+            Ok(result) => return result,
+            Err(obstacle) => assert!(started.elapsed() < PATIENCE, "gave up: {obstacle}"),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+pub struct Fleet {
+    pub nodes: Vec<Node>,
+    /// Dropped after `nodes`.
+    folder: TempDir,
+}
+
+impl Fleet {
+    /// Returns once the ring is whole.
+    pub async fn found(nodes: usize) -> Self {
+        let mut fleet = Self { nodes: Vec::new(), folder: TempDir::new().unwrap() };
+        (0..nodes).for_each(|_| fleet.add());
+        fleet.await_whole().await;
+        fleet
+    }
+
+    /// Starts a node with an empty disk. The first one founds the ring.
+    pub fn add(&mut self) {
+        let number = self.nodes.len();
+        // An address of its own, so that no other test takes its ports while it is down.
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        let (ip, port) = (Ipv4Addr::new(127, a, b, c), free_ports(2));
+        self.nodes.push(Node {
+            number,
+            peer: (ip, port).into(),
+            client: (ip, port + 1).into(),
+            data: self.folder.path().join(format!("node{number}")),
+            process: None,
+        });
+        self.start(number);
+    }
+
+    pub fn start(&mut self, number: usize) {
+        let others = self.nodes.iter().filter(|node| node.number != number);
+        let joins: Vec<_> = others.map(|node| format!("--join={}", node.peer)).collect();
+        self[number].start(&if joins.is_empty() { vec!["--found".to_owned()] } else { joins });
+    }
+
+    /// `kill -9`, of all at once.
+    pub async fn kill(&mut self, numbers: impl IntoIterator<Item = usize> + Clone) {
+        numbers.clone().into_iter().for_each(|number| self[number].signal(Signal::SIGKILL));
+        for number in numbers {
+            self[number].ended().await;
+        }
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.process.is_some())
+    }
+
+    /// The client address of a running node.
+    pub fn endpoint(&self) -> SocketAddr {
+        self.running().next().expect("a node is running").client
+    }
+
+    /// What `torc status --json` says, or null.
+    pub fn status(&self) -> Value {
+        let output = torc().args(["status", "--json", &format!("--endpoint={}", self.endpoint())]).output();
+        serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+    }
+
+    /// The nodes that vote on the first segment.
+    pub fn members(&self) -> Vec<usize> {
+        let members: Vec<SocketAddr> =
+            serde_json::from_value(self.status()["segments"][0]["members"].take()).unwrap_or_default();
+        self.nodes.iter().filter(|node| members.contains(&node.client)).map(|node| node.number).collect()
+    }
+
+    /// Waits until the running nodes are one ring, and every segment has all its members.
+    pub async fn await_whole(&self) {
+        eventually(async || {
+            let status = self.status();
+            let count = |list: &Value| list.as_array().map_or(0, Vec::len);
+            let is_full = |segment: &Value| count(&segment["members"]) == REPLICAS;
+            let is_whole = count(&status["nodes"]) == self.running().count()
+                && count(&status["segments"]) > 0
+                && status["segments"].as_array().into_iter().flatten().all(is_full);
+            is_whole.then_some(()).ok_or_else(|| format!("the ring is not whole: {status:#}"))
+        })
+        .await
+    }
+}
+
+impl Index<usize> for Fleet {
+    type Output = Node;
+
+    fn index(&self, number: usize) -> &Node {
+        &self.nodes[number]
+    }
+}
+
+impl IndexMut<usize> for Fleet {
+    fn index_mut(&mut self, number: usize) -> &mut Node {
+        &mut self.nodes[number]
+    }
+}
+
+/// One machine. What it printed is shown if the test fails.
+pub struct Node {
+    pub number: usize,
+    pub peer: SocketAddr,
+    pub client: SocketAddr,
+    pub data: PathBuf,
+    process: Option<Child>,
+}
+
+impl Node {
+    pub fn start(&mut self, options: &[String]) {
+        assert!(self.process.is_none(), "node{} is running already", self.number);
+        let log = File::options().create(true).append(true).open(self.data.with_extension("log")).unwrap();
+        let mut command = torc();
+        command.arg("node").arg("--data").arg(&self.data).args(options);
+        command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
+        command.arg(format!("--host=node{}", self.number)).stdin(Stdio::null()).stderr(log);
+        self.process = Some(command.spawn().unwrap());
+    }
+
+    pub fn pid(&self) -> Pid {
+        Pid::from_raw(self.process.as_ref().expect("the node is running").id().cast_signed())
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill(self.pid(), signal).unwrap();
+    }
+
+    /// Waits for the process to end.
+    pub async fn ended(&mut self) -> ExitStatus {
+        let process = self.process.as_mut().expect("the node was running");
+        let status =
+            eventually(async || process.try_wait().unwrap().ok_or(format!("node{} still runs", self.number)))
+                .await;
+        self.process = None;
+        status
+    }
+
+    pub async fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
+        self.ended().await
+    }
+
+    /// All that it has printed, in all its runs.
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.data.with_extension("log")).unwrap_or_default()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Some(process) = &mut self.process {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        if std::thread::panicking() {
+            eprintln!("node{}:\n{}", self.number, self.log());
+        }
+    }
+}

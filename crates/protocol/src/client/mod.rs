@@ -165,7 +165,7 @@ impl Operation {
                 return Poll::Ready(Ok(None));
             }
             Some(Basis { marked, .. }) => present().map(|(_, seen)| seen.newest).fold(marked, Timestamp::max),
-            None => used.iter().filter_map(|(need, _)| need.at).max().unwrap_or_else(|| reading::recent(cx)),
+            None => used.keys().filter_map(|need| need.at).max().unwrap_or_else(|| reading::recent(cx)),
         };
         Poll::Ready(result.map(|outcome| Some(Answer { timestamp, outcome })))
     }

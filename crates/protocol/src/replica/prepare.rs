@@ -63,7 +63,7 @@ impl Replica {
                 self.mark(cx, &read.range, id.at);
             }
         }
-        holding.operations += share.writes.len() as u64;
+        share.writes.iter().for_each(|row| holding.traffic.note_write(&row.key));
         let (coordinator, epoch) = (caller.peer.id, holding.view.epoch);
         self.intents.insert(
             cx,

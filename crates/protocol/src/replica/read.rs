@@ -210,8 +210,10 @@ fn read_out(cx: &Context, holding: &mut Holding, query: &Query, with_values: boo
             page.cut = Some(Key::copy_from_slice(key));
             ControlFlow::Break(())
         });
+        holding
+            .traffic
+            .note_read(page.rows.first().map_or(&slice.range.start, |row| &row.key), page.rows.len());
         pages.push(page);
     }
-    holding.operations += query.slices.len() as u64;
     Readout { pages, with_values, swept: holding.progress.swept }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::traffic::Traffic;
 use super::{Epoch, Origin, SegmentRef, View};
 use crate::config::Bug;
 use crate::identity::{Sender, Tenure};
@@ -68,9 +69,8 @@ pub(crate) struct Holding {
     pub latest: Timestamp,
     #[serde(skip)]
     pub bytes: u64,
-    /// Keys read and written here since the last upkeep.
     #[serde(skip)]
-    pub operations: u64,
+    pub traffic: Traffic,
 }
 
 /// What members tell each other about a segment at every probe.
@@ -101,7 +101,7 @@ impl Holding {
             merged: SyncTicket::default(),
             latest: Timestamp::ZERO,
             bytes: 0,
-            operations: 0,
+            traffic: Traffic::default(),
         }
     }
 

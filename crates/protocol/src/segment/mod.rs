@@ -5,6 +5,7 @@
 //! Haridi, 2013).
 
 mod holdings;
+mod traffic;
 mod view;
 
 pub(crate) use holdings::{Contents, Holding, Holdings, Progress, Standing};

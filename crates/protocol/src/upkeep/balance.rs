@@ -93,8 +93,8 @@ impl Scale {
             && stretch.home.len() > 1
             && self.mine > cx.tuning.min_segment_bytes
             && cx.rng.f64() < (self.mine as f64 / self.heaviest as f64).powi(4);
-        let is_needed_elsewhere = self.mine < self.mean * 3 / 4
-            && self.heaviest > (self.mean * 3 / 2).max(4 * self.segment)
+        let is_needed_elsewhere = self.mine < self.mean / 2
+            && self.heaviest > (self.mean * 2).max(4 * self.segment)
             && !candidates.willing.iter().any(|card| card.is_spare());
         let ends = [stretch.home.first(), stretch.home.last()].into_iter().flatten();
         let seats = stretch
@@ -111,7 +111,7 @@ impl Scale {
                 (true, _) => u64::MAX,
                 (false, true) => (self.heaviest - self.heaviest / 8).saturating_sub(self.mine),
                 (false, false) if stretch.home.len() == 1 => 0,
-                (false, false) => self.mine.saturating_sub(holding.bytes + self.segment / 2),
+                (false, false) => self.mine.saturating_sub(holding.bytes + self.segment * 3 / 2),
             };
             let takes_it = |card: &&Arc<Card>| match card.is_spare() {
                 true => is_away || wants_spare,

@@ -19,6 +19,8 @@ use crate::time::Instant;
 
 /// In probe intervals.
 const INVITATION_LIFETIME: u32 = 5;
+/// Nothing is at risk while a node is merely heavy, so such moves use only this part of the bandwidth.
+const BALANCE_LEISURE: u32 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Invitation {
@@ -66,7 +68,11 @@ impl Member {
 
 impl Handoff {
     pub fn new(now: Instant, invitation: Invitation) -> Self {
-        Self { pull: Pull::everything(invitation.source), invitation, renewed: now, change: None }
+        let mut pull = Pull::everything(invitation.source);
+        if matches!(invitation.reason, Reason::Balance { .. }) {
+            pull.leisure = BALANCE_LEISURE;
+        }
+        Self { pull, invitation, renewed: now, change: None }
     }
 
     pub fn renew(&mut self, now: Instant, reason: Reason) {

@@ -226,9 +226,7 @@ impl Upkeep {
     fn update_card(&self, cx: &mut Context, local: &mut Local, ring: &mut Ring, is_beat: bool) {
         let mut ops_per_second = ring.card.load.ops_per_second;
         if is_beat {
-            let take = |key| {
-                local.holdings.get_mut(key).map_or(0, |holding| std::mem::take(&mut holding.operations))
-            };
+            let take = |key| local.holdings.get_mut(key).map_or(0, |holding| holding.traffic.take_work());
             let rate =
                 self.desks.keys().map(take).sum::<u64>() as f64 / cx.tuning.probe_interval.as_secs_f64();
             ops_per_second = (3 * ops_per_second + rate as u64) / 4;

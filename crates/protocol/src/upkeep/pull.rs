@@ -67,6 +67,8 @@ pub(super) struct Pull {
     source: Sender,
     until: Timestamp,
     may_replace_disk: bool,
+    /// How many times over each byte counts against the bandwidth.
+    pub leisure: u32,
     place: Place,
     /// The source's level when this pass began, which is ours once it ends.
     promised_level: Option<Timestamp>,
@@ -80,6 +82,7 @@ impl Pull {
             source,
             until,
             may_replace_disk: false,
+            leisure: 1,
             place: Place::Journal(Vec::new()),
             promised_level: None,
             call: None,
@@ -127,7 +130,8 @@ impl Pull {
                 Reply::Chunk(chunk) => {
                     let bytes = Row::weigh(&chunk.rows) as u64;
                     cx.events.add(Event::BytesCopied, bytes);
-                    let spent = Duration::from_micros(bytes * 1_000_000 / cx.tuning.copy_bandwidth.max(1));
+                    let spent = Duration::from_micros(bytes * 1_000_000 / cx.tuning.copy_bandwidth.max(1))
+                        * self.leisure;
                     throttle.next_at = throttle.next_at.max(asked_at) + spent;
                     if self.absorb(cx, local, key, chunk)? {
                         return Poll::Ready(Ok(()));

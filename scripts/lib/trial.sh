@@ -1,0 +1,71 @@
+# What the measuring scripts share: a fresh store in a temporary folder, `torc bench` on it, and the nodes'
+# counters. However the script ends, its processes and their data go with it.
+#
+# TORC names the binary, FIRST_PORT the first of the loopback ports, and TMPDIR the disk.
+
+root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
+torc=${TORC:-${CARGO_TARGET_DIR:-$root/target}/release/torc}
+first_port=${FIRST_PORT:-21000}
+
+fail() {
+    echo "${0##*/}: $1" >&2
+    exit 1
+}
+
+clean_up() {
+    jobs -pr | xargs -r kill || true
+    wait
+    rm -rf "$data"
+}
+
+# start_store NODES|etcd: returns once it serves, with its addresses in $endpoints.
+start_store() {
+    [[ -x $torc ]] || fail "there is no $torc: run cargo build --release"
+    hash curl jq || fail "run scripts/setup"
+    data=$(mktemp -d -t torc-trial.XXXXXX)
+    trap clean_up EXIT
+    if [[ $1 == etcd ]]; then
+        "$root/scripts/etcd-cluster" "$data" "$first_port" >&2 &
+    else
+        "$torc" up --nodes "$1" --data "$data" --base-port "$first_port" &
+    fi
+    await $! test -e "$data/endpoints" || fail "the store did not start"
+    # A copy, since the launcher owns the original.
+    endpoints=$data/bench-endpoints
+    cp "$data/endpoints" "$endpoints"
+}
+
+# await PID COMMAND...: repeats the command until it succeeds, and fails if the process ends first.
+await() {
+    until "${@:2}"; do
+        kill -0 "$1" 2>/dev/null || return 1
+        sleep 0.2
+    done
+}
+
+# start_bench ARGUMENTS...: returns once the articles are loaded and the traffic has shown its first progress.
+start_bench() {
+    "$torc" bench --endpoints-file "$endpoints" "$@" >"$data/report" 2> >(tee "$data/progress" >&2) &
+    bench=$!
+    await "$bench" grep -qs '^ *traffic' "$data/progress" || fail "the benchmark ended before its traffic"
+    counters >"$data/counters"
+}
+
+# Waits for the benchmark, and prints what the nodes counted meanwhile and then the report. Fails if it did.
+finish_bench() {
+    local verdict=0
+    wait "$bench" || verdict=$?
+    echo
+    counters | awk 'FILENAME != "-" { before[$1] = $2; next }
+                    $2 > before[$1] { printf "%s=%.0f\n", $1, $2 - before[$1] }' "$data/counters" - |
+        xargs -r | fold -sw 110
+    grep . "$data/report"
+    return "$verdict"
+}
+
+# Each of torc's counters, summed over the nodes that answer.
+counters() {
+    { sed 's|$|/metrics|' "$endpoints" | xargs curl --silent --max-time 5 || true; } |
+        sed -nE 's/^torc_events_total\{event="(.*)"\}/\1/p; s/^torc_(.*)_total /\1 /p' |
+        awk '{ sum[$1] += $2 } END { for (name in sum) printf "%s %.0f\n", name, sum[name] }' | sort
+}

@@ -45,6 +45,11 @@ impl Identity {
         identity
     }
 
+    /// Whether the ring has no first view yet, and only this disk can give it one.
+    pub fn owes_founding(&self) -> bool {
+        !self.is_founded && !matches!(self.founding, Founding::NotByUs)
+    }
+
     fn save(&self, disk: &mut Disk) {
         disk.write(vec![Change::put(Table::Meta, KEY, self)]);
     }

@@ -268,7 +268,7 @@ impl Node {
             let is_done = self.requests == 0 && self.finishing.is_empty();
             // One more beat lets the last probes tell everyone, and a seat that was just won turn up.
             if self.farewell_beats > if is_done { 1 } else { FAREWELL_BEATS } {
-                self.stop = Some(stop);
+                self.stop = Some(if self.identity.owes_founding() { Stop::NobodyToTakeOver } else { stop });
             }
         }
     }

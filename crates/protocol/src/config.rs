@@ -85,9 +85,11 @@ impl Default for Tuning {
 pub enum Bug {
     /// A replica serves requests that name another epoch than its own.
     CountAcrossEpochs,
+    /// Members that look dead are given up, so a minority takes over their range.
+    TakeFromSuspects,
     /// A busy range is read at the highest timestamp seen, without a fence.
     ReadWithoutFence,
-    /// One round of replies is taken for a snapshot, whatever was written meanwhile.
+    /// The newest versions in one round of replies are taken for a snapshot.
     TrustOneRound,
     /// A fence's timestamp leaves out the writers that are still pending.
     FenceIgnoresPending,

@@ -29,6 +29,13 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// Makes the sender's clock look as it did a while ago. Clocks follow each other so closely that
+    /// timestamps seldom disagree with real time, which would hide from tests any reliance on that.
+    #[cfg(feature = "planted-bugs")]
+    pub fn backdate(&mut self, by: Duration) {
+        self.clock = self.clock - by;
+    }
+
     /// The names of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = &'static str> {
         self.messages.iter().map(|message| match message {

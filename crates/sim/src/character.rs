@@ -20,6 +20,8 @@ pub struct Character {
     pub faults: Vec<Fault>,
     /// The mean time from one fault to the next.
     pub fault_gap: Duration,
+    /// The share of faults that wait for some kind of message, and strike its sender or receiver.
+    pub aimed: f64,
     pub faults_last: Duration,
     /// Whether the faults begin before the ring is founded.
     pub troubled_founding: bool,
@@ -36,6 +38,7 @@ impl Character {
             weather: weather(&mut dice.fork(), &faults),
             load: load(&mut dice.fork(), faults_last),
             fault_gap: dice.millis(400.0, 4e3),
+            aimed: dice.one_of([0.0, 0.5, 0.9]),
             troubled_founding: dice.chance(0.1) && !faults.is_empty(),
             faults_last,
             faults,
@@ -74,6 +77,7 @@ fn blueprint(dice: &mut Dice, options: &Options, faults: &[Fault]) -> Blueprint 
         site_latency: dice.millis(0.5, 15.0),
         clock_skew: Duration::from_millis(if skewed { dice.one_of([5, 500, 500, 3000, 180_000]) } else { 0 }),
         clock_drift: if skewed { dice.magnitude(1e-5, 0.05) } else { 0.0 },
+        clock_lag: if skewed && dice.chance(0.7) { dice.millis(30.0, 450.0) } else { Duration::ZERO },
         batching: dice.one_of([0.0, 0.2, 0.9]),
         tuning,
     }

@@ -1,14 +1,17 @@
 //! The end of every run: the faults stop, and the ring must become whole and serve again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torc_checker::Outcome;
+use torc_protocol::identity::NodeId;
 
 use crate::clients::Clients;
-use crate::survey::{FullReplication, Group, Survey};
-use crate::world::{Weather, World};
+use crate::spread::Spread;
+use crate::survey::{EveryKey, Survey};
+use crate::world::World;
 
-/// How long a group must look stuck before an operator is called.
+/// How long a group must wait for a destroyed disk before an operator is called.
 const OPERATOR_DELAY: Duration = Duration::from_secs(8);
 /// With more wrong suspicions than this in each round of probes, pointers are never all right at once.
 const TOLERABLE_SUSPICIONS: f64 = 0.5;
@@ -22,15 +25,15 @@ pub fn patience(world: &World) -> Duration {
 
 #[derive(Default)]
 pub struct Healing {
-    stuck_since: Option<Duration>,
+    /// The destroyed disks that some group is waiting for, and since when.
+    awaited: BTreeMap<NodeId, Duration>,
     pub operator_calls: u64,
 }
 
 impl Healing {
     pub fn run(&mut self, world: &mut World, clients: &mut Clients) -> Result<(), String> {
         world.note(format_args!("=== the faults end"));
-        world.weather = Weather::default();
-        world.partition(None);
+        world.calm_down();
         world.running().into_iter().for_each(|id| world.resume(id));
 
         let patience = patience(world);
@@ -39,10 +42,18 @@ impl Healing {
             let leaver = world.running().into_iter().find(|&id| world.is_leaving(id));
             leaver.map_or(Ok(()), |id| Err(format!("endless leave: {id:?} has not stopped")))
         })?;
-        let mut replication = FullReplication::of(world);
-        world.await_that(patience, |world| replication.demand(&self.tend(world)))?;
+        let mut replicated = EveryKey::new();
+        world.await_that(patience, |world| {
+            let survey = self.tend(world);
+            replicated.demand(&survey, |group| survey.demand_replicas(group, world.blueprint.replicas))
+        })?;
         if world.blueprint.tuning.suspect_rate * world.running().len() as f64 <= TOLERABLE_SUSPICIONS {
             world.await_that(patience, |world| self.tend(world).demand_one_ring())?;
+            let mut placed = EveryKey::new();
+            world.await_that(patience, |world| {
+                let (survey, best) = (self.tend(world), Spread::best(world));
+                placed.demand(&survey, |group| best.demand_of(group, world))
+            })?;
         }
 
         world.note(format_args!("=== the ring is whole; every kind of operation must succeed"));
@@ -76,22 +87,14 @@ impl Healing {
         }
 
         let survey = Survey::of(world);
-        if !survey.groups.iter().any(|group| needs_operator(world, &survey, group)) {
-            self.stuck_since = None;
-        } else if world.now() >= *self.stuck_since.get_or_insert(world.now()) + OPERATOR_DELAY {
-            world.declare_lost();
+        let awaited = survey.groups.iter().flat_map(|group| survey.awaited_in_vain(group, world));
+        self.awaited = awaited.map(|disk| (disk, *self.awaited.get(&disk).unwrap_or(&world.now()))).collect();
+        if self.awaited.values().any(|&since| world.now() >= since + OPERATOR_DELAY) {
+            world.declare_lost(std::mem::take(&mut self.awaited).into_keys().collect());
             self.operator_calls += 1;
-            self.stuck_since = None;
         }
         survey
     }
-}
-
-/// A group without a voting majority must account for all its disks, and cannot know that one is gone.
-/// Reports do not say whom an incomplete member relieves, so it may be any disk that was destroyed.
-fn needs_operator(world: &World, survey: &Survey, group: &Group) -> bool {
-    let misses_a_disk = group.members.iter().any(|member| !survey.is_complete(group, member.id));
-    misses_a_disk && !world.destroyed().is_empty() && 2 * survey.voters(group).len() < group.members.len()
 }
 
 fn serve_every_kind(world: &mut World, clients: &mut Clients, patience: Duration) -> Result<(), String> {

@@ -12,12 +12,14 @@ mod options;
 mod panics;
 mod run;
 mod scenario;
+mod spread;
 mod survey;
 mod world;
 
 pub use faults::Fault;
 pub use options::Options;
 pub use run::{Tally, Verdict, simulate};
-pub use scenario::Scenario;
+pub use scenario::{Layout, Scenario};
+pub use spread::Spread;
 pub use survey::{Group, Survey};
-pub use world::{CallId, Envelope, Fate, MachineId, Trace, Turn, World};
+pub use world::{CallId, Envelope, Fate, Image, MachineId, Trace, Turn, World};

@@ -12,7 +12,7 @@ use crate::faults::Nemesis;
 use crate::healing::{self, Healing};
 use crate::options::Options;
 use crate::panics;
-use crate::survey::{FullReplication, Survey};
+use crate::survey::{EveryKey, Survey};
 use crate::world::{Trace, World};
 
 /// Counts by name, of what the simulator did and of the nodes' own events.
@@ -54,8 +54,11 @@ pub(crate) fn add_machines(world: &mut World) {
 }
 
 pub(crate) fn await_founding(world: &mut World) -> Result<(), String> {
-    let mut replication = FullReplication::of(world);
-    let founded = world.await_that(healing::patience(world), |world| replication.demand(&Survey::of(world)));
+    let mut replicated = EveryKey::new();
+    let founded = world.await_that(healing::patience(world), |world| {
+        let survey = Survey::of(world);
+        replicated.demand(&survey, |group| survey.demand_replicas(group, world.blueprint.replicas))
+    });
     founded.map_err(|complaint| format!("never founded: {complaint}"))
 }
 

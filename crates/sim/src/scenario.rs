@@ -13,17 +13,36 @@ use crate::run::{add_machines, await_founding};
 use crate::survey::Survey;
 use crate::world::{Blueprint, MachineId, Trace, World};
 
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub nodes: usize,
+    pub replicas: u8,
+    /// Machines are dealt to sites in this pattern. The sites' round trips are 20, 40 and 60 ms.
+    pub sites: &'static [u8],
+    pub nodes_per_host: usize,
+    /// How far apart clocks can stay, if a script starts some of them ahead.
+    pub clock_lag: Duration,
+}
+
+impl Layout {
+    /// Three equal sites, and a host for each node.
+    pub fn even(nodes: usize, replicas: u8) -> Self {
+        Self { nodes, replicas, sites: &[0, 1, 2], nodes_per_host: 1, clock_lag: Duration::ZERO }
+    }
+}
+
 /// A [`World`] with a founded ring. Its methods panic when the ring lets the script down.
 pub struct Scenario(World);
 
 impl Scenario {
-    /// The machines are dealt to three sites, whose round trips are 20, 40 and 60 ms.
-    pub fn calm(seed: u64, nodes: usize, replicas: u8, tuning: Tuning) -> Self {
+    pub fn calm(seed: u64, layout: Layout, tuning: Tuning) -> Self {
+        let Layout { nodes, replicas, sites, nodes_per_host, clock_lag } = layout;
         let blueprint = Blueprint {
             replicas,
             nodes,
-            sites: &[0, 1, 2],
-            nodes_per_host: 1,
+            sites,
+            nodes_per_host,
+            clock_lag,
             site_latency: Duration::from_millis(10),
             clock_skew: Duration::ZERO,
             clock_drift: 0.0,

@@ -1,6 +1,7 @@
 //! The whole ring as no node can see it, pieced together from every node's report.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use torc_protocol::identity::{NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
@@ -15,6 +16,13 @@ pub struct Group {
     pub epoch: u64,
     /// Empty if no node knows a view.
     pub members: Vec<Peer>,
+    relieved: Vec<Peer>,
+}
+
+impl fmt::Display for Group {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} in epoch {} has {:?}", self.range, self.epoch, self.machines())
+    }
 }
 
 impl Group {
@@ -70,6 +78,30 @@ impl Survey {
         voting.map(|member| MachineId::at(member.address)).collect()
     }
 
+    pub fn demand_replicas(&self, group: &Group, replicas: u8) -> Result<(), String> {
+        let voters = self.voters(group);
+        let complaint = || format!("short of replicas: {group}, of which {voters:?} vote");
+        (voters.len() == usize::from(replicas)).then_some(()).ok_or_else(complaint)
+    }
+
+    /// The destroyed disks that the restart rule makes a group wait for. It needs none while a majority
+    /// has kept its vote. Otherwise it needs every member's, and its predecessor's if one is incomplete.
+    pub(crate) fn awaited_in_vain(&self, group: &Group, world: &World) -> Vec<NodeId> {
+        let seats_of = |member: &Peer| {
+            let seats = self.reports.get(&member.id).into_iter().flat_map(|report| &report.seats);
+            seats.filter(|seat| seat.range.contains(&group.range.start))
+        };
+        let voting = group.members.iter().filter(|member| seats_of(member).any(|seat| seat.voting));
+        if 2 * voting.count() > group.members.len() {
+            return Vec::new();
+        }
+        let is_destroyed = |node: &NodeId| world.destroyed().contains_key(node);
+        let members = group.members.iter().map(|member| member.id);
+        let has_newcomer = members.clone().any(|node| !is_destroyed(&node) && !self.is_complete(group, node));
+        let predecessors = group.relieved.iter().map(|peer| peer.id).filter(|_| has_newcomer);
+        members.chain(predecessors).filter(is_destroyed).collect()
+    }
+
     /// Every node must point first at the next one by position; spares come first, by id.
     pub(crate) fn demand_one_ring(&self) -> Result<(), String> {
         let mut ring: Vec<_> = self.reports.values().collect();
@@ -110,34 +142,33 @@ fn newest_views(seats: &[&SeatReport]) -> Vec<Group> {
         range: KeyRange { start: start.clone(), end },
         epoch: seat.map_or(0, |seat| seat.epoch),
         members: seat.iter().flat_map(|seat| &seat.members).map(|(peer, _)| *peer).collect(),
+        relieved: seat.map(|seat| seat.relieved.clone()).unwrap_or_default(),
     };
     newest.iter().zip(ends).map(group).collect()
 }
 
-/// Waits for every key to be seen with all its replicas voting. They need not all be so at once,
+/// Waits for every key to be seen in a group that meets some demand. They need not all do so at once,
 /// since a large or suspicious ring always has some handoff under way.
-pub(crate) struct FullReplication {
-    replicas: usize,
+pub(crate) struct EveryKey {
     unseen: Vec<KeyRange>,
 }
 
-impl FullReplication {
-    pub fn of(world: &World) -> Self {
-        Self { replicas: world.blueprint.replicas.into(), unseen: vec![KeyRange::ALL] }
+impl EveryKey {
+    pub fn new() -> Self {
+        Self { unseen: vec![KeyRange::ALL] }
     }
 
-    pub fn demand(&mut self, survey: &Survey) -> Result<(), String> {
-        let short = survey.groups.iter().filter(|group| survey.voters(group).len() != self.replicas);
-        let short: Vec<_> =
-            short.filter(|group| self.unseen.iter().any(|it| it.overlaps(&group.range))).collect();
-        let pieces = short.iter().flat_map(|group| self.unseen.iter().map(|it| it.intersect(&group.range)));
+    pub fn demand(
+        &mut self,
+        survey: &Survey,
+        demand: impl Fn(&Group) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let unseen =
+            survey.groups.iter().filter(|group| self.unseen.iter().any(|it| it.overlaps(&group.range)));
+        let short: Vec<_> = unseen.filter_map(|group| Some((group, demand(group).err()?))).collect();
+        let pieces =
+            short.iter().flat_map(|(group, _)| self.unseen.iter().map(|it| it.intersect(&group.range)));
         self.unseen = pieces.filter(|piece| !piece.is_empty()).collect();
-        short.first().map_or(Ok(()), |group| {
-            let (range, epoch, members, voters) =
-                (&group.range, group.epoch, group.machines(), survey.voters(group));
-            Err(format!(
-                "short of replicas: {range:?} in epoch {epoch} has {members:?}, of which {voters:?} vote"
-            ))
-        })
+        short.into_iter().next().map_or(Ok(()), |(_, complaint)| Err(complaint))
     }
 }

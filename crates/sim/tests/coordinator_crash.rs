@@ -7,7 +7,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
-use torc_sim::{CallId, MachineId, Scenario, Turn};
+use torc_sim::{CallId, Layout, MachineId, Scenario, Turn};
 
 const PROMISE: Duration = Duration::from_secs(10);
 /// One more than two groups can occupy, so that some node belongs to neither.
@@ -58,7 +58,7 @@ fn write_both(tag: &str) -> Request {
 fn ring_with_keys_apart() -> (Scenario, [Vec<MachineId>; 2]) {
     let tuning =
         Tuning { sample_bytes: 16, min_segment_bytes: 256, max_segment_bytes: 2048, ..Tuning::default() };
-    let mut ring = Scenario::calm(1, NODES, 5, tuning);
+    let mut ring = Scenario::calm(1, Layout::even(NODES, 5), tuning);
     let deadline = ring.now() + PROMISE;
     let filler =
         |attempt| Request::of((0..48).map(|n| put(&format!("m{n:02}"), format!("{attempt} {n:050}"))));

@@ -13,6 +13,7 @@ use std::time::Duration;
 use super::evaluate::{Facts, Need, Seen};
 use super::pages::{Testimony, merge};
 use crate::api::{Detail, MAX_ANSWER_BYTES, Refusal};
+use crate::config::Bug;
 use crate::events::Event;
 use crate::keys::{Direction, End, Key, KeyRange};
 use crate::message::{Reply, Request};
@@ -77,6 +78,7 @@ impl Reading {
     pub fn new(cx: &mut Context, consistency: Consistency, needs: impl Iterator<Item = Need>) -> Self {
         let (moment, at) = match consistency {
             Consistency::Latest => (Moment::Latest, recent(cx)),
+            Consistency::Snapshot if cx.planted(Bug::TrustOneRound) => (Moment::Latest, recent(cx)),
             Consistency::Snapshot => (Moment::Quiet, recent(cx)),
             Consistency::At(at) => (Moment::Past, at),
         };

@@ -190,12 +190,13 @@ impl Attempt {
                     }
                     self.next_round(cx, Round::Settle);
                 }
-                Round::Settle => self.next_round(cx, Round::Release),
-                Round::Release => {
-                    let unchecked =
-                        cx.planted(Bug::SkipFenceConfirmation) || cx.planted(Bug::ReadWithoutFence);
-                    return Poll::Ready((unchecked || self.posts.iter().all(Post::held)).then_some(self.at));
+                Round::Settle => {
+                    self.next_round(cx, Round::Release);
+                    if cx.planted(Bug::SkipFenceConfirmation) || cx.planted(Bug::ReadWithoutFence) {
+                        return Poll::Ready(Some(self.at));
+                    }
                 }
+                Round::Release => return Poll::Ready(self.posts.iter().all(Post::held).then_some(self.at)),
             }
         }
     }

@@ -98,9 +98,8 @@ impl Replica {
         }
         awaited.sort();
         awaited.dedup();
-        let trusted = cx.planted(Bug::TrustOneRound);
+
         let disturbed = query.moment == Moment::Quiet
-            && !trusted
             && (!awaited.is_empty() || self.last_written(&query) > since.min(query.at));
         if disturbed && awaited.len() > 1 {
             // Waiting would be in vain: by then others will be pending.

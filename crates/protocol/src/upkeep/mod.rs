@@ -35,6 +35,7 @@ use placement::Shortfall;
 use pull::Throttle;
 pub(crate) use pull::{Chunk, PullCursor};
 
+use crate::config::Bug;
 use crate::identity::NodeId;
 use crate::keys::{Key, KeyRange};
 use crate::local::Local;
@@ -70,6 +71,10 @@ impl Upkeep {
     /// Once every probe interval.
     pub fn beat(&mut self, cx: &mut Context, local: &mut Local, ring: &mut Ring) {
         self.beats += 1;
+        if cx.planted(Bug::TakeFromSuspects) {
+            let contacts = ring.contacts.all().map(|card| card.peer.id);
+            self.lost.extend(contacts.filter(|&node| cx.detector.suspects(node)));
+        }
         self.open_desks(cx, local);
         for key in self.keys() {
             self.review(cx, local, ring, &key);

@@ -78,7 +78,13 @@ impl Clients {
                 continue;
             };
             let is_hasty = self.dice.chance(self.load.short_timeouts);
-            let timeout = if is_hasty { self.dice.millis(1.0, 300.0) } else { self.dice.millis(700.0, 5e3) };
+            // Some outwait the memory of their transaction's managers.
+            let longest = if self.dice.chance(0.2) { 20e3 } else { 5e3 };
+            let timeout = if is_hasty {
+                self.dice.millis(1.0, 300.0)
+            } else {
+                self.dice.millis(longest / 7.0, longest)
+            };
             let (kind, request) = self.workload.next(client);
             self.last_asked[client] = kind;
             world.submit(via, client, request, timeout);

@@ -1,6 +1,7 @@
 //! Strikes the world at random, and undoes each blow after a while.
 
 mod budget;
+mod lookout;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,8 +11,9 @@ use torc_protocol::identity::NodeId;
 use crate::character::Character;
 use crate::clients::Load;
 use crate::dice::Dice;
-use crate::world::{Agenda, Image, Links, MachineId, Partition, Turn, World};
+use crate::world::{Agenda, Grudge, Image, Links, MachineId, Partition, Turn, World};
 use budget::Budget;
+use lookout::Lookout;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
@@ -20,7 +22,9 @@ pub enum Fault {
     Duplication,
     /// Reordering, slow links, and packets that take seconds.
     Delay,
-    /// Skew and drift.
+    /// Some links hold up or lose one kind of message.
+    Grudge,
+    /// Skew and drift, and clocks that stay apart.
     Clock,
     /// Live peers are declared dead.
     Suspicion,
@@ -42,7 +46,7 @@ pub enum Fault {
 
 impl Fault {
     /// The others are part of the weather or the blueprint, and never let up.
-    fn strikes(self) -> bool {
+    pub fn strikes(self) -> bool {
         !matches!(self, Self::Loss | Self::Duplication | Self::Delay | Self::Clock | Self::Suspicion)
     }
 }
@@ -69,6 +73,8 @@ pub struct Nemesis {
     mean_gap: Duration,
     load: Load,
     plans: Agenda<Deed>,
+    aimed: f64,
+    lookout: Lookout,
     budget: Budget,
     partitions: u64,
     /// How many more turns of coordinators pass before one of them crashes.
@@ -86,6 +92,8 @@ impl Nemesis {
             mean_gap: character.fault_gap,
             load: character.load,
             plans,
+            aimed: character.aimed,
+            lookout: Lookout::default(),
             budget: Budget::default(),
             partitions: 0,
             ambush: None,
@@ -112,6 +120,17 @@ impl Nemesis {
     }
 
     pub fn watch(&mut self, world: &mut World, turn: &Turn) {
+        let sprung: Vec<_> =
+            world.sent_in(turn).filter_map(|sent| self.lookout.see(sent, &mut self.dice)).collect();
+        self.watch_coordinator(world, turn);
+        for (fault, victim) in sprung {
+            if world.machines().contains(&victim) && self.inflict(world, fault, victim) {
+                self.count(fault);
+            }
+        }
+    }
+
+    fn watch_coordinator(&mut self, world: &mut World, turn: &Turn) {
         let Some(turns_left) = self.ambush else { return };
         if turn.packets() > 0 && world.is_coordinating_a_write(turn.machine) {
             self.ambush = turns_left.checked_sub(1);
@@ -126,7 +145,9 @@ impl Nemesis {
 
     fn strike(&mut self, world: &mut World) {
         let Some(fault) = self.dice.pick(&self.repertoire) else { return };
-        if let Some(victim) = self.dice.pick(&world.machines())
+        if self.dice.chance(self.aimed) {
+            self.lookout.lie_in_wait(fault, &mut self.dice);
+        } else if let Some(victim) = self.dice.pick(&world.machines())
             && self.inflict(world, fault, victim)
         {
             self.count(fault);
@@ -144,6 +165,7 @@ impl Nemesis {
         match fault {
             Fault::SlowDisk => world.hang_disk(victim, self.dice.millis(300.0, 10e3)),
             Fault::Partition => self.partition(world, victim),
+            Fault::Grudge => (0..self.dice.among(1..=6)).for_each(|_| self.bear_grudge(world)),
             Fault::Pause => {
                 world.pause(victim);
                 self.later(world, Deed::Resume(victim));
@@ -180,15 +202,8 @@ impl Nemesis {
                 return false;
             }
             Fault::RollBack => {
-                // A copy from before the node joined would be a wipe by another name.
-                let joined = world.report_from_disk(victim).filter(|report| report.charter.is_some());
-                if let (Some(report), Some(copy)) = (joined, world.copy_disk(victim)) {
-                    world.note(format_args!("{victim:?} has its disk copied"));
-                    self.later(
-                        world,
-                        Deed::RollBack { machine: victim, node: report.peer.id, copy: copy.into() },
-                    );
-                }
+                let victims = if self.dice.chance(0.3) { world.machines() } else { vec![victim] };
+                victims.into_iter().for_each(|victim| self.back_up(world, victim));
                 return false;
             }
             _ => return false,
@@ -213,6 +228,26 @@ impl Nemesis {
         }));
         self.partitions += 1;
         self.later(world, Deed::Mend(self.partitions));
+    }
+
+    fn bear_grudge(&mut self, world: &mut World) {
+        let Some(kind) = self.lookout.any_kind(&mut self.dice) else { return };
+        world.bear(Grudge {
+            kind,
+            links: Links { share: self.dice.one_of([0.3, 0.5, 0.7, 1.0]), salt: self.dice.seed() },
+            delay: self.dice.chance(0.75).then(|| self.dice.millis(20.0, 4e3)),
+            until: world.now() + self.dice.millis(2e3, 20e3),
+        });
+    }
+
+    /// Copies a disk, to put the copy in its place later.
+    fn back_up(&mut self, world: &World, machine: MachineId) {
+        // A copy from before the node joined would be a wipe by another name.
+        let joined = world.report_from_disk(machine).filter(|report| report.charter.is_some());
+        if let (Some(report), Some(copy)) = (joined, world.copy_disk(machine)) {
+            world.note(format_args!("{machine:?} has its disk copied"));
+            self.later(world, Deed::RollBack { machine, node: report.peer.id, copy: copy.into() });
+        }
     }
 
     fn roll_back(&mut self, world: &mut World, machine: MachineId, node: NodeId, copy: Box<Image>) {

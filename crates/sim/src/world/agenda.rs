@@ -29,6 +29,10 @@ impl<T> Agenda<T> {
         slot
     }
 
+    pub fn get(&self, slot: Slot) -> Option<&T> {
+        self.entries.get(&slot)
+    }
+
     pub fn cancel(&mut self, slot: Slot) -> Option<T> {
         self.entries.remove(&slot)
     }

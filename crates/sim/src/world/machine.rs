@@ -69,6 +69,11 @@ impl World {
         self.machines[id.0].site
     }
 
+    pub fn location(&self, id: MachineId) -> Location {
+        let (site, host) = (self.site(id), id.0 / self.blueprint.nodes_per_host);
+        Location { site: format!("s{site}").into(), host: format!("s{site}h{host}").into() }
+    }
+
     pub fn report(&self, id: MachineId) -> Option<Report> {
         self.process(id).map(|process| process.node.report())
     }
@@ -90,7 +95,7 @@ impl World {
         self.add_machine_at(sites[self.machines.len() % sites.len()])
     }
 
-    pub(crate) fn add_machine_at(&mut self, site: u8) -> MachineId {
+    pub fn add_machine_at(&mut self, site: u8) -> MachineId {
         let id = MachineId(self.machines.len());
         self.machines.push(Machine {
             site,
@@ -107,11 +112,16 @@ impl World {
 
     /// Does nothing if the machine runs already, or is gone.
     pub fn start(&mut self, id: MachineId) {
+        let skew = self.blueprint.clock_skew.mul_f64(self.dice.between(0.0, 1.0));
+        self.start_ahead(id, skew);
+    }
+
+    /// The same, with a wall clock that is fast by `skew`.
+    pub fn start_ahead(&mut self, id: MachineId, skew: Duration) {
         let Machine { disk: Some(disk), process: None, .. } = &self.machines[id.0] else { return };
         let store = disk.mount();
         self.machines[id.0].seeds = self.choose_seeds(id);
         let clock = Clock::draw(&mut self.dice, self.blueprint.clock_drift);
-        let skew = self.blueprint.clock_skew.mul_f64(self.dice.between(0.0, 1.0));
         let wall = WALL_CLOCK_AT_ZERO + self.now + skew;
 
         self.acting = Some(id);
@@ -152,18 +162,18 @@ impl World {
         self.note(format_args!("{id:?} has its disk wiped"));
     }
 
-    pub(crate) fn copy_disk(&self, id: MachineId) -> Option<Image> {
+    pub fn copy_disk(&self, id: MachineId) -> Option<Image> {
         self.machines[id.0].disk.as_ref().map(Disk::image)
     }
 
     /// Leaves the machine down, with an earlier copy of its own disk.
-    pub(crate) fn roll_back(&mut self, id: MachineId, copy: Image) {
+    pub fn roll_back(&mut self, id: MachineId, copy: Image) {
         self.crash(id);
         self.machines[id.0].disk = Some(Disk::holding(copy));
         self.note(format_args!("{id:?} has its disk rolled back"));
     }
 
-    pub(crate) fn hang_disk(&mut self, id: MachineId, span: Duration) {
+    pub fn hang_disk(&mut self, id: MachineId, span: Duration) {
         self.note(format_args!("{id:?} has its disk hang for {span:.3?}"));
         let busy_until = &mut self.machines[id.0].disk_busy_until;
         *busy_until = (self.now + span).max(*busy_until);
@@ -174,9 +184,8 @@ impl World {
         &self.destroyed
     }
 
-    /// Tells every running node which disks no longer exist.
-    pub fn declare_lost(&mut self) {
-        let lost: Vec<_> = self.destroyed.keys().copied().collect();
+    /// Tells every running node that these disks no longer exist.
+    pub(crate) fn declare_lost(&mut self, lost: Vec<NodeId>) {
         self.note(format_args!("an operator declares lost: {lost:?}"));
         for id in self.running() {
             self.feed(id, Input::DeclareLost(lost.clone()));
@@ -209,12 +218,11 @@ impl World {
     }
 
     fn config(&self, id: MachineId) -> Config {
-        let Machine { site, founder, seeds, .. } = &self.machines[id.0];
-        let host = id.0 / self.blueprint.nodes_per_host;
+        let Machine { founder, seeds, .. } = &self.machines[id.0];
         Config {
             address: id.address(1),
             client_address: id.address(2),
-            location: Location { site: format!("s{site}").into(), host: format!("s{site}h{host}").into() },
+            location: self.location(id),
             found_with_replicas: founder.then_some(self.blueprint.replicas),
             seeds: seeds.iter().map(|seed| seed.address(1)).collect(),
             tuning: self.blueprint.tuning.clone(),

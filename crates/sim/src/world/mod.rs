@@ -25,12 +25,12 @@ use crate::dice::Dice;
 pub(crate) use agenda::Agenda;
 pub use calls::CallId;
 use calls::Calls;
-pub(crate) use disk::Image;
+pub use disk::Image;
 use machine::Machine;
 pub use machine::MachineId;
 use network::Network;
 pub use network::{Envelope, Fate};
-pub(crate) use network::{Links, Partition};
+pub(crate) use network::{Grudge, Links, Partition};
 use process::Input;
 pub use process::Turn;
 pub use trace::Trace;
@@ -50,6 +50,8 @@ pub(crate) struct Blueprint {
     pub site_latency: Duration,
     pub clock_skew: Duration,
     pub clock_drift: f64,
+    /// How stale the clock readings in packets are, and so how far apart clocks can stay.
+    pub clock_lag: Duration,
     /// The share of inputs that wait a moment, for others to join them in one turn.
     pub batching: f64,
     pub tuning: Tuning,

@@ -1,4 +1,4 @@
-//! What becomes of a packet between two machines. It is never altered or misdelivered.
+//! What becomes of a packet between two machines. Its messages are never altered or misdelivered.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use torc_protocol::Packet;
 
 use super::agenda::Slot;
-use super::{Happening, MachineId, World};
+use super::{Happening, MachineId, Weather, World};
 use crate::dice::Dice;
 
 #[derive(Clone, Debug)]
@@ -67,14 +67,33 @@ impl Links {
     }
 }
 
+/// For a while, some links pick on the packets that carry one kind of message.
+#[derive(Clone, Copy, Debug)]
+pub struct Grudge {
+    pub kind: &'static str,
+    pub links: Links,
+    /// Without one, the packets are lost.
+    pub delay: Option<Duration>,
+    pub until: Duration,
+}
+
 type Rule = Box<dyn FnMut(&Envelope) -> Fate>;
 
 #[derive(Default)]
 pub(super) struct Network {
     pub slow_link_salt: u64,
     partition: Option<Partition>,
+    grudges: Vec<Grudge>,
     rule: Option<Rule>,
     held: Vec<Envelope>,
+}
+
+impl Network {
+    fn grudge_against(&self, envelope: &Envelope, now: Duration) -> Option<&Grudge> {
+        self.grudges.iter().find(|Grudge { kind, links, until, .. }| {
+            now < *until && envelope.carries(kind) && links.include(envelope.from, envelope.to)
+        })
+    }
 }
 
 impl World {
@@ -91,6 +110,13 @@ impl World {
         }
     }
 
+    /// Ends the weather, the partition and every grudge.
+    pub(crate) fn calm_down(&mut self) {
+        self.weather = Weather::default();
+        self.network.grudges.clear();
+        self.partition(None);
+    }
+
     pub(crate) fn partition(&mut self, partition: Option<Partition>) {
         match &partition {
             Some(partition) => self.note(format_args!("partition: {partition:?}")),
@@ -99,17 +125,25 @@ impl World {
         self.network.partition = partition;
     }
 
+    pub(crate) fn bear(&mut self, grudge: Grudge) {
+        self.note(format_args!("{grudge:?}"));
+        self.network.grudges.retain(|older| self.now < older.until);
+        self.network.grudges.push(grudge);
+    }
+
     /// Returns when the packet, and any duplicate of it, will arrive.
     pub(super) fn send(&mut self, envelope: Envelope) -> impl Iterator<Item = Slot> + use<> {
         let fate = self.network.rule.as_mut().map_or(Fate::Deliver, |rule| rule(&envelope));
         let is_cut = self.network.partition.as_ref().is_some_and(|it| it.cuts(envelope.from, envelope.to));
+        let is_shunned =
+            self.network.grudge_against(&envelope, self.now).is_some_and(|it| it.delay.is_none());
         let mut arrivals = [None, None];
         if fate == Fate::Hold {
             self.trace_packet(&envelope, format_args!("held"));
             self.network.held.push(envelope);
         } else if is_cut {
             self.trace_packet(&envelope, format_args!("cut off"));
-        } else if fate == Fate::Drop || self.dice.chance(self.weather.loss) {
+        } else if fate == Fate::Drop || is_shunned || self.dice.chance(self.weather.loss) {
             self.trace_packet(&envelope, format_args!("lost"));
         } else {
             let duplicate = self.dice.chance(self.weather.duplication).then(|| envelope.clone());
@@ -119,7 +153,8 @@ impl World {
     }
 
     fn launch(&mut self, envelope: Envelope) -> Slot {
-        let at = self.now + self.delay(&envelope);
+        let spite = self.network.grudge_against(&envelope, self.now).and_then(|grudge| grudge.delay);
+        let at = self.now + self.delay(&envelope) + spite.unwrap_or_default();
         self.trace_packet(&envelope, format_args!("due {:.6}", at.as_secs_f64()));
         self.agenda.plan(at, Happening::Arrival(envelope))
     }

@@ -123,6 +123,14 @@ impl World {
         self.crash(turn.machine);
     }
 
+    /// The packets that a turn has just put on their way.
+    pub(crate) fn sent_in(&self, turn: &Turn) -> impl Iterator<Item = &Envelope> {
+        turn.arrivals.iter().filter_map(|&slot| match self.agenda.get(slot)? {
+            Happening::Arrival(envelope) => Some(envelope),
+            _ => None,
+        })
+    }
+
     pub fn pause(&mut self, id: MachineId) {
         let Some(process) = &mut self.machines[id.0].process else { return };
         process.paused = true;
@@ -194,7 +202,8 @@ impl World {
         let mut stop = None;
         for output in outputs {
             match output {
-                Output::Send { to, packet, bulk } => {
+                Output::Send { to, mut packet, bulk } => {
+                    packet.backdate(self.blueprint.clock_lag);
                     let to = MachineId::at(to);
                     let packet = self.take_in(id, to, packet);
                     turn.arrivals.extend(self.send(Envelope { from: id, to, packet, bulk }));

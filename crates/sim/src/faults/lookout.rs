@@ -1,0 +1,34 @@
+//! Watches the traffic, so that faults can be aimed at the moments that matter.
+//!
+//! It knows nothing of the protocol. Every kind of message that it has seen is as likely a target as
+//! any other, which favours the rare ones: those of handoffs, merges, fences and recoveries.
+
+use std::collections::BTreeSet;
+
+use super::Fault;
+use crate::dice::Dice;
+use crate::world::{Envelope, MachineId};
+
+#[derive(Default)]
+pub struct Lookout {
+    kinds: BTreeSet<&'static str>,
+    ambushes: Vec<(&'static str, Fault)>,
+}
+
+impl Lookout {
+    pub fn any_kind(&self, dice: &mut Dice) -> Option<&'static str> {
+        dice.pick(&Vec::from_iter(self.kinds.iter().copied()))
+    }
+
+    /// Keeps `fault` for the next message of some kind.
+    pub fn lie_in_wait(&mut self, fault: Fault, dice: &mut Dice) {
+        self.ambushes.extend(self.any_kind(dice).map(|kind| (kind, fault)));
+    }
+
+    /// The fault that was waiting for this packet, and its victim.
+    pub fn see(&mut self, envelope: &Envelope, dice: &mut Dice) -> Option<(Fault, MachineId)> {
+        self.kinds.extend(envelope.packet.kinds());
+        let sprung = self.ambushes.iter().position(|(kind, _)| envelope.carries(kind))?;
+        Some((self.ambushes.remove(sprung).1, dice.one_of([envelope.from, envelope.to])))
+    }
+}

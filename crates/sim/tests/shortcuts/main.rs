@@ -1,0 +1,56 @@
+//! One story for each shortcut that is known to give wrong answers. The checker must find a wrong
+//! answer in it when that shortcut is planted, and none when it is not.
+
+mod commits;
+mod disks;
+mod pages;
+mod snapshots;
+mod stage;
+mod views;
+
+use rayon::prelude::*;
+use strum::VariantArray;
+use torc_protocol::config::Bug;
+
+use stage::{Casting, Stage};
+
+/// A story depends a little on who is nearest and on what shares a packet, so it is told several times.
+const TELLINGS: u64 = 8;
+
+fn story(bug: Bug) -> fn(Casting) -> Stage {
+    match bug {
+        Bug::CountAcrossEpochs => views::five_become_six,
+        Bug::TakeFromSuspects => views::both_sides_think_the_other_dead,
+        Bug::MergeFromOne => views::the_first_source_missed_the_write,
+        Bug::TrustOneRound => snapshots::a_write_falls_between_two_segments_replies,
+        Bug::ReadWithoutFence => snapshots::a_later_write_has_a_lower_timestamp,
+        Bug::FenceIgnoresPending => snapshots::acknowledged_writers_are_still_pending,
+        Bug::SkipFenceConfirmation => snapshots::the_fence_lapses_unnoticed,
+        Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
+        Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
+        Bug::ValidateByHighestTimestamp => commits::a_write_slips_in_below_the_newest,
+        Bug::ForgottenMeansAborted => commits::the_coordinator_asks_too_late,
+        Bug::ReplyBeforeSync => disks::the_power_fails_before_the_sync,
+        Bug::TrustOldDisk => disks::a_backup_forgets_its_vote,
+        Bug::KeepCollectedKeys => disks::backups_outlive_a_tombstone,
+    }
+}
+
+fn wrong_answer(bug: Bug, is_planted: bool) -> Option<String> {
+    (0..TELLINGS).into_par_iter().find_map_first(|seed| {
+        let verdict = story(bug)(Casting { seed, bug: is_planted.then_some(bug) }).judge();
+        verdict.err().map(|violation| format!("{bug}, seed {seed}: {violation}"))
+    })
+}
+
+#[test]
+fn every_planted_bug_gives_a_wrong_answer() {
+    let missed: Vec<_> = Bug::VARIANTS.iter().filter(|&&bug| wrong_answer(bug, true).is_none()).collect();
+    assert!(missed.is_empty(), "their stories do not expose {missed:?}");
+}
+
+#[test]
+fn without_its_bug_every_story_ends_well() {
+    let violations: Vec<_> = Bug::VARIANTS.iter().filter_map(|&bug| wrong_answer(bug, false)).collect();
+    assert!(violations.is_empty(), "{}", violations.join("\n"));
+}

@@ -1,0 +1,24 @@
+//! Shortcuts in merging a majority's pages.
+
+use torc_checker::Request;
+
+use crate::stage::{Casting, Stage, scan};
+
+pub fn one_replica_missed_a_delete(casting: Casting) -> Stage {
+    let (mut stage, [a, b, c], _) = casting.trio(|_| {});
+    stage.without(b, |stage| stage.put(a, "k"));
+    stage.without(c, |stage| stage.delete(a, "k"));
+    stage.without(b, |stage| _ = stage.ask(a, Request::of([scan()])));
+    stage
+}
+
+/// a's page ends at k2, and c's at k5. Nobody has spoken for k3.
+pub fn two_pages_end_at_different_keys(casting: Casting) -> Stage {
+    let (mut stage, [a, b, c], _) = casting.trio(|tuning| tuning.chunk_rows = 2);
+    stage.without(c, |stage| ["k1", "k2", "k3"].into_iter().for_each(|key| stage.put(a, key)));
+    stage.without(b, |stage| {
+        ["k4", "k5"].into_iter().for_each(|key| stage.put(a, key));
+        stage.ask(a, Request::of([scan()]));
+    });
+    stage
+}

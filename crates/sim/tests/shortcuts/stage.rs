@@ -1,0 +1,181 @@
+//! The few verbs that the stories are told in. None of them insists on an answer: a sound ring may
+//! refuse what a planted bug gets wrong, and the checker judges whatever was said.
+
+use std::cell::{Cell, RefCell};
+use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
+use std::time::Duration;
+
+use torc_checker::{Read, Request, Response, Span, Step};
+use torc_protocol::config::{Bug, Tuning};
+use torc_sim::{CallId, Envelope, Fate, Layout, MachineId, Scenario, Survey};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(3);
+const FAST_BY: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy)]
+pub struct Casting {
+    pub seed: u64,
+    pub bug: Option<Bug>,
+}
+
+impl Casting {
+    /// One group of three, and three spares that never get a seat unless a member leaves.
+    pub fn trio(self, tune: impl FnOnce(&mut Tuning)) -> (Stage, [MachineId; 3], [MachineId; 3]) {
+        let stage = self.ring(Layout { clock_lag: 2 * FAST_BY, ..Layout::even(6, 3) }, |tuning| {
+            tuning.repair_after = 3600 * SECOND;
+            tune(tuning);
+        });
+        let (members, spares) = stage.cast();
+        (stage, members, spares)
+    }
+
+    pub fn ring(self, layout: Layout, tune: impl FnOnce(&mut Tuning)) -> Stage {
+        let mut tuning = Tuning { planted_bug: self.bug, ..Tuning::default() };
+        tune(&mut tuning);
+        let (mut ring, rules) = (Scenario::calm(self.seed, layout, tuning), Rules::default());
+        ring.settle();
+        let in_force = rules.clone();
+        ring.intercept(move |packet| {
+            let rules = in_force.borrow();
+            let rule = rules.iter().find(|rule| (rule.picks)(packet));
+            rule.inspect(|rule| rule.has_caught.set(true)).map_or(Fate::Deliver, |rule| rule.fate)
+        });
+        let mut stage = Stage { ring, rules, values: 0 };
+        // Everyone learns the view before the trouble starts.
+        stage.running().into_iter().for_each(|via| stage.get(via, "warm"));
+        stage
+    }
+}
+
+pub struct Rule {
+    fate: Fate,
+    picks: Box<dyn Fn(&Envelope) -> bool>,
+    has_caught: Cell<bool>,
+}
+
+type Rules = Rc<RefCell<Vec<Rc<Rule>>>>;
+
+pub struct Stage {
+    ring: Scenario,
+    rules: Rules,
+    values: usize,
+}
+
+pub fn read(key: &str) -> Step {
+    Step::Read(Read::of(Span::key(key)))
+}
+
+/// Reads every key that begins with `k`.
+pub fn scan() -> Step {
+    Step::Read(Read::of(Span::new("k", "l")))
+}
+
+impl Stage {
+    /// The members of the only group, by arc, and the other nodes.
+    pub fn cast<const M: usize, const S: usize>(&self) -> ([MachineId; M], [MachineId; S]) {
+        let members = Survey::of(self).group_of("").machines();
+        let spares: Vec<_> = self.running().into_iter().filter(|node| !members.contains(node)).collect();
+        (members.try_into().expect("so many members"), spares.try_into().expect("so many spares"))
+    }
+
+    /// A put of a value that has not been written before.
+    pub fn write(&mut self, key: &str) -> Step {
+        self.values += 1;
+        Step::Put { key: key.into(), value: format!("v{}", self.values), previous: false }
+    }
+
+    pub fn begin(&mut self, via: MachineId, steps: impl IntoIterator<Item = Step>) -> CallId {
+        self.run_for(SECOND / 200);
+        self.submit(via, 0, Request::of(steps), 60 * SECOND)
+    }
+
+    pub fn finish(&mut self, call: CallId) {
+        self.run_until(|stage| stage.outcome(call).is_some());
+    }
+
+    pub fn ask(&mut self, via: MachineId, request: Request) -> Option<Response> {
+        match self.call(via, request, TIMEOUT) {
+            torc_checker::Outcome::Answered(response) => Some(response),
+            _ => None,
+        }
+    }
+
+    pub fn put(&mut self, via: MachineId, key: &str) {
+        let step = self.write(key);
+        self.ask(via, Request::of([step]));
+    }
+
+    pub fn get(&mut self, via: MachineId, key: &str) {
+        self.ask(via, Request::of([read(key)]));
+    }
+
+    pub fn delete(&mut self, via: MachineId, key: &str) {
+        self.ask(via, Request::of([Step::Delete(Span::key(key))]));
+    }
+
+    /// Restarts a spare with a clock that runs ahead of the others.
+    pub fn set_clock_ahead(&mut self, spare: MachineId) {
+        self.crash(spare);
+        self.start_ahead(spare, FAST_BY);
+        self.run_for(2 * SECOND);
+        self.get(spare, "warm");
+    }
+
+    pub fn hold(&mut self, picks: impl Fn(&Envelope) -> bool + 'static) -> Rc<Rule> {
+        self.enact(Fate::Hold, picks)
+    }
+
+    pub fn lose(&mut self, picks: impl Fn(&Envelope) -> bool + 'static) -> Rc<Rule> {
+        self.enact(Fate::Drop, picks)
+    }
+
+    /// Cuts the links between `side` and all other nodes.
+    pub fn cut_off<const N: usize>(&mut self, side: [MachineId; N]) -> Rc<Rule> {
+        self.lose(move |packet| side.contains(&packet.from) != side.contains(&packet.to))
+    }
+
+    /// Runs `scene`, and lets its last packets arrive, while `absent` is cut off.
+    pub fn without(&mut self, absent: MachineId, scene: impl FnOnce(&mut Self)) {
+        let cut = self.cut_off([absent]);
+        scene(self);
+        self.run_for(SECOND / 4);
+        self.lift(cut);
+    }
+
+    pub fn await_catch(&mut self, rule: &Rule) {
+        self.run_until(|_| rule.has_caught.get());
+    }
+
+    /// Ends a rule, and sends on what it has held.
+    pub fn lift(&mut self, rule: Rc<Rule>) {
+        self.rules.borrow_mut().retain(|other| !Rc::ptr_eq(other, &rule));
+        self.release(&rule.picks);
+    }
+
+    fn enact(&mut self, fate: Fate, picks: impl Fn(&Envelope) -> bool + 'static) -> Rc<Rule> {
+        let rule = Rc::new(Rule { fate, picks: Box::new(picks), has_caught: Cell::new(false) });
+        self.rules.borrow_mut().push(rule.clone());
+        rule
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now() + 20 * SECOND;
+        while !is_done(self) && self.step(deadline).is_some() {}
+    }
+}
+
+impl Deref for Stage {
+    type Target = Scenario;
+
+    fn deref(&self) -> &Scenario {
+        &self.ring
+    }
+}
+
+impl DerefMut for Stage {
+    fn deref_mut(&mut self) -> &mut Scenario {
+        &mut self.ring
+    }
+}

@@ -1,0 +1,137 @@
+//! What a ring does for itself over minutes: it keeps its groups well placed, outlasts a site, and
+//! keeps its segments in proportion to its nodes.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_sim::{Layout, MachineId, Scenario, Spread, Survey};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(300);
+const SITE_GRACE: Duration = Duration::from_secs(40);
+const KEYS: usize = 400;
+const EQUAL_SITES: &[u8] = &[0, 1, 2];
+const UNEQUAL_SITES: &[u8] = &[0, 1, 0, 2, 0, 1];
+
+fn key(number: usize) -> String {
+    format!("k{number:04}")
+}
+
+/// Must succeed within ten seconds. Each attempt gets a tag of its own for its values.
+fn demand<S: IntoIterator<Item = Step>>(ring: &mut Scenario, via: MachineId, steps: impl Fn(String) -> S) {
+    let now = ring.now();
+    let answer =
+        ring.insist(via, now + 10 * SECOND, |attempt| Request::of(steps(format!("{now:?}/{attempt}"))));
+    assert!(answer.is_some(), "no answer through {via:?} at {now:?}");
+}
+
+fn write_every_key(ring: &mut Scenario) {
+    for (first, via) in (0..KEYS).step_by(40).zip(ring.running().into_iter().cycle()) {
+        let put = |number, tag: &str| Step::Put {
+            key: key(number),
+            value: format!("{tag} {number}"),
+            previous: false,
+        };
+        demand(ring, via, |tag| (first..first + 40).map(move |number| put(number, &tag)));
+    }
+}
+
+fn read_and_judge(ring: &mut Scenario) {
+    demand(ring, ring.running()[0], |_| [Step::Read(Read::of(Span::new("k", "l")))]);
+    ring.judge().unwrap();
+}
+
+fn filled_ring(seed: u64, sites: &'static [u8]) -> Scenario {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 256, site_grace: SITE_GRACE, ..Tuning::default() };
+    let mut ring = Scenario::calm(seed, Layout { sites, nodes_per_host: 3, ..Layout::even(18, 5) }, tuning);
+    write_every_key(&mut ring);
+    ring.settle();
+    ring
+}
+
+/// Every group at once must be whole, and as well placed as the running machines allow.
+fn await_placement(ring: &mut Scenario) {
+    let placed = ring.await_that(PATIENCE, |world| {
+        let (survey, best) = (Survey::of(world), Spread::best(world));
+        survey
+            .groups
+            .iter()
+            .try_for_each(|group| survey.demand_replicas(group, 5).and(best.demand_of(group, world)))
+    });
+    placed.unwrap();
+}
+
+/// Replaces as many machines as there are, every other one without warning.
+fn churn(ring: &mut Scenario) {
+    for (turn, victim) in ring.running().into_iter().enumerate() {
+        let site = ring.site(victim);
+        ring.add_machine_at(site);
+        if turn.is_multiple_of(2) {
+            ring.leave(victim)
+        } else {
+            ring.destroy(victim)
+        }
+        ring.run_for(5 * SECOND);
+        await_placement(ring);
+    }
+}
+
+fn on_equal_and_unequal_sites(test: impl Fn(Scenario) + Sync) {
+    let seeds = (0..rayon::current_num_threads().div_ceil(4) as u64).into_par_iter();
+    seeds.for_each(|seed| {
+        [EQUAL_SITES, UNEQUAL_SITES].into_par_iter().for_each(|sites| test(filled_ring(seed, sites)))
+    });
+}
+
+#[test]
+fn a_lost_site_stops_nothing_and_is_made_good_after_its_grace() {
+    on_equal_and_unequal_sites(|mut ring| {
+        await_placement(&mut ring);
+        let site: Vec<_> = ring.running().into_iter().filter(|&node| ring.site(node) == 0).collect();
+        let is_seated = |ring: &Scenario| {
+            let groups = Survey::of(ring).groups;
+            groups.iter().all(|group| group.machines().iter().any(|member| site.contains(member)))
+        };
+        let lost_at = ring.now();
+        site.iter().for_each(|&node| ring.crash(node));
+        write_every_key(&mut ring);
+        read_and_judge(&mut ring);
+
+        let rest_of_grace = lost_at + SITE_GRACE - ring.now();
+        ring.run_for(rest_of_grace);
+        assert!(is_seated(&ring), "the site was given up before its grace had passed");
+        await_placement(&mut ring);
+
+        site.iter().for_each(|&node| ring.start(node));
+        await_placement(&mut ring);
+        assert!(is_seated(&ring));
+        read_and_judge(&mut ring);
+    });
+}
+
+#[test]
+fn segments_stay_in_proportion_through_churn_and_deletes() {
+    let await_at_most = |ring: &mut Scenario, most: usize| {
+        let counted = ring.await_that(PATIENCE, |world| match Survey::of(world).groups.len() {
+            segments if segments > most => Err(format!("{segments} segments are more than {most}")),
+            _ => Ok(()),
+        });
+        counted.unwrap();
+    };
+    on_equal_and_unequal_sites(|mut ring| {
+        let nodes = ring.running().len();
+        churn(&mut ring);
+        // A stretch is cut into four to eight, and each node adds a border of its own.
+        await_at_most(&mut ring, 8 * nodes / 5 + nodes);
+
+        let via = ring.running()[0];
+        demand(&mut ring, via, |_| [Step::Delete(Span::new("k", "l"))]);
+        // Tombstones count as bytes for as long as history is kept.
+        ring.run_for(Tuning::default().history);
+        await_at_most(&mut ring, nodes);
+        read_and_judge(&mut ring);
+    });
+}

@@ -43,12 +43,13 @@ pub(super) fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony>
     rows.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
     rows.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
     // One reply may come from before a deletion reached that replica, and another from after the
-    // tombstone was swept.
+    // tombstone was swept. The tombstone itself stays: whoever still has it will validate against it.
     rows.retain(|(row, _)| {
         let lacks_it = |testimony: &Testimony| {
             testimony.page.rows.binary_search_by(|other| order(&other.key, &row.key)).is_err()
         };
-        !testimonies.iter().any(|testimony| row.version.at <= testimony.swept && lacks_it(testimony))
+        let is_swept_by = |testimony: &Testimony| row.version.at <= testimony.swept && lacks_it(testimony);
+        !row.version.is_live() || !testimonies.iter().any(is_swept_by)
     });
     let usable = |&(row, with_value): &(&Row, bool)| {
         (with_value || !slice.values || !row.version.is_live()).then(|| row.clone())

@@ -182,7 +182,8 @@ impl Commit {
 
 /// One tile for each view that the reads touch, just wide enough for all of them there.
 fn touched_tiles(cx: &mut Context, reads: &[Observation]) -> Poll<Vec<Tile>> {
-    let tilings: Vec<Poll<Vec<Tile>>> = reads.iter().map(|read| cx.tile(&read.range)).collect();
+    let ranges = reads.iter().map(|read| &read.range).filter(|range| !range.is_empty());
+    let tilings: Vec<Poll<Vec<Tile>>> = ranges.map(|range| cx.tile(range)).collect();
     let mut pieces = Vec::new();
     for tiling in tilings {
         pieces.extend(ready!(tiling));

@@ -83,6 +83,10 @@ impl Recovery {
             }
             let superseded = ready!(polled).is_err();
             match std::mem::replace(&mut self.phase, Phase::Idle { until: cx.now }) {
+                // Some promised before the prepare reached them. By now a majority has logged its scopes.
+                Phase::Promise(..)
+                    if found.scopes.is_empty()
+                        && found.votes.decision(view.majority()) == Decision::Commit => {}
                 Phase::Promise(_, ballot) if !superseded => {
                     let request = Request::AcceptVotes { id: self.id, ballot, votes: found.votes.clone() };
                     self.phase = Phase::Accept(

@@ -225,12 +225,7 @@ impl Node {
                 .iter()
                 .map(|member| (member.peer, member.location.clone()))
                 .collect(),
-            relieved: holding
-                .view
-                .members
-                .iter()
-                .filter_map(|member| Some(member.predecessor()?.0))
-                .collect(),
+            relieved: holding.view.relieved().collect(),
             voting: holding.is_serving(cx.me) && cx.disk.is_synced(holding.merged),
             complete: holding.is_complete(cx.me) && cx.disk.is_synced(holding.merged),
             bytes: holding.bytes,

@@ -132,6 +132,11 @@ impl Holding {
         self.range == self.view.range
     }
 
+    /// Whether others may copy from it. They ask for the view's whole range, so a part will not do.
+    pub fn is_source(&self) -> bool {
+        self.contents == Contents::Whole && self.is_intact()
+    }
+
     /// Whether the disk has caught up with the seat that the view gives this node.
     pub fn is_complete(&self, me: Sender) -> bool {
         self.view.member(me.peer.id).is_some_and(|member| Some(member.tenure) == self.tenure)
@@ -272,8 +277,8 @@ impl Holdings {
             _ => {}
         }
         if let Some(seat) = view.member(cx.me.peer.id)
-            && (seat.origin, seat.incarnation, holding.contents)
-                == (Origin::Founder, cx.me.incarnation, Contents::Nothing)
+            && (&seat.origin, seat.incarnation, holding.contents)
+                == (&Origin::Founder, cx.me.incarnation, Contents::Nothing)
         {
             (holding.contents, holding.tenure, holding.fresh) = (Contents::Whole, Some(seat.tenure), true);
         }

@@ -54,12 +54,18 @@ pub(crate) struct Member {
 }
 
 /// Where a member's share of the segment's past is to be found until it has caught up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// It has been there from the first view, in one run, so there is no past to catch up on.
     Founder,
-    /// It took over from `peer`, who keeps its data until this member has caught up.
-    Relieves { peer: Peer, tenure: Tenure, evicted: bool, restarted_since: bool },
+    /// It took over from the first of `predecessors`, who may not have caught up with the next, and
+    /// so on. They all keep their data until this member has caught up.
+    Relieves {
+        predecessors: Vec<(Peer, Tenure)>,
+        evicted: bool,
+        /// Whether the seat may have voted since the first of them held it.
+        has_gap: bool,
+    },
     /// It has caught up at least once.
     Established,
     /// Its seat's past was empty, or an operator has given it up.
@@ -69,10 +75,11 @@ pub(crate) enum Origin {
 }
 
 impl Member {
-    pub fn predecessor(&self) -> Option<(Peer, Tenure)> {
-        match self.origin {
-            Origin::Relieves { peer, tenure, .. } => Some((peer, tenure)),
-            _ => None,
+    /// The latest first.
+    pub fn predecessors(&self) -> &[(Peer, Tenure)] {
+        match &self.origin {
+            Origin::Relieves { predecessors, .. } => predecessors,
+            _ => &[],
         }
     }
 }
@@ -91,6 +98,11 @@ impl View {
         self.members.iter().map(|member| member.peer)
     }
 
+    /// The former members whose data may still be needed.
+    pub fn relieved(&self) -> impl Iterator<Item = Peer> {
+        self.members.iter().flat_map(Member::predecessors).map(|&(peer, _)| peer)
+    }
+
     pub fn arc_of(&self, node: NodeId) -> Option<usize> {
         self.members.iter().position(|member| member.peer.id == node)
     }
@@ -101,7 +113,7 @@ impl View {
 
     /// The arcs on which a member has taken over from `node`, and may still need its data.
     pub fn relievers_of(&self, node: NodeId) -> impl Iterator<Item = usize> {
-        let relieves = move |member: &Member| member.predecessor().is_some_and(|(peer, _)| peer.id == node);
+        let relieves = move |member: &Member| member.predecessors().iter().any(|(peer, _)| peer.id == node);
         (0..self.members.len()).filter(move |&arc| relieves(&self.members[arc]))
     }
 

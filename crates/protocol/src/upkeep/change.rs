@@ -187,6 +187,8 @@ impl Change {
             next.members[view.arc_of(from.peer.id)?].origin = Origin::Established;
         }
         match &self.wish {
+            // Without our own promise the view would not seat us, and we would only ask for another.
+            Wish::Reseat if self.promises().all(|(from, _)| from != cx.me) => return None,
             Wish::Reseat => self.reseat(&mut next)?,
             Wish::Recover { stand_ins, .. } => {
                 self.reseat(&mut next)?;
@@ -196,7 +198,7 @@ impl Change {
             Wish::Learn => return None,
             _ if !has_voting_majority => return None,
             &Wish::Replace { ref arc, ref newcomer, evicted } => {
-                let incumbent = &view.members[*arc];
+                let incumbent = &next.members[*arc];
                 let staying = self
                     .promises()
                     .filter(|(from, promise)| promise.voter && from.peer.id != incumbent.peer.id);
@@ -206,10 +208,10 @@ impl Change {
                 let origin = match incumbent.origin {
                     Origin::Lost => Origin::Excused,
                     _ => Origin::Relieves {
-                        peer: incumbent.peer,
-                        tenure: incumbent.tenure,
+                        predecessors: [&[(incumbent.peer, incumbent.tenure)], incumbent.predecessors()]
+                            .concat(),
                         evicted,
-                        restarted_since: false,
+                        has_gap: false,
                     },
                 };
                 cx.count(if evicted { Event::SeatRepaired } else { Event::SeatMoved });
@@ -243,14 +245,12 @@ impl Change {
             let member = &mut next.members[arc];
             if member.incarnation != from.incarnation {
                 (member.peer, member.incarnation) = (from.peer, from.incarnation);
-                member.origin = match member.origin {
-                    _ if promise.complete => Origin::Established,
-                    Origin::Relieves { peer, tenure, evicted, .. } => {
-                        Origin::Relieves { peer, tenure, evicted, restarted_since: true }
-                    }
-                    Origin::Established => Origin::Established,
-                    Origin::Founder | Origin::Excused | Origin::Lost => Origin::Excused,
-                };
+                match &mut member.origin {
+                    origin if promise.complete => *origin = Origin::Established,
+                    Origin::Relieves { has_gap, .. } => *has_gap = true,
+                    Origin::Established => {}
+                    origin @ (Origin::Founder | Origin::Excused | Origin::Lost) => *origin = Origin::Excused,
+                }
             }
         }
         Some(())
@@ -263,12 +263,18 @@ impl Change {
                 (None, Some((_, stand_in))) => {
                     *member = Member { origin: Origin::Excused, ..stand_in.clone() }
                 }
-                (None, None) => (member.origin, member.incarnation) = (Origin::Lost, Incarnation::default()),
+                (None, None) if self.is_given_up(member.peer.id) => {
+                    (member.origin, member.incarnation) = (Origin::Lost, Incarnation::default())
+                }
+                // A majority of voters has answered, and this member is merely slower.
+                (None, None) => {}
                 (Some((_, promise)), _) => {
-                    let has_predecessor =
-                        member.predecessor().is_some_and(|(peer, _)| !self.is_given_up(peer.id));
-                    if !promise.complete && !has_predecessor {
-                        member.origin = Origin::Excused;
+                    if let Origin::Relieves { predecessors, has_gap, .. } = &mut member.origin {
+                        *has_gap |=
+                            predecessors.extract_if(.., |(peer, _)| self.is_given_up(peer.id)).count() > 0;
+                    }
+                    if member.predecessors().is_empty() {
+                        member.origin = if promise.complete { Origin::Established } else { Origin::Excused };
                     }
                 }
             }

@@ -73,7 +73,7 @@ pub(crate) fn on_ledger(cx: &Context, holding: &Holding, replica: &Replica, curs
     let forgotten = holding.progress.forgotten;
     let mut page = LedgerPage { intents: Vec::new(), dockets: Vec::new(), forgotten, next: None };
     match cursor {
-        _ if holding.contents != Contents::Whole => return Reply::NotServing,
+        _ if !holding.is_source() => return Reply::NotServing,
         LedgerCursor::Intents(first) => {
             // What was prepared in this epoch found its majority without the newcomer.
             let is_owed = |intent: &&Intent| {
@@ -133,9 +133,8 @@ pub(super) struct Merge {
 impl Merge {
     pub fn begin(cx: &mut Context, holding: &Holding) -> Self {
         let view = &holding.view;
-        let predecessors = view.members.iter().filter_map(|member| Some(member.predecessor()?.0));
         let asked: BTreeSet<_> =
-            view.peers().chain(predecessors.filter(|peer| view.arc_of(peer.id).is_none())).collect();
+            view.peers().chain(view.relieved().filter(|peer| view.arc_of(peer.id).is_none())).collect();
         let call =
             Call::each(cx, view, &holding.range.start, asked.into_iter().map(|peer| (peer, Request::Survey)));
         Self {
@@ -175,6 +174,8 @@ impl Merge {
         let holding = local.holdings.get_mut(key).ok_or(Failed)?;
         for (_, survey) in &self.sources {
             local.replica.raise_floor(cx, survey.floor);
+            // A clock that raised the floors may be gone, and below them nothing can be read or written.
+            cx.clock.hear(cx.now, survey.floor.max(survey.progress.horizon));
             local.replica.inherit_high_water(cx, &holding.range, survey.high_water);
         }
         holding.tenure = holding.view.member(cx.me.peer.id).map(|seat| seat.tenure);
@@ -229,7 +230,8 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, b
     let survey_of = |node: NodeId| surveys.iter().find(|(from, _)| from.peer.id == node);
 
     let mut sources: Vec<_> = surveys.iter().filter(|(_, survey)| survey.voter).copied().collect();
-    if let Origin::Relieves { peer, tenure, restarted_since: false, .. } = view.member(cx.me.peer.id)?.origin
+    if let Origin::Relieves { predecessors, has_gap: false, .. } = &view.member(cx.me.peer.id)?.origin
+        && let Some(&(peer, tenure)) = predecessors.first()
     {
         sources
             .extend(survey_of(peer.id).filter(|(_, survey)| survey.fresh && survey.tenure == Some(tenure)));
@@ -242,14 +244,15 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, b
 
     // Whether the seat's past is on a disk that has answered, or was given up; nothing if unknown.
     let is_accounted_for = |member: &Member| {
-        if member.origin == Origin::Lost || survey_of(member.peer.id)?.1.tenure == Some(member.tenure) {
+        if member.origin == Origin::Lost {
             return Some(true);
         }
-        Some(match member.origin {
-            Origin::Relieves { peer, tenure, .. } => survey_of(peer.id)?.1.tenure == Some(tenure),
-            Origin::Established => false,
-            Origin::Founder | Origin::Excused | Origin::Lost => true,
-        })
+        for &(holder, tenure) in [(member.peer, member.tenure)].iter().chain(member.predecessors()) {
+            if survey_of(holder.id)?.1.tenure == Some(tenure) {
+                return Some(true);
+            }
+        }
+        Some(matches!(member.origin, Origin::Founder | Origin::Excused))
     };
     let accounted: Vec<bool> = view.members.iter().map(is_accounted_for).collect::<Option<_>>()?;
     (accounted.into_iter().filter(|&is_there| is_there).count() >= view.majority()).then_some((surveys, true))

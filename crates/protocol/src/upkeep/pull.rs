@@ -238,7 +238,7 @@ impl Pull {
 /// The source's side.
 pub(crate) fn on_pull(cx: &Context, holding: &Holding, cursor: &PullCursor) -> Reply {
     let (rows, next) = match &cursor.from {
-        _ if holding.contents != Contents::Whole => return Reply::NotServing,
+        _ if !holding.is_source() => return Reply::NotServing,
         Place::Journal(_) if cursor.after < holding.progress.swept => return Reply::Truncated,
         Place::Journal(start) => missing_from_journal(cx, holding, cursor, start),
         Place::Keys(key, at) => all_versions(cx, holding, key, *at),

@@ -11,7 +11,7 @@ use super::placement::Shortfall;
 use crate::identity::NodeId;
 use crate::ring::Card;
 use crate::runtime::Context;
-use crate::segment::{Holding, Origin, View};
+use crate::segment::{Holding, Joining, Origin, View};
 use crate::time::Instant;
 
 /// The nodes that could be given a seat, as far as this one knows.
@@ -65,7 +65,8 @@ pub(super) fn vacancy<'a>(
 ) -> Option<(usize, Reason, &'a Arc<Card>)> {
     let view = &holding.view;
     let healthy = desk.healthy(cx).len();
-    if healthy < view.majority() {
+    // A pledge must be withdrawn first: an heir may not know enough to see that it has lapsed.
+    if healthy < view.majority() || matches!(view.joining, Joining::Pledged(_)) {
         return None;
     }
     let arcs = || 0..view.members.len();

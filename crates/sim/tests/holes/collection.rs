@@ -1,0 +1,39 @@
+use torc_checker::{Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::{Layout, MachineId, Scenario};
+
+use crate::stage::*;
+
+/// One replica hears the last word of a dying member and sweeps. The others must keep the tombstone.
+#[test]
+fn a_key_whose_tombstone_is_half_swept_can_be_written() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    let (sweeper, dying) = (MachineId(0), MachineId(4));
+    write(&mut ring, sweeper, |attempt| Request::of([put("k", format!("old {attempt}"))]));
+    lose(&mut ring, move |envelope| {
+        envelope.from == dying && envelope.to != sweeper && envelope.carries("Standings")
+    });
+    write(&mut ring, sweeper, |_| Request::of([Step::Delete(Span::key("k"))]));
+    ring.run_for(PROMISE);
+    assert_eq!(ring.events().get(Event::TombstonesCollected), 2, "only those two should have swept");
+    ring.crash(dying);
+    write(&mut ring, sweeper, |attempt| Request::of([put("k", format!("new {attempt}"))]));
+}
+
+/// The wrong clock is gone after the power cut, but the floors that it raised are on disk.
+#[test]
+fn ranges_can_be_read_after_a_clock_from_the_future_and_a_power_cut() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let visitor = ring.add_machine();
+    ring.crash(visitor);
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
+    ring.start_ahead(visitor, 86_400 * SECOND);
+    ring.run_for(PROMISE);
+    ring.destroy(visitor);
+    let members = ring.running();
+    members.iter().for_each(|&node| ring.crash(node));
+    ring.run_for(SECOND);
+    members.iter().for_each(|&node| ring.start(node));
+    assert_eq!(read(&mut ring, MachineId(0), Span::new("a", "z")), ["k"]);
+}

@@ -1,0 +1,67 @@
+use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::{Fate, Layout, MachineId, Scenario};
+
+use crate::stage::*;
+
+/// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
+fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
+    let tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
+    write(&mut ring, MachineId(0), filler);
+    let survey = ring.settle();
+    let groups = ["a", "z"].map(|key| survey.group_of(key).machines());
+    assert!(groups[0].iter().all(|node| !groups[1].contains(node)), "the groups should be apart");
+    let outsider = ring.running().into_iter().find(|node| !groups.concat().contains(node));
+    (ring, groups, outsider.expect("two groups leave a node over"))
+}
+
+/// A recovery hears of the votes from a manager that missed the prepare, and from another before
+/// the prepare reaches it. It must not close the dockets without knowing whom to tell.
+#[test]
+fn a_recovery_that_finds_a_commit_but_no_scopes_still_tells_every_segment() {
+    // The coordinator draws the home, so the script is played for both.
+    for home in 0..2 {
+        let (mut ring, groups, coordinator) = ring_with_groups_apart();
+        let [recoverer, witness, _] = groups[home][..] else { unreachable!("three replicas") };
+        ring.intercept(move |envelope| {
+            let is_recovery = envelope.carries("PromiseVotes");
+            match (envelope.from, envelope.to) {
+                (_, to) if envelope.carries("Prepare") && [recoverer, witness].contains(&to) => Fate::Hold,
+                (_, to) if envelope.carries("Vote") && to == witness => Fate::Hold,
+                pair if is_recovery && pair == (recoverer, witness) => Fate::Hold,
+                _ if is_recovery || envelope.carries("Accepted") => Fate::Drop,
+                _ => Fate::Deliver,
+            }
+        });
+        ring.submit(coordinator, 1, Request::of([put("a", "one half"), put("z", "the other")]), PROMISE);
+        ring.run_for(SECOND / 3);
+        ring.crash(coordinator);
+        ring.run_for(SECOND);
+        ring.release(|envelope| envelope.to == recoverer);
+        ring.run_for(SECOND / 10);
+        ring.release(|envelope| envelope.carries("Vote") && !envelope.carries("PromiseVotes"));
+        ring.run_for(SECOND / 10);
+        ring.release(|envelope| envelope.from == recoverer);
+
+        let others = groups[1 - home].clone();
+        lose(&mut ring, move |envelope| envelope.carries("PromiseVotes") && others.contains(&envelope.from));
+        ring.run_for(PROMISE);
+        heal(&mut ring);
+        ring.run_for(PROMISE);
+        let found = ["a", "z"].map(|key| read(&mut ring, witness, Span::key(key)).len());
+        assert_eq!(found[0], found[1], "half of the commit shows");
+        assert!(ring.events().get(Event::CommitRecovered) > 0);
+    }
+}
+
+#[test]
+fn an_empty_range_in_a_transaction_leaves_no_intent_behind() {
+    let (mut ring, _, via) = ring_with_groups_apart();
+    let backwards = Step::Read(Read::of(Span::new("z", "y")));
+    write(&mut ring, via, |attempt| Request::of([backwards.clone(), put("a", attempt.to_string())]));
+    ring.run_for(2 * PROMISE);
+    let reports = ring.running().into_iter().filter_map(|node| ring.report(node));
+    assert_eq!(reports.map(|report| report.intents).sum::<usize>(), 0);
+}

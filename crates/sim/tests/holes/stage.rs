@@ -1,0 +1,63 @@
+//! What the scripts have in common.
+
+use std::time::Duration;
+
+use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::{Envelope, Fate, MachineId, Scenario};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const PROMISE: Duration = Duration::from_secs(10);
+
+/// Segments split at a few kilobytes, and the past is let go within seconds.
+pub fn small_and_forgetful() -> Tuning {
+    Tuning {
+        sample_bytes: 16,
+        min_segment_bytes: 2048,
+        max_segment_bytes: 2048,
+        max_lateness: 2 * SECOND,
+        history: 4 * SECOND,
+        ..Tuning::default()
+    }
+}
+
+pub fn put(key: &str, value: impl Into<String>) -> Step {
+    Step::Put { key: key.into(), value: value.into(), previous: false }
+}
+
+/// More than one segment may hold, between the keys `a` and `z`.
+pub fn filler(attempt: usize) -> Request {
+    Request::of((0..32).map(|n| put(&format!("m{n:02}"), format!("{attempt} {n:050}"))))
+}
+
+pub fn write(ring: &mut Scenario, via: MachineId, request: impl FnMut(usize) -> Request) {
+    let deadline = ring.now() + PROMISE;
+    ring.insist(via, deadline, request).expect("the write should succeed in time");
+}
+
+pub fn read(ring: &mut Scenario, via: MachineId, span: Span) -> Vec<String> {
+    let (deadline, request) = (ring.now() + PROMISE, Request::of([Step::Read(Read::of(span))]));
+    let response = ring.insist(via, deadline, |_| request.clone()).expect("the read should succeed in time");
+    response.answers.iter().flat_map(|answer| answer.entries()).map(|entry| entry.key.clone()).collect()
+}
+
+/// Stops right after the turn in which `event` next happens.
+pub fn run_until(ring: &mut Scenario, event: Event) {
+    let (before, deadline) = (ring.events().get(event), ring.now() + 60 * SECOND);
+    while ring.events().get(event) == before {
+        assert!(ring.step(deadline).is_some(), "the script waits in vain for {event:?}");
+    }
+}
+
+pub fn carries_any(envelope: &Envelope, kinds: &[&str]) -> bool {
+    kinds.iter().any(|kind| envelope.carries(kind))
+}
+
+pub fn lose(ring: &mut Scenario, is_lost: impl Fn(&Envelope) -> bool + 'static) {
+    ring.intercept(move |envelope| if is_lost(envelope) { Fate::Drop } else { Fate::Deliver });
+}
+
+pub fn heal(ring: &mut Scenario) {
+    lose(ring, |_| false);
+}

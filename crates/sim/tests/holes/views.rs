@@ -1,0 +1,122 @@
+use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Survey};
+
+use crate::stage::*;
+
+/// A laggard pulls the whole segment from members who have just heard of its upper half's next view.
+/// If they answered for the lower half alone, it would believe itself level without the write.
+#[test]
+fn a_source_that_knows_half_of_a_split_does_not_answer_for_the_whole() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    let [steward, writer, .., laggard] = ring.settle().group_of("z").machines()[..] else {
+        unreachable!("five replicas")
+    };
+    let keeps_it_behind = move |envelope: &Envelope| {
+        envelope.to == laggard && (envelope.from == steward || carries_any(envelope, &["Prepare", "Decide"]))
+    };
+    let rule = move |is_lost: bool, envelope: &Envelope| match () {
+        _ if envelope.from == laggard && envelope.carries("Pull") => Fate::Hold,
+        _ if is_lost || keeps_it_behind(envelope) => Fate::Drop,
+        _ => Fate::Deliver,
+    };
+    ring.intercept(move |envelope| rule(false, envelope));
+    write(&mut ring, writer, |attempt| Request::of([put("z", attempt.to_string())]));
+    // Long enough for the pull that is under way to reach past the write.
+    ring.run_for(PROMISE);
+
+    let spreads_the_split = move |envelope: &Envelope| {
+        let is_news = carries_any(envelope, &["Views", "Moved", "Standings"]) && !envelope.carries("Read");
+        let is_rival = envelope.from != steward && envelope.carries("PromiseView");
+        is_rival || is_news && (envelope.from == steward || !envelope.carries("Standings"))
+    };
+    write(&mut ring, writer, filler);
+    ring.intercept(move |envelope| rule(spreads_the_split(envelope), envelope));
+    run_until(&mut ring, Event::ViewChosen);
+    // The steward's read tells the others of the upper half alone.
+    ring.submit(steward, 1, Request::of([Step::Read(Read::of(Span::key("z")))]), SECOND);
+    ring.run_for(SECOND / 5);
+    lose(&mut ring, move |envelope| spreads_the_split(envelope) || keeps_it_behind(envelope));
+    ring.release(|_| true);
+    ring.run_for(SECOND);
+
+    heal(&mut ring);
+    ring.run_for(2 * PROMISE);
+    assert_eq!(read(&mut ring, laggard, Span::key("z")), ["z"]);
+}
+
+/// The others' promises always come first, and would make a view that seats nobody.
+#[test]
+fn a_restarted_member_with_a_slow_disk_does_not_spin_the_epochs() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let before = ring.settle().group_of("k").epoch;
+    let slow = MachineId(2);
+    ring.crash(slow);
+    ring.start(slow);
+    for _ in 0..50 {
+        ring.hang_disk(slow, SECOND / 2);
+        ring.run_for(SECOND / 5);
+    }
+    assert_eq!(ring.settle().group_of("k").epoch, before + 1);
+}
+
+/// An heir to the upper segment alone cannot see that the pledge has lapsed, and proposes nothing.
+#[test]
+fn a_segment_that_loses_a_member_while_pledged_is_repaired() {
+    // At this bandwidth the segments count as large, so each chooses an heir of its own.
+    let tuning = Tuning { copy_bandwidth: 100, ..small_and_forgetful() };
+    for seed in 0..4 {
+        let mut ring = Scenario::calm(seed, Layout::even(5, 5), tuning.clone());
+        write(&mut ring, MachineId(0), filler);
+        assert_eq!(ring.settle().groups.len(), 2);
+        write(&mut ring, MachineId(0), |_| Request::of([Step::Delete(Span::new("m02", "m30"))]));
+        // The offer, and then the pledge.
+        run_until(&mut ring, Event::ViewChosen);
+        run_until(&mut ring, Event::ViewChosen);
+        let dead = ring.report(MachineId(0)).expect("it runs").seats[0].members[4].0;
+        ring.destroy(MachineId::at(dead.address));
+        for _ in 0..8 {
+            ring.add_machine();
+        }
+        ring.settle();
+    }
+}
+
+/// A write is on three disks. One holder is wrongly evicted, and so is its heir before it has caught
+/// up. Then the other two disks are rolled back, and the first is the only one left with the write.
+#[test]
+fn an_evicted_member_keeps_its_data_while_its_seat_passes_from_heir_to_heir() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    let [uninformed, also_uninformed, first, second, evicted] = members[..] else {
+        unreachable!("five replicas")
+    };
+    let copies = [first, second].map(|node| (node, ring.copy_disk(node).expect("it has a disk")));
+    lose(&mut ring, move |envelope| {
+        let spreads_the_write = match [first, second, evicted].contains(&envelope.from) {
+            true => carries_any(envelope, &["Prepare", "Decide", "Chunk"]),
+            false => envelope.carries("Survey"),
+        };
+        spreads_the_write && ![first, second, evicted].contains(&envelope.to)
+    });
+    write(&mut ring, first, |attempt| Request::of([put("k", attempt.to_string())]));
+
+    ring.pause(evicted);
+    run_until(&mut ring, Event::ViewChosen);
+    ring.run_for(SECOND);
+    let heir = Survey::of(&ring).group_of("k").machines()[4];
+    ring.pause(heir);
+    run_until(&mut ring, Event::ViewChosen);
+    [evicted, heir].into_iter().for_each(|node| ring.resume(node));
+    ring.run_for(PROMISE);
+
+    for (node, copy) in copies {
+        ring.roll_back(node, copy);
+        ring.start(node);
+    }
+    heal(&mut ring);
+    for via in [uninformed, also_uninformed] {
+        assert_eq!(read(&mut ring, via, Span::key("k")), ["k"]);
+    }
+}

@@ -20,7 +20,7 @@ pub struct Character {
     pub faults: Vec<Fault>,
     /// The mean time from one fault to the next.
     pub fault_gap: Duration,
-    /// The share of faults that wait for some kind of message, and strike its sender or receiver.
+    /// The share of faults that wait for some kind of message, or for a coordinator in mid-commit.
     pub aimed: f64,
     pub faults_last: Duration,
     /// Whether the faults begin before the ring is founded.
@@ -77,7 +77,11 @@ fn blueprint(dice: &mut Dice, options: &Options, faults: &[Fault]) -> Blueprint 
         site_latency: dice.millis(0.5, 15.0),
         clock_skew: Duration::from_millis(if skewed { dice.one_of([5, 500, 500, 3000, 180_000]) } else { 0 }),
         clock_drift: if skewed { dice.magnitude(1e-5, 0.05) } else { 0.0 },
-        clock_lag: if skewed && dice.chance(0.7) { dice.millis(30.0, 450.0) } else { Duration::ZERO },
+        clock_lag: if skewed && dice.chance(0.7) {
+            dice.millis(100.0, 1e3).min(tuning.max_lateness / 2)
+        } else {
+            Duration::ZERO
+        },
         batching: dice.one_of([0.0, 0.2, 0.9]),
         tuning,
     }
@@ -113,6 +117,7 @@ fn weather(dice: &mut Dice, faults: &[Fault]) -> Weather {
         reordering: share(Fault::Delay, 0.01, 0.5),
         long_delays: share(Fault::Delay, 0.0002, 0.02),
         slow_links: share(Fault::Delay, 0.005, 0.2),
+        slow_kinds: share(Fault::Delay, 0.05, 0.5),
         slow_syncs: share(Fault::SlowDisk, 0.005, 0.2),
     }
 }

@@ -20,7 +20,7 @@ use lookout::Lookout;
 pub enum Fault {
     Loss,
     Duplication,
-    /// Reordering, slow links, and packets that take seconds.
+    /// Reordering, slow links, kinds of message that straggle, and packets that take seconds.
     Delay,
     /// Some links hold up or lose one kind of message.
     Grudge,
@@ -53,6 +53,7 @@ impl Fault {
 
 enum Deed {
     Strike,
+    Crash(BTreeSet<MachineId>),
     Start(MachineId),
     Resume(MachineId),
     Add {
@@ -77,8 +78,8 @@ pub struct Nemesis {
     lookout: Lookout,
     budget: Budget,
     partitions: u64,
-    /// How many more turns of coordinators pass before one of them crashes.
-    ambush: Option<usize>,
+    /// How many more turns of coordinators pass before one of them is struck, and by what.
+    ambush: Option<(usize, Fault)>,
     pub struck: BTreeMap<Fault, u64>,
 }
 
@@ -109,6 +110,7 @@ impl Nemesis {
         while let Some((_, deed)) = self.plans.take_due(world.now()) {
             match deed {
                 Deed::Strike => self.strike(world),
+                Deed::Crash(victims) => self.crash(world, victims),
                 Deed::Start(machine) => world.start(machine),
                 Deed::Resume(machine) => world.resume(machine),
                 Deed::Add { site } => _ = world.add_machine_at(site),
@@ -119,38 +121,46 @@ impl Nemesis {
         }
     }
 
+    /// Springs the ambushes that were waiting for a turn like this one.
     pub fn watch(&mut self, world: &mut World, turn: &Turn) {
-        let sprung: Vec<_> =
+        let mut sprung: Vec<_> =
             world.sent_in(turn).filter_map(|sent| self.lookout.see(sent, &mut self.dice)).collect();
-        self.watch_coordinator(world, turn);
-        for (fault, victim) in sprung {
-            if world.machines().contains(&victim) && self.inflict(world, fault, victim) {
-                self.count(fault);
+        if let Some((turns_left, fault)) = self.ambush
+            && turn.packets() > 0
+            && world.is_coordinating_a_write(turn.machine)
+        {
+            self.ambush = turns_left.checked_sub(1).map(|turns_left| (turns_left, fault));
+            match (turns_left, fault) {
+                (0, Fault::CoordinatorCrash) => self.crash_in_mid_turn(world, turn),
+                (0, _) => sprung.push((fault, turn.machine)),
+                _ => {}
             }
         }
+        sprung.into_iter().for_each(|(fault, victim)| self.attempt(world, fault, victim));
     }
 
-    fn watch_coordinator(&mut self, world: &mut World, turn: &Turn) {
-        let Some(turns_left) = self.ambush else { return };
-        if turn.packets() > 0 && world.is_coordinating_a_write(turn.machine) {
-            self.ambush = turns_left.checked_sub(1);
-            if self.ambush.is_none() {
-                let share_out = self.dice.one_of([0.2, 0.5, 0.8, 1.0]);
-                world.crash_during(turn, |_| self.dice.chance(share_out));
-                self.later(world, Deed::Start(turn.machine));
-                self.count(Fault::CoordinatorCrash);
-            }
+    fn crash_in_mid_turn(&mut self, world: &mut World, turn: &Turn) {
+        let share_out = self.dice.one_of([0.2, 0.5, 0.8, 1.0]);
+        world.crash_during(turn, |_| self.dice.chance(share_out));
+        self.later(world, Deed::Start(turn.machine));
+        self.count(Fault::CoordinatorCrash);
+    }
+
+    fn attempt(&mut self, world: &mut World, fault: Fault, victim: MachineId) {
+        if world.machines().contains(&victim) && self.inflict(world, fault, victim) {
+            self.count(fault);
         }
     }
 
     fn strike(&mut self, world: &mut World) {
         let Some(fault) = self.dice.pick(&self.repertoire) else { return };
-        if self.dice.chance(self.aimed) {
+        let is_aimed = self.dice.chance(self.aimed);
+        if fault == Fault::CoordinatorCrash || is_aimed && self.ambush.is_none() && self.dice.chance(0.4) {
+            self.ambush = Some((self.dice.among(0..=8), fault));
+        } else if is_aimed {
             self.lookout.lie_in_wait(fault, &mut self.dice);
-        } else if let Some(victim) = self.dice.pick(&world.machines())
-            && self.inflict(world, fault, victim)
-        {
-            self.count(fault);
+        } else if let Some(victim) = self.dice.pick(&world.machines()) {
+            self.attempt(world, fault, victim);
         }
         let gap_ms = self.mean_gap.as_millis() as f64 * self.dice.between(0.0, 2.0);
         let mut next = world.now() + Duration::from_millis(gap_ms as u64 + 1);
@@ -172,13 +182,17 @@ impl Nemesis {
             }
             Fault::Crash => {
                 let victims = match self.dice.among(1..=10) {
-                    1 => world.machines().into_iter().collect(),
-                    2 => site_of(world, victim),
+                    1 | 2 => world.machines().into_iter().collect(),
+                    3 => site_of(world, victim),
                     _ => BTreeSet::from([victim]),
                 };
-                for victim in victims {
-                    world.crash(victim);
-                    self.later(world, Deed::Start(victim));
+                if self.repertoire.contains(&Fault::SlowDisk) && self.dice.chance(0.5) {
+                    // The disks fail first, so that there is more to lose.
+                    let dying = self.dice.millis(50.0, 2e3);
+                    victims.iter().for_each(|&victim| world.hang_disk(victim, 2 * dying));
+                    self.plans.plan(world.now() + dying, Deed::Crash(victims));
+                } else {
+                    self.crash(world, victims);
                 }
             }
             Fault::Join => _ = world.add_machine(),
@@ -197,10 +211,7 @@ impl Nemesis {
                 world.wipe(victim);
                 self.later(world, Deed::Start(victim));
             }
-            Fault::CoordinatorCrash => {
-                self.ambush = Some(self.dice.among(0..=8));
-                return false;
-            }
+
             Fault::RollBack => {
                 let victims = if self.dice.chance(0.3) { world.machines() } else { vec![victim] };
                 victims.into_iter().for_each(|victim| self.back_up(world, victim));
@@ -228,6 +239,13 @@ impl Nemesis {
         }));
         self.partitions += 1;
         self.later(world, Deed::Mend(self.partitions));
+    }
+
+    fn crash(&mut self, world: &mut World, victims: BTreeSet<MachineId>) {
+        for victim in victims {
+            world.crash(victim);
+            self.later(world, Deed::Start(victim));
+        }
     }
 
     fn bear_grudge(&mut self, world: &mut World) {

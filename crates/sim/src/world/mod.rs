@@ -65,6 +65,8 @@ pub(crate) struct Weather {
     pub reordering: f64,
     pub long_delays: f64,
     pub slow_links: f64,
+    /// Of the kinds of message: these straggle on every link.
+    pub slow_kinds: f64,
     pub slow_syncs: f64,
 }
 

@@ -1,6 +1,6 @@
 //! What becomes of a packet between two machines. Its messages are never altered or misdelivered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torc_protocol::Packet;
@@ -84,6 +84,8 @@ pub(super) struct Network {
     pub slow_link_salt: u64,
     partition: Option<Partition>,
     grudges: Vec<Grudge>,
+    /// How long each kind of message may straggle, drawn when it is first sent in bad weather.
+    straggling: BTreeMap<&'static str, Option<Duration>>,
     rule: Option<Rule>,
     held: Vec<Envelope>,
 }
@@ -159,7 +161,7 @@ impl World {
         self.agenda.plan(at, Happening::Arrival(envelope))
     }
 
-    fn delay(&mut self, &Envelope { from, to, bulk, .. }: &Envelope) -> Duration {
+    fn delay(&mut self, &Envelope { from, to, bulk, ref packet }: &Envelope) -> Duration {
         let (here, there) = (self.site(from), self.site(to));
         // Sites 0, 1 and 2 lie one, two and three `site_latency` apart.
         let distance = if here == there { 0 } else { u32::from(here + there) };
@@ -170,6 +172,13 @@ impl World {
         }
         if (Links { share: self.weather.slow_links, salt: self.network.slow_link_salt }).include(from, to) {
             delay += self.dice.millis(50.0, 400.0);
+        }
+        if self.weather.slow_kinds > 0.0
+            && let Some(kind) = packet.kinds().next()
+        {
+            let draw = || self.dice.chance(self.weather.slow_kinds).then(|| self.dice.millis(30.0, 600.0));
+            let longest = self.network.straggling.entry(kind).or_insert_with(draw).unwrap_or_default();
+            delay += Duration::from_micros(self.dice.among(0..=longest.as_micros() as usize) as u64);
         }
         if self.dice.chance(self.weather.long_delays) {
             delay += self.dice.millis(300.0, 12e3);

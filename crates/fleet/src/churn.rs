@@ -1,0 +1,74 @@
+//! How machines go and come back. Each departs independently of all others, at a steady rate.
+
+use rand::RngExt;
+use rand_distr::{Exp1, StandardNormal};
+
+use crate::fleet::{Event, Fleet, Status};
+use crate::segment::Presence;
+use crate::{MachineId, Seconds, SegmentId};
+
+/// Down times are log-normal: one in ten is under 9 s, and one in ten over 7 minutes.
+const MEDIAN_DOWN_TIME: f64 = 60.0;
+const DOWN_TIME_SIGMA: f64 = 1.5;
+/// A view change and a merge.
+const REJOIN: Seconds = 2;
+/// The bytes a second that a machine misses at peak load.
+const MISSED_WRITES: f64 = 250e3;
+
+impl Fleet {
+    pub fn gap_between_departures(&mut self) -> f64 {
+        self.rng.sample::<f64, _>(Exp1) / (self.scenario.departure_rate() * self.machines.len() as f64)
+    }
+
+    pub fn depart(&mut self) {
+        let machine = self.rng.random_range(0..self.machines.len());
+        if self.machines[machine].status == Status::Down {
+            return;
+        }
+        let touched = [&self.machines[machine].holds[..], &self.links.bound_for(machine)].concat();
+        let (mix, lot, since) = (self.scenario.mix, self.rng.random_range(0..100), self.now);
+        self.machines[machine].status = if lot < mix.graceful {
+            Status::Leaving
+        } else if lot < mix.graceful + mix.restart {
+            let spread = (DOWN_TIME_SIGMA * self.rng.sample::<f64, _>(StandardNormal)).exp();
+            let down_for = (MEDIAN_DOWN_TIME * spread) as Seconds;
+            self.schedule(down_for, Event::Restart { machine, down_for });
+            self.mark_seats(machine, Presence::Down { since });
+            Status::Down
+        } else {
+            self.mark_seats(machine, Presence::Lost { since });
+            self.machines[machine].holds.clear();
+            Status::Up
+        };
+        self.links.bound_for(machine).into_iter().for_each(|segment| self.withdraw_offer(segment));
+        self.owed.insert(machine);
+        self.finish_leave(machine);
+        self.review_all(&touched);
+        self.schedule(self.scenario.patience(), Event::Review(touched));
+    }
+
+    /// The machine keeps those seats that nobody has taken meanwhile.
+    pub fn restart(&mut self, machine: MachineId, down_for: Seconds) {
+        let catching_up = REJOIN + (f64::from(down_for) * MISSED_WRITES / self.scenario.link()) as Seconds;
+        self.machines[machine].status = Status::Up;
+        self.mark_seats(machine, Presence::Restarted { caught_up_at: self.now + catching_up });
+        let kept: Vec<SegmentId> = self.machines[machine].holds.clone();
+        self.review_all(&kept);
+        self.schedule(catching_up, Event::Review(kept));
+    }
+
+    /// A leaver goes with its last seat, and an empty machine takes its place.
+    pub fn finish_leave(&mut self, machine: MachineId) {
+        let machine = &mut self.machines[machine];
+        if machine.status == Status::Leaving && machine.holds.is_empty() {
+            machine.status = Status::Up;
+        }
+    }
+
+    fn mark_seats(&mut self, machine: MachineId, presence: Presence) {
+        for &segment in &self.machines[machine].holds {
+            let seats = self.segments[segment].seats.iter_mut();
+            seats.filter(|seat| seat.is_held_by(machine)).for_each(|seat| seat.presence = presence);
+        }
+    }
+}

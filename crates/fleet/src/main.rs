@@ -1,0 +1,131 @@
+//! Simulates every combination of the options given, and prints a Markdown table.
+
+use std::fmt::Display;
+
+use clap::{Parser, value_parser};
+use rayon::prelude::*;
+use torc_fleet::{Borders, Estimate, Heirs, Mix, Order, Outcome, Scenario, Source, StandIns, simulate};
+
+const DAYS_A_MONTH: u32 = 30;
+const MEASURES: [&str; 7] = [
+    "repair p50 / p99, s",
+    "lost majorities a year",
+    "calls a year",
+    "seen: lost / calls / data at risk",
+    "Mbit/s used",
+    "groups",
+    "heaviest, GB",
+];
+
+/// Months in the life of 400 machines at three sites, holding 1.5 TB.
+///
+/// Options take lists, such as `--replicas 5,7`. What is left out is as in the protocol.
+#[derive(Parser)]
+struct Args {
+    /// Independent months for each row, with the seeds 0, 1, 2 and so on.
+    #[arg(long, default_value_t = 12, value_parser = value_parser!(u64).range(2..))]
+    months: u64,
+    /// What each machine can spend on copies, each way [default: 1000]
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
+    link_mbit: Vec<u32>,
+    #[arg(long, value_delimiter = ',', value_parser = replicas)]
+    replicas: Vec<usize>,
+    /// Percent of the machines that depart in an hour [default: 10]
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u8).range(1..=100))]
+    churn: Vec<u8>,
+    /// Percent of departures that are graceful/restart/loss [default: 0/50/50]
+    #[arg(long, value_delimiter = ',')]
+    mix: Vec<Mix>,
+    #[arg(long, value_delimiter = ',')]
+    borders: Vec<Borders>,
+    #[arg(long, value_delimiter = ',')]
+    heirs: Vec<Heirs>,
+    #[arg(long, value_delimiter = ',')]
+    stand_ins: Vec<StandIns>,
+    #[arg(long, value_delimiter = ',')]
+    source: Vec<Source>,
+    #[arg(long, value_delimiter = ',')]
+    order: Vec<Order>,
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(16..=16384))]
+    max_segment_mib: Vec<u32>,
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
+    chunk_kib: Vec<u32>,
+    /// In seconds.
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=86400))]
+    repair_after: Vec<u32>,
+}
+
+fn replicas(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|count| [5, 7, 9].contains(count)).ok_or("expected 5, 7 or 9")
+}
+
+/// The scenarios to run, each with its values for the options that vary.
+struct Table {
+    headings: Vec<String>,
+    rows: Vec<(Vec<String>, Scenario)>,
+}
+
+impl Table {
+    fn vary<T: Copy + Display>(mut self, heading: &str, values: &[T], set: fn(&mut Scenario, T)) -> Self {
+        if values.is_empty() {
+            return self;
+        }
+        let varies = values.len() > 1;
+        self.headings.extend(varies.then(|| heading.to_owned()));
+        let variants = |row: (Vec<String>, Scenario)| {
+            values.iter().map(move |&value| {
+                let (mut labels, mut scenario) = row.clone();
+                labels.extend(varies.then(|| value.to_string()));
+                set(&mut scenario, value);
+                (labels, scenario)
+            })
+        };
+        Self { rows: self.rows.into_iter().flat_map(variants).collect(), ..self }
+    }
+}
+
+fn measures(runs: &[Outcome]) -> [String; MEASURES.len()] {
+    let mut repairs = Outcome::default().repair_seconds;
+    runs.iter().for_each(|run| repairs += &run.repair_seconds);
+    let mean = |measure: fn(&Outcome) -> f64| Estimate::of(runs, measure).mean;
+    let seen = |count: fn(&Outcome) -> u32| runs.iter().map(count).sum::<u32>();
+    [
+        format!("{} / {}", repairs.value_at_quantile(0.5), repairs.value_at_quantile(0.99)),
+        Estimate::of(runs, |run| run.a_year(run.expected_lost_majorities)).to_string(),
+        Estimate::of(runs, |run| run.a_year(run.expected_operator_calls)).to_string(),
+        format!(
+            "{} / {} / {}",
+            seen(|run| run.lost_majorities),
+            seen(|run| run.operator_calls),
+            seen(|run| run.calls_with_data_at_risk)
+        ),
+        format!("{:.1}", mean(Outcome::mean_mbit)),
+        format!("{:.0}", mean(|run| run.distinct_groups as f64)),
+        format!("{:.0}", mean(|run| run.heaviest_bytes / 1e9)),
+    ]
+}
+
+fn main() {
+    let args = Args::parse();
+    let table = Table { headings: Vec::new(), rows: vec![(Vec::new(), Scenario::default())] }
+        .vary("Mbit/s", &args.link_mbit, |scenario, value| scenario.link_mbit = value)
+        .vary("f", &args.replicas, |scenario, value| scenario.replicas = value)
+        .vary("% an hour", &args.churn, |scenario, value| scenario.departing_percent_an_hour = value.into())
+        .vary("mix", &args.mix, |scenario, value| scenario.mix = value)
+        .vary("borders", &args.borders, |scenario, value| scenario.borders = value)
+        .vary("heirs", &args.heirs, |scenario, value| scenario.heirs = value)
+        .vary("stand-ins", &args.stand_ins, |scenario, value| scenario.stand_ins = value)
+        .vary("source", &args.source, |scenario, value| scenario.source = value)
+        .vary("order", &args.order, |scenario, value| scenario.order = value)
+        .vary("segment, MiB", &args.max_segment_mib, |scenario, value| scenario.max_segment_mib = value)
+        .vary("chunk, KiB", &args.chunk_kib, |scenario, value| scenario.chunk_kib = value)
+        .vary("repair after, s", &args.repair_after, |scenario, value| scenario.repair_after = value);
+
+    let headings = [table.headings, MEASURES.map(String::from).to_vec()].concat();
+    println!("| {} |\n|{}", headings.join(" | "), "---|".repeat(headings.len()));
+    for (labels, scenario) in table.rows {
+        let month = |seed| simulate(scenario, DAYS_A_MONTH, seed);
+        let runs: Vec<Outcome> = (0..args.months).into_par_iter().map(month).collect();
+        println!("| {} |", [labels, measures(&runs).to_vec()].concat().join(" | "));
+    }
+}

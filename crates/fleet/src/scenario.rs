@@ -1,0 +1,186 @@
+//! What is simulated: the fleet, its churn, and the choices that the protocol could make.
+
+use std::str::FromStr;
+
+use clap::ValueEnum;
+use strum::Display;
+use torc_protocol::config::Tuning;
+
+use crate::{MachineId, Seconds, SegmentId};
+
+pub(crate) const SITES: usize = 3;
+/// In seconds, from site to site.
+const ROUND_TRIPS: [[f64; SITES]; SITES] = [[0.002, 0.02, 0.04], [0.02, 0.002, 0.06], [0.04, 0.06, 0.002]];
+/// 1.5 TB in 2 billion keys.
+const ROW_BYTES: usize = 750;
+/// Four probes go unanswered before a peer is suspected.
+const DETECTION: Seconds = 2;
+/// The offer, the view change and the merge, all counted before the copy.
+const HANDOVER: Seconds = 1;
+
+/// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    /// Give or take a few, to suit the borders.
+    pub machines: usize,
+    pub replicas: usize,
+    /// One copy of everything.
+    pub data_gb: f64,
+    /// What each machine can spend on copies, each way.
+    pub link_mbit: u32,
+    pub departing_percent_an_hour: f64,
+    pub mix: Mix,
+    pub borders: Borders,
+    pub heirs: Heirs,
+    pub stand_ins: StandIns,
+    pub source: Source,
+    pub order: Order,
+    pub max_segment_mib: u32,
+    /// What one copy fetches in a round trip.
+    pub chunk_kib: u32,
+    pub repair_after: Seconds,
+}
+
+/// Where the stretches of different arcs begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Borders {
+    /// At the same keys, so that a machine shares all its segments with the same few others.
+    Aligned,
+    Staggered,
+}
+
+/// Who takes the seats of a machine that has gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Heirs {
+    /// The spare that replaces it, or else its neighbour.
+    One,
+    Scattered,
+}
+
+/// What becomes of a seat that repair has moved out of its stretch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum StandIns {
+    Return,
+    Stay,
+}
+
+/// Which voter a newcomer copies from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Source {
+    Random,
+    /// One at its own site, if there is any.
+    SameSite,
+}
+
+/// Which of a segment's empty seats is repaired first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Order {
+    LowestArc,
+    LongestAbsent,
+}
+
+/// How machines depart, in percent. Written `graceful/restart/loss`.
+#[derive(Clone, Copy, Debug)]
+pub struct Mix {
+    /// Hands its seats over, then goes for good.
+    pub graceful: u8,
+    /// Stops without notice, and comes back with its disk.
+    pub restart: u8,
+    /// Stops without notice, for good.
+    pub loss: u8,
+}
+
+impl FromStr for Mix {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split('/').map(str::parse).collect::<Result<Vec<u8>, _>>().as_deref() {
+            Ok(shares @ &[graceful, restart, loss])
+                if shares.iter().copied().map(u32::from).sum::<u32>() == 100 =>
+            {
+                Ok(Self { graceful, restart, loss })
+            }
+            _ => Err("expected graceful/restart/loss in percent, adding up to 100, such as 20/60/20"),
+        }
+    }
+}
+
+impl std::fmt::Display for Mix {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{}/{}/{}", self.graceful, self.restart, self.loss)
+    }
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        let tuning = Tuning::default();
+        Self {
+            machines: 400,
+            replicas: 5,
+            data_gb: 1520.0,
+            link_mbit: 1000,
+            departing_percent_an_hour: 10.0,
+            mix: Mix { graceful: 0, restart: 50, loss: 50 },
+            borders: Borders::Staggered,
+            heirs: Heirs::Scattered,
+            stand_ins: StandIns::Return,
+            source: Source::Random,
+            order: Order::LowestArc,
+            max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,
+            chunk_kib: (tuning.chunk_bytes.min(tuning.chunk_rows * ROW_BYTES) >> 10) as u32,
+            repair_after: tuning.repair_after.as_secs() as Seconds,
+        }
+    }
+}
+
+impl Scenario {
+    /// Equal stretches align if the arcs divide the machines evenly. One machine more staggers them.
+    pub(crate) fn fleet_size(&self) -> usize {
+        self.machines / self.replicas * self.replicas + usize::from(self.borders == Borders::Staggered)
+    }
+
+    /// Segments halve at the limit, so they average three quarters of it.
+    pub fn segments(&self) -> usize {
+        (self.data_gb * 1e9 / (0.75 * f64::from(self.max_segment_mib) * f64::from(1 << 20))).ceil() as usize
+    }
+
+    pub(crate) fn segment_bytes(&self) -> f64 {
+        self.data_gb * 1e9 / self.segments() as f64
+    }
+
+    /// In bytes a second.
+    pub(crate) fn link(&self) -> f64 {
+        f64::from(self.link_mbit) * 1e6 / 8.0
+    }
+
+    /// The bytes a second of a copy that has both links to itself: it asks for one chunk at a time.
+    pub(crate) fn fastest_copy(&self, source: MachineId, heir: MachineId) -> f64 {
+        let chunk = f64::from(self.chunk_kib) * 1024.0;
+        chunk / (ROUND_TRIPS[self.site(source)][self.site(heir)] + chunk / self.link())
+    }
+
+    /// How long after a machine stops others begin to copy for its seats.
+    pub(crate) fn patience(&self) -> Seconds {
+        DETECTION + self.repair_after + HANDOVER
+    }
+
+    /// For one machine, a second.
+    pub(crate) fn departure_rate(&self) -> f64 {
+        self.departing_percent_an_hour / 100.0 / 3600.0
+    }
+
+    /// Each site has a third of the ring, which is less than a majority of the arcs.
+    pub(crate) fn site(&self, machine: MachineId) -> usize {
+        machine * SITES / self.fleet_size()
+    }
+
+    /// The machine in whose stretch a seat lies.
+    pub(crate) fn owner(&self, segment: SegmentId, arc: usize) -> MachineId {
+        (arc * self.segments() + segment) * self.fleet_size() / (self.replicas * self.segments())
+    }
+}

@@ -1,0 +1,105 @@
+//! One group's seats, and the rules for who may vote.
+
+use crate::{MachineId, Seconds};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Voting,
+    /// Stopped, with its disk intact.
+    Down { since: Seconds },
+    /// Running again, but no voter until it has merged.
+    Restarted { caught_up_at: Seconds },
+    /// Its disk is gone. Whatever runs in its place is a stranger.
+    Lost { since: Seconds },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seat {
+    pub machine: MachineId,
+    /// The machine in whose stretch the seat lies. Anyone else is a stand-in.
+    pub owner: MachineId,
+    pub presence: Presence,
+}
+
+impl Seat {
+    pub fn is_voting(&self) -> bool {
+        self.presence == Presence::Voting
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self.presence, Presence::Lost { .. })
+    }
+
+    pub fn is_held_by(&self, machine: MachineId) -> bool {
+        self.machine == machine && !self.is_lost()
+    }
+
+    pub fn absent_since(&self) -> Option<Seconds> {
+        match self.presence {
+            Presence::Down { since } | Presence::Lost { since } => Some(since),
+            Presence::Voting | Presence::Restarted { .. } => None,
+        }
+    }
+}
+
+/// A seat that a newcomer is copying for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Offer {
+    pub arc: usize,
+    pub heir: MachineId,
+    pub source: MachineId,
+    /// The only member who knows of the offer.
+    pub steward: MachineId,
+}
+
+#[derive(Debug)]
+pub(crate) struct Segment {
+    pub seats: Vec<Seat>,
+    /// One at a time.
+    pub offer: Option<Offer>,
+    pub is_stalled: bool,
+}
+
+impl Segment {
+    pub fn majority(&self) -> usize {
+        self.seats.len() / 2 + 1
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = MachineId> {
+        self.seats.iter().filter(|seat| seat.is_voting()).map(|seat| seat.machine)
+    }
+
+    pub fn lost_disks(&self) -> usize {
+        self.seats.iter().filter(|seat| seat.is_lost()).count()
+    }
+
+    /// Restarted members merge from a majority of voters, or else from a roll call of everyone.
+    pub fn readmit(&mut self, now: Seconds) {
+        let is_ready =
+            |seat: &Seat| matches!(seat.presence, Presence::Restarted { caught_up_at } if caught_up_at <= now);
+        let all_answer = self.seats.iter().all(|seat| seat.is_voting() || is_ready(seat));
+        if all_answer || self.voters().count() >= self.majority() {
+            self.seats.iter_mut().filter(|seat| is_ready(seat)).for_each(|seat| seat.presence = Presence::Voting);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Presence::*;
+    use super::*;
+
+    #[test]
+    fn a_restart_needs_a_majority_of_voters_or_everyone() {
+        let voters_after = |presences: [Presence; 5]| {
+            let seats = presences.map(|presence| Seat { machine: 0, owner: 0, presence }).to_vec();
+            let mut segment = Segment { seats, offer: None, is_stalled: false };
+            segment.readmit(0);
+            segment.voters().count()
+        };
+        let (back, down) = (Restarted { caught_up_at: 0 }, Down { since: 0 });
+        assert_eq!(voters_after([Voting, Voting, Voting, back, down]), 4);
+        assert_eq!(voters_after([Voting, Voting, back, back, down]), 2);
+        assert_eq!(voters_after([back; 5]), 5);
+    }
+}

@@ -1,0 +1,73 @@
+//! Checks the model against what can be worked out on paper.
+
+use torc_fleet::{Borders, Mix, Outcome, Scenario, StandIns, simulate};
+
+const DAYS: u32 = 20;
+
+/// A small fleet with links so fast that every repair takes just as long as its steward waits.
+fn slow_to_notice(mix: &str) -> Scenario {
+    Scenario {
+        machines: 100,
+        data_gb: 40.0,
+        max_segment_mib: 512,
+        link_mbit: 1_000_000,
+        chunk_kib: 1 << 20,
+        repair_after: 1200,
+        mix: mix.parse().unwrap(),
+        borders: Borders::Aligned,
+        ..Scenario::default()
+    }
+}
+
+fn assert_near(what: &str, measured: f64, expected: f64, tolerance: f64) {
+    assert!((measured / expected - 1.0).abs() < tolerance, "{what}: measured {measured}, expected {expected}");
+}
+
+#[test]
+fn lost_majorities_match_the_closed_form() {
+    let scenario = Scenario { stand_ins: StandIns::Stay, data_gb: 8.0, ..slow_to_notice("0/0/100") };
+    let outcome = simulate(scenario, 10 * DAYS, 1);
+    // One of five goes, and before it is replaced two of the other four.
+    let (rate, window) = (0.1 / 3600.0, f64::from(scenario.repair_after));
+    let a_second = scenario.segments() as f64 * 5.0 * rate * 6.0 * (rate * window).powi(2);
+    let expected = a_second * f64::from(10 * DAYS) * 86400.0;
+    assert_near("from near misses", outcome.expected_lost_majorities, expected, 0.25);
+    assert_near("counted", outcome.lost_majorities.into(), expected, 0.35);
+    assert_eq!(outcome.calls_with_data_at_risk, outcome.lost_majorities);
+}
+
+#[test]
+fn a_lost_byte_is_copied_once_or_twice_if_it_returns() {
+    let lost_mbit = 5.0 * 40e3 * 8.0 * 0.1 / 3600.0 / 100.0;
+    let scenario = Scenario { repair_after: 4, ..slow_to_notice("0/0/100") };
+    for (stand_ins, copies) in [(StandIns::Stay, 1.0), (StandIns::Return, 2.0)] {
+        let outcome = simulate(Scenario { stand_ins, ..scenario }, DAYS, 2);
+        assert_near("traffic", outcome.mean_mbit(), copies * lost_mbit, 0.1);
+    }
+}
+
+#[test]
+fn restarts_alone_never_need_an_operator() {
+    let outcome = simulate(Scenario { departing_percent_an_hour: 100.0, ..slow_to_notice("0/100/0") }, 3, 3);
+    assert!(outcome.lost_majorities > 0);
+    assert_eq!(outcome.operator_calls, 0);
+}
+
+#[test]
+fn graceful_leaves_weaken_nothing() {
+    let outcome = simulate(slow_to_notice("100/0/0"), DAYS, 4);
+    assert!(outcome.bytes_copied > 0.0 && outcome.repair_seconds.is_empty());
+    assert_eq!(outcome.lost_majorities, 0);
+}
+
+#[test]
+fn a_seed_determines_the_run() {
+    let run = |seed| -> Outcome { simulate(slow_to_notice("20/60/20"), 1, seed) };
+    assert_eq!(run(5), run(5));
+    assert_ne!(run(5), run(6));
+}
+
+#[test]
+fn a_mix_must_add_up() {
+    assert!(["50/50", "50/50/50", "a/b/c"].iter().all(|text| text.parse::<Mix>().is_err()));
+}

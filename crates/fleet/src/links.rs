@@ -61,7 +61,10 @@ impl Links {
     }
 
     pub fn renew(&mut self, segment: SegmentId, reason: Reason) {
-        self.copies.iter_mut().filter(|copy| copy.segment == segment).for_each(|copy| copy.rank = reason.rank());
+        self.copies
+            .iter_mut()
+            .filter(|copy| copy.segment == segment)
+            .for_each(|copy| copy.rank = reason.rank());
     }
 
     pub fn abandon(&mut self, segment: SegmentId) {

@@ -6,11 +6,17 @@ use crate::{MachineId, Seconds};
 pub(crate) enum Presence {
     Voting,
     /// Stopped, with its disk intact.
-    Down { since: Seconds },
+    Down {
+        since: Seconds,
+    },
     /// Running again, but no voter until it has merged.
-    Restarted { caught_up_at: Seconds },
+    Restarted {
+        caught_up_at: Seconds,
+    },
     /// Its disk is gone. Whatever runs in its place is a stranger.
-    Lost { since: Seconds },
+    Lost {
+        since: Seconds,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,11 +81,13 @@ impl Segment {
 
     /// Restarted members merge from a majority of voters, or else from a roll call of everyone.
     pub fn readmit(&mut self, now: Seconds) {
-        let is_ready =
-            |seat: &Seat| matches!(seat.presence, Presence::Restarted { caught_up_at } if caught_up_at <= now);
+        let is_ready = |seat: &Seat| matches!(seat.presence, Presence::Restarted { caught_up_at } if caught_up_at <= now);
         let all_answer = self.seats.iter().all(|seat| seat.is_voting() || is_ready(seat));
         if all_answer || self.voters().count() >= self.majority() {
-            self.seats.iter_mut().filter(|seat| is_ready(seat)).for_each(|seat| seat.presence = Presence::Voting);
+            self.seats
+                .iter_mut()
+                .filter(|seat| is_ready(seat))
+                .for_each(|seat| seat.presence = Presence::Voting);
         }
     }
 }

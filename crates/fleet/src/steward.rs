@@ -49,20 +49,24 @@ impl Fleet {
                 _ => self.withdraw_offer(id),
             }
         }
-        if let Some((arc, reason)) = vacancy && let Some(heir) = self.heir(id, arc) {
+        if let Some((arc, reason)) = vacancy
+            && let Some(heir) = self.heir(id, arc)
+        {
             self.offer(id, arc, heir, reason);
         }
     }
 
     fn vacancy(&self, id: SegmentId) -> Option<(usize, Reason)> {
         let segment = &self.segments[id];
-        let absences = segment.seats.iter().enumerate().filter_map(|(arc, seat)| Some((seat.absent_since()?, arc)));
+        let absences =
+            segment.seats.iter().enumerate().filter_map(|(arc, seat)| Some((seat.absent_since()?, arc)));
         let mut overdue = absences.filter(|(since, _)| self.now - since >= self.scenario.patience());
         let empty = match self.scenario.order {
             Order::LowestArc => overdue.next(),
             Order::LongestAbsent => overdue.min(),
         };
-        let is_leaving = |seat: &Seat| !seat.is_lost() && self.machines[seat.machine].status == Status::Leaving;
+        let is_leaving =
+            |seat: &Seat| !seat.is_lost() && self.machines[seat.machine].status == Status::Leaving;
         let repair = empty.map(|(_, arc)| (arc, Reason::Repair { voters: segment.voters().count() as u8 }));
         repair.or_else(|| Some((segment.seats.iter().position(is_leaving)?, Reason::Leave)))
     }
@@ -91,7 +95,8 @@ impl Fleet {
         self.machines[machine].status == Status::Up
             && !segment.seats.iter().any(|seat| seat.is_held_by(machine))
             && others().all(|seat| seat.owner != machine)
-            && others().filter(|seat| self.scenario.site(seat.machine) == site).count() + 1 < segment.majority()
+            && others().filter(|seat| self.scenario.site(seat.machine) == site).count() + 1
+                < segment.majority()
     }
 
     fn may_return(&self, id: SegmentId, arc: usize) -> bool {
@@ -103,11 +108,13 @@ impl Fleet {
 
     /// Each owner that copies nothing else asks for one of its seats back.
     pub fn fetch_back(&mut self) {
-        let is_idle = |&owner: &MachineId| self.machines[owner].status == Status::Up && !self.links.is_receiving(owner);
+        let is_idle =
+            |&owner: &MachineId| self.machines[owner].status == Status::Up && !self.links.is_receiving(owner);
         let idle: Vec<MachineId> = self.owed.iter().copied().filter(is_idle).collect();
         for owner in idle {
             let stretch = self.machines[owner].stretch.iter().copied();
-            let mut away = stretch.filter(|&(id, arc)| !self.segments[id].seats[arc].is_held_by(owner)).peekable();
+            let mut away =
+                stretch.filter(|&(id, arc)| !self.segments[id].seats[arc].is_held_by(owner)).peekable();
             if self.scenario.stand_ins == StandIns::Stay || away.peek().is_none() {
                 self.owed.remove(&owner);
             } else if let Some((id, arc)) =
@@ -120,8 +127,9 @@ impl Fleet {
 
     fn offer(&mut self, id: SegmentId, arc: usize, heir: MachineId, reason: Reason) {
         let (segment, scenario) = (&mut self.segments[id], &self.scenario);
-        let is_preferred =
-            |&voter: &MachineId| scenario.source == Source::SameSite && scenario.site(voter) == scenario.site(heir);
+        let is_preferred = |&voter: &MachineId| {
+            scenario.source == Source::SameSite && scenario.site(voter) == scenario.site(heir)
+        };
         let preferred = segment.voters().filter(is_preferred).choose(&mut self.rng);
         let source = preferred.or_else(|| segment.voters().choose(&mut self.rng));
         let (source, steward) = source.zip(segment.voters().next()).expect("only a majority makes offers");
@@ -159,7 +167,9 @@ impl Fleet {
         self.incident.operator_call = true;
         self.incident.data_at_risk |= self.segments[id].lost_disks() >= self.segments[id].majority();
         for arc in 0..self.scenario.replicas {
-            if !self.segments[id].seats[arc].is_voting() && let Some(heir) = self.heir(id, arc) {
+            if !self.segments[id].seats[arc].is_voting()
+                && let Some(heir) = self.heir(id, arc)
+            {
                 self.reseat(id, arc, heir);
             }
         }

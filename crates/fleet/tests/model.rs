@@ -20,7 +20,10 @@ fn slow_to_notice(mix: &str) -> Scenario {
 }
 
 fn assert_near(what: &str, measured: f64, expected: f64, tolerance: f64) {
-    assert!((measured / expected - 1.0).abs() < tolerance, "{what}: measured {measured}, expected {expected}");
+    assert!(
+        (measured / expected - 1.0).abs() < tolerance,
+        "{what}: measured {measured}, expected {expected}"
+    );
 }
 
 #[test]

@@ -1,0 +1,130 @@
+# The layout of repair
+
+## The problem
+
+400 machines hold 19 GB each, and 10% of them depart every hour. A group loses its majority when three
+of five members stop within one repair. That happens at a rate of about *distinct groups × repair time²*,
+and the two pull against each other: a repair is fast when many machines share it, and that mixes the
+groups. The message-level simulator cannot run for a month, so `crates/fleet` models only segments, seats
+and links, second by second, under the rules of `crates/protocol/src/upkeep`.
+
+Below, **lost** is lost majorities a year and **calls** is calls for an operator a year. One departure
+counts once, however many segments it stalls. Both are summed from near misses (the chance, each moment,
+that a machine stops whose vote cannot be spared), which settles much sooner than a count. The program
+prints the plain counts too. ± is two standard errors over the months, and covers chance alone.
+A mix is the percent of departures that are graceful / restarts / permanent crashes. Down times are
+log-normal, with a median of a minute and one in ten over 7 minutes.
+
+## The options
+
+f=5, mix 0/50/50, segments up to 512 MiB, 512 KiB chunks, repair after 4 s, 12 months a cell.
+
+| borders, heirs, stand-ins | lost, 1 Gbit/s | repair p50/p99, s | lost, 100 Mbit/s | repair p50/p99, s | heaviest machine |
+|---|---|---|---|---|---|
+| aligned, one, return | 36 ± 1 | 159/304 | 1,780 ± 42 | 1,521/4,475 | 26 to 35 GB |
+| staggered, one, return | 68 ± 2 | 159/241 | 3,020 ± 36 | 1,521/3,267 | 26 to 32 GB |
+| aligned, scattered, return | 15 ± 1 | 53/73 | 642 ± 20 | 394/925 | 21 GB |
+| **staggered, scattered, return** | 23 ± 1 | 41/59 | 633 ± 16 | 234/580 | 21 GB |
+| scattered, stay | 108 ± 1 | 41/57 | 492 ± 8 | 72/195 | about 120 GB |
+
+One change at a time from the row in bold:
+
+| change | lost, 1 Gbit/s | lost, 100 Mbit/s |
+|---|---|---|
+| segments up to 128 MiB | 20 ± 1 | 995 ± 19 |
+| segments up to 2 GiB | 112 ± 3 | 721 ± 16 |
+| repair after 1 s | 22 ± 1 | 626 ± 16 |
+| repair after 30 s | 41 ± 1 | 695 ± 11 |
+| repair after 2 minutes | 118 ± 2 | 888 ± 11 |
+| repair after 10 minutes | 1,027 ± 22 | 2,539 ± 47 |
+| 187 KiB a round trip (6 months) | 108 ± 3 | 733 ± 20 |
+| 2 MiB a round trip | 13 ± 1 | 593 ± 14 |
+| copy from the newcomer's own site | 27 ± 1 | not run |
+| the longest-empty seat first, not the lowest arc | 21 ± 1 | 592 ± 13 |
+
+## The choice
+
+**Scatter a dead machine's seats, return them afterwards, and let borders fall where balance puts them.**
+The code does this, and its 512 MiB segments and 4 s wait are at or near the best of what was tried.
+Aligned borders are a third better at 1 Gbit/s and no better at 100 Mbit/s, and would tie together the
+balancing of all arcs. Staying is a fifth better on slow links, but five times worse on fast ones, and it
+piles data on the oldest machines. Levelling that would cost the second copy after all.
+
+**The chunk size does not match.** A copy asks for one chunk a round trip. The default of 256 rows is
+about 187 KiB here, or 3 to 9 MB/s between sites however fast the link is. At 1 Gbit/s that loses eight
+times as many majorities as 2 MiB a round trip would. It even undoes the gain from scattering, since
+one heir runs many copies at once and fills its link: 86 ± 2, against 108 ± 3.
+Repairs want several chunks in flight. Short of that, segments of 128 MiB give 44 ± 2 at 1 Gbit/s,
+but they are the worse choice on slow links.
+
+The fleet with the defaults as they are (187 KiB), 6 months a row. *Seen* is the count in those months
+of lost majorities / calls / calls at which a majority of the disks were gone.
+
+| Mbit/s | f | mix | repair p50 / p99, s | lost | calls | seen | Mbit/s used |
+|---|---|---|---|---|---|---|---|
+| 1000 | 5 | 0/0/100 | 95 / 137 | 217 ± 8 | 217 ± 8 | 103 / 103 / 103 | 8.2 |
+| 1000 | 5 | 0/50/50 | 56 / 137 | 108 ± 3 | 101 ± 3 | 40 / 39 / 7 | 6.4 |
+| 1000 | 5 | 0/90/10 | 53 / 137 | 54 ± 3 | 21 ± 1 | 21 / 11 / 0 | 4.9 |
+| 1000 | 5 | 80/15/5 | 53 / 137 | 0.85 ± 0.12 | 0.68 ± 0.12 | 0 / 0 / 0 | 7.7 |
+| 1000 | 7 | 0/0/100 | 55 / 149 | 8.0 ± 1.2 | 8.0 ± 1.2 | 6 / 6 / 6 | 11.5 |
+| 1000 | 7 | 0/50/50 | 53 / 137 | 2.7 ± 0.8 | 2.6 ± 0.9 | 1 / 1 / 0 | 9.0 |
+| 1000 | 7 | 0/90/10 | 53 / 137 | 0.78 ± 0.21 | 0.36 ± 0.12 | 0 / 0 / 0 | 7.0 |
+| 1000 | 7 | 80/15/5 | 53 / 137 | 0.0040 ± 0.0079 | 0.0040 ± 0.0079 | 0 / 0 / 0 | 10.7 |
+| 100 | 5 | 0/0/100 | 233 / 649 | 2203 ± 31 | 2203 ± 31 | 1069 / 1069 / 1069 | 8.1 |
+| 100 | 5 | 0/50/50 | 233 / 581 | 733 ± 20 | 716 ± 20 | 385 / 374 / 122 | 5.3 |
+| 100 | 5 | 0/90/10 | 233 / 521 | 163 ± 10 | 90 ± 7 | 91 / 49 / 1 | 3.0 |
+| 100 | 5 | 80/15/5 | 201 / 517 | 3.6 ± 0.9 | 2.9 ± 0.8 | 1 / 1 / 0 | 7.3 |
+| 100 | 7 | 0/0/100 | 215 / 696 | 312 ± 21 | 312 ± 21 | 159 / 159 / 159 | 11.2 |
+| 100 | 7 | 0/50/50 | 231 / 613 | 65 ± 7 | 65 ± 7 | 29 / 29 / 11 | 7.5 |
+| 100 | 7 | 0/90/10 | 201 / 523 | 5.6 ± 0.7 | 4.3 ± 0.8 | 2 / 2 / 0 | 4.2 |
+| 100 | 7 | 80/15/5 | 181 / 522 | 0.010 ± 0.008 | 0.0085 ± 0.0064 | 0 / 0 / 0 | 10.1 |
+
+So the traffic fits in 100 Mbit/s with room to spare: about a tenth of the link at worst. The trouble
+there is the length of each repair. Calls are nearly as common as lost majorities, because a roll call
+cannot do without even one lost disk. Wherever *seen* is 0 the estimate rests on few near misses, and
+may be off by more than its margin.
+
+## Wrong guesses
+
+- *Scattering lets the whole fleet share a repair.* Only on the receiving side. Once stand-ins return,
+  a machine shares its segments with four to eight others, and their uplinks set the pace.
+- *On fast links, bandwidth is the limit.* Round trips are.
+- *A source at the same site is faster.* One copy is, but all of them then queue at one or two uplinks.
+- *Smaller segments repair sooner.* Hardly, when the uplinks are full, and each seat out with a
+  stand-in is one more distinct group.
+- *Waiting out restarts pays.* It saves traffic that was never scarce. Even with 90% restarts, 4 s gives
+  16 and 149 lost a year, and 2 minutes gives 54 and 175.
+
+## What the model leaves out
+
+Nearly all of it flatters the result.
+
+- Departures are independent. No rack or site fails, there are no partitions and no wrong suspicion.
+- Copies have the whole link: no clients, no slow disks, no `copy_bandwidth`. The link is shared evenly
+  among copies, and what one cannot use is not passed on.
+- Balance is ideal. An empty machine replaces a lost one at once and fetches exactly its stretch, one
+  segment at a time and at full speed. The real balancer is slower on purpose and moves more, so the
+  truth lies between *return* and *stay*.
+- Segments are equal, and a steward knows every machine.
+- The operator answers at once, so the model does not say how long ranges refuse. Calls leave out disks
+  that are lost while a roll call waits, so they are a little low.
+
+The tests hold the model to the closed form for lost majorities, and to the bytes that must move.
+
+## To reproduce
+
+A row of 12 months takes about a minute of CPU.
+
+```sh
+fleet() { cargo run --release -p torc-fleet -- --link-mbit 1000,100 "$@"; }
+fleet --chunk-kib 512 --borders aligned,staggered --heirs one,scattered
+fleet --chunk-kib 512 --stand-ins stay
+fleet --chunk-kib 512 --max-segment-mib 128,2048
+fleet --chunk-kib 512 --mix 0/50/50,0/90/10 --repair-after 1,4,30,120,600
+fleet --chunk-kib 512 --source random,same-site --order lowest-arc,longest-absent
+fleet --chunk-kib 2048
+fleet --chunk-kib 187 --months 6 --borders aligned,staggered --heirs one
+fleet --chunk-kib 187 --months 6 --max-segment-mib 128
+fleet --chunk-kib 187 --months 6 --churn 1
+fleet --chunk-kib 187 --months 6 --replicas 5,7 --mix 0/0/100,0/50/50,0/90/10,80/15/5
+```

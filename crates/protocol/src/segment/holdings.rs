@@ -250,25 +250,33 @@ impl Holdings {
         }
     }
 
-    /// Moves on to `view` unless it, or a later one, is known already. Returns the range of all the
-    /// holdings that changed.
+    /// The first part of the view's range for which neither it nor a later view is known.
+    fn unaware_of(&self, view: &View) -> Option<KeyRange> {
+        let mut aware = self.overlapping(&view.range).filter(|holding| holding.view.epoch >= view.epoch);
+        aware.try_fold(view.range.clone(), |rest, known| match rest.overlaps(&known.range) {
+            true => rest.without(&known.range).next(),
+            false => Some(rest),
+        })
+    }
+
+    /// Moves on to `view`, if it is news. Returns the range of all the holdings that changed.
     pub fn adopt(&mut self, cx: &mut Context, view: &Arc<View>) -> Option<KeyRange> {
-        if self.overlapping(&view.range).any(|holding| holding.view.epoch >= view.epoch) {
-            return None;
-        }
-        let touched = self.overlapping(&view.range).fold(view.range.clone(), |all, old| all.hull(&old.range));
+        // A member adopts even a part: the roll call that chooses the rest of a split cannot do without it.
+        let is_member = view.arc_of(cx.me.peer.id).is_some();
+        let range = self.unaware_of(view).filter(|range| is_member || *range == view.range)?;
+        let touched = self.overlapping(&range).fold(range.clone(), |all, old| all.hull(&old.range));
         let forget =
             |old: &Holding| Change::Delete { table: Table::Meta, key: [PREFIX, &old.range.start].concat() };
-        let mut batch: Vec<Change> = self.overlapping(&view.range).map(forget).collect();
+        let mut batch: Vec<Change> = self.overlapping(&range).map(forget).collect();
 
-        let pieces = self.0.carve(&view.range);
-        let mut holding = Holding::empty(view);
+        let pieces = self.0.carve(&range);
+        let mut holding = Holding { range: range.clone(), ..Holding::empty(view) };
         match &pieces[..] {
-            [old] if old.range == view.range => {
+            [old] if old.range == range => {
                 holding =
                     Holding { view: view.clone(), promised: holding.promised, accepted: None, ..old.clone() };
             }
-            [left, right] if left.continues_into(right) && left.range.hull(&right.range) == view.range => {
+            [left, right] if left.continues_into(right) && left.range.hull(&right.range) == range => {
                 holding.join(left, right);
             }
             _ if pieces.iter().any(|old| old.contents != Contents::Nothing) => {

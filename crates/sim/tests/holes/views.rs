@@ -120,3 +120,34 @@ fn an_evicted_member_keeps_its_data_while_its_seat_passes_from_heir_to_heir() {
         assert_eq!(read(&mut ring, via, Span::key("k")), ["k"]);
     }
 }
+
+/// After a power cut only one half of a split is known, so a roll call must choose it again. One member
+/// has heard of that half, but never of the view that was split.
+#[test]
+fn a_member_that_skipped_a_view_still_answers_the_roll_call_for_half_of_it() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    let members = ring.settle().group_of("a").machines();
+    let [steward, restarted, .., laggard] = members[..] else { unreachable!("five replicas") };
+    lose(&mut ring, move |envelope| envelope.to == laggard);
+    ring.crash(restarted);
+    ring.start(restarted);
+    run_until(&mut ring, Event::MergedFromMajority);
+    let copy = ring.copy_disk(steward).expect("it has a disk");
+
+    write(&mut ring, steward, filler);
+    run_until(&mut ring, Event::SegmentSplit);
+    lose(&mut ring, move |envelope| {
+        let is_news = carries_any(envelope, &["Views", "Moved", "Standings", "PromiseView", "Lookup"]);
+        is_news && !(envelope.from == steward && envelope.carries("Read"))
+    });
+    run_until(&mut ring, Event::ViewChosen);
+    // The steward's read tells the others of the upper half alone.
+    ring.submit(steward, 1, Request::of([Step::Read(Read::of(Span::key("z")))]), SECOND);
+    ring.run_for(2 * SECOND);
+
+    members.iter().for_each(|&node| ring.crash(node));
+    ring.roll_back(steward, copy);
+    heal(&mut ring);
+    members.iter().for_each(|&node| ring.start(node));
+    assert_eq!(read(&mut ring, restarted, Span::key("m00")), ["m00"]);
+}

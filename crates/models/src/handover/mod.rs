@@ -1,0 +1,237 @@
+//! One write on its way through a segment's views: seals, merges, restarts and rolled-back disks.
+//!
+//! That each view has one successor is left to [`choice`](crate::choice), so here a quorum chooses in
+//! one step. A merge is one step too, from any set of sources that the rules allow.
+
+mod rules;
+
+use std::sync::Arc;
+
+use stateright::{Model, Property};
+
+use crate::set::Set;
+use crate::{majority, minority};
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Handover {
+    #[arg(long, default_value_t = 3)]
+    pub members: u8,
+    #[arg(long, default_value_t = 1)]
+    pub spares: u8,
+    /// How many views may follow the first.
+    #[arg(long, default_value_t = 2)]
+    pub changes: u8,
+    /// In all, with and without a rollback.
+    #[arg(long, default_value_t = 2)]
+    pub restarts: u8,
+    #[arg(long)]
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Flaw {
+    MergeWithoutSeal,
+    MergeFromOne,
+    TrustOldDisk,
+    RestartedPredecessorCounts,
+    /// The predecessor stands for a seat that has voted since, in a run that was rolled back.
+    PredecessorCountsAcrossGap,
+    RollCallExcusesOne,
+    OnlyLatestPredecessor,
+}
+
+/// A view's place in the order of views.
+type Epoch = u8;
+/// The epoch in which a stay in a seat began.
+type Tenure = Epoch;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Seat {
+    node: u8,
+    run: u8,
+    tenure: Tenure,
+    /// The latest first. None are left once the member is known to have caught up.
+    predecessors: Vec<(u8, Tenure)>,
+    has_gap: bool,
+}
+
+type View = Vec<Seat>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    epoch: Epoch,
+    tenure: Option<Tenure>,
+    has_write: bool,
+    run: u8,
+    /// Whether it caught up during this run.
+    fresh: bool,
+    rolled_back: bool,
+}
+
+/// It reaches nobody after a majority, since more copies could only help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Write {
+    Unsent,
+    Sent { epoch: Epoch, confirmed: Set },
+    Acknowledged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    views: Arc<Vec<View>>,
+    nodes: Vec<Node>,
+    write: Write,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Write {
+        node: u8,
+    },
+    Reseat {
+        quorum: Set,
+    },
+    Replace {
+        quorum: Set,
+        arc: usize,
+        newcomer: u8,
+    },
+    Adopt {
+        node: u8,
+        epoch: Epoch,
+    },
+    Merge {
+        node: u8,
+        sources: Set,
+    },
+    LetGo {
+        node: u8,
+    },
+    Restart {
+        node: u8,
+    },
+    /// The worst of old disks: it lacks the write, though it may claim to have caught up.
+    RollBack {
+        node: u8,
+        keeps_tenure: bool,
+    },
+}
+
+impl Handover {
+    fn write(&self, state: &mut State, node: u8) -> Option<()> {
+        let (epoch, mut confirmed) = match state.write {
+            Write::Unsent => (state.node(node).epoch, Set::default()),
+            Write::Sent { epoch, confirmed } => (epoch, confirmed),
+            Write::Acknowledged => return None,
+        };
+        (self.is_voter(state, node) && state.node(node).epoch == epoch).then_some(())?;
+        state.node_mut(node).has_write = true;
+        confirmed.add(node);
+        let is_done = confirmed.count() >= majority(self.members);
+        state.write = if is_done { Write::Acknowledged } else { Write::Sent { epoch, confirmed } };
+        Some(())
+    }
+
+    /// Whether a majority of one view's voters would answer a read without the write.
+    fn can_miss_write(&self, state: &State) -> bool {
+        (0..state.views.len() as Epoch).any(|epoch| {
+            let is_ignorant = |&node: &u8| state.node(node).epoch == epoch && !state.node(node).has_write;
+            let ignorant = state.ids().filter(is_ignorant).filter(|&node| self.is_voter(state, node));
+            ignorant.count() >= majority(self.members).into()
+        })
+    }
+
+    /// Arcs and newcomers. Nodes are alike until one is moved, so the first move may as well be this one.
+    fn replacements(&self, state: &State) -> impl Iterator<Item = (usize, u8)> {
+        let has_moved = state.views.iter().flatten().any(|seat| seat.tenure > 0);
+        let (arcs, newcomers) = if has_moved {
+            (self.members, state.ids())
+        } else {
+            (1, self.members..self.members + self.spares.min(1))
+        };
+        newcomers.flat_map(move |newcomer| (0..arcs.into()).map(move |arc| (arc, newcomer)))
+    }
+
+    fn restart(&self, state: &mut State, node: u8) -> Option<()> {
+        let runs: u8 = state.nodes.iter().map(|node| node.run).sum();
+        let rolled_back = state.nodes.iter().filter(|node| node.rolled_back).count();
+        let node = state.node_mut(node);
+        (node.run, node.fresh) = (node.run + 1, false);
+        (runs < self.restarts && rolled_back <= minority(self.members).into()).then_some(())
+    }
+}
+
+impl Model for Handover {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let seat = |node| Seat { node, run: 0, tenure: 0, predecessors: Vec::new(), has_gap: false };
+        let mut nodes = vec![Node { tenure: Some(0), fresh: true, ..Node::default() }; self.members.into()];
+        nodes.extend(vec![Node::default(); self.spares.into()]);
+        vec![State {
+            views: Arc::new(vec![(0..self.members).map(seat).collect()]),
+            nodes,
+            write: Write::Unsent,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let (latest, sets) = (state.views.len() as Epoch - 1, || Set::all_within(self.members + self.spares));
+        for node in state.ids() {
+            actions.extend([Action::Write { node }, Action::LetGo { node }, Action::Restart { node }]);
+            actions.extend([false, true].map(|keeps_tenure| Action::RollBack { node, keeps_tenure }));
+            actions.extend((state.node(node).epoch + 1..=latest).map(|epoch| Action::Adopt { node, epoch }));
+            let merges = sets().filter(|&sources| self.may_merge(state, node, sources));
+            actions.extend(merges.map(|sources| Action::Merge { node, sources }));
+        }
+        for quorum in sets().filter(|&quorum| latest < self.changes && self.is_quorum(state, quorum)) {
+            actions.push(Action::Reseat { quorum });
+            let replace = |(arc, newcomer)| Action::Replace { quorum, arc, newcomer };
+            actions.extend(self.replacements(state).map(replace));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        match action {
+            Action::Write { node } => self.write(&mut next, node)?,
+            Action::Reseat { quorum } => next.choose(self.reseated(state, quorum)?),
+            Action::Replace { quorum, arc, newcomer } => {
+                next.choose(self.replaced(state, quorum, arc, newcomer)?)
+            }
+            Action::Adopt { node, epoch } => next.node_mut(node).epoch = epoch,
+            Action::Merge { node, sources } => {
+                let tenure = state.seat_of(node).map(|seat| seat.tenure);
+                let found = sources.iter().any(|source| state.node(source).has_write);
+                let node = next.node_mut(node);
+                *node = Node { tenure, fresh: true, has_write: node.has_write || found, ..*node };
+            }
+            Action::LetGo { node } => {
+                state.is_unneeded(node).then_some(())?;
+                let node = next.node_mut(node);
+                *node = Node { tenure: None, fresh: false, has_write: false, ..*node };
+            }
+            Action::Restart { node } => self.restart(&mut next, node)?,
+            Action::RollBack { node, keeps_tenure } => {
+                let disk = next.node_mut(node);
+                let tenure = disk.tenure.filter(|_| keeps_tenure);
+                *disk = Node { epoch: 0, tenure, has_write: false, rolled_back: true, ..*disk };
+                self.restart(&mut next, node)?
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("every read sees an acknowledged write", |model: &Self, state: &State| {
+                state.write != Write::Acknowledged || !model.can_miss_write(state)
+            }),
+            Property::sometimes("a rolled-back node gets the write back", |_: &Self, state: &State| {
+                state.write == Write::Acknowledged
+                    && state.nodes.iter().any(|node| node.rolled_back && node.has_write)
+            }),
+        ]
+    }
+}

@@ -1,0 +1,27 @@
+//! The protocol's most delicate rules, restated so briefly that every schedule can be tried.
+//!
+//! - [`choice`]: one view never gets two successors, though members restart and disks roll back;
+//! - [`handover`]: given that, an acknowledged write is seen in every later view;
+//! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting.
+//!
+//! Each model can be given a flaw, one rule weakened, which the checker must then refute.
+//! A request and its reply are one step: a lost or late reply tells its asker no more than one that
+//! it ignores, and a request may arrive at any time, any number of times.
+
+pub mod choice;
+pub mod commit;
+pub mod handover;
+
+mod exhaust;
+mod set;
+
+pub use exhaust::{Refutation, exhaust};
+
+fn majority(members: u8) -> u8 {
+    members / 2 + 1
+}
+
+/// How many disks of a group may fail within the promise.
+fn minority(members: u8) -> u8 {
+    members / 2
+}

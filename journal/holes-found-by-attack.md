@@ -1,0 +1,90 @@
+# Holes found by attack
+
+The protocol's rules had been argued on paper and run against random faults. Then they were read line by line, by
+someone who had not written them and wanted them to fail. That found ten holes. Nine are scripts in
+`crates/sim/tests/holes`, each of which failed before its fix. Most lie where two sound rules meet.
+
+## Wrong answers
+
+1. **Half a commit.** A recovery can hear the votes from a manager that missed the prepare, and a promise from one that
+   gets the prepare a moment later. It then knew that the transaction had committed, but not which segments it touched,
+   told nobody, and closed the dockets. A segment that was cut off until they were forgotten dropped its half.
+   *Now a recovery that finds a commit without its scopes asks again; by then a majority has logged them.*
+2. **Half a copy.** A member that had heard of only one half of a split answered a pull of the old view from the other
+   half alone. The puller took that for the whole, called itself level, and later testified that the missing key had
+   been deleted. *Now only a holding that spans its view is a source.*
+3. **An heir's heir.** A write is on three disks. One holder is wrongly evicted, and so is its heir before it has caught
+   up. No view named the first any more, so it let go of its data. When the other two disks were rolled back, a roll
+   call found a majority accounted for, and the write was gone. *Now a seat names all its predecessors until a member
+   has caught up, and a roll call follows that chain.*
+4. **Lost for being slow.** If a majority of voters answered an operator's recovery, whoever had not answered yet was
+   marked lost, and later roll calls did without its disk. *Now only those whom the operator named are.* Found by
+   reading; it has no script.
+
+## Stuck, or leaking
+
+5. **A half-swept tombstone.** One replica swept it, and a member died before the others could. Reads left the tombstone
+   out, the others saw a version that the writer had not, and the key could not be written. *Now reads keep it.*
+6. **A pledge and a death.** A segment pledged to a join may change only once the pledge is seen to have lapsed, which an
+   heir to that segment alone never sees. It stayed a member short. *Now the pledge is withdrawn before the repair.*
+7. **A skipped view.** A member that knew half of a split refused to learn the view before it. If a power cut left the
+   other half unknown, the roll call that must choose it again waited for ever. *Now a member adopts the part that is news.*
+8. **A clock from the future** raised the floors, and was gone after a power cut. Every range read then lay below the
+   horizon. *Now a merge moves the clock up to its sources' floors.*
+9. **A slow disk.** A restarted member's own promise came after the majority's, so the view it proposed did not seat it,
+   and it proposed another: 69 views in ten seconds. *Now it waits for its own promise.*
+10. **An empty range** in a writing transaction became an intent that overlapped nothing, so nothing ever removed it.
+    *Now it is no share.*
+
+## Suspicions that did not hold up
+
+These are arguments, except where a model is named.
+
+- **Two kinds of quorum.** A voter has forgotten nothing, and a roll call meets any earlier quorum in more disks than may
+  be rolled back (`choice`).
+- **A predecessor as a source.** It stands for its seat only if neither it nor the heir has restarted. Both conditions
+  are needed (`handover`).
+- **Joins.** A later view on the left either does not descend from the joined view, or a quorum has sealed the right.
+- **One-round snapshots.** A write at or below the timestamp was prepared at one of the replicas asked. There it is
+  pending, or was applied after the clock reading, or had taken effect before the read began.
+- **Fences.** Every later writer needs a guard's vote. A new view needs a guard's seal, and that drops its fence.
+- **Forgetting.** A commit keeps a docket open at a majority until it is applied (`commit`). Without restarts, a
+  majority's word would even do in place of everyone's.
+- **Expired intents.** What was forgotten was applied by a majority or never committed, and merges keep that majority.
+- **Odd messages.** Reading turned up no request or peer message that panics a release build; this was not fuzzed.
+  A peer that lies can do any harm, since donors are trusted.
+
+## Left open
+
+- A founder rolled back to before the first view, and cut off with enough new nodes, founds a second ring under the same
+  id. Old members that it can hear prevent this.
+- A roll call cannot tell if more than a minority of the disks are old, and then may answer wrongly.
+- If the missing half of a split can only be chosen again by roll call, and a member is gone for good, an operator's
+  recovery does not apply to it.
+
+## The models
+
+`crates/models` restates the rules by hand, so it checks the design and not the code. Each test exhausts one
+configuration, and demands that each weakened rule be refuted in it: 16 in all, holes 1 and 3 among them.
+`cargo run -p torc-models --example exhaust -- --help` runs others. Every property held in these:
+
+| model | configuration | states | in the tests |
+|---|---|---|---|
+| `choice` | 3 members, 2 proposers | 15,257 | yes |
+| | 3 members, 3 proposers | 734,666 | |
+| | 5 members, 2 proposers | 1,561,062 | |
+| `handover` | 3 members, 1 spare, 2 changes, 2 restarts | 704,783 | yes |
+| | 3 members, 2 spares, 2 changes, 1 restart | 618,160 | yes |
+| | 3 members, 1 spare, 3 changes, 2 restarts | 9,828,068 | |
+| | 5 members, 1 spare, 1 change, 3 restarts | 10,675,288 | |
+| `commit` | 2 recoveries | 475,295 | yes |
+| | a handoff | 1,268,970 | yes |
+| | forgetting | 62,776 | yes |
+| | 2 recoveries and forgetting | 3,170,681 | |
+| | a handoff and forgetting | 10,255,194 | |
+| | the prepare reaches all 3 managers, with forgetting | 515,771 | |
+| | the prepare reaches all 3 managers, with a handoff | 5,394,901 | |
+
+They say nothing of progress, splits, joins, levels, tombstones, reads of ranges or an operator's recovery, and most of
+the holes were in those. `handover` chooses a view and merges in one step each, and allows a minority of rollbacks
+in the whole run. In `commit` nobody restarts, and one participant stands for the other segment.

@@ -15,6 +15,9 @@ use crate::world::{Agenda, Grudge, Image, Links, MachineId, Partition, Turn, Wor
 use budget::Budget;
 use lookout::Lookout;
 
+/// Of all disks at once, the oldest so many. To restore each takes a survey of the whole ring.
+const MAX_BACKUPS: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Fault {
@@ -214,7 +217,7 @@ impl Nemesis {
 
             Fault::RollBack => {
                 let victims = if self.dice.chance(0.3) { world.machines() } else { vec![victim] };
-                victims.into_iter().for_each(|victim| self.back_up(world, victim));
+                victims.into_iter().take(MAX_BACKUPS).for_each(|victim| self.back_up(world, victim));
                 return false;
             }
             _ => return false,

@@ -25,21 +25,16 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    /// Returns whether the view was news.
+    /// Returns whether the view was news. One that is partly out of date still says whom to ask about
+    /// the rest of its range, and may be all that a former member there can tell.
     pub fn learn(&mut self, view: &Arc<View>) -> bool {
-        if self.tiles.overlapping(&view.range).any(|tile| tile.view.epoch >= view.epoch) {
-            return self.fill_gaps(view);
-        }
         if self.tiles.len() >= CAPACITY {
             self.tiles = RangeMap::default();
         }
-        self.tiles.carve(&view.range);
-        self.tiles.insert(Tile { range: view.range.clone(), view: view.clone() });
-        true
-    }
-
-    /// A view that is partly out of date still says whom to ask about the rest of its range.
-    fn fill_gaps(&mut self, view: &Arc<View>) -> bool {
+        let older = self.tiles.overlapping(&view.range).filter(|tile| tile.view.epoch < view.epoch);
+        for range in older.map(|tile| tile.range.intersect(&view.range)).collect::<Vec<_>>() {
+            self.tiles.carve(&range);
+        }
         let gaps = self.gaps(&view.range);
         for range in &gaps {
             self.tiles.insert(Tile { range: range.clone(), view: view.clone() });
@@ -113,5 +108,22 @@ impl Context {
 
     pub fn view_of(&mut self, key: &Key) -> Poll<Arc<View>> {
         self.tile(&KeyRange::single(key)).map(|mut tiles| tiles.swap_remove(0).view)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::segment::Joining;
+
+    #[test]
+    fn each_key_keeps_the_latest_view_that_covers_it() {
+        let mut directory = Directory::default();
+        let mut learn = |start: &'static str, end: &'static str, epoch| {
+            let (range, epoch) = (KeyRange::new(start, end), Epoch(epoch));
+            directory.learn(&Arc::new(View { range, epoch, members: Vec::new(), joining: Joining::No }))
+        };
+        assert!(learn("a", "z", 1) && learn("a", "m", 3) && learn("a", "z", 2) && !learn("a", "z", 2));
+        assert_eq!(["b", "n"].map(|key| directory.epoch_at(&key.into())), [Epoch(3), Epoch(2)]);
     }
 }

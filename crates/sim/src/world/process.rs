@@ -21,6 +21,8 @@ const PAUSED_INBOX: usize = 512;
 const ANSWER_SLACK: Duration = Duration::from_millis(100);
 /// A node that asks this often in a row to be woken at once would burn a core for ever.
 const MAX_RESTLESS_TURNS: u32 = 10_000;
+/// A node that sends more than this in one second is asking the same thing over and over.
+const MAX_PACKETS_A_SECOND: usize = 20_000;
 /// Encoding every packet would double the cost of a run.
 const ENCODE_ONE_IN: u64 = 16;
 
@@ -44,6 +46,8 @@ pub(super) struct Process {
     paused: bool,
     leaving: bool,
     restless_turns: u32,
+    /// The second in which it last sent packets, and how many.
+    sent: (u64, usize),
 }
 
 impl Process {
@@ -59,6 +63,7 @@ impl Process {
             paused: false,
             leaving: false,
             restless_turns: 0,
+            sent: (0, 0),
         }
     }
 
@@ -89,6 +94,10 @@ impl Process {
         for (call, &deadline) in &self.owed {
             assert!(now <= deadline + ANSWER_SLACK, "no answer to {call:?} by its timeout");
         }
+        let earlier = if self.sent.0 == time.as_secs() { self.sent.1 } else { 0 };
+        let packets = outputs.iter().filter(|output| matches!(output, Output::Send { .. })).count();
+        self.sent = (time.as_secs(), earlier + packets);
+        assert!(self.sent.1 <= MAX_PACKETS_A_SECOND, "the node sends as fast as the network answers");
         let wake = self.node.next_wake();
         self.restless_turns = if wake <= now { self.restless_turns + 1 } else { 0 };
         assert!(self.restless_turns < MAX_RESTLESS_TURNS, "the node always wants to be woken at once");

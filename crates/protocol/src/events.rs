@@ -9,7 +9,7 @@ pub enum Event {
     RequestRefused,
     Committed,
     Aborted,
-    /// A commit met a replica that had moved on to a newer view.
+    /// A transaction was prepared in one view, and committed in a later one.
     CommitStraddledHandoff,
     /// An undecided transaction was carried to a newcomer.
     IntentInherited,

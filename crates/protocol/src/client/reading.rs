@@ -146,7 +146,7 @@ impl Reading {
     fn plan(&mut self, cx: &mut Context) -> Poll<Vec<Ask>> {
         let unfinished = self.scans.iter().enumerate().filter(|(_, scan)| !scan.is_done());
         let tilings: Vec<_> = unfinished.map(|(index, scan)| (index, scan, cx.tile(&scan.unread))).collect();
-        let mut by_view: BTreeMap<(Key, Epoch), (Arc<View>, Vec<Slice>, _)> = BTreeMap::new();
+        let mut by_view: BTreeMap<(Key, Epoch), _> = BTreeMap::new();
         for (index, scan, tiling) in tilings {
             let mut tiles = ready!(tiling);
             let Need { direction, limit, detail, .. } = scan.need;

@@ -38,7 +38,6 @@ pub(crate) struct Commit {
     reports: Vec<(NodeId, Votes)>,
     began: Instant,
     patience: Duration,
-    straddled: bool,
     recovery: Option<Recovery>,
 }
 
@@ -83,7 +82,6 @@ impl Commit {
             reports,
             began,
             patience,
-            straddled: false,
             recovery,
         })
     }
@@ -100,11 +98,8 @@ impl Commit {
                 }
             }
         };
-        if self.straddled {
-            cx.count(Event::CommitStraddledHandoff);
-        }
-        let part = |(prepare, _): &(Arc<Prepare>, Call)| {
-            Part::new(prepare.share.scope.clone(), Some(prepare.share.writes.clone()))
+        let part = |(prepare, call): &(Arc<Prepare>, Call)| {
+            Part::prepared(prepare.share.scope.clone(), prepare.share.writes.clone(), call.view().epoch)
         };
         let finisher = Finisher::of_decided(
             self.id,
@@ -140,7 +135,7 @@ impl Commit {
                     return Some(Decision::Commit);
                 }
             }
-            Some((_, Reply::Moved(_))) => (self.straddled, stuck) = (true, true),
+            Some((_, Reply::Moved(_))) => stuck = true,
             _ => {}
         }
         if self.recovery.is_some() {
@@ -148,9 +143,7 @@ impl Commit {
         }
         let mut objected = false;
         for (_, call) in &mut self.shares {
-            if call.poll(cx).is_err() {
-                (self.straddled, stuck) = (true, true);
-            }
+            stuck |= call.poll(cx).is_err();
             let is_vote = |reply: &&Reply| {
                 matches!(reply, Reply::Objection(Objection::Conflict | Objection::Marked(_)))
             };

@@ -12,6 +12,7 @@ use crate::local::Local;
 use crate::message::{Message, Reply, Request};
 use crate::replica::{Row, TxnId};
 use crate::runtime::{Call, Context};
+use crate::segment::Epoch;
 
 /// A range that has yet to confirm a commit.
 #[derive(Debug)]
@@ -19,12 +20,18 @@ pub(crate) struct Part {
     scope: KeyRange,
     /// Only the coordinator has them, for replicas that did not prepare.
     writes: Option<Vec<Row>>,
+    /// Only the coordinator knows it.
+    prepared_in: Option<Epoch>,
     call: Option<Call>,
 }
 
 impl Part {
-    pub fn new(scope: KeyRange, writes: Option<Vec<Row>>) -> Self {
-        Self { scope, writes, call: None }
+    pub fn prepared(scope: KeyRange, writes: Vec<Row>, epoch: Epoch) -> Self {
+        Self { scope, writes: Some(writes), prepared_in: Some(epoch), call: None }
+    }
+
+    fn recovered(scope: KeyRange) -> Self {
+        Self { scope, writes: None, prepared_in: None, call: None }
     }
 }
 
@@ -39,15 +46,16 @@ pub(crate) struct Finisher {
     pub id: TxnId,
     home: Key,
     stage: Stage,
+    straddled: bool,
 }
 
 impl Finisher {
     pub fn of_undecided(id: TxnId, home: Key) -> Self {
-        Self { id, stage: Stage::Deciding(Box::new(Recovery::new(id, home.clone()))), home }
+        Self { id, stage: Stage::Deciding(Box::new(Recovery::new(id, home.clone()))), home, straddled: false }
     }
 
     pub fn of_decided(id: TxnId, home: Key, decision: Decision, parts: Vec<Part>) -> Self {
-        Self { id, home, stage: Stage::Announcing(decision, parts) }
+        Self { id, home, stage: Stage::Announcing(decision, parts), straddled: false }
     }
 
     pub fn advance(&mut self, cx: &mut Context, local: &mut Local) -> Poll<()> {
@@ -66,8 +74,7 @@ impl Finisher {
                 }
             };
             local.replica.resolve(cx, &mut local.holdings, id, &KeyRange::ALL, decision);
-            self.stage =
-                Stage::Announcing(decision, scopes.into_iter().map(|scope| Part::new(scope, None)).collect());
+            self.stage = Stage::Announcing(decision, scopes.into_iter().map(Part::recovered).collect());
         }
         let Stage::Announcing(decision, parts) = &mut self.stage else { return Poll::Pending };
         let decision = *decision;
@@ -86,11 +93,12 @@ impl Finisher {
                         .patient(2 * cx.tuning.commit_patience);
                     // Nothing is owed for an abort: whoever misses it will ask.
                     if decision == Decision::Commit {
+                        self.straddled |= part.prepared_in.is_some_and(|epoch| epoch < tile.view.epoch);
                         let in_tile = |rows: &Vec<Row>| {
                             rows.iter().filter(|row| tile.range.contains(&row.key)).cloned().collect()
                         };
                         let writes = part.writes.as_ref().map(in_tile);
-                        unvisited.push(Part { scope: tile.range, writes, call: Some(call) });
+                        unvisited.push(Part { scope: tile.range, writes, call: Some(call), ..part });
                     }
                 }
                 continue;
@@ -112,6 +120,9 @@ impl Finisher {
             return Poll::Pending;
         }
         let managers = ready!(cx.view_of(&self.home));
+        if self.straddled {
+            cx.count(Event::CommitStraddledHandoff);
+        }
         for manager in managers.peers().chain(managers.arc_of(cx.me.peer.id).is_none().then_some(cx.me.peer))
         {
             cx.send(manager, Message::Finished { id, home: self.home.clone(), decision });

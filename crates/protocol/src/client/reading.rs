@@ -224,7 +224,11 @@ impl Reading {
                     pages.next().map(|page| Testimony { page, with_values: *with_values, swept: *swept })
                 });
                 // A reply that ran out of room leaves its last slices for the next round.
-                let Some(testimonies) = testimonies.collect() else { break };
+                let Some(testimonies) = testimonies.collect::<Option<Vec<_>>>() else { break };
+                // A key that is missing may have been deleted as late as this, after our mark.
+                let seen = &mut self.scans[index].seen;
+                seen.newest =
+                    testimonies.iter().map(|testimony| testimony.swept).fold(seen.newest, Timestamp::max);
                 match merge(cx, slice, testimonies) {
                     Some(page) => self.bytes += self.scans[index].extend(slice, page),
                     None => {

@@ -1,4 +1,4 @@
-use torc_checker::{Request, Span, Step};
+use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -36,4 +36,23 @@ fn ranges_can_be_read_after_a_clock_from_the_future_and_a_power_cut() {
     ring.run_for(SECOND);
     members.iter().for_each(|&node| ring.start(node));
     assert_eq!(read(&mut ring, MachineId(0), Span::new("a", "z")), ["k"]);
+}
+
+/// No tombstone is left to say since when the key is gone, and it was there when the read began.
+#[test]
+fn a_read_that_outlasts_a_tombstone_answers_at_a_revision_after_it() {
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), small_and_forgetful());
+    let [reader, writer] = [MachineId(0), MachineId(1)];
+    write(&mut ring, writer, |attempt| Request::of([put("k", attempt.to_string())]));
+    ring.run_for(SECOND);
+    // Its own replica answers at once, and the others only after the sweep.
+    lose(&mut ring, move |envelope| envelope.from == reader && envelope.carries("Read"));
+    ring.submit(reader, 1, Request::of([Step::Read(Read::of(Span::key("k")))]), 6 * PROMISE);
+    ring.run_for(SECOND);
+    assert_eq!(read(&mut ring, writer, Span::key("k")), ["k"]);
+    write(&mut ring, writer, |_| Request::of([Step::Delete(Span::key("k"))]));
+    ring.run_for(2 * PROMISE);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    ring.judge().unwrap();
 }

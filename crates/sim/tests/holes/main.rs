@@ -1,5 +1,5 @@
-//! Schedules that once broke a promise. Each was found by reading the protocol, where random seeds
-//! had missed it; `journal/holes-found-by-attack.md` tells their stories.
+//! Schedules that once broke a promise. Most were found by reading the protocol, where random seeds
+//! had missed them; `journal/holes-found-by-attack.md` tells their stories.
 
 mod collection;
 mod commit;

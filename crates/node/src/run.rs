@@ -56,7 +56,11 @@ pub enum Ending {
 pub fn run(settings: Settings) -> Result<Ending, Error> {
     settings.check()?;
     allow_many_sockets()?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(settings))
+    tokio::runtime::Builder::new_current_thread()
+        .event_interval(1024)
+        .enable_all()
+        .build()?
+        .block_on(serve(settings))
 }
 
 async fn serve(mut settings: Settings) -> Result<Ending, Error> {

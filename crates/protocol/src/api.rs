@@ -148,7 +148,7 @@ pub enum Refusal {
     KeyNotFound,
     #[error("the range is too large to hold at once; work through it in pages")]
     TooLarge,
-    #[error("this node has too many requests in progress")]
+    #[error("the ring is overloaded; nothing was changed")]
     Overloaded,
     #[error("the ring could not serve the request in time; nothing was changed")]
     Unavailable,

@@ -30,13 +30,13 @@ pub struct Tuning {
     pub site_grace: Duration,
     /// How long a transaction may stay undecided before others finish it.
     pub commit_patience: Duration,
-    /// How late a prepare may arrive. Decisions are remembered at least this long.
+    /// How long a commit may take to reach its managers. Decisions are remembered at least this long.
     pub max_lateness: Duration,
     /// How long a reader may hold writers back.
     pub fence_patience: Duration,
     /// How long old versions stay readable.
     pub history: Duration,
-    /// The bytes a second that this node fetches for repairs and moves.
+    /// The bytes a second that this node fetches for repairs and moves, and that it sends for them.
     pub copy_bandwidth: u64,
     /// The most bytes in one reply to a read or a copy.
     pub chunk_bytes: usize,
@@ -93,6 +93,12 @@ pub enum Bug {
     TrustOneRound,
     /// A fence's timestamp leaves out the writers that are still pending.
     FenceIgnoresPending,
+    /// A fence's timestamp is taken from the pending writers before they are decided.
+    FenceTimestampFromProposals,
+    /// A stamp is as old as the hot key's own lock, not as the transaction's last.
+    StampBeforeLocks,
+    /// A transaction takes stamps in every segment that it touches.
+    StampEverywhere,
     /// A fence counts as having held without asking the replicas that set it.
     SkipFenceConfirmation,
     /// Replicas leave tombstones out of pages.

@@ -7,6 +7,7 @@ use strum::{EnumCount, IntoStaticStr, VariantArray};
 pub enum Event {
     RequestAnswered,
     RequestRefused,
+    RequestShed,
     Committed,
     Aborted,
     /// A transaction was prepared in one view, and committed in a later one.
@@ -15,7 +16,9 @@ pub enum Event {
     IntentInherited,
     CommitRecovered,
     IntentExpired,
+    CommitStamped,
     SnapshotQuiet,
+    SnapshotStamped,
     SnapshotFenced,
     FenceDropped,
     PrepareDeferred,

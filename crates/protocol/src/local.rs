@@ -17,7 +17,7 @@ pub(crate) struct Local {
 }
 
 impl Local {
-    pub fn load(cx: &Context) -> Self {
+    pub fn load(cx: &mut Context) -> Self {
         let mut local =
             Self { holdings: Holdings::load(cx), replica: Replica::load(cx), manager: Manager::load(cx) };
         local.measure(cx, &KeyRange::ALL);
@@ -34,27 +34,16 @@ impl Local {
         }
     }
 
-    pub fn standing(&self, cx: &Context, holding: &Holding) -> Standing {
+    pub fn standing(&self, cx: &mut Context, holding: &Holding) -> Standing {
         Standing {
             segment: holding.segment(),
             voting: holding.is_serving(cx.me),
             complete: holding.is_complete(cx.me),
             progress: holding.progress,
-            closed: self.replica.closed(&holding.range),
-            settled: self.manager.settled(&holding.range).min(self.replica.floor()),
+            closed: self.replica.closed(cx, &holding.range),
+            settled: self.manager.settled(&holding.range),
             latest: holding.latest,
         }
-    }
-
-    /// An intent at or below the level has either been applied here or will never commit.
-    pub fn raise_level(&mut self, cx: &mut Context, key: &Key, level: Timestamp) {
-        let Some(holding) = self.holdings.get_mut(key) else { return };
-        if level > holding.progress.level {
-            holding.progress.level = level;
-            holding.save(cx);
-        }
-        let (range, level) = (holding.range.clone(), holding.progress.level);
-        self.replica.discard(cx, &mut self.holdings, &range, |intent| intent.id.at <= level);
     }
 
     pub fn raise_forgotten(&mut self, cx: &mut Context, key: &Key, forgotten: Timestamp) {
@@ -71,10 +60,8 @@ impl Local {
         let Some(holding) = self.holdings.get_mut(key) else { return };
         holding.disown(Contents::Nothing);
         let range = holding.range.clone();
-        let mut batch = vec![holding.record()];
-        batch.extend(versions::clear(cx.disk.store(), &range));
-        batch.extend(Timeline::clear(cx.disk.store(), Table::Dockets, &range));
-        cx.disk.write(batch);
+        self.replica.clear(cx, holding);
+        cx.disk.write(Timeline::clear(cx.disk.store(), Table::Dockets, &range));
         self.manager.discard(&range, Timestamp::MAX);
         self.replica.discard(cx, &mut self.holdings, &range, |_| true);
     }

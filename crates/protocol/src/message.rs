@@ -6,12 +6,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
-use crate::commit::{Decision, Prepare, Promise, Vote, Votes};
+use crate::commit::{Decision, Prepare, Votes};
 use crate::identity::{Charter, NodeId, Sender};
 use crate::keys::{Key, KeyRange};
-use crate::replica::{FenceId, FenceToken, Objection, Query, Readout, Row, TxnId};
+use crate::replica::{FenceId, FenceToken, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
-use crate::runtime::{Ballot, CallId};
+use crate::runtime::{Ballot, CallId, Shed};
 use crate::segment::{SegmentRef, Standing, View};
 use crate::time::Timestamp;
 use crate::upkeep::{Chunk, Invitation, LedgerCursor, LedgerPage, PullCursor, Survey, ViewPromise};
@@ -25,6 +25,7 @@ pub struct Packet {
     /// Unknown when knocking at a seed. Otherwise a new node at an old address must ignore the packet.
     pub(crate) to: Option<NodeId>,
     pub(crate) clock: Timestamp,
+    pub(crate) shed: Shed,
     pub(crate) messages: Vec<Message>,
 }
 
@@ -58,8 +59,6 @@ pub(crate) enum Message {
         reply: Reply,
     },
 
-    /// From a participant straight to a manager.
-    Vote(Vote),
     /// To the managers: every segment has what it needs, so the docket can be closed.
     Finished {
         id: TxnId,
@@ -93,6 +92,9 @@ pub(crate) enum Request {
         since: Timestamp,
         with_values: bool,
     },
+    Mark {
+        at: Timestamp,
+    },
     /// Asks one member for a snapshot, which it shares among all who are waiting for one.
     Establish {
         ranges: Vec<KeyRange>,
@@ -105,19 +107,23 @@ pub(crate) enum Request {
     Settle {
         ranges: Vec<KeyRange>,
         id: FenceId,
-        at: Timestamp,
+        up_to: Timestamp,
     },
     Release {
         id: FenceId,
+        at: Timestamp,
     },
 
     Prepare(Arc<Prepare>),
+    Stamp {
+        id: TxnId,
+    },
     /// `writes` follow only for a replica that has said it lacks them.
     Decide {
         id: TxnId,
         scope: KeyRange,
-        decision: Decision,
-        writes: Option<Vec<Row>>,
+        decision: Arc<Decision>,
+        writes: Option<Vec<Write>>,
     },
     PromiseVotes {
         id: TxnId,
@@ -126,7 +132,7 @@ pub(crate) enum Request {
     AcceptVotes {
         id: TxnId,
         ballot: Ballot,
-        votes: Votes,
+        votes: Arc<Votes>,
     },
 
     PromiseView {
@@ -159,26 +165,35 @@ pub(crate) enum Reply {
     NotServing,
 
     Readout(Readout),
-    /// The range was written to since the read began. Ask again at `highest` or above.
+    /// The range was written to since the read began. If `busy`, more writers are at it.
     Disturbed {
-        highest: Timestamp,
         busy: bool,
+    },
+    /// It was written to, but only by transactions with this stamp.
+    Stamping {
+        stamper: SegmentRef,
+        highest_accepted: Timestamp,
+    },
+    Marked {
+        highest_accepted: Timestamp,
     },
     Collected,
     Established(Timestamp),
     Fenced {
         token: FenceToken,
-        highest: Timestamp,
+        youngest: Timestamp,
     },
-    Settled,
+    Settled {
+        clock: Timestamp,
+    },
     Released(Option<FenceToken>),
 
-    Objection(Objection),
-    /// Phase 2b of ballot 0, for every instance that this manager has accepted so far.
-    Accepted(Votes),
+    Prepared(Prepared),
+    Conflict,
+    Stamped(Timestamp),
     Applied,
     Missing,
-    Promised(Promise),
+    Promised(Option<(Ballot, Arc<Votes>)>),
     AcceptedVotes,
     Closed(Decision),
     Forgotten,
@@ -190,7 +205,7 @@ pub(crate) enum Reply {
     Outbid(Ballot),
     Surveyed(Survey),
     LedgerPage(LedgerPage),
-    Chunk(Chunk),
+    Chunk(Box<Chunk>),
     /// The journal no longer reaches back to where the pull began.
     Truncated,
 }
@@ -200,7 +215,9 @@ impl Message {
     pub fn weight(&self) -> usize {
         let payload = match self {
             Message::Request { request: Request::Prepare(prepare), .. } => prepare.share.weight(),
-            Message::Request { request: Request::Decide { writes: Some(rows), .. }, .. } => Row::weigh(rows),
+            Message::Request { request: Request::Decide { writes: Some(writes), .. }, .. } => {
+                Write::weigh(writes)
+            }
             Message::Request { request: Request::Read { query, .. }, .. } => {
                 query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum()
             }

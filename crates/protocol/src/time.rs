@@ -59,8 +59,8 @@ impl Sub for Instant {
     }
 }
 
-/// A source of timestamps that keeps pace with the fastest clock it hears of, so that skewed wall
-/// clocks do not make writers trip over readers. Each reading is above the one before.
+/// A Lamport clock that also keeps pace with real time. Each reading is above every earlier one, and
+/// above every timestamp that it has heard.
 #[derive(Debug)]
 pub(crate) struct Clock {
     last: Timestamp,
@@ -81,7 +81,7 @@ impl Clock {
     }
 
     pub fn hear(&mut self, now: Instant, theirs: Timestamp) {
-        if theirs > self.last + (now - self.last_read_at) {
+        if theirs >= self.last + (now - self.last_read_at) {
             *self = Self::new(now, theirs);
         }
     }

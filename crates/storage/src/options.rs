@@ -66,6 +66,9 @@ fn for_table(table: Table, cache: &Cache) -> Result<Options, rocksdb::Error> {
     };
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
+        // Most keys that are asked for have not been written lately, and need no search of the write buffer.
+        options.set_memtable_whole_key_filtering(true);
+        options.set_memtable_prefix_bloom_ratio(0.01);
     } else {
         // The other tables delete as much as they write, and scans must not wade through the remains.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);

@@ -12,6 +12,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// An ordered, transactional key-value store on a ring of peers
 #[derive(Parser)]
 #[command(name = "torc", version)]

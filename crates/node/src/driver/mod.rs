@@ -5,6 +5,7 @@
 
 mod disk;
 mod handle;
+mod pace;
 mod timer;
 
 use std::collections::HashMap;
@@ -26,11 +27,12 @@ use crate::transport::{Route, Transport};
 use disk::Disk;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
+use pace::Pace;
 use timer::Timer;
 
 const WAITING_COMMANDS: usize = 1024;
 /// Bounds how long the first input of a turn waits for its outputs.
-const INPUTS_PER_TURN: usize = 256;
+const INPUTS_PER_TURN: usize = 1024;
 
 pub struct Driver {
     node: Node,
@@ -71,12 +73,16 @@ impl Driver {
     }
 
     pub async fn run(mut self) -> Stop {
-        let mut outputs = Vec::new();
+        let (mut outputs, mut pace, mut inputs) = (Vec::new(), Pace::new(), 0);
         loop {
             self.node.take_outputs(self.timer.now(), &mut outputs);
             self.publish_identity();
             if let Some(stop) = self.carry_out(&mut outputs) {
                 return stop;
+            }
+            let_ready_tasks_run().await;
+            if pace.rest(inputs) {
+                tokio::task::yield_now().await;
             }
             tokio::select! {
                 Some(packet) = self.packets.recv() => self.node.receive(self.timer.now(), packet),
@@ -84,6 +90,7 @@ impl Driver {
                 () = self.timer.reach(self.node.next_wake()) => {}
             }
             let_ready_tasks_run().await;
+            inputs = 1 + self.packets.len() + self.commands.len();
             self.take_ready_inputs();
         }
     }

@@ -1,18 +1,21 @@
 //! What a transaction means, as a pure function of what has been read.
 //! Where a fact is missing it carries on regardless, so that one round can fetch most of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::{
     Condition, Detail, Effect, Entry, MAX_ANSWER_BYTES, Operand, Operation, Outcome, Page, Read, Refusal,
     Relation, Transaction,
 };
+use crate::commit::Lineage;
 use crate::keys::{Direction, Key, KeyRange, Value};
-use crate::replica::{Observation, Row, Version};
+use crate::replica::{Observation, Row, Share, Version, Write};
 use crate::time::Timestamp;
 
 /// What a commit may carry in all. A replica holds it in memory, and gets it in one packet.
-const MAX_COMMIT_BYTES: usize = 40 << 20;
+const MAX_COMMIT_BYTES: usize = 24 << 20;
+/// Stands for the transaction's own timestamp, which is chosen last.
+const AT_COMMIT: Timestamp = Timestamp::MAX;
 
 /// Something that must be read: the first `limit` live keys of a range, now or in the past.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,13 +64,21 @@ pub(super) struct Evaluation<'a> {
     pub missing: Vec<Need>,
     pub used: BTreeMap<&'a Need, &'a Seen>,
     /// In key order.
-    pub writes: Vec<Row>,
+    pub writes: Vec<Write>,
+    pub lineages: Vec<Lineage>,
 }
 
-pub(super) fn evaluate<'a>(transaction: &Transaction, facts: &'a Facts, at: Timestamp) -> Evaluation<'a> {
+pub(super) fn fact_about(key: &Key, version: Option<Version>) -> (Need, Seen) {
+    let range = KeyRange::single(key);
+    let rows: Vec<Row> =
+        version.map(|version| Row { key: key.clone(), version, value: Value::new() }).into_iter().collect();
+    let (live, newest) = version.map(|version| (version.is_live().into(), version.at)).unwrap_or_default();
+    (Need::all(range.clone(), Detail::Keys), Seen { covered: range, rows, live, newest })
+}
+
+pub(super) fn evaluate<'a>(transaction: &Transaction, facts: &'a Facts) -> Evaluation<'a> {
     let mut run = Run {
         facts,
-        at,
         may_write: transaction.may_write(),
         guessing: false,
         missing: Vec::new(),
@@ -78,18 +89,78 @@ pub(super) fn evaluate<'a>(transaction: &Transaction, facts: &'a Facts, at: Time
     };
     let outcome = run.transaction(transaction);
     let Run { missing, used, writes, answer_bytes, mut refusal, .. } = run;
-    let writes: Vec<Row> = writes.into_values().collect();
+    let lineage = |Row { key, version, .. }: &Row| Lineage {
+        key: key.clone(),
+        created: version.created,
+        generation: version.generation,
+    };
+    let is_heir = |row: &&Row| row.version.is_live() && row.version.created != AT_COMMIT;
+    let lineages = writes.values().filter(is_heir).map(lineage).collect();
+    let write = |Row { key, version, value }| Write { key, value: version.is_live().then_some(value) };
+    let writes: Vec<Write> = writes.into_values().map(write).collect();
     let read_bytes =
         || used.values().flat_map(|seen| &seen.rows).map(|row| row.without_value().weight()).sum::<usize>();
     if answer_bytes > MAX_ANSWER_BYTES
-        || (!writes.is_empty() && Row::weigh(&writes) + read_bytes() > MAX_COMMIT_BYTES)
+        || (!writes.is_empty() && Write::weigh(&writes) + read_bytes() > MAX_COMMIT_BYTES)
     {
         refusal = Some(Refusal::TooLarge);
     }
-    Evaluation { result: refusal.map_or(Ok(outcome), Err), missing, used, writes }
+    Evaluation { result: refusal.map_or(Ok(outcome), Err), missing, used, writes, lineages }
+}
+
+impl Outcome {
+    pub(super) fn take_committed_at(&mut self, at: Timestamp) -> Outcome {
+        for effect in &mut self.effects {
+            match effect {
+                Effect::Nested(nested) => *nested = nested.take_committed_at(at),
+                Effect::Read(page) => {
+                    let timestamps =
+                        page.entries.iter_mut().flat_map(|entry| [&mut entry.created, &mut entry.modified]);
+                    timestamps
+                        .filter(|timestamp| **timestamp == AT_COMMIT)
+                        .for_each(|timestamp| *timestamp = at);
+                }
+                Effect::Written | Effect::Deleted { .. } => {}
+            }
+        }
+        Outcome { conditions_held: self.conditions_held, effects: std::mem::take(&mut self.effects) }
+    }
 }
 
 impl Transaction {
+    /// What to lock, if the success branch only writes single keys, each once, and the conditions
+    /// need no values. Locking then tells all that there is to know.
+    pub(super) fn blind_share(&self) -> Option<Share> {
+        let write = |operation: &Operation| match operation {
+            Operation::Put { key, value } => Some(Write { key: key.clone(), value: Some(value.clone()) }),
+            Operation::Delete { range } => Some(Write { key: range.only_key()?.clone(), value: None }),
+            _ => None,
+        };
+        let mut writes: Vec<Write> = self.then.iter().map(write).collect::<Option<_>>()?;
+        writes.sort_by(|a, b| a.key.cmp(&b.key));
+        let mut read_keys = BTreeSet::new();
+        for Condition { range, operand, .. } in &self.conditions {
+            let key = range.only_key().filter(|_| !matches!(operand, Operand::Value(_)))?;
+            read_keys.extend(writes.binary_search_by(|write| write.key.cmp(key)).is_err().then_some(range));
+        }
+        let reads = read_keys
+            .into_iter()
+            .map(|range| Observation { range: range.clone(), rows: Vec::new() })
+            .collect();
+        let is_plain = !writes.is_empty() && writes.is_sorted_by(|a, b| a.key < b.key);
+        is_plain.then_some(Share { scope: KeyRange::ALL, reads, writes })
+    }
+
+    /// Roughly what it touches.
+    pub(super) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
+        let operations = self.then.iter().filter_map(|operation| match operation {
+            Operation::Read(Read { range, .. }) | Operation::Delete { range } => Some(range.clone()),
+            Operation::Put { key, .. } | Operation::Touch { key } => Some(KeyRange::single(key)),
+            Operation::Nested(_) => None,
+        });
+        self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
+    }
+
     pub(super) fn may_write(&self) -> bool {
         self.then.iter().chain(&self.otherwise).any(|operation| match operation {
             Operation::Read(_) => false,
@@ -101,7 +172,6 @@ impl Transaction {
 
 struct Run<'a> {
     facts: &'a Facts,
-    at: Timestamp,
     may_write: bool,
     /// Inside a branch that may not be the one to run. Only cheap reads are risked for it.
     guessing: bool,
@@ -163,7 +233,7 @@ impl<'a> Run<'a> {
                 for Row { key, .. } in doomed {
                     self.writes.insert(
                         key.clone(),
-                        Row { key, version: Version::tombstone(self.at), value: Value::new() },
+                        Row { key, version: Version::tombstone(AT_COMMIT), value: Value::new() },
                     );
                 }
                 Effect::Deleted { count }
@@ -176,10 +246,10 @@ impl<'a> Run<'a> {
         let detail = if value.is_some() { Detail::Keys } else { Detail::Values };
         let before = self.live_rows(Need::all(KeyRange::single(key), detail)).pop();
         let (created, generation) =
-            before.as_ref().map_or((self.at, 0), |row| (row.version.created, row.version.generation));
+            before.as_ref().map_or((AT_COMMIT, 0), |row| (row.version.created, row.version.generation));
         match value.cloned().or(before.map(|row| row.value)) {
             Some(value) => {
-                let version = Version { at: self.at, created, generation: generation + 1 };
+                let version = Version { at: AT_COMMIT, created, generation: generation + 1 };
                 self.writes.insert(key.clone(), Row { key: key.clone(), version, value });
             }
             None => self.refusal = Some(Refusal::KeyNotFound),

@@ -1,12 +1,15 @@
 //! A client's request, from its first read to its answer.
 //!
-//! Execution is optimistic: read what the transaction needs, work out its effects, and commit them
-//! on condition that the reads still hold. A transaction that turns out to write nothing takes no
-//! locks, so its reads must have come from one instant.
+//! A transaction reads what it needs, works out its effects, and commits them on condition that the
+//! reads still hold. If its writes do not depend on what is there, it takes its locks first and
+//! learns what is there on the way. One that turns out to write nothing takes no locks, so its
+//! reads must have come from one instant.
 
+mod cut;
 mod evaluate;
 mod pages;
 mod reading;
+mod scan;
 mod snapshot;
 
 use std::collections::BTreeSet;
@@ -18,7 +21,10 @@ use reading::{Consistency, Reading};
 pub(crate) use snapshot::SharedSnapshots;
 
 use crate::api::{Answer, Outcome, Refusal, Transaction};
-use crate::commit::{Commit, Failure, Finisher};
+use crate::commit::{Commit, Failure, Finisher, Lineage, Locked, Locking, Thwarted};
+use crate::events::Event;
+use crate::keys::KeyRange;
+use crate::replica::Share;
 use crate::runtime::{Context, RequestId};
 use crate::time::{Instant, Timestamp};
 
@@ -26,11 +32,17 @@ use crate::time::{Instant, Timestamp};
 const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 
+/// What a transaction will answer, and what its keys inherit, if it commits.
+type Effects = (Outcome, Vec<Lineage>);
+
 #[derive(Debug)]
 enum Stage {
+    Arriving,
     Evaluating,
     Reading(Reading),
-    Committing(Box<Commit>, Timestamp, Outcome),
+    /// The effects of a blind attempt are not known yet.
+    Locking(Locking, Option<Effects>),
+    Committing(Commit, Outcome),
     Resting(Instant),
 }
 
@@ -46,29 +58,29 @@ pub(crate) struct Operation {
     pub request: RequestId,
     transaction: Transaction,
     deadline: Instant,
+    /// What to lock without reading first, for as long as that seems likely to work.
+    blind_share: Option<Share>,
     /// All that any evaluation so far has asked of the present. It is always read together.
     needs: BTreeSet<Need>,
     facts: Facts,
     basis: Option<Basis>,
     conflicts: u32,
-    /// How often a commit came too late for a reader's mark, and the highest such mark.
-    overtaken: (u32, Timestamp),
     stage: Stage,
 }
 
 impl Operation {
     pub fn new(request: RequestId, transaction: Transaction, deadline: Instant) -> Self {
-        let (needs, facts, overtaken) = Default::default();
+        let (blind_share, (needs, facts)) = (transaction.blind_share(), Default::default());
         Self {
             request,
             transaction,
             deadline,
+            blind_share,
             needs,
             facts,
             basis: None,
             conflicts: 0,
-            overtaken,
-            stage: Stage::Evaluating,
+            stage: Stage::Arriving,
         }
     }
 
@@ -79,133 +91,159 @@ impl Operation {
         finishers: &mut Vec<Finisher>,
     ) -> Poll<Result<Answer, Refusal>> {
         if cx.reached(self.deadline) {
-            return Poll::Ready(Err(match std::mem::replace(&mut self.stage, Stage::Evaluating) {
-                Stage::Committing(commit, ..) => {
-                    finishers.push(commit.abandon());
-                    Refusal::OutcomeUnknown
-                }
-                _ => Refusal::Unavailable,
-            }));
+            return Poll::Ready(Err(self.give_up(cx, finishers)));
         }
         loop {
-            match &mut self.stage {
-                Stage::Evaluating => {
-                    if let Some(answer) = ready!(self.evaluate(cx))? {
-                        return Poll::Ready(Ok(answer));
-                    }
-                    continue;
+            self.stage = match &mut self.stage {
+                Stage::Arriving if cx.sheds(self.transaction.ranges()) => {
+                    return Poll::Ready(Err(Refusal::Overloaded));
                 }
-                Stage::Reading(reading) => match (ready!(reading.advance(cx)), reading.consistency) {
-                    (Ok((facts, marked)), consistency) => {
-                        self.facts.extend(facts);
-                        if !matches!(consistency, Consistency::At(_)) {
+                Stage::Arriving => Stage::Evaluating,
+                Stage::Evaluating => match ready!(self.evaluate(cx))? {
+                    Ok(stage) => stage,
+                    Err(answer) => return Poll::Ready(Ok(answer)),
+                },
+                Stage::Reading(reading) => {
+                    match (ready!(reading.advance(cx)), reading.consistency) {
+                        (Ok((facts, _)), Consistency::At(_)) => self.facts.extend(facts),
+                        (Ok((facts, marked)), consistency) => {
+                            self.facts.extend(facts);
                             self.basis = Some(Basis { consistency, marked });
                         }
+                        (Err(Refusal::Collected), Consistency::Snapshot) => {}
+                        (Err(refusal), _) => return Poll::Ready(Err(refusal)),
                     }
-                    (Err(Refusal::Collected), Consistency::Snapshot) => self.forget_present(),
-                    (Err(refusal), _) => return Poll::Ready(Err(refusal)),
+                    Stage::Evaluating
+                }
+                Stage::Locking(locking, effects) => match ready!(locking.advance(cx)) {
+                    Ok(locked) => match effects.take().or_else(|| self.effects_under(&locked)) {
+                        Some((outcome, lineages)) => {
+                            Stage::Committing(Commit::begin(cx, locked, &lineages), outcome)
+                        }
+                        None => {
+                            locked.abort(cx);
+                            self.blind_share = None;
+                            Stage::Evaluating
+                        }
+                    },
+                    Err(thwarted) => {
+                        locking.abort(cx);
+                        self.retry(cx, thwarted)
+                    }
                 },
-                Stage::Committing(commit, at, outcome) => {
+                Stage::Committing(commit, outcome) => {
                     let (result, finisher) = ready!(commit.advance(cx));
                     finishers.extend(finisher);
                     match result {
-                        Ok(()) => {
-                            let effects = std::mem::take(&mut outcome.effects);
+                        Ok(timestamp) => {
+                            cx.count(Event::Committed);
                             return Poll::Ready(Ok(Answer {
-                                timestamp: *at,
-                                outcome: Outcome { effects, ..*outcome },
+                                timestamp,
+                                outcome: outcome.take_committed_at(timestamp),
                             }));
                         }
                         Err(Failure::Forgotten) => return Poll::Ready(Err(Refusal::OutcomeUnknown)),
-                        Err(Failure::Aborted { mark }) => self.retry(cx, mark),
+                        Err(Failure::Aborted) => self.retry(cx, Thwarted::Silence),
                     }
-                    continue;
                 }
-                Stage::Resting(until) if cx.reached(*until) => {}
+                Stage::Resting(until) if cx.reached(*until) => Stage::Evaluating,
                 Stage::Resting(_) => return Poll::Pending,
-            }
-            self.stage = Stage::Evaluating;
+            };
         }
     }
 
-    /// Gives the answer if the facts suffice for it, and otherwise sets the next stage.
-    fn evaluate(&mut self, cx: &mut Context) -> Poll<Result<Option<Answer>, Refusal>> {
-        let at = self.commit_timestamp(cx);
-        let Evaluation { result, missing, used, writes } = evaluate(&self.transaction, &self.facts, at);
+    fn give_up(&self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Refusal {
+        match &self.stage {
+            Stage::Locking(locking, _) => locking.abort(cx),
+            Stage::Committing(commit, _) if let Some(finisher) = commit.abandon(cx) => {
+                finishers.push(finisher);
+                return Refusal::OutcomeUnknown;
+            }
+            _ => {}
+        }
+        Refusal::Unavailable
+    }
+
+    /// Gives the next stage, or else the answer if the facts suffice for it.
+    fn evaluate(&mut self, cx: &mut Context) -> Poll<Result<Result<Stage, Answer>, Refusal>> {
+        let go_on = |stage| Poll::Ready(Ok(Ok(stage)));
+        if let Some(share) = &self.blind_share {
+            return go_on(Stage::Locking(ready!(Locking::begin(cx, share, true)), None));
+        }
+        let Evaluation { result, missing, used, writes, lineages } = evaluate(&self.transaction, &self.facts);
         if let Some(past) = missing.iter().find_map(|need| need.at) {
-            let needs = missing.into_iter().filter(|need| need.at == Some(past));
-            self.stage = ready!(read_past(cx, past, needs))?;
-            return Poll::Ready(Ok(None));
+            return go_on(ready!(read_past(
+                cx,
+                past,
+                missing.into_iter().filter(|need| need.at == Some(past))
+            ))?);
         }
         if !missing.is_empty() {
             self.needs.extend(missing);
-            let is_one_key = self.needs.iter().all(|need| {
-                need.range.only_key().is_some()
-                    && Some(&need.range) == self.needs.first().map(|first| &first.range)
-            });
-            let validated_later = self.basis.is_none() && self.transaction.may_write();
-            self.read_present(
+            let first_key = self.needs.first().and_then(|need| need.range.only_key());
+            let is_one_key =
+                first_key.is_some() && self.needs.iter().all(|need| need.range.only_key() == first_key);
+            let is_validated_later = self.basis.is_none() && self.transaction.may_write();
+            return go_on(self.read_present(
                 cx,
-                if is_one_key || validated_later { Consistency::Latest } else { Consistency::Snapshot },
-            );
-            return Poll::Ready(Ok(None));
+                if is_one_key || is_validated_later { Consistency::Latest } else { Consistency::Snapshot },
+            ));
         }
         let present = || used.iter().filter(|(need, _)| need.at.is_none());
         if result.is_ok() && !writes.is_empty() {
-            let reads: Vec<_> = present().map(|(_, seen)| seen.observation()).collect();
-            let commit = ready!(Commit::begin(cx, at, &reads, &writes));
-            self.stage = Stage::Committing(Box::new(commit), at, result?);
-            return Poll::Ready(Ok(None));
+            let share = Share {
+                scope: KeyRange::ALL,
+                reads: present().map(|(_, seen)| seen.observation()).collect(),
+                writes,
+            };
+            return go_on(Stage::Locking(
+                ready!(Locking::begin(cx, &share, false)),
+                Some((result?, lineages)),
+            ));
         }
         // One key's newest version is always the truth at some instant during its read.
         let is_one_key = present().count() <= 1 && present().all(|(need, _)| need.range.only_key().is_some());
         let timestamp = match self.basis.filter(|_| present().next().is_some()) {
             Some(Basis { consistency: Consistency::Latest, .. }) if !is_one_key => {
-                self.read_present(cx, Consistency::Snapshot);
-                return Poll::Ready(Ok(None));
+                return go_on(self.read_present(cx, Consistency::Snapshot));
             }
             Some(Basis { marked, .. }) => present().map(|(_, seen)| seen.newest).fold(marked, Timestamp::max),
-            None => used.keys().filter_map(|need| need.at).max().unwrap_or_else(|| reading::recent(cx)),
+            None => used.keys().filter_map(|need| need.at).max().unwrap_or_else(|| cx.timestamp()),
         };
-        Poll::Ready(result.map(|outcome| Some(Answer { timestamp, outcome })))
+        Poll::Ready(result.map(|outcome| Err(Answer { timestamp, outcome })))
     }
 
-    fn read_present(&mut self, cx: &mut Context, consistency: Consistency) {
-        let needs = self
-            .needs
-            .iter()
-            .filter(|need| !need.with_values().is_some_and(|fuller| self.needs.contains(&fuller)));
-        self.stage = Stage::Reading(Reading::new(cx, consistency, needs.cloned()));
-        self.forget_present();
+    /// What the transaction does, given what its locks have found; nothing if that is not what was locked for.
+    fn effects_under(&self, locked: &Locked) -> Option<Effects> {
+        let facts: Facts = locked.found().map(|(key, version)| evaluate::fact_about(key, version)).collect();
+        let Evaluation { result, missing, writes, lineages, .. } = evaluate(&self.transaction, &facts);
+        let is_as_planned = missing.is_empty() && writes.len() == self.blind_share.as_ref()?.writes.len();
+        Some((result.ok().filter(|outcome| outcome.conditions_held && is_as_planned)?, lineages))
     }
 
-    fn forget_present(&mut self) {
+    fn read_present(&mut self, cx: &mut Context, consistency: Consistency) -> Stage {
         self.facts.retain(|need, _| need.at.is_some());
+        let is_implied = |need: &Need| need.with_values().is_some_and(|fuller| self.needs.contains(&fuller));
+        Stage::Reading(Reading::new(
+            cx,
+            consistency,
+            self.needs.iter().filter(|need| !is_implied(need)).cloned(),
+        ))
     }
 
-    /// Above all that was read. A commit that readers keep overtaking aims ever further ahead.
-    fn commit_timestamp(&self, cx: &mut Context) -> Timestamp {
-        let (times, mark) = self.overtaken;
-        let unit = cx.detector.slow_round_trip() + Duration::from_millis(2);
-        let lead = times.checked_sub(2).map_or(Duration::ZERO, |doublings| unit * (1 << doublings.min(8)));
-        let newest = self.facts.values().map(|seen| seen.newest).fold(mark, Timestamp::max);
-        newest.next().max(cx.timestamp() + lead.min(Duration::from_secs(1)))
-    }
-
-    fn retry(&mut self, cx: &mut Context, mark: Option<Timestamp>) {
-        self.forget_present();
+    fn retry(&mut self, cx: &mut Context, thwarted: Thwarted) -> Stage {
+        cx.count(Event::Aborted);
+        self.facts.retain(|need, _| need.at.is_some());
         self.basis = None;
-        self.stage = match mark {
-            Some(mark) => {
-                self.overtaken = (self.overtaken.0 + 1, self.overtaken.1.max(mark));
-                Stage::Evaluating
-            }
-            None => {
-                self.conflicts += 1;
-                let unit = cx.detector.slow_round_trip() + Duration::from_millis(1);
-                Stage::Resting(cx.now + cx.jitter((unit * (1 << self.conflicts.min(8))).min(LONGEST_BACKOFF)))
-            }
-        };
+        if thwarted == Thwarted::Superseded {
+            return Stage::Evaluating;
+        }
+        // Reading first finds a lost race, or waits for an absent segment, without holding anyone up.
+        self.blind_share
+            .take_if(|_| thwarted == Thwarted::Silence || !self.transaction.conditions.is_empty());
+        self.conflicts += 1;
+        let unit = cx.detector.slow_round_trip() + Duration::from_millis(1);
+        Stage::Resting(cx.now + cx.jitter((unit * (1 << self.conflicts.min(8))).min(LONGEST_BACKOFF)))
     }
 }
 
@@ -222,7 +260,7 @@ fn read_past(
     } else if at < now - cx.tuning.history {
         Err(Refusal::Collected)
     } else if at > now {
-        // A mark in the future would turn writers away, so wait for it to come.
+        // Marking it now would let any client push the ring's clock ahead.
         Ok(Stage::Resting(cx.now + Duration::from_micros(at.0 - now.0)))
     } else {
         Ok(Stage::Reading(Reading::new(cx, Consistency::At(at), needs)))

@@ -1,28 +1,34 @@
 //! Reads a set of ranges from majorities, in as many rounds as their size takes.
 //!
-//! A snapshot is first tried in one round. Each replica is told a reading of its own clock from
-//! before the round began, and says whether it has a writer pending in the ranges or has applied
-//! one since. If none has, the versions at the timestamp are the state as the round began. A range
-//! that is never so quiet is fenced instead.
+//! A snapshot is established in the cheapest of three ways that works.
+//!
+//! 1. **Quiet.** Each replica is told a reading of its own clock from before the attempt began, and
+//!    says whether it has a writer pending in the ranges or has applied one since. If none has, the
+//!    versions at the attempt's timestamp are the state as it began. That takes one round.
+//! 2. **Stamped.** If the only writers all take their stamps from one view, the timestamp rises to
+//!    the highest that a majority of that view has accepted. Once it is marked there, a second round
+//!    waits for the writers up to it, and checks that nobody else has come since the attempt began.
+//! 3. **Fenced**, when other writers keep coming.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::Duration;
 
-use super::evaluate::{Facts, Need, Seen};
+use super::cut::Cut;
+use super::evaluate::{Facts, Need};
 use super::pages::{Testimony, merge};
-use crate::api::{Detail, MAX_ANSWER_BYTES, Refusal};
+use super::scan::Scan;
+use crate::api::{MAX_ANSWER_BYTES, Refusal};
 use crate::config::Bug;
 use crate::events::Event;
-use crate::keys::{Direction, End, Key, KeyRange};
+use crate::identity::Peer;
+use crate::keys::{Direction, KeyRange};
 use crate::message::{Reply, Request};
-use crate::replica::{Moment, Page, Query, Slice};
+use crate::replica::{Moment, Query};
 use crate::runtime::{Call, Context};
-use crate::segment::{Epoch, Member, View};
+use crate::segment::{Member, Tile, View};
 use crate::time::Timestamp;
 
-const QUIET_ATTEMPTS: u32 = 2;
+const UNFENCED_ATTEMPTS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Consistency {
@@ -33,41 +39,38 @@ pub(super) enum Consistency {
     At(Timestamp),
 }
 
-/// A timestamp to mark reads with: recent, but behind the prepares that are still on their way.
-pub(super) fn recent(cx: &mut Context) -> Timestamp {
-    cx.timestamp() - (2 * cx.detector.slow_round_trip() + Duration::from_millis(10))
-}
-
-#[derive(Debug)]
-struct Scan {
-    need: Need,
-    unread: KeyRange,
-    seen: Seen,
-}
-
-/// A call to one view, and the scan behind each of its slices.
+/// A question for one view, and the scan behind each of its slices.
 #[derive(Debug)]
 struct Ask {
-    call: Call,
+    view: Arc<View>,
     query: Arc<Query>,
     scans: Vec<usize>,
+    /// Nearest first, each with its clock as it was last heard before the attempt.
+    members: Vec<(Peer, Timestamp)>,
+}
+
+impl Ask {
+    fn is_second_round(&self) -> bool {
+        matches!(self.query.moment, Moment::Quiet { but_for: Some(_) })
+    }
 }
 
 #[derive(Debug)]
 enum Stage {
     Planning,
-    Asking(Vec<Ask>),
+    Asking(Vec<(Ask, Call)>),
+    Cutting(Vec<Ask>, Cut),
     Fencing(Option<Call>),
 }
 
 #[derive(Debug)]
 pub(super) struct Reading {
     pub consistency: Consistency,
-    moment: Moment,
-    at: Timestamp,
+    /// Unknown until a snapshot has been established.
+    at: Option<Timestamp>,
     scans: Vec<Scan>,
     stage: Stage,
-    disturbances: u32,
+    attempts: u32,
     /// Keeps later rounds with the same replicas, whose clocks have just been heard.
     turn: usize,
     values_from_all: bool,
@@ -76,25 +79,20 @@ pub(super) struct Reading {
 
 impl Reading {
     pub fn new(cx: &mut Context, consistency: Consistency, needs: impl Iterator<Item = Need>) -> Self {
-        let (moment, at) = match consistency {
-            Consistency::Latest => (Moment::Latest, recent(cx)),
-            Consistency::Snapshot if cx.planted(Bug::TrustOneRound) => (Moment::Latest, recent(cx)),
-            Consistency::Snapshot => (Moment::Quiet, recent(cx)),
-            Consistency::At(at) => (Moment::Past, at),
+        let is_trusted = cx.planted(Bug::TrustOneRound);
+        let scans: Vec<Scan> = needs.map(Scan::new).collect();
+        let at = match consistency {
+            Consistency::At(at) => Some(at),
+            Consistency::Snapshot if !is_trusted && !scans.iter().all(Scan::is_done) => None,
+            _ => Some(cx.timestamp()),
         };
-        let scan = |need: Need| {
-            let seen =
-                Seen { covered: need.range.clone(), rows: Vec::new(), live: 0, newest: Timestamp::ZERO };
-            Scan { unread: need.range.clone(), need, seen }
-        };
-        let (scans, turn) = (needs.map(scan).collect(), cx.rng.usize(..1 << 16));
+        let turn = cx.rng.usize(..1 << 16);
         Self {
             consistency,
-            moment,
             at,
             scans,
             stage: Stage::Planning,
-            disturbances: 0,
+            attempts: 0,
             turn,
             values_from_all: false,
             bytes: 0,
@@ -105,34 +103,49 @@ impl Reading {
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<(Facts, Timestamp), Refusal>> {
         loop {
             self.stage = match &mut self.stage {
-                Stage::Planning if self.scans.iter().all(Scan::is_done) => {
-                    return Poll::Ready(Ok((self.scans.drain(..).map(Scan::finish).collect(), self.at)));
-                }
-                Stage::Planning => Stage::Asking(ready!(self.plan(cx))),
-                Stage::Asking(asks) => {
+                Stage::Planning => match self.at.filter(|_| self.scans.iter().all(Scan::is_done)) {
+                    Some(at) => {
+                        return Poll::Ready(Ok((self.scans.drain(..).map(Scan::finish).collect(), at)));
+                    }
+                    None => {
+                        let asks = ready!(self.plan(cx));
+                        self.ask(cx, asks)
+                    }
+                },
+                Stage::Asking(calls) => {
                     let (mut pending, mut superseded, mut busy) = (false, false, false);
-                    for Ask { call, .. } in asks.iter_mut() {
+                    for (_, call) in calls.iter_mut() {
                         let polled = call.poll_majority(cx);
                         pending |= polled.is_pending();
                         superseded |= matches!(polled, Poll::Ready(Err(_)));
-                        busy |=
-                            call.replies().any(|reply| matches!(reply, Reply::Disturbed { busy: true, .. }));
+                        busy |= call.replies().any(|reply| matches!(reply, Reply::Disturbed { busy: true }));
                     }
-                    if busy {
-                        Stage::Fencing(None)
-                    } else if superseded {
-                        Stage::Planning
-                    } else if pending {
-                        return Poll::Pending;
-                    } else {
-                        let asks = std::mem::take(asks);
-                        self.absorb(cx, asks)?
+                    match (busy, superseded, pending) {
+                        (true, ..) => Stage::Fencing(None),
+                        (_, true, _) => Stage::Planning,
+                        (.., true) => return Poll::Pending,
+                        _ => {
+                            let calls = std::mem::take(calls);
+                            self.consider(cx, calls)?
+                        }
                     }
                 }
+                Stage::Cutting(asks, cut) => match ready!(cut.advance(cx)) {
+                    Some(at) => {
+                        let (mut asks, moment) =
+                            (std::mem::take(asks), Moment::Quiet { but_for: Some(cut.stamper.clone()) });
+                        for Ask { query, .. } in &mut asks {
+                            *query =
+                                Arc::new(Query { moment: moment.clone(), at, slices: query.slices.clone() });
+                        }
+                        self.ask(cx, asks)
+                    }
+                    None => self.try_again(),
+                },
                 Stage::Fencing(None) => Stage::Fencing(Some(ready!(self.ask_for_fence(cx)))),
                 Stage::Fencing(Some(call)) => match (ready!(call.poll_count(cx, 1)), call.replies().next()) {
                     (Ok(()), Some(&Reply::Established(at))) => {
-                        (self.moment, self.at) = (Moment::Past, at);
+                        self.at = Some(at);
                         Stage::Planning
                     }
                     _ => Stage::Fencing(None),
@@ -143,92 +156,110 @@ impl Reading {
 
     /// Asks for the next stretch of each scan. To establish a snapshot, every other segment in its
     /// range is asked as well, for no rows.
-    fn plan(&mut self, cx: &mut Context) -> Poll<Vec<Ask>> {
+    fn plan(&self, cx: &mut Context) -> Poll<Vec<Ask>> {
         let unfinished = self.scans.iter().enumerate().filter(|(_, scan)| !scan.is_done());
-        let tilings: Vec<_> = unfinished.map(|(index, scan)| (index, scan, cx.tile(&scan.unread))).collect();
-        let mut by_view: BTreeMap<(Key, Epoch), _> = BTreeMap::new();
-        for (index, scan, tiling) in tilings {
+        let mut pieces = Vec::new();
+        for (index, scan, tiling) in
+            unfinished.map(|(index, scan)| (index, scan, cx.tile(&scan.unread))).collect::<Vec<_>>()
+        {
             let mut tiles = ready!(tiling);
-            let Need { direction, limit, detail, .. } = scan.need;
-            if direction == Direction::Descending {
+            if scan.need.direction == Direction::Descending {
                 tiles.reverse();
             }
-            tiles.truncate(if self.moment == Moment::Quiet { usize::MAX } else { 1 });
-            for (rank, tile) in tiles.into_iter().enumerate() {
-                let name = (tile.view.range.start.clone(), tile.view.epoch);
-                let (_, slices, scans) =
-                    by_view.entry(name).or_insert_with(|| (tile.view, Vec::new(), Vec::new()));
-                let limit = if rank == 0 { limit - scan.seen.live } else { 0 };
-                slices.push(Slice { range: tile.range, direction, limit, values: detail == Detail::Values });
-                scans.push(index);
-            }
+            tiles.truncate(if self.at.is_none() { usize::MAX } else { 1 });
+            let piece = |(rank, Tile { range, view })| (view, (scan.slice(range, rank == 0), index));
+            pieces.extend(tiles.into_iter().enumerate().map(piece));
         }
-        let ask = |(view, slices, scans): (Arc<View>, Vec<Slice>, _)| {
-            let query = Arc::new(Query { moment: self.moment, at: self.at, slices });
-            // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
-            let request = |(rank, member): (usize, &Member)| {
-                let with_values = rank == 0 || rank >= view.majority() || self.values_from_all;
-                (
-                    member.peer,
-                    Request::Read { query: query.clone(), since: cx.detector.clock_of(member), with_values },
-                )
+        let (moment, at) = match (self.consistency, self.at) {
+            (_, None) => (Moment::Quiet { but_for: None }, cx.timestamp()),
+            (Consistency::Latest, Some(at)) => (Moment::Latest, at),
+            (Consistency::Snapshot, Some(at)) if cx.planted(Bug::TrustOneRound) => (Moment::Latest, at),
+            (_, Some(at)) => (Moment::Past, at),
+        };
+        let ask = |(view, pieces): (Arc<View>, Vec<_>)| {
+            let (slices, scans) = pieces.into_iter().unzip();
+            let since = |member: &Member| {
+                if member.peer.id == cx.me.peer.id { at } else { cx.detector.clock_of(member) }
             };
             let members = cx.detector.nearest_first(cx.now, cx.me.peer, &view, self.turn);
-            let mut targets: Vec<_> = members.into_iter().enumerate().map(request).collect();
-            if let Some((peer, Request::Read { since, .. })) = targets.first_mut()
-                && peer.id == cx.me.peer.id
-            {
-                *since = cx.timestamp();
-            }
-            let call = Call::hedged(cx, &view, &query.slices[0].range.start, targets, view.majority());
-            Ask { call, query, scans }
+            let members = members.into_iter().map(|member| (member.peer, since(member))).collect();
+            Ask { view, query: Arc::new(Query { moment: moment.clone(), at, slices }), scans, members }
         };
-        Poll::Ready(by_view.into_values().map(ask).collect())
+        Poll::Ready(View::group(pieces).map(ask).collect())
     }
 
-    fn absorb(&mut self, cx: &mut Context, asks: Vec<Ask>) -> Result<Stage, Refusal> {
-        let mut disturbed = None;
-        for reply in asks.iter().flat_map(|ask| ask.call.replies()) {
+    fn ask(&self, cx: &mut Context, asks: Vec<Ask>) -> Stage {
+        let call = |ask: Ask| {
+            let majority = ask.view.majority();
+            // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
+            let request = |(rank, &(peer, since)): (usize, &(Peer, Timestamp))| {
+                let with_values = rank == 0 || rank >= majority || self.values_from_all;
+                (peer, Request::Read { query: ask.query.clone(), since, with_values })
+            };
+            let targets = ask.members.iter().enumerate().map(request);
+            let call = Call::hedged(cx, &ask.view, &ask.query.slices[0].range.start, targets, majority);
+            // Such replies wait for commits, and say nothing of the network.
+            let call = if ask.is_second_round() { call.twice_as_patient() } else { call };
+            (ask, call)
+        };
+        Stage::Asking(asks.into_iter().map(call).collect())
+    }
+
+    /// Decides what a round's majorities have shown.
+    fn consider(&mut self, cx: &mut Context, calls: Vec<(Ask, Call)>) -> Result<Stage, Refusal> {
+        let (mut disturbed, mut stampers) = (false, Vec::new());
+        for reply in calls.iter().flat_map(|(_, call)| call.replies()) {
             match reply {
                 Reply::Readout(_) => {}
-                Reply::Disturbed { highest, .. } => disturbed = disturbed.max(Some(*highest)),
+                Reply::Disturbed { .. } => disturbed = true,
+                Reply::Stamping { stamper, .. } => stampers.push(stamper.clone()),
                 Reply::Collected => return Err(Refusal::Collected),
                 _ => return Err(Refusal::Unavailable),
             }
         }
-        if let Some(highest) = disturbed {
-            self.disturbances += 1;
-            self.at = self.at.max(highest).max(recent(cx));
-            return Ok(if self.disturbances < QUIET_ATTEMPTS {
-                Stage::Planning
-            } else {
-                Stage::Fencing(None)
+        stampers.dedup();
+        let Some((first, _)) = calls.first() else { return Ok(Stage::Planning) };
+        match &stampers[..] {
+            [] if !disturbed => {
+                if self.at.is_none() {
+                    cx.count(if first.is_second_round() {
+                        Event::SnapshotStamped
+                    } else {
+                        Event::SnapshotQuiet
+                    });
+                    self.at = Some(first.query.at);
+                }
+                self.absorb(cx, calls)
+            }
+            [stamper] if !disturbed && !first.is_second_round() => {
+                let cut = Cut::new(stamper.clone(), first.query.at, calls.iter().map(|(_, call)| call));
+                Ok(Stage::Cutting(calls.into_iter().map(|(ask, _)| ask).collect(), cut))
+            }
+            _ => Ok(self.try_again()),
+        }
+    }
+
+    fn try_again(&mut self) -> Stage {
+        self.attempts += 1;
+        if self.attempts < UNFENCED_ATTEMPTS { Stage::Planning } else { Stage::Fencing(None) }
+    }
+
+    fn absorb(&mut self, cx: &mut Context, calls: Vec<(Ask, Call)>) -> Result<Stage, Refusal> {
+        for (Ask { query, scans, .. }, call) in calls {
+            let readouts = call.into_answers().filter_map(|answered| match answered.reply {
+                Reply::Readout(readout) => {
+                    Some((readout.pages.into_iter(), readout.with_values, readout.swept))
+                }
+                _ => None,
             });
-        }
-        if self.moment == Moment::Quiet {
-            cx.count(Event::SnapshotQuiet);
-            self.moment = Moment::Past;
-        }
-        for Ask { call, query, scans } in asks {
-            let mut readouts: Vec<_> = call
-                .into_answers()
-                .filter_map(|answered| match answered.reply {
-                    Reply::Readout(readout) => {
-                        Some((readout.pages.into_iter(), readout.with_values, readout.swept))
-                    }
-                    _ => None,
-                })
-                .collect();
+            let mut readouts: Vec<_> = readouts.collect();
             for (slice, index) in query.slices.iter().zip(scans).filter(|(slice, _)| slice.limit > 0) {
                 let testimonies = readouts.iter_mut().map(|(pages, with_values, swept)| {
                     pages.next().map(|page| Testimony { page, with_values: *with_values, swept: *swept })
                 });
                 // A reply that ran out of room leaves its last slices for the next round.
                 let Some(testimonies) = testimonies.collect::<Option<Vec<_>>>() else { break };
-                // A key that is missing may have been deleted as late as this, after our mark.
-                let seen = &mut self.scans[index].seen;
-                seen.newest =
-                    testimonies.iter().map(|testimony| testimony.swept).fold(seen.newest, Timestamp::max);
+                testimonies.iter().for_each(|testimony| self.scans[index].note_swept(testimony.swept));
                 match merge(cx, slice, testimonies) {
                     Some(page) => self.bytes += self.scans[index].extend(slice, page),
                     None => {
@@ -250,51 +281,9 @@ impl Reading {
         let mut members: Vec<_> = tile.view.peers().collect();
         members.sort_by_key(|peer| cx.detector.is_doubtful(cx.now, peer.id));
         let targets = members.into_iter().map(|peer| (peer, Request::Establish { ranges: ranges.clone() }));
-        let patience = cx.tuning.fence_patience / 2 + 12 * cx.detector.slow_round_trip();
+        let patience = cx.tuning.fence_patience + 12 * cx.detector.slow_round_trip();
         Poll::Ready(
             Call::hedged(cx, &tile.view, &tile.range.start, targets, 1).patient(patience).one_at_a_time(),
         )
-    }
-}
-
-impl Scan {
-    fn is_done(&self) -> bool {
-        self.unread.is_empty() || self.seen.live >= self.need.limit
-    }
-
-    /// Takes in the page of the scan's next slice. Returns the bytes that it now holds in addition.
-    fn extend(&mut self, slice: &Slice, Page { mut rows, mut cut }: Page) -> usize {
-        let seen = &mut self.seen;
-        let last_wanted = rows.iter().position(|row| {
-            seen.live += usize::from(row.version.is_live());
-            seen.newest = seen.newest.max(row.version.at);
-            seen.live >= self.need.limit
-        });
-        if let Some(last) = last_wanted {
-            rows.truncate(last + 1);
-            cut = Some(rows[last].key.clone());
-        }
-        let rest = match cut {
-            Some(cut) => Some(self.unread.split_after(&cut, slice.direction).1),
-            None => self.unread.without(&slice.range).next(),
-        };
-        self.unread = rest.unwrap_or(KeyRange { start: Key::new(), end: End::Before(Key::new()) });
-        if self.need.detail == Detail::Count {
-            return 0;
-        }
-        let bytes = rows.iter().map(|row| row.weight() + size_of_val(row)).sum();
-        if seen.rows.is_empty() {
-            seen.rows = rows
-        } else {
-            seen.rows.append(&mut rows)
-        }
-        bytes
-    }
-
-    fn finish(mut self) -> (Need, Seen) {
-        if !self.unread.is_empty() {
-            self.seen.covered = self.need.range.without(&self.unread).next().unwrap_or(self.seen.covered);
-        }
-        (self.need, self.seen)
     }
 }

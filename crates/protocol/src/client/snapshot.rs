@@ -1,13 +1,12 @@
 //! Establishes snapshots of busy ranges with fences, one at a time, each shared by all the readers
 //! who asked before it began.
 //!
-//! 1. Fence a majority of each segment. The timestamp is the highest that any of them has applied
-//!    or has pending, so it covers every write that has taken effect.
-//! 2. Have those same replicas mark it, and wait for the writers at or below it.
-//! 3. Release, and learn whether the fences held all along. If so, there was an instant at which
-//!    every write up to the timestamp had taken effect, and no later one could have.
+//! 1. Fence a majority of each segment, and learn the youngest writer that is pending there.
+//! 2. Have those same replicas wait for every writer up to that one. The timestamp is the highest
+//!    of their clocks after that, so it is above every commit that they know of.
+//! 3. Mark it, release, and learn whether the fences held all along. If so, there was an instant at
+//!    which every write up to the timestamp had taken effect, and no later one could have.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -19,7 +18,7 @@ use crate::keys::{Key, KeyRange};
 use crate::message::{Reply, Request};
 use crate::replica::{FenceId, FenceToken};
 use crate::runtime::{Call, Caller, Context};
-use crate::segment::{Epoch, View};
+use crate::segment::View;
 use crate::time::{Instant, Timestamp};
 
 const MAX_READERS: usize = 1 << 14;
@@ -54,6 +53,7 @@ struct Post {
 struct Attempt {
     round: Round,
     posts: Vec<Post>,
+    /// First the start of the youngest pending writer, then the snapshot's timestamp.
     at: Timestamp,
     expires: Instant,
 }
@@ -125,12 +125,9 @@ impl Attempt {
             }
             touches
         });
-        let mut by_view: BTreeMap<(Key, Epoch), (Arc<View>, Vec<KeyRange>)> = BTreeMap::new();
+        let mut pieces = Vec::new();
         for tiling in ranges.iter().map(|range| cx.tile(range)).collect::<Vec<_>>() {
-            for tile in ready!(tiling) {
-                let name = (tile.view.range.start.clone(), tile.view.epoch);
-                by_view.entry(name).or_insert_with(|| (tile.view, Vec::new())).1.push(tile.range);
-            }
+            pieces.extend(ready!(tiling).into_iter().map(|tile| (tile.view, tile.range)));
         }
         let post = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
             let (id, key) = (FenceId(cx.rng.u64(..)), ranges[0].start.clone());
@@ -141,13 +138,8 @@ impl Attempt {
             let call = Call::hedged(cx, &view, &key, targets, view.majority());
             Post { id, key, ranges, guards: Vec::new(), call }
         };
-        let posts = by_view.into_values().map(post).collect();
-        Poll::Ready(Self {
-            round: Round::Fence,
-            posts,
-            at: super::reading::recent(cx),
-            expires: cx.now + patience,
-        })
+        let posts = View::group(pieces).map(post).collect();
+        Poll::Ready(Self { round: Round::Fence, posts, at: Timestamp::ZERO, expires: cx.now + patience })
     }
 
     fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
@@ -181,16 +173,22 @@ impl Attempt {
                 Round::Fence => {
                     for post in &mut self.posts {
                         for answered in post.call.answers() {
-                            let Reply::Fenced { token, highest } = answered.reply else {
+                            let Reply::Fenced { token, youngest } = answered.reply else {
                                 return Poll::Ready(None);
                             };
                             post.guards.push((answered.from.peer, token));
-                            self.at = self.at.max(highest);
+                            self.at = self.at.max(youngest);
                         }
                     }
                     self.next_round(cx, Round::Settle);
                 }
                 Round::Settle => {
+                    for reply in self.posts.iter().flat_map(|post| post.call.replies()) {
+                        let Reply::Settled { clock } = *reply else { return Poll::Ready(None) };
+                        if !cx.planted(Bug::FenceTimestampFromProposals) {
+                            self.at = self.at.max(clock);
+                        }
+                    }
                     self.next_round(cx, Round::Release);
                     if cx.planted(Bug::SkipFenceConfirmation) || cx.planted(Bug::ReadWithoutFence) {
                         return Poll::Ready(Some(self.at));
@@ -206,12 +204,12 @@ impl Attempt {
         for Post { id, key, ranges, guards, call } in &mut self.posts {
             let view = call.view().clone();
             *call = if round == Round::Settle {
-                let settle = Request::Settle { id: *id, ranges: ranges.clone(), at: self.at };
+                let settle = Request::Settle { id: *id, ranges: ranges.clone(), up_to: self.at };
                 Call::each(cx, &view, key, guards.iter().map(|&(guard, _)| (guard, settle.clone())))
                     .patient(cx.tuning.fence_patience)
             } else {
                 // Everyone, since a hedge may have set fences that were not needed.
-                Call::everyone(cx, &view, key, Request::Release { id: *id })
+                Call::everyone(cx, &view, key, Request::Release { id: *id, at: self.at })
             };
         }
     }

@@ -1,16 +1,18 @@
 //! Sees a transaction through: decides it if need be, tells the segments, and closes the dockets.
 //! The coordinator does so after every commit, and anyone else whom the transaction has kept waiting.
 
+use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::Decision;
+use super::locking::Held;
 use super::recovery::{Recovered, Recovery};
+use super::{Decision, Prepare};
 use crate::config::Bug;
 use crate::events::Event;
 use crate::keys::{Key, KeyRange};
 use crate::local::Local;
 use crate::message::{Message, Reply, Request};
-use crate::replica::{Row, TxnId};
+use crate::replica::TxnId;
 use crate::runtime::{Call, Context};
 use crate::segment::Epoch;
 
@@ -18,20 +20,25 @@ use crate::segment::Epoch;
 #[derive(Debug)]
 pub(crate) struct Part {
     scope: KeyRange,
-    /// Only the coordinator has them, for replicas that did not prepare.
-    writes: Option<Vec<Row>>,
-    /// Only the coordinator knows it.
-    prepared_in: Option<Epoch>,
+    /// Only the coordinator has the writes, for replicas that did not prepare, and knows the epoch.
+    prepare: Option<(Arc<Prepare>, Epoch)>,
     call: Option<Call>,
 }
 
 impl Part {
-    pub fn prepared(scope: KeyRange, writes: Vec<Row>, epoch: Epoch) -> Self {
-        Self { scope, writes: Some(writes), prepared_in: Some(epoch), call: None }
+    pub(super) fn of(held: &Held) -> Self {
+        Self {
+            scope: held.prepare.share.scope.clone(),
+            prepare: Some((held.prepare.clone(), held.view.epoch)),
+            call: None,
+        }
     }
 
-    fn recovered(scope: KeyRange) -> Self {
-        Self { scope, writes: None, prepared_in: None, call: None }
+    fn has_changed_view(&self) -> bool {
+        self.prepare
+            .as_ref()
+            .zip(self.call.as_ref())
+            .is_some_and(|((_, epoch), call)| *epoch < call.view().epoch)
     }
 }
 
@@ -54,79 +61,97 @@ impl Finisher {
         Self { id, stage: Stage::Deciding(Box::new(Recovery::new(id, home.clone()))), home, straddled: false }
     }
 
-    pub fn of_decided(id: TxnId, home: Key, decision: Decision, parts: Vec<Part>) -> Self {
+    pub(super) fn of_decided(id: TxnId, home: Key, decision: Decision, parts: Vec<Part>) -> Self {
         Self { id, home, stage: Stage::Announcing(decision, parts), straddled: false }
     }
 
     pub fn advance(&mut self, cx: &mut Context, local: &mut Local) -> Poll<()> {
         let id = self.id;
-        if let Stage::Deciding(recovery) = &mut self.stage {
-            let (decision, scopes) = match ready!(recovery.advance(cx)) {
-                Recovered::Decided(decision, scopes) => (decision, scopes),
-                Recovered::Closed(decision) => (decision, Vec::new()),
-                Recovered::Forgotten if cx.planted(Bug::ForgottenMeansAborted) => {
-                    (Decision::Abort, Vec::new())
-                }
-                Recovered::Forgotten => {
-                    cx.count(Event::IntentExpired);
-                    local.replica.intents.mark_expired(id);
-                    return Poll::Ready(());
-                }
-            };
-            local.replica.resolve(cx, &mut local.holdings, id, &KeyRange::ALL, decision);
-            self.stage = Stage::Announcing(decision, scopes.into_iter().map(Part::recovered).collect());
-        }
-        let Stage::Announcing(decision, parts) = &mut self.stage else { return Poll::Pending };
-        let decision = *decision;
-
-        let mut unvisited = std::mem::take(parts);
-        while let Some(mut part) = unvisited.pop() {
-            let decide =
-                |scope: &KeyRange, writes| Request::Decide { id, scope: scope.clone(), decision, writes };
-            let Some(call) = &mut part.call else {
-                let Poll::Ready(tiles) = cx.tile(&part.scope) else {
-                    parts.push(part);
-                    continue;
-                };
-                for tile in tiles {
-                    let call = Call::everyone(cx, &tile.view, &tile.range.start, decide(&tile.range, None))
-                        .patient(2 * cx.tuning.commit_patience);
-                    // Nothing is owed for an abort: whoever misses it will ask.
-                    if decision == Decision::Commit {
-                        self.straddled |= part.prepared_in.is_some_and(|epoch| epoch < tile.view.epoch);
-                        let in_tile = |rows: &Vec<Row>| {
-                            rows.iter().filter(|row| tile.range.contains(&row.key)).cloned().collect()
-                        };
-                        let writes = part.writes.as_ref().map(in_tile);
-                        unvisited.push(Part { scope: tile.range, writes, call: Some(call), ..part });
+        let (decision, parts) = match &mut self.stage {
+            Stage::Announcing(decision, parts) => (decision, parts),
+            Stage::Deciding(recovery) => {
+                let (decision, votes) = match ready!(recovery.advance(cx)) {
+                    Recovered::Decided(votes) => (votes.decision(), votes),
+                    Recovered::Closed(decision) => (decision, Default::default()),
+                    Recovered::Forgotten if cx.planted(Bug::ForgottenMeansAborted) => {
+                        (Decision::Abort, Default::default())
                     }
-                }
-                continue;
-            };
-            if call.poll(cx).is_err() {
-                unvisited.push(Part { call: None, ..part });
-                continue;
+                    Recovered::Forgotten => {
+                        cx.count(Event::IntentExpired);
+                        local.replica.intents.mark_expired(id);
+                        return Poll::Ready(());
+                    }
+                };
+                local.replica.resolve(cx, &mut local.holdings, id, &KeyRange::ALL, &decision);
+                let parts =
+                    votes.0.iter().map(|vote| Part { scope: vote.scope.clone(), prepare: None, call: None });
+                self.stage = Stage::Announcing(decision, parts.collect());
+                return self.advance(cx, local);
             }
-            let is_missing = |reply: &Reply| matches!(reply, Reply::Missing);
-            match &part.writes {
-                Some(writes) => call.ask_again(cx, is_missing, || decide(&part.scope, Some(writes.clone()))),
-                None => call.ask_later(is_missing),
-            }
-            if call.answers().count() < call.view().majority() {
-                parts.push(part);
-            }
-        }
-        if !parts.is_empty() {
-            return Poll::Pending;
-        }
+        };
+        ready!(announce(cx, id, decision, parts, &mut self.straddled));
         let managers = ready!(cx.view_of(&self.home));
-        if self.straddled {
-            cx.count(Event::CommitStraddledHandoff);
-        }
-        for manager in managers.peers().chain(managers.arc_of(cx.me.peer.id).is_none().then_some(cx.me.peer))
-        {
-            cx.send(manager, Message::Finished { id, home: self.home.clone(), decision });
+        cx.events.add(Event::CommitStraddledHandoff, self.straddled.into());
+        for manager in managers.peers() {
+            cx.send_unhurried(
+                manager,
+                Message::Finished { id, home: self.home.clone(), decision: decision.clone() },
+            );
         }
         Poll::Ready(())
     }
+}
+
+/// Ready once a majority of every segment has a commit on disk. Nothing is owed for an abort:
+/// whoever misses it will ask.
+fn announce(
+    cx: &mut Context,
+    id: TxnId,
+    decision: &Decision,
+    parts: &mut Vec<Part>,
+    straddled: &mut bool,
+) -> Poll<()> {
+    let decide = |scope: &KeyRange, writes| Request::Decide {
+        id,
+        scope: scope.clone(),
+        decision: Arc::new(decision.within(scope)),
+        writes,
+    };
+    let mut index = 0;
+    while let Some(part) = parts.get_mut(index) {
+        let Some(call) = &mut part.call else {
+            let Poll::Ready(tiles) = cx.tile(&part.scope) else {
+                index += 1;
+                continue;
+            };
+            let prepare = parts.swap_remove(index).prepare;
+            for tile in tiles {
+                let call = Call::everyone(cx, &tile.view, &tile.range.start, decide(&tile.range, None));
+                let call = Some(call.patient(2 * cx.tuning.commit_patience));
+                parts.extend((*decision != Decision::Abort).then(|| Part {
+                    scope: tile.range,
+                    prepare: prepare.clone(),
+                    call,
+                }));
+            }
+            continue;
+        };
+        if call.poll(cx).is_err() {
+            part.call = None;
+            continue;
+        }
+        let is_missing = |reply: &Reply| matches!(reply, Reply::Missing);
+        match &part.prepare {
+            Some((prepare, _)) => call.ask_again(cx, is_missing, || {
+                decide(&part.scope, Some(prepare.share.within(&part.scope).writes))
+            }),
+            None => call.ask_later(is_missing),
+        }
+        if call.answers().count() >= call.view().majority() {
+            *straddled |= parts.swap_remove(index).has_changed_view();
+        } else {
+            index += 1;
+        }
+    }
+    if parts.is_empty() { Poll::Ready(()) } else { Poll::Pending }
 }

@@ -6,48 +6,49 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Decision, Prepare, Promise, Vote, Votes};
+use super::{Decision, Votes};
+use crate::identity::NodeId;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::replica::TxnId;
 use crate::replica::layout::timeline_key;
-use crate::runtime::{Ballot, Caller, Context, SyncTicket};
-use crate::segment::{Epoch, Holding, Holdings};
+use crate::runtime::{Ballot, Context};
+use crate::segment::Holding;
 use crate::store::{Change, Table, decode};
 use crate::time::{Instant, Timestamp};
 
+const FLOOR_KEY: &[u8] = b"floor";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Acceptor {
+    promised: Ballot,
+    accepted: Option<(Ballot, Arc<Votes>)>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Docket {
-    Open { promised: Ballot, accepted: Promise },
+    Open(Acceptor),
     Closed(Decision),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DocketRow {
-    pub id: TxnId,
-    pub home: Key,
-    pub docket: Docket,
+    id: TxnId,
+    home: Key,
+    docket: Docket,
 }
 
 #[derive(Debug)]
 pub(crate) struct OpenDocket {
     pub home: Key,
     pub opened: Instant,
-    /// The coordinator, who learns what is accepted in ballot 0.
-    pub learner: Option<Caller>,
-    promised: Ballot,
-    accepted: Promise,
-    /// The write behind the last report to the learner.
-    reported: SyncTicket,
-}
-
-impl OpenDocket {
-    fn save(&self, cx: &mut Context, id: TxnId) -> SyncTicket {
-        save(cx, id, &self.home, Docket::Open { promised: self.promised, accepted: self.accepted.clone() })
-    }
+    /// Whoever was last seen working on it.
+    pub proposer: Option<NodeId>,
+    acceptor: Acceptor,
 }
 
 fn place(id: TxnId, home: &Key) -> Vec<u8> {
@@ -56,114 +57,84 @@ fn place(id: TxnId, home: &Key) -> Vec<u8> {
     place
 }
 
-fn save(cx: &mut Context, id: TxnId, home: &Key, docket: Docket) -> SyncTicket {
+fn save(cx: &mut Context, id: TxnId, home: &Key, docket: Docket) {
     cx.disk.write(vec![Change::put(
         Table::Dockets,
         place(id, home),
         &DocketRow { id, home: home.clone(), docket },
-    )])
+    )]);
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Manager {
     open: BTreeMap<TxnId, OpenDocket>,
-    /// Dockets with votes that their learner has not been told of, and the epoch of those votes.
-    unreported: BTreeMap<TxnId, Epoch>,
+    /// Ballot 0 is refused for ids at or below this.
+    floor: Timestamp,
 }
 
 impl Manager {
     pub fn load(cx: &Context) -> Self {
-        let mut manager = Self::default();
+        let mut manager =
+            Self { floor: cx.disk.load(Table::Meta, FLOOR_KEY).unwrap_or_default(), ..Self::default() };
         cx.disk.store().scan(Table::Dockets, &[], None, Direction::Ascending, &mut |_, record| {
-            if let DocketRow { id, home, docket: Docket::Open { promised, accepted } } = decode(record) {
-                let reported = SyncTicket::default();
-                manager.open.insert(
-                    id,
-                    OpenDocket { home, opened: cx.now, learner: None, promised, accepted, reported },
-                );
+            if let DocketRow { id, home, docket: Docket::Open(acceptor) } = decode(record) {
+                manager.open.insert(id, OpenDocket { home, opened: cx.now, proposer: None, acceptor });
             }
             ControlFlow::Continue(())
         });
         manager
     }
 
-    /// Oldest timestamp first.
+    /// Oldest first.
     pub fn open_dockets(&self) -> impl ExactSizeIterator<Item = (TxnId, &OpenDocket)> {
         self.open.iter().map(|(&id, docket)| (id, docket))
     }
 
-    /// The highest timestamp at or below which no docket in `range` is open.
+    pub fn floor(&self) -> Timestamp {
+        self.floor
+    }
+
+    pub fn raise_floor(&mut self, cx: &mut Context, floor: Timestamp) {
+        if floor > self.floor {
+            self.floor = floor;
+            cx.disk.write(vec![Change::put(Table::Meta, FLOOR_KEY, &floor)]);
+        }
+    }
+
+    /// At or below this, no docket in `range` is open, and ballot 0 will open none.
     pub fn settled(&self, range: &KeyRange) -> Timestamp {
         let oldest = self.open_dockets().find(|(_, docket)| range.contains(&docket.home));
-        oldest.map_or(Timestamp::MAX, |(id, _)| id.at.previous())
+        oldest.map_or(Timestamp::MAX, |(id, _)| id.at.previous()).min(self.floor)
     }
 
-    /// Logs what the transaction touches, ahead of this node's own vote as a participant.
-    pub fn on_prepare(&mut self, cx: &mut Context, holding: &mut Holding, prepare: &Prepare) {
-        if let Ok(docket) = self.docket(cx, holding, prepare.id, &prepare.home.key) {
-            docket.learner = Some(prepare.learner);
-            docket.accepted.scopes.clone_from(&prepare.scopes);
-            docket.save(cx, prepare.id);
-        }
-    }
-
-    pub fn on_vote(&mut self, cx: &mut Context, holding: &mut Holding, vote: &Vote) {
-        let majority = holding.view.majority();
-        match self.docket(cx, holding, vote.id, &vote.home.key) {
-            Ok(docket) if docket.promised == Ballot::default() => {
-                docket.learner = Some(vote.learner);
-                // Until the votes could add up to a commit, nobody needs to hear of them.
-                if docket.accepted.votes.add(vote)
-                    && docket.accepted.votes.decision(majority) == Decision::Commit
-                {
-                    self.unreported.insert(vote.id, vote.home.epoch);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// Logs new votes and reports them. One report a sync is enough for each docket.
-    pub fn report_votes(&mut self, cx: &mut Context, holdings: &Holdings) {
-        self.unreported.retain(|&id, &mut epoch| {
-            let Some(docket) = self.open.get_mut(&id) else { return false };
-            if !cx.disk.is_synced(docket.reported) {
-                return true;
-            }
-            // After a seal it is too late: a newcomer may have read the docket without these votes.
-            if let Some(learner) = docket.learner.filter(|_| docket.promised == Ballot::default())
-                && holdings.epoch_at(&docket.home) == epoch
-            {
-                docket.reported = docket.save(cx, id);
-                cx.reply_synced(learner, Reply::Accepted(docket.accepted.votes.clone()));
-            }
-            false
-        });
-    }
-
-    /// Phase 1 of a recovery, or with `votes` phase 2.
+    /// Phase 1, or with `votes` phase 2.
     pub fn on_ballot(
         &mut self,
         cx: &mut Context,
         holding: &mut Holding,
         (id, home): (TxnId, &Key),
-        ballot: Ballot,
-        votes: Option<Votes>,
+        (proposer, ballot): (NodeId, Ballot),
+        votes: Option<Arc<Votes>>,
     ) -> Reply {
+        if ballot == Ballot::default() && id.at <= self.floor {
+            return Reply::Outbid(ballot);
+        }
         let docket = match self.docket(cx, holding, id, home) {
-            Ok(docket) if docket.promised > ballot => return Reply::Outbid(docket.promised),
+            Ok(docket) if docket.acceptor.promised > ballot => {
+                return Reply::Outbid(docket.acceptor.promised);
+            }
             Ok(docket) => docket,
             Err(reply) => return reply,
         };
-        docket.promised = ballot;
+        (docket.acceptor.promised, docket.proposer) = (ballot, Some(proposer));
         let reply = match votes {
-            None => Reply::Promised(docket.accepted.clone()),
+            None => Reply::Promised(docket.acceptor.accepted.clone()),
             Some(votes) => {
-                (docket.accepted.ballot, docket.accepted.votes) = (ballot, votes);
+                docket.acceptor.accepted = Some((ballot, votes));
                 Reply::AcceptedVotes
             }
         };
-        docket.save(cx, id);
+        save(cx, id, home, Docket::Open(docket.acceptor.clone()));
         reply
     }
 
@@ -182,15 +153,25 @@ impl Manager {
         }
     }
 
-    /// Takes over another manager's docket: the higher promise, and whatever it has accepted.
-    pub fn inherit(&mut self, cx: &mut Context, holding: &mut Holding, row: DocketRow) {
-        match row.docket {
-            Docket::Closed(decision) => self.close(cx, holding, row.id, &row.home, decision),
-            Docket::Open { promised, accepted } => {
-                if let Ok(docket) = self.docket(cx, holding, row.id, &row.home) {
-                    docket.promised = docket.promised.max(promised);
-                    docket.accepted.absorb(&accepted);
-                    docket.save(cx, row.id);
+    /// Takes over another manager's docket: the higher promise, and the later of what each has accepted.
+    pub fn inherit(
+        &mut self,
+        cx: &mut Context,
+        holding: &mut Holding,
+        DocketRow { id, home, docket }: DocketRow,
+    ) {
+        match docket {
+            Docket::Closed(decision) => self.close(cx, holding, id, &home, decision),
+            Docket::Open(theirs) => {
+                if let Ok(OpenDocket { acceptor: ours, .. }) = self.docket(cx, holding, id, &home) {
+                    ours.promised = ours.promised.max(theirs.promised);
+                    ours.accepted = ours
+                        .accepted
+                        .take()
+                        .into_iter()
+                        .chain(theirs.accepted)
+                        .max_by_key(|(ballot, _)| *ballot);
+                    save(cx, id, &home, Docket::Open(ours.clone()));
                 }
             }
         }
@@ -219,13 +200,12 @@ impl Manager {
             return Err(Reply::Closed(decision));
         }
         holding.latest = holding.latest.max(id.at);
-        Ok(self.open.entry(id).or_insert_with(|| OpenDocket {
+        let blank = || OpenDocket {
             home: home.clone(),
             opened: cx.now,
-            learner: None,
-            promised: Ballot::default(),
-            accepted: Promise::default(),
-            reported: SyncTicket::default(),
-        }))
+            proposer: None,
+            acceptor: Acceptor::default(),
+        };
+        Ok(self.open.entry(id).or_insert_with(blank))
     }
 }

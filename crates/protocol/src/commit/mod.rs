@@ -1,139 +1,103 @@
-//! Paxos Commit (Gray and Lamport, 2006), with direct votes.
+//! Paxos Commit (Gray and Lamport, 2006), with relayed votes.
 //!
-//! Every replica of every touched segment is a participant, with a Paxos instance of its own whose
-//! ballot 0 only it may use. The acceptors are the managers: the replicas of one touched segment,
-//! the home. A transaction commits exactly if, in each segment, the instances of a majority choose
-//! Prepared. The coordinator only starts it and learns the outcome; anyone can finish it.
+//! Every touched segment is a participant with a Paxos instance of its own. It votes Prepared when a
+//! majority of its replicas has locked and logged its share, and the coordinator, who alone may use
+//! ballot 0, carries the votes to the acceptors. Those are the managers: the replicas of one touched
+//! segment, the home. The outcome and the timestamp follow from the chosen values, so anyone can
+//! finish a transaction with a higher ballot.
 
 mod coordinator;
 mod finisher;
+mod locking;
 mod manager;
 mod recovery;
 
 pub(crate) use coordinator::{Commit, Failure};
-pub(crate) use finisher::{Finisher, Part};
+pub(crate) use finisher::Finisher;
+pub(crate) use locking::{Locked, Locking, Thwarted};
 pub(crate) use manager::{DocketRow, Manager};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Peer;
-use crate::keys::KeyRange;
-use crate::replica::{Share, TxnId};
-use crate::runtime::{Ballot, Caller};
-use crate::segment::SegmentRef;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Decision {
-    Commit,
-    Abort,
-}
+use crate::keys::{Key, KeyRange};
+use crate::replica::{Row, Share, Stamper, TxnId, Version, Write};
+use crate::segment::View;
+use crate::time::Timestamp;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepare {
     pub id: TxnId,
+    pub home: Key,
     pub share: Share,
-    /// Which of how many shares this is.
-    pub index: u16,
-    pub shares: u16,
-    pub home: SegmentRef,
-    pub managers: Vec<Peer>,
-    pub learner: Caller,
-    /// Every share's scope, so that a manager can finish the transaction. Sent to the home only.
-    pub scopes: Vec<KeyRange>,
+    /// Nothing was read beforehand, so the reply is to say what is there.
+    pub is_blind: bool,
+    /// A promise to ask this view for a stamp once every lock is held.
+    pub stamper: Stamper,
 }
 
 impl Prepare {
-    pub fn vote(&self, arc: usize) -> Vote {
-        let Prepare { id, index, shares, learner, .. } = *self;
-        Vote { id, index, shares, arc: arc as u8, home: self.home.clone(), learner }
+    pub fn stamps_in(&self, view: &View) -> bool {
+        self.stamper.as_ref().is_some_and(|stamper| *stamper == view.name())
     }
 }
 
-/// Phase 2a of ballot 0: the replica on `arc` has prepared share `index`.
+/// What a written key inherits from its previous version. A key without one is being created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    pub key: Key,
+    pub created: Timestamp,
+    pub generation: u64,
+}
+
+/// The value Prepared, in one participant's instance.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Vote {
-    pub id: TxnId,
-    index: u16,
-    shares: u16,
-    arc: u8,
-    pub home: SegmentRef,
-    pub learner: Caller,
+    pub scope: KeyRange,
+    /// Above every timestamp at which a majority of the segment had been read or written.
+    pub at: Timestamp,
+    /// In key order.
+    pub lineages: Vec<Lineage>,
 }
 
-/// A set of a transaction's instances, those whose value is Prepared: a byte for each share, a bit
-/// for each arc. As the value of a higher ballot, it says Aborted for every other instance.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Votes(Vec<u8>);
+/// The values of all of a transaction's instances, in key order. The coordinator proposes them
+/// together, so either all are Prepared or, with no votes at all, every one is Aborted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Votes(Vec<Vote>);
 
 impl Votes {
-    /// Returns whether the vote is new.
-    fn add(&mut self, vote: &Vote) -> bool {
-        self.0.resize(self.0.len().max(vote.shares.into()), 0);
-        let bit = 1u8.checked_shl(vote.arc.into()).unwrap_or(0);
-        let Some(arcs) = self.0.get_mut(usize::from(vote.index)) else { return false };
-        std::mem::replace(arcs, *arcs | bit) & bit == 0
+    pub fn timestamp(&self) -> Option<Timestamp> {
+        self.0.iter().map(|vote| vote.at).max()
     }
 
-    fn join(&mut self, other: &Votes) {
-        self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    fn decision(&self) -> Decision {
+        let lineages = self.0.iter().flat_map(|vote| &vote.lineages).cloned().collect();
+        self.timestamp().map_or(Decision::Abort, |at| Decision::Commit { at, lineages })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Decision {
+    Commit { at: Timestamp, lineages: Vec<Lineage> },
+    Abort,
+}
+
+impl Decision {
+    /// As much of the decision as `range` needs.
+    fn within(&self, range: &KeyRange) -> Decision {
+        let Decision::Commit { at, lineages } = self else { return Decision::Abort };
+        let lineages = lineages.iter().filter(|lineage| range.contains(&lineage.key)).cloned().collect();
+        Decision::Commit { at: *at, lineages }
     }
 
-    /// The instances that are in at least `majority` of the reports.
-    fn chosen<'a>(reports: impl Iterator<Item = &'a Votes> + Clone, majority: usize) -> Votes {
-        let is_chosen = |share: usize, bit: u8| {
-            reports.clone().filter(|report| report.0.get(share).is_some_and(|arcs| arcs & bit != 0)).count()
-                >= majority
+    /// The version that a write becomes, if it commits.
+    pub fn row(&self, Write { key, value }: &Write) -> Option<Row> {
+        let Decision::Commit { at, lineages } = self else { return None };
+        let version = match (value, lineages.binary_search_by(|lineage| lineage.key.cmp(key))) {
+            (None, _) => Version::tombstone(*at),
+            (Some(_), Ok(index)) => {
+                Version { at: *at, created: lineages[index].created, generation: lineages[index].generation }
+            }
+            (Some(_), Err(_)) => Version { at: *at, created: *at, generation: 1 },
         };
-        let shares = reports.clone().map(|report| report.0.len()).max().unwrap_or(0);
-        Votes(
-            (0..shares)
-                .map(|share| (0..8).map(|arc| 1 << arc).filter(|&bit| is_chosen(share, bit)).sum())
-                .collect(),
-        )
-    }
-
-    fn decision(&self, majority: usize) -> Decision {
-        let prepared = !self.0.is_empty() && self.0.iter().all(|arcs| arcs.count_ones() as usize >= majority);
-        if prepared { Decision::Commit } else { Decision::Abort }
-    }
-}
-
-/// Phase 1b, for all of a transaction's instances at once.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Promise {
-    /// The ballot in which `votes` were accepted.
-    ballot: Ballot,
-    votes: Votes,
-    scopes: Vec<KeyRange>,
-}
-
-impl Promise {
-    /// Keeps, for each instance, what was accepted in the highest ballot.
-    fn absorb(&mut self, other: &Promise) {
-        if other.ballot > self.ballot {
-            (self.ballot, self.votes) = (other.ballot, other.votes.clone());
-        } else if other.ballot == self.ballot {
-            self.votes.join(&other.votes);
-        }
-        if self.scopes.is_empty() {
-            self.scopes.clone_from(&other.scopes);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_instance_needs_its_own_majority_of_managers() {
-        let decide = |reports: &[u8]| {
-            let reports: Vec<Votes> = reports.iter().map(|&arcs| Votes(vec![0b111, arcs])).collect();
-            Votes::chosen(reports.iter(), 3).decision(3)
-        };
-        assert_eq!(decide(&[0b00111, 0b00111, 0b00111]), Decision::Commit);
-        assert_eq!(decide(&[0b00111, 0b00111]), Decision::Abort);
-        assert_eq!(decide(&[0b00111, 0b11100, 0b10101]), Decision::Abort);
-        assert_eq!(decide(&[0b00111, 0b00011, 0b00110, 0b00101, 0b11000]), Decision::Commit);
+        Some(Row { key: key.clone(), version, value: value.clone().unwrap_or_default() })
     }
 }

@@ -1,12 +1,13 @@
 //! Decides a transaction with a higher ballot, in all its instances at once.
 //! Anyone may do so at any time: it can only confirm a commit, or abort what had not committed.
 
+use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::{Decision, Promise, Votes};
+use super::{Decision, Votes};
 use crate::events::Event;
-use crate::keys::{Key, KeyRange};
+use crate::keys::Key;
 use crate::message::{Reply, Request};
 use crate::replica::TxnId;
 use crate::runtime::{Ballot, Call, Context};
@@ -14,8 +15,7 @@ use crate::time::Instant;
 
 #[derive(Debug)]
 pub(super) enum Recovered {
-    /// The scopes are known for every commit, but may be missing for an abort.
-    Decided(Decision, Vec<KeyRange>),
+    Decided(Arc<Votes>),
     /// Someone else has already seen it through.
     Closed(Decision),
     /// It either never committed, or was applied by a majority of every segment long ago.
@@ -26,7 +26,7 @@ pub(super) enum Recovered {
 enum Phase {
     Idle { until: Instant },
     Promise(Call, Ballot),
-    Accept(Call, Votes, Vec<KeyRange>),
+    Accept(Call, Arc<Votes>),
 }
 
 #[derive(Debug)]
@@ -67,13 +67,15 @@ impl Recovery {
             };
             let polled = call.poll_majority(cx);
             let view = call.view().clone();
-            let (mut found, mut rival) = (Promise::default(), None);
+            let (mut found, mut rival) = (None, None);
             for reply in call.replies() {
                 match reply {
-                    Reply::Closed(decision) => return Poll::Ready(Recovered::Closed(*decision)),
+                    Reply::Closed(decision) => return Poll::Ready(Recovered::Closed(decision.clone())),
                     Reply::Forgotten => return Poll::Ready(Recovered::Forgotten),
                     Reply::Outbid(ballot) => rival = rival.max(Some(*ballot)),
-                    Reply::Promised(promise) => found.absorb(promise),
+                    Reply::Promised(accepted) => {
+                        found = found.into_iter().chain(accepted.clone()).max_by_key(|(ballot, _)| *ballot)
+                    }
                     _ => {}
                 }
             }
@@ -83,21 +85,14 @@ impl Recovery {
             }
             let superseded = ready!(polled).is_err();
             match std::mem::replace(&mut self.phase, Phase::Idle { until: cx.now }) {
-                // Some promised before the prepare reached them. By now a majority has logged its scopes.
-                Phase::Promise(..)
-                    if found.scopes.is_empty()
-                        && found.votes.decision(view.majority()) == Decision::Commit => {}
                 Phase::Promise(_, ballot) if !superseded => {
-                    let request = Request::AcceptVotes { id: self.id, ballot, votes: found.votes.clone() };
-                    self.phase = Phase::Accept(
-                        Call::everyone(cx, &view, &self.home, request),
-                        found.votes,
-                        found.scopes,
-                    );
+                    let votes = found.map(|(_, votes)| votes).unwrap_or_default();
+                    let request = Request::AcceptVotes { id: self.id, ballot, votes: votes.clone() };
+                    self.phase = Phase::Accept(Call::everyone(cx, &view, &self.home, request), votes);
                 }
-                Phase::Accept(_, votes, scopes) if !superseded => {
+                Phase::Accept(_, votes) if !superseded => {
                     cx.count(Event::CommitRecovered);
-                    return Poll::Ready(Recovered::Decided(votes.decision(view.majority()), scopes));
+                    return Poll::Ready(Recovered::Decided(votes));
                 }
                 _ => {}
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Node;
 use super::tasks::Task;
 use crate::client::SharedSnapshots;
-use crate::commit::{Decision, Prepare, Vote};
+use crate::commit::Decision;
 use crate::events::Event;
 use crate::identity::Sender;
 use crate::keys::KeyRange;
@@ -28,7 +28,6 @@ impl Node {
                 }
                 self.run(call.task, Some((call, from, reply)));
             }
-            Message::Vote(vote) => on_vote(cx, local, &vote),
             Message::Finished { id, home, decision } => {
                 if let Some(holding) =
                     local.holdings.get_mut(&home).filter(|holding| holding.contents != Contents::Nothing)
@@ -99,15 +98,15 @@ impl Node {
         match &request {
             // A decision is true in every epoch. Only the confirmation must come from this one.
             Request::Decide { id, scope, decision, writes } => {
-                has_applied = replica.resolve(cx, holdings, *id, scope, *decision) || writes.is_some();
-                if *decision == Decision::Abort {
+                has_applied = replica.resolve(cx, holdings, *id, scope, decision) || writes.is_some();
+                if **decision == Decision::Abort {
                     return;
                 }
-                replica.apply_committed(cx, holdings, writes.as_deref().unwrap_or_default());
+                replica.apply_writes(cx, holdings, writes.as_deref().unwrap_or_default(), decision, &None);
             }
-            Request::Settle { id, at, .. } => {
-                replica.open_fence(*id, *at);
-                vote_on_freed(cx, &mut self.local);
+            Request::Settle { id, up_to, .. } => {
+                replica.open_fence(*id, *up_to);
+                lock_for_freed(cx, &mut self.local);
             }
             _ => {}
         }
@@ -117,46 +116,56 @@ impl Node {
             Err(reply) => return cx.reply(caller, reply),
         };
         let promise = match request {
+            Request::Read { .. } | Request::Prepare(_) if cx.pressure.is_hopeless() => {
+                return cx.reply(caller, Reply::NotServing);
+            }
             Request::Read { query, since, with_values } => {
                 return replica.on_read(cx, holding, caller, query, since, with_values);
+            }
+            Request::Mark { at } => {
+                replica.mark(cx, at);
+                return cx.reply(caller, Reply::Marked { highest_accepted: replica.highest_accepted });
             }
             Request::Establish { ranges } => return self.enlist(caller, segment, ranges),
             Request::Fence { id, ranges, patience } => {
                 let reply = replica.on_fence(cx, holding, id, ranges, patience);
                 return cx.reply(caller, reply);
             }
-            Request::Settle { ranges, at, .. } => return replica.settle(cx, holding, caller, &ranges, at),
-            Request::Release { id } => {
-                cx.reply(caller, replica.on_release(id));
-                return vote_on_freed(cx, &mut self.local);
+            Request::Settle { ranges, up_to, .. } => {
+                return replica.settle(cx, holding, caller, &ranges, up_to);
+            }
+            Request::Release { id, at } => {
+                replica.on_release(cx, caller, id, at);
+                return lock_for_freed(cx, &mut self.local);
             }
 
-            Request::Prepare(prepare) => {
-                if replica.receive_prepare(cx, holding, caller, &prepare) {
-                    vote_on(cx, &mut self.local, caller, segment, prepare);
-                }
-                return;
+            Request::Prepare(prepare) => return replica.on_prepare(cx, holding, caller, prepare),
+            Request::Stamp { id } => {
+                let reply = replica.on_stamp(cx, id, &segment.key);
+                return cx.reply(caller, reply);
             }
-            Request::Decide { id, .. } if has_applied || id.at <= holding.progress.level => {
-                return cx.send_synced_soon(
-                    caller.peer,
-                    Message::Reply { call: caller.call, reply: Reply::Applied },
-                );
-            }
-            Request::Decide { id, .. } => {
-                holding.latest = holding.latest.max(id.at);
-                return cx.reply(caller, Reply::Missing);
+            Request::Decide { decision, .. } => {
+                let Decision::Commit { at, .. } = *decision else { return };
+                holding.latest = holding.latest.max(at);
+                return match has_applied || at <= holding.progress.level {
+                    true => cx.send_synced_soon(
+                        caller.peer,
+                        Message::Reply { call: caller.call, reply: Reply::Applied },
+                    ),
+                    false => cx.reply(caller, Reply::Missing),
+                };
             }
             Request::PromiseVotes { id, ballot } => {
-                manager.on_ballot(cx, holding, (id, &segment.key), ballot, None)
+                manager.on_ballot(cx, holding, (id, &segment.key), (caller.peer.id, ballot), None)
             }
             Request::AcceptVotes { id, ballot, votes } => {
-                manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes))
+                replica.note_accepted(cx, votes.timestamp().unwrap_or_default());
+                manager.on_ballot(cx, holding, (id, &segment.key), (caller.peer.id, ballot), Some(votes))
             }
 
             Request::PromiseView { ballot } => upkeep::on_ballot(cx, holding, ballot, None),
             Request::AcceptView { ballot, next } => upkeep::on_ballot(cx, holding, ballot, Some(next)),
-            Request::Survey => upkeep::on_survey(cx, holding, replica),
+            Request::Survey => upkeep::on_survey(cx, holding, replica, manager),
             Request::Ledger(cursor) => {
                 let reply = upkeep::on_ledger(cx, holding, replica, &cursor);
                 return cx.reply(caller, reply);
@@ -182,28 +191,15 @@ impl Node {
     }
 }
 
-pub(super) fn vote_on_freed(cx: &mut Context, local: &mut Local) {
-    for deferred in local.replica.take_freed() {
-        vote_on(cx, local, deferred.caller, &deferred.segment, deferred.prepare);
-    }
-}
-
-fn vote_on(cx: &mut Context, local: &mut Local, caller: Caller, segment: &SegmentRef, prepare: Arc<Prepare>) {
-    match local.holdings.admit(cx, segment, true) {
-        Ok(holding) => {
-            if !prepare.scopes.is_empty() && prepare.id.at > local.replica.floor() {
-                local.manager.on_prepare(cx, holding, &prepare);
-            }
-            local.replica.vote(cx, holding, caller, prepare);
+/// Serves the prepares that no fence holds back any more.
+pub(super) fn lock_for_freed(cx: &mut Context, Local { holdings, replica, .. }: &mut Local) {
+    let freed = replica.take_freed();
+    let ids: Vec<_> = freed.iter().map(|deferred| deferred.prepare.id).collect();
+    for deferred in freed {
+        match holdings.admit(cx, &deferred.segment, true) {
+            Ok(holding) => replica.lock(cx, holding, deferred.caller, deferred.prepare),
+            Err(reply) => cx.reply(deferred.caller, reply),
         }
-        Err(reply) => cx.reply(caller, reply),
     }
-}
-
-fn on_vote(cx: &mut Context, local: &mut Local, vote: &Vote) {
-    match local.holdings.admit(cx, &vote.home, true) {
-        Ok(holding) if vote.id.at > local.replica.floor() => local.manager.on_vote(cx, holding, vote),
-        Err(moved @ Reply::Moved(_)) => cx.reply(vote.learner, moved),
-        _ => {}
-    }
+    ids.into_iter().for_each(|id| replica.stop_waiting_for(cx, holdings, id));
 }

@@ -75,6 +75,7 @@ impl Node {
             rng,
             clock: Clock::new(now, wall),
             outbox: Outbox::new(identity.id),
+            pressure: Default::default(),
             detector: Default::default(),
             directory: Default::default(),
             events: Events::default(),
@@ -82,7 +83,7 @@ impl Node {
             serial: 0,
             disk,
         };
-        let local = Local::load(&cx);
+        let local = Local::load(&mut cx);
         for holding in local.holdings.iter() {
             cx.directory.learn(&holding.view);
         }
@@ -120,12 +121,13 @@ impl Node {
 
     pub fn receive(&mut self, now: Instant, packet: Packet) {
         self.cx.now = now;
+        self.cx.pressure.note_input(now);
         if packet.clock.0 < Timestamp::MAX.0 / 2
             && self.cx.disk.is_synced(self.started)
             && self.is_welcome(&packet)
         {
             self.cx.clock.hear(now, packet.clock);
-            self.cx.detector.note_packet(now, packet.from, packet.clock);
+            self.cx.detector.note_packet(now, packet.from, packet.clock, packet.shed);
             self.upkeep.lost.remove(&packet.from.peer.id);
             for message in packet.messages {
                 self.dispatch(packet.from, message);
@@ -135,6 +137,7 @@ impl Node {
 
     pub fn submit(&mut self, now: Instant, request: RequestId, transaction: Transaction, timeout: Duration) {
         self.cx.now = now;
+        self.cx.pressure.note_input(now);
         if self.requests >= self.cx.tuning.max_requests {
             self.answer(request, Err(Refusal::Overloaded));
         } else if self.farewell_beats > 0 {
@@ -142,6 +145,7 @@ impl Node {
         } else {
             self.requests += 1;
             self.tasks.spawn(Task::Operation(Box::new(Operation::new(request, transaction, now + timeout))));
+            self.run_until_idle();
         }
     }
 
@@ -170,6 +174,7 @@ impl Node {
     /// Runs whatever is due, and appends what the driver must do.
     pub fn take_outputs(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         self.cx.now = now;
+        self.cx.pressure.end_turn(now);
         if self.next_beat <= now {
             self.beat();
         }
@@ -191,15 +196,20 @@ impl Node {
             from: cx.me,
             to: None,
             clock: cx.timestamp(),
+            shed: cx.pressure.shed(),
             messages: Vec::new(),
         };
-        cx.outbox.flush(&blank, outputs);
+        cx.outbox.flush(now, &blank, outputs);
         outputs.append(&mut self.answers);
         outputs.extend(self.stop.take().map(Output::Stop));
     }
 
     pub fn next_wake(&self) -> Instant {
-        let own = self.next_beat.min(self.next_watch).min(self.cx.disk.sync_due());
+        let own = self
+            .next_beat
+            .min(self.next_watch)
+            .min(self.cx.disk.sync_due())
+            .min(self.cx.outbox.unhurried_due);
         own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())
     }
 
@@ -271,16 +281,13 @@ impl Node {
     /// Delivers the node's messages to itself and runs its tasks, until neither is left.
     fn run_until_idle(&mut self) {
         loop {
-            dispatch::vote_on_freed(&mut self.cx, &mut self.local);
+            dispatch::lock_for_freed(&mut self.cx, &mut self.local);
             if let Some(message) = self.cx.outbox.next_loopback() {
                 self.dispatch(self.cx.me, message);
             } else if let Some(task) = self.tasks.next_runnable(self.cx.now) {
                 self.run(task, None);
             } else {
-                self.local.manager.report_votes(&mut self.cx, &self.local.holdings);
-                if !self.cx.outbox.has_loopback() {
-                    return;
-                }
+                return;
             }
         }
     }
@@ -322,7 +329,11 @@ impl Node {
     }
 
     fn answer(&mut self, request: RequestId, result: Result<Answer, Refusal>) {
-        self.cx.count(if result.is_ok() { Event::RequestAnswered } else { Event::RequestRefused });
+        self.cx.count(match result {
+            Ok(_) => Event::RequestAnswered,
+            Err(Refusal::Overloaded) => Event::RequestShed,
+            Err(_) => Event::RequestRefused,
+        });
         self.answers.push(Output::Answer { request, result });
     }
 }

@@ -3,6 +3,7 @@
 use super::Node;
 use crate::commit::Finisher;
 use crate::identity::NodeId;
+use crate::keys::Key;
 use crate::time::Instant;
 
 /// A coordinator that is still talking gets this many times the patience: it may only be busy.
@@ -21,23 +22,31 @@ impl Node {
             return;
         }
         self.next_watch = cx.now + patience / 8 + cx.jitter(patience / 4);
-        // Managers go first, one after another, and then participants: rivals only slow each other.
+        // Managers who hold locks go first, one after another: rivals only slow each other. A docket
+        // alone keeps nobody waiting.
+        let replicas = self.identity.charter.map_or(0, |charter| charter.replicas.into());
+        let turn_at = |home: &Key| {
+            let serving = local.holdings.get(home).filter(|holding| holding.is_serving(cx.me));
+            serving.and_then(|holding| holding.view.arc_of(cx.me.peer.id))
+        };
         let is_overdue = |since: Instant, coordinator: Option<NodeId>, turn: usize| {
             let is_heard = |node| node == cx.me.peer.id || cx.detector.heard_within(cx.now, node, patience);
             let leeway = if coordinator.is_some_and(is_heard) { LEEWAY_WHILE_HEARD } else { 1 };
             cx.now - since > patience * leeway + patience / 4 * turn as u32
         };
         let dockets = local.manager.open_dockets().filter(|(_, docket)| {
-            let serving = local.holdings.get(&docket.home).filter(|holding| holding.is_serving(cx.me));
-            let turn = serving.and_then(|holding| holding.view.arc_of(cx.me.peer.id));
-            turn.is_some_and(|turn| {
-                is_overdue(docket.opened, docket.learner.map(|learner| learner.peer.id), turn)
-            })
+            cx.now - docket.opened > patience
+                && turn_at(&docket.home)
+                    .is_some_and(|turn| is_overdue(docket.opened, docket.proposer, replicas + turn))
         });
-        let after_managers = self.identity.charter.map_or(0, |charter| charter.replicas.into());
-        let intents = local.replica.intents.iter();
-        let intents = intents.filter(|intent| {
-            !intent.expired && is_overdue(intent.arrived, Some(intent.coordinator), after_managers)
+        let intents = local.replica.intents.iter().filter(|intent| {
+            cx.now - intent.arrived > patience
+                && !intent.expired
+                && is_overdue(
+                    intent.arrived,
+                    Some(intent.coordinator),
+                    turn_at(&intent.home).unwrap_or(replicas),
+                )
         });
         let overdue = dockets
             .map(|(id, docket)| (id, &docket.home))

@@ -1,15 +1,15 @@
 //! A fence holds new writers back from a busy range, so that a reader can catch it at rest.
 //!
 //! A replica may drop a fence at any time. It then cannot show the fence's token when asked, and
-//! the reader starts again. Fences cannot deadlock: once a fence knows its timestamp it lets lower
-//! ones through, and waits only for those.
+//! the reader starts again. Fences cannot deadlock: once a fence knows the youngest
+//! writer that was pending, it lets that one and all older ones through, and waits only for those.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::read::Owed;
+use super::read::{Owed, ids};
 use super::{Replica, TxnId};
 use crate::commit::Prepare;
 use crate::config::Bug;
@@ -21,6 +21,7 @@ use crate::segment::{Holding, SegmentRef};
 use crate::time::{Instant, Timestamp};
 
 const MAX_FENCES: usize = 256;
+const MAX_DEFERRED: usize = 4096;
 const MAX_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Drawn by the reader for each attempt and segment.
@@ -63,7 +64,10 @@ impl Fences {
         let in_the_way = self.standing.iter().filter(|fence| prepare.share.writes_in(&fence.ranges));
         let behind: Vec<FenceToken> = in_the_way.map(|fence| fence.token).collect();
         let must_wait = !behind.is_empty();
-        if must_wait {
+        if must_wait
+            && self.deferred.len() < MAX_DEFERRED
+            && self.deferred.iter().all(|waiting| waiting.caller != caller)
+        {
             self.deferred.push(Deferred {
                 caller,
                 segment: holding.segment(),
@@ -72,6 +76,10 @@ impl Fences {
             });
         }
         must_wait
+    }
+
+    pub fn is_deferring(&self, id: TxnId) -> bool {
+        self.deferred.iter().any(|waiting| waiting.prepare.id == id)
     }
 
     /// Takes out the deferred prepares of a transaction that has been decided without them.
@@ -105,24 +113,19 @@ impl Replica {
         ranges: Vec<KeyRange>,
         patience: Duration,
     ) -> Reply {
-        let applied = ranges.iter().map(|range| self.written.highest(range));
-        let prepared = ranges.iter().flat_map(|range| self.intents.writers_in(range));
-        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.prepare);
-        let pending = prepared
-            .chain(deferred.filter(|prepare| prepare.share.writes_in(&ranges)).map(|prepare| prepare.id));
-        let pending = pending.map(|writer| writer.at).filter(|_| !cx.planted(Bug::FenceIgnoresPending));
-        let highest = applied.chain(pending).max().unwrap_or_default();
+        let pending = self.pending_in(&ranges).into_iter().filter(|_| !cx.planted(Bug::FenceIgnoresPending));
+        let youngest = pending.map(|writer| writer.at).max().unwrap_or_default();
 
         let standing = &mut self.fences.standing;
         if let Some(fence) = standing.iter().find(|fence| fence.id == id) {
-            return Reply::Fenced { token: fence.token, highest };
+            return Reply::Fenced { token: fence.token, youngest };
         }
         let token = FenceToken(cx.next_serial());
         if standing.len() < MAX_FENCES && !cx.planted(Bug::ReadWithoutFence) {
             let expires = cx.now + patience.min(MAX_PATIENCE);
             standing.push(Fence { id, token, segment: holding.segment(), ranges, expires });
         }
-        Reply::Fenced { token, highest }
+        Reply::Fenced { token, youngest }
     }
 
     /// The first half of settling. The prepares that this frees must be served before the second.
@@ -133,23 +136,34 @@ impl Replica {
         }
     }
 
-    /// Answers once every writer that may commit in `ranges` at or below `at` has been decided.
+    /// Answers once every writer in `ranges` that began no later than `up_to` has been decided.
     pub fn settle(
         &mut self,
         cx: &mut Context,
         holding: &mut Holding,
         caller: Caller,
         ranges: &[KeyRange],
-        at: Timestamp,
+        up_to: Timestamp,
     ) {
-        ranges.iter().for_each(|range| self.mark(cx, range, at));
-        let writers = ranges.iter().flat_map(|range| self.intents.writers_in(range));
-        let awaited = writers.filter(|writer| writer.at <= at).collect();
-        self.answer_when_decided(cx, holding, caller, Owed::Settled { at }, awaited);
+        let mut awaited = self.pending_in(ranges);
+        awaited.retain(|writer| writer.at <= up_to);
+        self.answer_when_decided(cx, holding, caller, Owed::Settled, awaited);
     }
 
-    pub fn on_release(&mut self, id: FenceId) -> Reply {
-        Reply::Released(self.fences.drop_where(|fence| fence.id == id))
+    /// Those who hold locks in `ranges`, and those who may yet take some without asking a new fence.
+    fn pending_in(&self, ranges: &[KeyRange]) -> Vec<TxnId> {
+        let mut pending = ids(ranges.iter().flat_map(|range| self.intents.writers_in(range)));
+        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.prepare);
+        pending.extend(deferred.filter(|prepare| prepare.share.writes_in(ranges)).map(|prepare| prepare.id));
+        pending.sort();
+        pending.dedup();
+        pending
+    }
+
+    pub fn on_release(&mut self, cx: &mut Context, caller: Caller, id: FenceId, at: Timestamp) {
+        self.mark(cx, at);
+        let token = self.fences.drop_where(|fence| fence.id == id);
+        self.reply_marked(cx, caller, at, Reply::Released(token));
     }
 
     pub fn next_fence_expiry(&self) -> Instant {

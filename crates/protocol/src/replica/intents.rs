@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
-use super::Row;
+use super::versions::size_of_row;
+use super::{Row, Stamper};
 use crate::identity::NodeId;
-use crate::keys::{Direction, Key, KeyRange};
+use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::runtime::Context;
 use crate::segment::Epoch;
 use crate::store::{Change, Table, decode};
 use crate::time::{Instant, Timestamp};
 
-/// Names one attempt to commit. It commits at `at` or not at all; a retry takes a new id.
+/// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct TxnId {
     pub at: Timestamp,
@@ -34,18 +35,31 @@ pub(crate) struct Observation {
     pub rows: Vec<Row>,
 }
 
-/// What a transaction read and writes within `scope`. Every key written was also read.
+/// A new value for a key, or with none its deletion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub key: Key,
+    pub value: Option<Value>,
+}
+
+impl Write {
+    pub fn weigh(writes: &[Write]) -> usize {
+        writes.iter().map(|write| size_of_row(&write.key, write.value.as_deref().unwrap_or_default())).sum()
+    }
+}
+
+/// What a transaction reads and writes within `scope`. The writes are in key order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Share {
     pub scope: KeyRange,
     pub reads: Vec<Observation>,
-    pub writes: Vec<Row>,
+    pub writes: Vec<Write>,
 }
 
 impl Share {
     pub fn weight(&self) -> usize {
         let read = |read: &Observation| 2 * read.range.start.len() + Row::weigh(&read.rows);
-        Row::weigh(&self.writes) + self.reads.iter().map(read).sum::<usize>()
+        Write::weigh(&self.writes) + self.reads.iter().map(read).sum::<usize>()
     }
 
     pub fn within(&self, range: &KeyRange) -> Share {
@@ -55,8 +69,13 @@ impl Share {
         Share {
             scope: self.scope.intersect(range),
             reads: self.reads.iter().filter(|read| read.range.overlaps(range)).map(clip).collect(),
-            writes: rows(&self.writes),
+            writes: self.writes.iter().filter(|write| range.contains(&write.key)).cloned().collect(),
         }
+    }
+
+    /// For a share that was not read beforehand: every key that it locks.
+    pub fn blind_keys(&self) -> impl Iterator<Item = &Key> {
+        self.writes.iter().map(|write| &write.key).chain(self.reads.iter().map(|read| &read.range.start))
     }
 
     pub fn writes_in(&self, ranges: &[KeyRange]) -> bool {
@@ -75,6 +94,11 @@ pub(crate) struct Intent {
     /// The epoch in which it was prepared.
     pub epoch: Epoch,
     pub share: Share,
+    #[serde(skip)]
+    pub stamper: Stamper,
+    /// If this replica's word goes into its timestamp, that will be no lower. Zero when unknown.
+    #[serde(skip)]
+    pub earliest: Timestamp,
     #[serde(skip)]
     pub arrived: Instant,
     /// Its managers have forgotten it, so only levelling can tell whether it committed.
@@ -121,24 +145,35 @@ impl Intents {
         self.from((id, Key::new())).take_while(move |intent| intent.id == id)
     }
 
-    pub fn mark_expired(&mut self, id: TxnId) {
-        let pieces = self.intents.range_mut((id, Key::new())..).map(|(_, intent)| intent);
-        pieces.take_while(|intent| intent.id == id).for_each(|intent| intent.expired = true);
+    pub fn of_mut(&mut self, id: TxnId) -> impl Iterator<Item = &mut Intent> {
+        let onward = self.intents.range_mut((id, Key::new())..).map(|(_, intent)| intent);
+        onward.take_while(move |intent| intent.id == id)
     }
 
-    pub fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = TxnId> {
-        holders(&self.write_locks, range)
+    pub fn mark_expired(&mut self, id: TxnId) {
+        self.of_mut(id).for_each(|intent| intent.expired = true);
+    }
+
+    /// The intent behind each write lock in `range`.
+    pub fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Intent> {
+        let onward = self.write_locks.range((range.start.clone(), TxnId::default())..);
+        let locks = onward.take_while(|(key, _)| range.end.is_above(key));
+        locks.filter_map(|(key, id)| self.of(*id).find(|intent| intent.share.scope.contains(key)))
     }
 
     /// Whether `share` conflicts with the locks of a transaction other than `id`.
     pub fn blocks(&self, id: TxnId, share: &Share) -> bool {
-        let is_read = |key: &Key| {
-            let readers = self.key_read_locks.range((key.clone(), TxnId::default())..);
-            readers.take_while(|(locked, _)| locked == key).any(|&(_, reader)| reader != id)
+        let is_in = |locks: &BTreeSet<(Key, TxnId)>, key: &Key| {
+            let onward = locks.range((key.clone(), TxnId::default())..);
+            onward.take_while(|(locked, _)| locked == key).any(|&(_, holder)| holder != id)
+        };
+        let is_locked = |key: &Key| {
+            is_in(&self.write_locks, key)
+                || is_in(&self.key_read_locks, key)
                 || self.range_read_locks.iter().any(|(range, reader)| *reader != id && range.contains(key))
         };
-        share.reads.iter().any(|read| self.writers_in(&read.range).any(|writer| writer != id))
-            || share.writes.iter().any(|row| is_read(&row.key))
+        share.reads.iter().any(|read| self.writers_in(&read.range).any(|writer| writer.id != id))
+            || share.writes.iter().any(|write| is_locked(&write.key))
     }
 
     /// Adds whatever part of the intent is not here yet.
@@ -198,18 +233,18 @@ impl Intents {
     }
 }
 
-fn holders<'a>(locks: &'a BTreeSet<(Key, TxnId)>, range: &'a KeyRange) -> impl Iterator<Item = TxnId> {
-    let onward = locks.range((Bound::Included((range.start.clone(), TxnId::default())), Bound::Unbounded));
-    onward.take_while(|(key, _)| range.end.is_above(key)).map(|&(_, id)| id)
-}
-
 impl Intent {
     pub fn key(&self) -> IntentKey {
         (self.id, self.share.scope.start.clone())
     }
 
     pub fn within(&self, range: &KeyRange) -> Intent {
-        Intent { home: self.home.clone(), share: self.share.within(range), ..*self }
+        Intent {
+            home: self.home.clone(),
+            stamper: self.stamper.clone(),
+            share: self.share.within(range),
+            ..*self
+        }
     }
 
     fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {

@@ -1,9 +1,12 @@
 //! What one node does as a replica: it keeps versions, locks keys, and serves its share of reads.
 //!
-//! Two rules make timestamps agree with the order of conflicting transactions. A prepare is refused
-//! if its reads are out of date or locked, and a write is refused at or below a read's mark.
+//! Timestamps agree with the order of conflicting transactions because the node's clock is a
+//! Lamport clock. Reading or committing at a timestamp marks it, which is to move the clock past it,
+//! and whatever is prepared afterwards proposes a later one.
 
+mod activity;
 mod fences;
+mod heads;
 mod intents;
 pub(crate) mod layout;
 mod prepare;
@@ -11,117 +14,99 @@ mod read;
 pub(crate) mod versions;
 mod watermarks;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use activity::Activity;
+pub(crate) use activity::Stamper;
 use fences::Fences;
 pub(crate) use fences::{FenceId, FenceToken};
+pub(crate) use heads::Heads;
 use intents::Intents;
-pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId};
-pub(crate) use prepare::Objection;
+pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId, Write};
+pub(crate) use prepare::Prepared;
 use read::Parked;
 pub(crate) use read::{Moment, Page, Query, Readout, Slice};
-use serde::{Deserialize, Serialize};
 pub(crate) use versions::{Row, Version};
-use watermarks::Watermarks;
 
 use crate::keys::KeyRange;
-use crate::runtime::{Context, SyncTicket};
+use crate::message::Reply;
+use crate::runtime::{Caller, Context, SyncTicket};
 use crate::segment::{Contents, Holding, Holdings};
 use crate::store::{Change, Table};
 use crate::time::Timestamp;
 
-const LIMITS_KEY: &[u8] = b"limits";
+const CEILING_KEY: &[u8] = b"ceiling";
 /// Marks are not logged one by one. A ceiling above them all is, in steps of this size.
 const CEILING_STEP: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Limits {
-    /// No prepare and no ballot-0 vote is taken at or below this.
-    floor: Timestamp,
-    /// No mark and no version lies above this.
-    ceiling: Timestamp,
-}
 
 #[derive(Debug)]
 pub(crate) struct Replica {
     pub intents: Intents,
-    /// No write may commit at or below these.
-    marks: Watermarks,
-    /// For each applied version, its timestamp or the clock when it was applied, whichever is later.
-    written: Watermarks,
+    pub heads: Heads,
+    activity: Activity,
+    /// The highest commit timestamp that this run has accepted as a manager.
+    pub highest_accepted: Timestamp,
     fences: Fences,
     parked: Vec<Parked>,
-    /// Prepares above the floor that have had their one vote.
-    voted: BTreeSet<(TxnId, u16)>,
-    limits: Limits,
+    ceiling: Timestamp,
     /// The ceiling before the last raise, and the write that raised it.
     former_ceiling: (Timestamp, SyncTicket),
-    /// Stands in for the marks that earlier runs set.
+    /// Stands in for the clock of earlier runs.
     pub ceiling_at_start: Timestamp,
 }
 
 impl Replica {
-    pub fn load(cx: &Context) -> Self {
-        let limits: Limits = cx.disk.load(Table::Meta, LIMITS_KEY).unwrap_or_default();
+    pub fn load(cx: &mut Context) -> Self {
+        let ceiling = cx.disk.load(Table::Meta, CEILING_KEY).unwrap_or_default();
         Self {
             intents: Intents::load(cx),
-            marks: Watermarks::default(),
-            written: Watermarks::default(),
+            heads: Heads::new(cx.rng.u64(..)),
+            activity: Activity::default(),
+            highest_accepted: Timestamp::ZERO,
             fences: Fences::default(),
             parked: Vec::new(),
-            voted: BTreeSet::new(),
-            limits,
+            ceiling,
             former_ceiling: (Timestamp::ZERO, cx.disk.unsynced().unwrap_or_default()),
-            ceiling_at_start: limits.ceiling,
+            ceiling_at_start: ceiling,
         }
     }
 
-    pub fn floor(&self) -> Timestamp {
-        self.limits.floor
-    }
-
-    pub fn raise_floor(&mut self, cx: &mut Context, floor: Timestamp) {
-        if floor > self.limits.floor {
-            self.limits.floor = floor;
-            self.voted = self.voted.split_off(&(TxnId { at: floor.next(), nonce: 0 }, 0));
-            cx.disk.write(vec![Change::put(Table::Meta, LIMITS_KEY, &self.limits)]);
-        }
-    }
-
-    /// The highest timestamp at or below which nothing in `range` is, or ever will be, prepared here.
-    pub fn closed(&self, range: &KeyRange) -> Timestamp {
+    /// No write in `range` that this replica has voted for, or will, commits at or below this
+    /// without having been applied here.
+    pub fn closed(&self, cx: &mut Context, range: &KeyRange) -> Timestamp {
         let oldest = self.intents.iter().find(|intent| intent.share.scope.overlaps(range));
-        oldest.map_or(Timestamp::MAX, |intent| intent.id.at.previous()).min(self.floor())
+        oldest.map_or(Timestamp::MAX, |intent| intent.id.at.previous()).min(cx.timestamp()).min(self.ceiling)
     }
 
-    /// At least as high as every mark and version that this run has put in `range`.
-    pub fn high_water(&self, range: &KeyRange) -> Timestamp {
-        self.marks.highest(range).max(self.written.highest(range))
-    }
-
-    /// Takes over the marks and versions of others, known only by their high water.
-    pub fn inherit_high_water(&mut self, cx: &mut Context, range: &KeyRange, high: Timestamp) {
-        // Catching up with it keeps writers from being refused until the clock gets there by itself.
-        cx.clock.hear(cx.now, high);
-        let high = cx.timestamp();
-        self.mark(cx, range, high);
-        self.written.raise(cx.now, range, high);
+    /// After a merge: nothing is known about when the range was last written, so it was just now.
+    pub fn take_over(&mut self, cx: &mut Context, range: &KeyRange) {
+        let now = cx.timestamp();
+        self.mark(cx, now);
+        self.activity.note_unknown_writes(cx.now, range, now);
     }
 
     /// Stores a committed version, unless the holding's level shows it to be here already or garbage.
-    pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
-        if holding.contents != Contents::Nothing && row.version.at > holding.progress.level {
-            let stamp = row.version.at.max(cx.timestamp());
-            self.written.raise(cx.now, &KeyRange::single(&row.key), stamp);
-            self.restore(cx, holding, row);
+    pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row, stamper: &Stamper) {
+        if holding.contents != Contents::Nothing
+            && row.version.at > holding.progress.level
+            && self.restore(cx, holding, row)
+        {
+            self.activity.note_write(cx.now, &row.key, stamper, cx.timestamp());
         }
     }
 
-    /// Stores a version that is part of a full copy.
-    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
-        self.lift_ceiling(cx, row.version.at);
-        versions::apply(cx, holding, row);
+    /// Stores a version whatever the level. Returns whether it was new.
+    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) -> bool {
+        self.mark(cx, row.version.at);
+        versions::apply(cx, &mut self.heads, holding, row)
+    }
+
+    /// Deletes every version in a holding, together with the record that says so.
+    pub fn clear(&mut self, cx: &mut Context, holding: &Holding) {
+        let mut batch = vec![holding.record()];
+        batch.extend(versions::clear(cx.disk.store(), &holding.range));
+        cx.disk.write(batch);
+        self.heads.forget_all();
     }
 
     /// Lets go of intents in `range` without applying them.
@@ -134,6 +119,8 @@ impl Replica {
     ) {
         let doomed = self.intents.iter().filter(|intent| intent.share.scope.overlaps(range) && which(intent));
         for id in doomed.map(|intent| intent.id).collect::<Vec<_>>() {
+            let now = cx.timestamp();
+            self.mark(cx, now);
             let (_, deletions) = self.intents.take(id, range);
             cx.disk.write(deletions);
             self.stop_waiting_for(cx, holdings, id);
@@ -148,24 +135,32 @@ impl Replica {
         self.fences.drop_where(|fence| holdings.epoch_at(&fence.segment.key) != fence.segment.epoch);
     }
 
-    fn mark(&mut self, cx: &mut Context, range: &KeyRange, at: Timestamp) {
-        self.marks.raise(cx.now, range, at);
-        self.lift_ceiling(cx, at);
-    }
-
-    /// Raises the ceiling well before it is reached, so that readers seldom wait for the disk.
-    fn lift_ceiling(&mut self, cx: &mut Context, above: Timestamp) {
-        if above + CEILING_STEP / 2 > self.limits.ceiling {
+    /// From now on this replica proposes only later timestamps. The ceiling rises well before it is
+    /// reached, so that readers seldom wait for the disk.
+    pub fn mark(&mut self, cx: &mut Context, at: Timestamp) {
+        cx.clock.hear(cx.now, at);
+        if at + CEILING_STEP / 2 > self.ceiling {
             let durable = self.durable_ceiling(cx);
-            self.limits.ceiling = above + CEILING_STEP;
+            self.ceiling = at + CEILING_STEP;
             self.former_ceiling =
-                (durable, cx.disk.write(vec![Change::put(Table::Meta, LIMITS_KEY, &self.limits)]));
+                (durable, cx.disk.write(vec![Change::put(Table::Meta, CEILING_KEY, &self.ceiling)]));
             cx.disk.sync_soon(cx.now);
         }
     }
 
+    /// Every later stamp must be above a timestamp that is about to take effect.
+    pub fn note_accepted(&mut self, cx: &mut Context, at: Timestamp) {
+        self.mark(cx, at);
+        self.highest_accepted = self.highest_accepted.max(at);
+    }
+
+    /// Replies once the mark at `at` would survive a restart.
+    pub fn reply_marked(&self, cx: &mut Context, caller: Caller, at: Timestamp, reply: Reply) {
+        if at <= self.durable_ceiling(cx) { cx.reply(caller, reply) } else { cx.reply_synced(caller, reply) }
+    }
+
     fn durable_ceiling(&self, cx: &Context) -> Timestamp {
         let (former, raise) = self.former_ceiling;
-        if cx.disk.is_synced(raise) { self.limits.ceiling } else { former }
+        if cx.disk.is_synced(raise) { self.ceiling } else { former }
     }
 }

@@ -1,4 +1,4 @@
-//! A replica as a participant: it votes once on each prepare, and applies the decision.
+//! A replica as part of a participant: it locks and logs its share, and applies the decision.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -6,83 +6,82 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::versions::{parse, scan_current};
-use super::{Intent, Observation, Replica, Row, Share, TxnId};
+use super::{Intent, Observation, Replica, Stamper, TxnId, Version, Write};
 use crate::commit::{Decision, Prepare};
 use crate::config::Bug;
 use crate::events::Event;
-use crate::keys::{Direction, KeyRange};
-use crate::message::{Message, Reply};
+use crate::keys::{Direction, Key, KeyRange};
+use crate::message::Reply;
 use crate::runtime::{Caller, Context};
-use crate::segment::{Holding, Holdings};
+use crate::segment::{Heat, Holding, Holdings};
 use crate::time::Timestamp;
 
-/// Why a replica did not prepare.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Objection {
-    /// A vote to abort: what it read has changed, or is locked.
-    Conflict,
-    /// A vote to abort: a key that it writes has been read at this timestamp.
-    Marked(Timestamp),
-    /// Not a vote: below this floor the replica no longer knows whether it has voted before.
-    Late(Timestamp),
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    /// The commit timestamp must not be lower.
+    pub at: Timestamp,
+    /// For a blind share, the newest version here of each of its keys.
+    pub found: Vec<Option<Version>>,
+    pub swept: Timestamp,
+    pub heat: Option<Heat>,
 }
 
 impl Replica {
-    /// Returns whether to go on to [`Replica::vote`] now.
-    pub fn receive_prepare(
+    pub fn on_prepare(
         &mut self,
         cx: &mut Context,
         holding: &mut Holding,
         caller: Caller,
-        prepare: &Arc<Prepare>,
-    ) -> bool {
-        holding.latest = holding.latest.max(prepare.id.at);
-        if prepare.id.at > self.floor() && !self.voted.insert((prepare.id, prepare.index)) {
-            return false;
+        prepare: Arc<Prepare>,
+    ) {
+        if self.intents.of(prepare.id).all(|held| !held.share.scope.overlaps(&prepare.share.scope))
+            && self.fences.defer(caller, holding, &prepare)
+        {
+            return cx.count(Event::PrepareDeferred);
         }
-        let deferred = self.fences.defer(caller, holding, prepare);
-        if deferred {
-            cx.count(Event::PrepareDeferred);
-        }
-        !deferred
+        self.lock(cx, holding, caller, prepare);
     }
 
-    /// A vote to commit goes straight to the managers, once the intent is on disk. A vote to abort
-    /// goes to the coordinator alone: abort is what a recovery assumes of a silent participant.
-    pub fn vote(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, prepare: Arc<Prepare>) {
-        if let Some(objection) = self.objection(cx, holding, prepare.id, &prepare.share) {
-            return cx.reply(caller, Reply::Objection(objection));
+    /// Never waits for a lock, so there is no deadlock. The answer leaves once the intent is on disk.
+    pub fn lock(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, prepare: Arc<Prepare>) {
+        let stamps_here = prepare.stamps_in(&holding.view);
+        let Prepare { id, home, share, is_blind, stamper } = Arc::unwrap_or_clone(prepare);
+        if self.intents.blocks(id, &share)
+            || !(is_blind || share.reads.iter().all(|read| still_holds(cx, holding, read)))
+        {
+            return cx.reply(caller, Reply::Conflict);
         }
-        let Some(arc) = holding.view.arc_of(cx.me.peer.id) else { return };
-        let vote = prepare.vote(arc);
-        let Prepare { id, home, managers, share, .. } = Arc::unwrap_or_clone(prepare);
-        for read in &share.reads {
-            // A key that is also written needs no mark: its lock and then its version keep lower writes out.
-            let is_written = |key| share.writes.binary_search_by(|row| row.key.cmp(key)).is_ok();
-            if !read.range.only_key().is_some_and(is_written) {
-                self.mark(cx, &read.range, id.at);
+        let found = share.blind_keys().filter(|_| is_blind).map(|key| self.heads.newest(cx, key)).collect();
+        cx.clock.hear(cx.now, id.at);
+        let at = cx.timestamp();
+        share.writes.iter().for_each(|write| holding.traffic.note_write(&write.key));
+        holding.latest = holding.latest.max(at);
+        let intent = Intent {
+            id,
+            home,
+            coordinator: caller.peer.id,
+            epoch: holding.view.epoch,
+            share,
+            stamper,
+            earliest: if stamps_here { Timestamp::MAX } else { at },
+            arrived: cx.now,
+            expired: false,
+        };
+        self.intents.insert(cx, intent);
+        let (swept, heat) = (holding.progress.swept, holding.contention.note_writer(cx.now, stamps_here));
+        cx.reply_synced(caller, Reply::Prepared(Prepared { at, found, swept, heat }));
+    }
+
+    /// Only a replica that holds the intent may stamp it, since its readers must then wait for it.
+    pub fn on_stamp(&mut self, cx: &mut Context, id: TxnId, key: &Key) -> Reply {
+        let stamp = cx.timestamp();
+        match self.intents.of_mut(id).find(|intent| intent.share.scope.contains(key)) {
+            Some(intent) => {
+                intent.earliest = intent.earliest.min(stamp);
+                Reply::Stamped(stamp)
             }
+            None => Reply::NotServing,
         }
-        share.writes.iter().for_each(|row| holding.traffic.note_write(&row.key));
-        let (coordinator, epoch) = (caller.peer.id, holding.view.epoch);
-        self.intents.insert(
-            cx,
-            Intent { id, home: home.key, coordinator, epoch, share, arrived: cx.now, expired: false },
-        );
-        for manager in managers {
-            cx.send_synced(manager, Message::Vote(vote.clone()));
-        }
-    }
-
-    fn objection(&self, cx: &Context, holding: &Holding, id: TxnId, share: &Share) -> Option<Objection> {
-        if id.at <= self.floor() {
-            return Some(Objection::Late(self.floor()));
-        }
-        if self.intents.blocks(id, share) || !share.reads.iter().all(|read| still_holds(cx, holding, read)) {
-            return Some(Objection::Conflict);
-        }
-        let mark = share.writes.iter().map(|row| self.marks.at(&row.key)).max();
-        mark.filter(|&mark| mark >= id.at).map(Objection::Marked)
     }
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.
@@ -93,28 +92,39 @@ impl Replica {
         holdings: &mut Holdings,
         id: TxnId,
         scope: &KeyRange,
-        decision: Decision,
+        decision: &Decision,
     ) -> bool {
+        if let Decision::Commit { at, .. } = *decision {
+            // Whoever overwrites what it read must come later, even after a restart.
+            self.mark(cx, at);
+        }
         let deferred = self.fences.withdraw(id, scope);
         let (intents, deletions) = self.intents.take(id, scope);
-        let mut shares = intents
-            .iter()
-            .map(|intent| &intent.share)
-            .chain(deferred.iter().map(|waiting| &waiting.prepare.share));
-        if decision == Decision::Commit {
-            shares.clone().for_each(|share| self.apply_committed(cx, holdings, &share.writes));
+        for intent in &intents {
+            self.apply_writes(cx, holdings, &intent.share.writes, decision, &intent.stamper);
+        }
+        let unlocked: Vec<_> = deferred.iter().map(|waiting| waiting.prepare.share.within(scope)).collect();
+        for (share, waiting) in unlocked.iter().zip(&deferred) {
+            self.apply_writes(cx, holdings, &share.writes, decision, &waiting.prepare.stamper);
         }
         cx.disk.write(deletions);
-        if !intents.is_empty() {
+        if !intents.is_empty() || !deferred.is_empty() {
             self.stop_waiting_for(cx, holdings, id);
         }
-        shares.any(|share| share.scope.covers(scope))
+        intents.iter().map(|intent| &intent.share).chain(&unlocked).any(|share| share.scope.covers(scope))
     }
 
-    pub fn apply_committed(&mut self, cx: &mut Context, holdings: &mut Holdings, writes: &[Row]) {
-        for row in writes {
+    pub fn apply_writes(
+        &mut self,
+        cx: &mut Context,
+        holdings: &mut Holdings,
+        writes: &[Write],
+        decision: &Decision,
+        stamper: &Stamper,
+    ) {
+        for row in writes.iter().filter_map(|write| decision.row(write)) {
             if let Some(holding) = holdings.get_mut(&row.key) {
-                self.apply(cx, holding, row);
+                self.apply(cx, holding, &row, stamper);
             }
         }
     }
@@ -129,15 +139,12 @@ fn still_holds(cx: &Context, holding: &Holding, read: &Observation) -> bool {
         true => read.rows.iter().map(|row| row.version).max_by_key(|version| version.at),
     };
     // A key that was read alive and is simply not here may have been deleted and swept since.
-    let must_be_here = |at: Timestamp, is_live: bool| is_live && at <= holding.progress.swept;
-    let mut unaccounted =
-        read.rows.iter().filter(|row| must_be_here(row.version.at, row.version.is_live())).count();
+    let must_be_here = |version: Version| version.is_live() && version.at <= holding.progress.swept;
+    let mut unaccounted = read.rows.iter().filter(|row| must_be_here(row.version)).count();
     let mut unchanged = true;
     scan_current(cx.disk.store(), &read.range, Direction::Ascending, |key, record| {
         match seen(key).filter(|seen| seen.at >= parse(record).0.at) {
-            Some(seen) => {
-                unaccounted = unaccounted.saturating_sub(must_be_here(seen.at, seen.is_live()).into())
-            }
+            Some(seen) => unaccounted = unaccounted.saturating_sub(must_be_here(seen).into()),
             None => unchanged = false,
         }
         if unchanged { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }

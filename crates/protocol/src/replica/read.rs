@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::versions::{newest_in_history, parse, scan_current, size_of_row};
-use super::{Replica, Row, TxnId};
+use super::{Intent, Replica, Row, Stamper, TxnId};
 use crate::config::Bug;
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::message::Reply;
@@ -15,7 +15,7 @@ use crate::runtime::{Caller, Context};
 use crate::segment::{Holding, Holdings, SegmentRef};
 use crate::time::{Instant, Timestamp};
 
-const MAX_PARKED: usize = 8192;
+const MAX_PARKED: usize = 4096;
 /// By then the reader has asked again or given up.
 const MAX_PARKED_FOR: Duration = Duration::from_secs(5);
 
@@ -27,14 +27,14 @@ pub(crate) struct Query {
     pub slices: Vec<Slice>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Moment {
     /// The newest versions, whatever their timestamps.
     Latest,
-    /// The versions at `at`, but only if nothing has been written since the read began.
-    Quiet,
     /// The versions at `at`.
     Past,
+    /// The same, but only if nothing has been written since the read began, other than under this stamp.
+    Quiet { but_for: Stamper },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +53,7 @@ pub(crate) struct Readout {
     pub with_values: bool,
     /// A key that is missing here, and was written at or below this, has been deleted.
     pub swept: Timestamp,
+    pub highest_accepted: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,17 +68,18 @@ pub(crate) struct Page {
 pub(super) enum Owed {
     Read { query: Arc<Query>, with_values: bool },
     Disturbed { query: Arc<Query> },
-    Settled { at: Timestamp },
+    Settled,
 }
 
 /// A reply that waits until some transactions are decided.
 #[derive(Debug)]
 pub(super) struct Parked {
-    pub caller: Caller,
+    caller: Caller,
     pub segment: SegmentRef,
-    pub owed: Owed,
-    pub awaited: Vec<TxnId>,
-    pub since: Instant,
+    owed: Owed,
+    /// In order.
+    awaited: Vec<TxnId>,
+    since: Instant,
 }
 
 impl Replica {
@@ -90,23 +92,35 @@ impl Replica {
         since: Timestamp,
         with_values: bool,
     ) {
-        let mut awaited = Vec::new();
-        for Slice { range, .. } in &query.slices {
-            self.mark(cx, range, query.at);
-            let writers = self.intents.writers_in(range);
-            awaited.extend(writers.filter(|writer| query.moment != Moment::Past || writer.at <= query.at));
+        self.mark(cx, query.at);
+        let ranges = || query.slices.iter().map(|slice| &slice.range);
+        let writers = || ranges().flat_map(|range| self.intents.writers_in(range));
+        if let Moment::Quiet { but_for } = &query.moment {
+            let is_tolerated =
+                |stamper: Option<&SegmentRef>| stamper.is_some() && stamper == but_for.as_ref();
+            let pending = writers().map(|writer| writer.stamper.as_ref());
+            let mut stampers =
+                pending.chain(ranges().flat_map(|range| self.activity.stampers_after(range, since)));
+            if let Some(first) = stampers.find(|&stamper| !is_tolerated(stamper)) {
+                holding.contention.note_meeting(cx.now);
+                if let Some(stamper) =
+                    first.filter(|_| but_for.is_none() && stampers.all(|other| other == first))
+                {
+                    let (stamper, highest_accepted) = (stamper.clone(), self.highest_accepted);
+                    return cx.reply(caller, Reply::Stamping { stamper, highest_accepted });
+                }
+                drop(stampers);
+                // Those under the newest stamp are likely to be the next attempt's only company.
+                let newest =
+                    writers().max_by_key(|writer| writer.id).and_then(|writer| writer.stamper.as_ref());
+                let awaited =
+                    ids(writers().filter(|writer| newest.is_none() || writer.stamper.as_ref() != newest));
+                return self.answer_when_decided(cx, holding, caller, Owed::Disturbed { query }, awaited);
+            }
         }
-        awaited.sort();
-        awaited.dedup();
-
-        let disturbed = query.moment == Moment::Quiet
-            && (!awaited.is_empty() || self.last_written(&query) > since.min(query.at));
-        if disturbed && awaited.len() > 1 {
-            // Waiting would be in vain: by then others will be pending.
-            return cx.reply(caller, Reply::Disturbed { highest: self.last_written(&query), busy: true });
-        }
-        let owed = if disturbed { Owed::Disturbed { query } } else { Owed::Read { query, with_values } };
-        self.answer_when_decided(cx, holding, caller, owed, awaited);
+        let awaited =
+            ids(writers().filter(|writer| query.moment == Moment::Latest || writer.earliest <= query.at));
+        self.answer_when_decided(cx, holding, caller, Owed::Read { query, with_values }, awaited);
     }
 
     pub(super) fn answer_when_decided(
@@ -124,9 +138,18 @@ impl Replica {
         }
     }
 
-    pub(super) fn stop_waiting_for(&mut self, cx: &mut Context, holdings: &mut Holdings, id: TxnId) {
-        if self.intents.of(id).next().is_none() {
-            self.parked.iter_mut().for_each(|parked| parked.awaited.retain(|&awaited| awaited != id));
+    pub fn stop_waiting_for(&mut self, cx: &mut Context, holdings: &mut Holdings, id: TxnId) {
+        if self.parked.is_empty() || self.intents.of(id).next().is_some() || self.fences.is_deferring(id) {
+            return;
+        }
+        let mut some_are_due = false;
+        for Parked { awaited, .. } in &mut self.parked {
+            if let Ok(index) = awaited.binary_search(&id) {
+                awaited.remove(index);
+                some_are_due |= awaited.is_empty();
+            }
+        }
+        if some_are_due {
             self.answer_parked(cx, holdings, |parked, _| parked.awaited.is_empty());
         }
     }
@@ -150,69 +173,99 @@ impl Replica {
     }
 
     fn answer(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, owed: Owed) {
-        let (marked, reply) = match owed {
-            Owed::Settled { at } => (at, Reply::Settled),
+        match owed {
+            Owed::Settled => {
+                let clock = cx.timestamp();
+                cx.reply(caller, Reply::Settled { clock });
+            }
             Owed::Disturbed { query } => {
-                let busy =
-                    query.slices.iter().any(|slice| self.intents.writers_in(&slice.range).next().is_some());
-                (Timestamp::ZERO, Reply::Disturbed { highest: self.last_written(&query), busy })
+                let mut writers = query.slices.iter().flat_map(|slice| self.intents.writers_in(&slice.range));
+                cx.reply(caller, Reply::Disturbed { busy: writers.any(|writer| writer.stamper.is_none()) });
             }
             Owed::Read { query, .. }
                 if query.moment != Moment::Latest && query.at < holding.progress.horizon =>
             {
-                (Timestamp::ZERO, Reply::Collected)
+                cx.reply(caller, Reply::Collected);
             }
             Owed::Read { query, with_values } => {
-                (query.at, Reply::Readout(read_out(cx, holding, &query, with_values)))
+                let readout = self.read_out(cx, holding, &query, with_values);
+                self.reply_marked(cx, caller, query.at, Reply::Readout(readout));
             }
-        };
-        if marked <= self.durable_ceiling(cx) {
-            cx.reply(caller, reply)
-        } else {
-            cx.reply_synced(caller, reply)
         }
     }
 
-    fn last_written(&self, query: &Query) -> Timestamp {
-        query.slices.iter().map(|slice| self.written.highest(&slice.range)).max().unwrap_or_default()
+    fn read_out(&mut self, cx: &Context, holding: &mut Holding, query: &Query, with_values: bool) -> Readout {
+        let at = if query.moment == Moment::Latest { Timestamp::MAX } else { query.at };
+        let mut room = Room { rows: cx.tuning.chunk_rows, bytes: cx.tuning.chunk_bytes };
+        let mut pages = Vec::with_capacity(query.slices.len());
+        for slice in query.slices.iter().filter(|slice| slice.limit > 0) {
+            if room.is_used_up() {
+                break;
+            }
+            let only_version = slice.range.only_key().filter(|_| !(with_values && slice.values));
+            let page = match only_version.map(|key| (key, self.heads.newest(cx, key))) {
+                Some((key, newest)) if newest.is_none_or(|version| version.at <= at) => {
+                    room.take(key, &[]);
+                    let rows = newest.map(|version| Row { key: key.clone(), version, value: Value::new() });
+                    Page { rows: rows.into_iter().collect(), cut: None }
+                }
+                _ => read_page(cx, slice, at, with_values, &mut room),
+            };
+            holding
+                .traffic
+                .note_read(page.rows.first().map_or(&slice.range.start, |row| &row.key), page.rows.len());
+            pages.push(page);
+        }
+        Readout { pages, with_values, swept: holding.progress.swept, highest_accepted: self.highest_accepted }
     }
 }
 
-fn read_out(cx: &Context, holding: &mut Holding, query: &Query, with_values: bool) -> Readout {
+pub(super) fn ids<'a>(intents: impl Iterator<Item = &'a Intent>) -> Vec<TxnId> {
+    let mut ids: Vec<TxnId> = intents.map(|intent| intent.id).collect();
+    ids.sort();
+    ids.dedup();
+    ids
+}
+
+/// What is left of a reply's allowance.
+struct Room {
+    rows: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn take(&mut self, key: &[u8], value: &[u8]) {
+        (self.rows, self.bytes) =
+            (self.rows.saturating_sub(1), self.bytes.saturating_sub(size_of_row(key, value)));
+    }
+
+    fn is_used_up(&self) -> bool {
+        self.rows == 0 || self.bytes == 0
+    }
+}
+
+fn read_page(cx: &Context, slice: &Slice, at: Timestamp, with_values: bool, room: &mut Room) -> Page {
     let store = cx.disk.store();
-    let at = if query.moment == Moment::Latest { Timestamp::MAX } else { query.at };
-    let (mut visited, mut bytes) = (0, 0);
-    let is_full = |visited, bytes| visited >= cx.tuning.chunk_rows || bytes >= cx.tuning.chunk_bytes;
-    let mut pages = Vec::with_capacity(query.slices.len());
-    for slice in query.slices.iter().filter(|slice| slice.limit > 0) {
-        if is_full(visited, bytes) {
-            break;
-        }
-        let (mut page, mut live) = (Page::default(), 0);
-        scan_current(store, &slice.range, slice.direction, |key, newest| {
-            let is_visible = parse(newest).0.at <= at;
-            let older = if is_visible { None } else { newest_in_history(store, key, at) };
-            if let Some((version, value)) = is_visible.then_some(newest).or(older.as_deref()).map(parse)
-                && (version.is_live() || !cx.planted(Bug::PageWithoutTombstones))
-            {
+    let (mut page, mut live) = (Page::default(), 0);
+    scan_current(store, &slice.range, slice.direction, |key, newest| {
+        let (version, _) = parse(newest);
+        let older = if version.at <= at { None } else { newest_in_history(store, key, at) };
+        match (version.at <= at).then_some(newest).or(older.as_deref()).map(parse) {
+            Some((version, value)) if version.is_live() || !cx.planted(Bug::PageWithoutTombstones) => {
                 // Values count even where another replica sends them, so that all cut at the same key.
                 let value = if slice.values { value } else { &[] };
-                bytes += size_of_row(key, value);
+                room.take(key, value);
                 live += usize::from(version.is_live());
                 let value = if with_values { Value::copy_from_slice(value) } else { Value::new() };
                 page.rows.push(Row { key: Key::copy_from_slice(key), version, value });
             }
-            visited += 1;
-            if (live < slice.limit && !is_full(visited, bytes)) || slice.range.only_key().is_some() {
-                return ControlFlow::Continue(());
-            }
-            page.cut = Some(Key::copy_from_slice(key));
-            ControlFlow::Break(())
-        });
-        holding
-            .traffic
-            .note_read(page.rows.first().map_or(&slice.range.start, |row| &row.key), page.rows.len());
-        pages.push(page);
-    }
-    Readout { pages, with_values, swept: holding.progress.swept }
+            _ => room.take(key, &[]),
+        }
+        if (live < slice.limit && !room.is_used_up()) || slice.range.only_key().is_some() {
+            return ControlFlow::Continue(());
+        }
+        page.cut = Some(Key::copy_from_slice(key));
+        ControlFlow::Break(())
+    });
+    page
 }

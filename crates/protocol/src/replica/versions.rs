@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::heads::Heads;
 use super::layout::{Timeline, clear_history, history_end, history_key, timeline_key};
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::runtime::Context;
@@ -118,16 +119,18 @@ pub(crate) fn exact(store: &dyn Store, key: Key, at: Timestamp) -> Option<Row> {
     current.or_else(|| store.get(Table::History, &history_key(&key, at))).map(|record| row_of(key, &record))
 }
 
-pub(super) fn apply(cx: &mut Context, holding: &mut Holding, row: &Row) {
+/// Returns whether the version was new.
+pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, row: &Row) -> bool {
     let Row { key, version, value } = row;
     let mut record = postcard::to_extend(version, Vec::with_capacity(value.len() + 24)).expect("plain data");
     record.extend_from_slice(value);
     let put = |table, key, value| Change::Put { table, key, value };
 
     let mut batch = Vec::with_capacity(4);
-    let current = cx.disk.store().get(Table::Current, key);
+    let current =
+        if heads.cached(key) == Some(None) { None } else { cx.disk.store().get(Table::Current, key) };
     match current.as_deref().map(parse) {
-        Some((newest, _)) if newest.at == version.at => return,
+        Some((newest, _)) if newest.at == version.at => return false,
         Some((newest, _)) if newest.at > version.at => {
             batch.push(put(Table::History, history_key(key, version.at), record))
         }
@@ -138,6 +141,7 @@ pub(super) fn apply(cx: &mut Context, holding: &mut Holding, row: &Row) {
                 older_at.zip(current).map(|(at, record)| put(Table::History, history_key(key, at), record)),
             );
             batch.push(put(Table::Current, key.to_vec(), record));
+            heads.update(key, Some(*version));
         }
     }
     if version.at > holding.progress.swept {
@@ -145,6 +149,7 @@ pub(super) fn apply(cx: &mut Context, holding: &mut Holding, row: &Row) {
     }
     holding.latest = holding.latest.max(version.at);
     cx.disk.write(batch);
+    true
 }
 
 /// Deletes the version that the one at `at` superseded. Returns whether there was one.
@@ -162,6 +167,7 @@ pub(crate) fn collect_superseded(
 /// Deletes the tombstone at `at` if it is still the key's last word. Returns whether it was.
 pub(crate) fn collect_tombstone(
     cx: &Context,
+    heads: &mut Heads,
     holding: &mut Holding,
     key: &[u8],
     at: Timestamp,
@@ -179,12 +185,13 @@ pub(crate) fn collect_tombstone(
             ControlFlow::Continue(())
         });
         resample(cx, holding, key, Some(&[]), None, batch);
+        heads.update(key, None);
         batch.push(Change::Delete { table: Table::Current, key: key.to_vec() });
     }
     is_last
 }
 
-pub(crate) fn clear(store: &dyn Store, range: &KeyRange) -> Vec<Change> {
+pub(super) fn clear(store: &dyn Store, range: &KeyRange) -> Vec<Change> {
     let whole = |table| Change::DeleteRange {
         table,
         start: range.start.to_vec(),

@@ -1,71 +1,72 @@
-//! The highest timestamp that has touched each key, in bounded memory.
-//! It forgets by rounding up, so it may answer too high but never too low.
+//! When each key was last written, in bounded memory.
+//! It forgets by rounding up, so it may answer too late but never too early.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::time::Duration;
 
 use crate::keys::{Key, KeyRange};
 use crate::time::{Instant, Timestamp};
 
-const STEPS_PER_GENERATION: usize = 8192;
+const KEYS_PER_GENERATION: usize = 4096;
 const GENERATION_AGE: Duration = Duration::from_secs(2);
-/// A query that spans more steps than this settles for the highest of them all.
-const MAX_STEPS_READ: usize = 128;
+/// A query that spans more keys than this settles for the latest of them all.
+const MAX_KEYS_READ: usize = 64;
 
-/// Each entry holds from its key up to the next entry's.
 #[derive(Debug, Default)]
-struct Steps {
-    steps: BTreeMap<Key, Timestamp>,
+struct Generation {
+    keys: BTreeMap<Key, Timestamp>,
+    ranges: Vec<(KeyRange, Timestamp)>,
     top: Timestamp,
 }
 
-impl Steps {
-    fn at(&self, key: &Key) -> Timestamp {
-        let step = self.steps.range::<Key, _>((Bound::Unbounded, Bound::Included(key))).next_back();
-        step.map_or(Timestamp::ZERO, |(_, &at)| at)
-    }
-
-    fn raise(&mut self, range: &KeyRange, to: Timestamp) {
-        for border in [Some(&range.start), range.end.key()].into_iter().flatten() {
-            let there = self.at(border);
-            self.steps.insert(border.clone(), there);
-        }
-        self.steps.range_mut::<Key, _>(range.bounds()).for_each(|(_, at)| *at = to.max(*at));
-        self.top = self.top.max(to);
-    }
-
-    fn highest(&self, range: &KeyRange) -> Timestamp {
-        let mut inside = self.steps.range::<Key, _>(range.bounds()).map(|(_, &at)| at);
-        let highest = inside.by_ref().take(MAX_STEPS_READ).fold(self.at(&range.start), Timestamp::max);
-        if inside.next().is_some() { self.top } else { highest }
+impl Generation {
+    fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
+        let mut keys = self.keys.range::<Key, _>(range.bounds()).rev().enumerate();
+        self.top > since
+            && (keys.any(|(read, (_, &at))| at > since || read >= MAX_KEYS_READ)
+                || self.ranges.iter().any(|(written, at)| *at > since && written.overlaps(range)))
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Watermarks {
-    young: Steps,
-    old: Steps,
+    young: Generation,
+    old: Generation,
     floor: Timestamp,
     young_since: Instant,
 }
 
 impl Watermarks {
+    pub fn raise_key(&mut self, now: Instant, key: &Key, to: Timestamp) {
+        self.young_at(now, to).keys.insert(key.clone(), to);
+    }
+
     pub fn raise(&mut self, now: Instant, range: &KeyRange, to: Timestamp) {
-        if self.young.steps.len() >= STEPS_PER_GENERATION || now - self.young_since >= GENERATION_AGE {
+        self.young_at(now, to).ranges.push((range.clone(), to));
+    }
+
+    pub fn raise_floor(&mut self, to: Timestamp) {
+        self.floor = self.floor.max(to);
+    }
+
+    pub fn latest(&self) -> Timestamp {
+        self.young.top
+    }
+
+    /// Whether anything in `range` may have been written after `since`.
+    pub fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
+        self.floor > since || self.young.is_after(range, since) || self.old.is_after(range, since)
+    }
+
+    /// `to` never falls from one call to the next.
+    fn young_at(&mut self, now: Instant, to: Timestamp) -> &mut Generation {
+        if self.young.keys.len() >= KEYS_PER_GENERATION || now - self.young_since >= GENERATION_AGE {
             self.floor = self.floor.max(self.old.top);
             self.old = std::mem::take(&mut self.young);
             self.young_since = now;
         }
-        self.young.raise(range, to);
-    }
-
-    pub fn highest(&self, range: &KeyRange) -> Timestamp {
-        self.floor.max(self.young.highest(range)).max(self.old.highest(range))
-    }
-
-    pub fn at(&self, key: &Key) -> Timestamp {
-        self.floor.max(self.young.at(key)).max(self.old.at(key))
+        self.young.top = to;
+        &mut self.young
     }
 }
 
@@ -74,21 +75,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn never_answers_too_low_and_is_exact_until_it_forgets() {
+    fn never_misses_a_write_and_is_exact_until_it_forgets() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let range = |rng: &mut fastrand::Rng| {
-            let start = rng.u8(..60);
-            KeyRange::new(vec![start], vec![start + rng.u8(1..4)])
-        };
-        let (mut marks, mut raised) = (Watermarks::default(), Vec::new());
-        for step in 0..600 {
-            let now = Instant(step * 20_000);
-            raised.push((range(&mut rng), Timestamp(rng.u64(1..1000))));
-            marks.raise(now, &raised[step as usize].0, raised[step as usize].1);
-            let asked = range(&mut rng);
-            let truth = raised.iter().filter(|(range, _)| range.overlaps(&asked)).map(|&(_, at)| at).max();
-            assert!(marks.highest(&asked) >= truth.unwrap_or_default());
-            assert!(now.0 >= 4_000_000 || marks.highest(&asked) == truth.unwrap_or_default());
+        let (mut marks, mut written) = (Watermarks::default(), Vec::new());
+        for step in 1..600 {
+            let (now, key) = (Instant(step * 20_000), Key::from(vec![rng.u8(..60)]));
+            marks.raise_key(now, &key, Timestamp(step));
+            written.push((key, Timestamp(step)));
+            let (start, since) = (rng.u8(..60), Timestamp(rng.u64(..step)));
+            let asked = KeyRange::new(vec![start], vec![start + rng.u8(1..4)]);
+            let truth = written.iter().any(|(key, at)| asked.contains(key) && *at > since);
+            assert!(marks.is_after(&asked, since) >= truth);
+            assert!(now.0 >= 4_000_000 || marks.is_after(&asked, since) == truth);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::identity::{Incarnation, NodeId, Peer, Sender};
+use crate::runtime::Shed;
 use crate::segment::{Member, View};
 use crate::time::{Instant, Timestamp};
 
@@ -25,6 +26,7 @@ struct Observations {
     unanswered: u32,
     suspected_since: Option<Instant>,
     late_until: Instant,
+    shed: Shed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,12 +41,18 @@ struct RoundTrip {
 pub(crate) struct Detector {
     peers: BTreeMap<NodeId, Observations>,
     slow_round_trip: Duration,
+    /// Until when word of somebody's overload is fresh.
+    overloads_until: Instant,
 }
 
 impl Detector {
-    pub fn note_packet(&mut self, now: Instant, from: Sender, clock: Timestamp) {
+    pub fn note_packet(&mut self, now: Instant, from: Sender, clock: Timestamp, shed: Shed) {
         let peer = self.peers.entry(from.peer.id).or_default();
         (peer.last_contact, peer.heard_at, peer.late_until) = (now, Some(now), now);
+        peer.shed = shed;
+        if shed > Shed(0) {
+            self.overloads_until = now + LATE_FOR;
+        }
         if peer.clock.0 != from.incarnation || peer.clock.1 < clock {
             peer.clock = (from.incarnation, clock);
         }
@@ -117,6 +125,15 @@ impl Detector {
         self.peers.get(&node).and_then(|peer| peer.heard_at).is_some_and(|heard_at| now - heard_at < span)
     }
 
+    pub fn knows_of_overload(&self, now: Instant) -> bool {
+        now < self.overloads_until
+    }
+
+    pub fn shed_by(&self, now: Instant, node: NodeId) -> Shed {
+        let is_fresh = |peer: &&Observations| peer.heard_at.is_some_and(|heard_at| now - heard_at < LATE_FOR);
+        self.peers.get(&node).filter(is_fresh).map_or(Shed(0), |peer| peer.shed)
+    }
+
     /// A reading that this member's clock is known to have passed already.
     pub fn clock_of(&self, member: &Member) -> Timestamp {
         let clock = self.peers.get(&member.peer.id).map(|peer| peer.clock);
@@ -142,7 +159,7 @@ impl Detector {
             let node = member.peer.id;
             let distance =
                 self.round_trip(node).map_or(0, |trip| trip.floor.as_micros() / NEARNESS_STEP.as_micros());
-            (self.is_doubtful(now, node), node != me.id, distance)
+            (self.is_doubtful(now, node), self.shed_by(now, node), node != me.id, distance)
         });
         members
     }

@@ -6,16 +6,29 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use crate::identity::Peer;
 use crate::keys::{End, Key, KeyRange, RangeMap};
-use crate::runtime::{Context, TaskId};
-use crate::segment::{Epoch, Tile, View};
+use crate::runtime::{Context, Shed, TaskId};
+use crate::segment::{Epoch, Heat, Tile, View};
 use crate::time::Instant;
 
 const CAPACITY: usize = 1 << 15;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
 
+/// How long word of a hot segment is believed.
+const HEAT_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_HOT_SPOTS: usize = 64;
+
+#[derive(Debug)]
+struct HotSpot {
+    range: KeyRange,
+    heat: Heat,
+    heard_at: Instant,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
+    hot_spots: Vec<HotSpot>,
     tiles: RangeMap<Tile>,
     looked_up: BTreeMap<Key, Instant>,
     /// Keys whose lookups the ring has yet to send.
@@ -61,6 +74,18 @@ impl Directory {
         self.tiles.overlapping(&onward).take(count).map(|tile| tile.view.clone()).collect()
     }
 
+    pub fn note_heat(&mut self, now: Instant, range: &KeyRange, heat: Option<Heat>) {
+        self.hot_spots.retain(|spot| !spot.range.overlaps(range) && now - spot.heard_at < HEAT_LIFETIME);
+        if let Some(heat) = heat.filter(|_| self.hot_spots.len() < MAX_HOT_SPOTS) {
+            self.hot_spots.push(HotSpot { range: range.clone(), heat, heard_at: now });
+        }
+    }
+
+    pub fn heat_at(&self, now: Instant, key: &Key) -> Option<Heat> {
+        let is_there = |spot: &&HotSpot| spot.range.contains(key) && now - spot.heard_at < HEAT_LIFETIME;
+        self.hot_spots.iter().find(is_there).map(|spot| spot.heat)
+    }
+
     /// Asks the ring for a newer view of `key` than the cached one, unless it was asked just now.
     pub fn look_up(&mut self, now: Instant, key: &Key) {
         if self.looked_up.get(key).is_none_or(|&at| now - at >= LOOKUP_INTERVAL) {
@@ -104,6 +129,26 @@ impl Context {
         self.directory.waiting.insert(self.turn.task);
         self.reached(self.now + LOOKUP_INTERVAL);
         Poll::Pending
+    }
+
+    /// Whether to refuse a new request for these ranges. A segment is overloaded only as far as its
+    /// least loaded majority is.
+    pub fn sheds(&mut self, ranges: impl Iterator<Item = KeyRange>) -> bool {
+        let own = self.pressure.shed();
+        if own == Shed(0) && !self.detector.knows_of_overload(self.now) {
+            return false;
+        }
+        let shed_of = |tile: &Tile| {
+            let shed_by = |peer: Peer| {
+                if peer.id == self.me.peer.id { own } else { self.detector.shed_by(self.now, peer.id) }
+            };
+            let mut sheds: Vec<Shed> = tile.view.peers().map(shed_by).collect();
+            *sheds.select_nth_unstable(tile.view.majority() - 1).1
+        };
+        let worst = ranges
+            .filter_map(|range| self.directory.tiles.overlapping(&range).map(shed_of).max())
+            .fold(own, Shed::max);
+        Shed(self.rng.u8(..)) < worst
     }
 
     pub fn view_of(&mut self, key: &Key) -> Poll<Arc<View>> {

@@ -103,6 +103,11 @@ impl Call {
         self
     }
 
+    pub fn twice_as_patient(self) -> Self {
+        let patience = 2 * (self.next_nudge - self.began);
+        self.patient(patience)
+    }
+
     /// For requests that are costly to serve.
     pub fn one_at_a_time(self) -> Self {
         Self { hedge_width: 1, ..self }

@@ -6,6 +6,7 @@
 mod call;
 mod disk;
 mod outbox;
+mod pressure;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -13,7 +14,9 @@ use std::time::Duration;
 pub(crate) use call::Call;
 pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
+use outbox::Haste;
 pub(crate) use outbox::Outbox;
+pub(crate) use pressure::{Pressure, Shed};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Answer, Refusal};
@@ -97,6 +100,7 @@ pub(crate) struct Context {
     pub clock: Clock,
     pub disk: Disk,
     pub outbox: Outbox,
+    pub pressure: Pressure,
     pub detector: Detector,
     pub directory: Directory,
     pub events: Events,
@@ -139,25 +143,31 @@ impl Context {
     }
 
     pub fn send(&mut self, to: Peer, message: Message) {
-        self.outbox.push(to, message);
+        self.outbox.push(Haste::Now, to, message);
+    }
+
+    pub fn send_unhurried(&mut self, to: Peer, message: Message) {
+        self.outbox.push(Haste::Unhurried, to, message);
     }
 
     /// Sends once everything written so far is on disk. Every promise leaves this way.
     pub fn send_synced(&mut self, to: Peer, message: Message) {
         self.disk.sync_by(self.now);
-        self.send_behind_disk(to, message);
+        self.send_behind_disk(Haste::Now, to, message);
     }
 
-    /// The same, but nobody is waiting, so it can ride on a sync that someone else needs.
+    /// The same, but nobody is waiting, so it can ride on a sync and a packet that others need.
     pub fn send_synced_soon(&mut self, to: Peer, message: Message) {
         self.disk.sync_soon(self.now);
-        self.send_behind_disk(to, message);
+        self.send_behind_disk(Haste::Unhurried, to, message);
     }
 
-    fn send_behind_disk(&mut self, to: Peer, message: Message) {
+    fn send_behind_disk(&mut self, haste: Haste, to: Peer, message: Message) {
         match self.disk.unsynced() {
-            Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => self.outbox.hold(ticket, to, message),
-            _ => self.outbox.push(to, message),
+            Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => {
+                self.outbox.hold(ticket, haste, to, message)
+            }
+            _ => self.outbox.push(haste, to, message),
         }
     }
 

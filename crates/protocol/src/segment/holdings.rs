@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::contention::Contention;
 use super::traffic::Traffic;
 use super::{Epoch, Origin, SegmentRef, View};
 use crate::config::Bug;
@@ -71,6 +72,8 @@ pub(crate) struct Holding {
     pub bytes: u64,
     #[serde(skip)]
     pub traffic: Traffic,
+    #[serde(skip)]
+    pub contention: Contention,
 }
 
 /// What members tell each other about a segment at every probe.
@@ -80,9 +83,9 @@ pub(crate) struct Standing {
     pub voting: bool,
     pub complete: bool,
     pub progress: Progress,
-    /// It has no intent at or below this, and will take none.
+    /// It has applied every write that it has voted for, or ever will, at or below this.
     pub closed: Timestamp,
-    /// It has no open docket at or below this, and will accept no vote.
+    /// It has no open docket at or below this, and ballot 0 will open none.
     pub settled: Timestamp,
     pub latest: Timestamp,
 }
@@ -102,6 +105,7 @@ impl Holding {
             latest: Timestamp::ZERO,
             bytes: 0,
             traffic: Traffic::default(),
+            contention: Contention::default(),
         }
     }
 
@@ -157,6 +161,13 @@ impl Holding {
     pub fn disown(&mut self, contents: Contents) {
         (self.contents, self.tenure, self.fresh, self.bytes) = (contents, None, false, 0);
         self.progress = Progress { forgotten: self.progress.forgotten, ..Progress::default() };
+    }
+
+    pub fn raise_level(&mut self, cx: &mut Context, level: Timestamp) {
+        if level > self.progress.level {
+            self.progress.level = level;
+            self.save(cx);
+        }
     }
 
     pub fn record(&self) -> Change {

@@ -4,9 +4,11 @@
 //! members, one view after another, as in the consistent quorums of CATS (Arad, Shafaat and
 //! Haridi, 2013).
 
+mod contention;
 mod holdings;
 mod traffic;
 mod view;
 
+pub(crate) use contention::Heat;
 pub(crate) use holdings::{Contents, Holding, Holdings, Progress, Standing};
 pub(crate) use view::{Epoch, Joining, Member, Origin, SegmentRef, Tile, View};

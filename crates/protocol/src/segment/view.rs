@@ -85,6 +85,10 @@ impl Member {
 }
 
 impl View {
+    pub fn name(&self) -> SegmentRef {
+        SegmentRef { key: self.range.start.clone(), epoch: self.epoch }
+    }
+
     pub fn majority(&self) -> usize {
         self.members.len() / 2 + 1
     }
@@ -119,6 +123,20 @@ impl View {
 
     pub fn mentions(&self, node: NodeId) -> bool {
         self.arc_of(node).is_some() || self.relievers_of(node).next().is_some()
+    }
+
+    /// Gathers the items that belong to the same view, keeping their order.
+    pub fn group<T>(mut items: Vec<(Arc<View>, T)>) -> impl Iterator<Item = (Arc<View>, Vec<T>)> {
+        items.sort_by(|(a, _), (b, _)| (&a.range.start, a.epoch).cmp(&(&b.range.start, b.epoch)));
+        let mut items = items.into_iter().peekable();
+        std::iter::from_fn(move || {
+            let (view, first) = items.next()?;
+            let rest = std::iter::from_fn(|| {
+                items.next_if(|(other, _)| other.epoch == view.epoch && other.range.start == view.range.start)
+            });
+            let group = [first].into_iter().chain(rest.map(|(_, item)| item)).collect();
+            Some((view, group))
+        })
     }
 
     pub fn is_well_formed(&self, replicas: u8) -> bool {

@@ -1,7 +1,7 @@
 //! Brings a voter level with its group in the background, and so proves how far it is complete.
 //!
-//! Every commit was prepared at a majority. If a majority has no intent left at or below some
-//! timestamp, and will take none, then between them they have every write up to it.
+//! Every commit was prepared at a majority. If each of a majority has applied all that it has voted
+//! for up to some timestamp, and will only propose later ones, they have every such write between them.
 
 use std::task::{Poll, ready};
 
@@ -25,13 +25,18 @@ pub(super) struct Levelling {
 
 impl Levelling {
     /// `others` are the other voters that seem alive. Gives nothing if there is nothing to gain.
-    pub fn begin(holding: &Holding, replica: &Replica, mut others: Vec<(Sender, &Standing)>) -> Option<Self> {
+    pub fn begin(
+        cx: &mut Context,
+        holding: &Holding,
+        replica: &Replica,
+        mut others: Vec<(Sender, &Standing)>,
+    ) -> Option<Self> {
         others.sort_by_key(|(_, standing)| std::cmp::Reverse(standing.closed));
         let sources = others.get(..holding.view.majority() - 1)?;
         let closed = sources
             .iter()
             .map(|(_, standing)| standing.closed)
-            .fold(replica.closed(&holding.range), Timestamp::min);
+            .fold(replica.closed(cx, &holding.range), Timestamp::min);
         let level = whole_buckets(closed);
         let expired = replica
             .intents
@@ -39,7 +44,7 @@ impl Levelling {
             .filter(|intent| intent.expired && intent.share.scope.overlaps(&holding.range));
         let expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
         let is_behind = holding.progress.level < level.min(holding.latest);
-        let until = expired.iter().map(|id| id.at).fold(level, Timestamp::max);
+        let until = if expired.is_empty() { level } else { Timestamp::MAX };
         let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
         (is_behind || !expired.is_empty()).then_some(Self { pulls, level, expired })
     }
@@ -55,9 +60,11 @@ impl Levelling {
             ready!(pull.advance(cx, local, key, throttle))?;
             self.pulls.pop();
         }
-        let range = local.holdings.get(key).ok_or(Failed)?.range.clone();
+        let holding = local.holdings.get_mut(key).ok_or(Failed)?;
+        holding.raise_level(cx, self.level);
+        let range = holding.range.clone();
         local.replica.discard(cx, &mut local.holdings, &range, |intent| self.expired.contains(&intent.id));
-        local.raise_level(cx, key, self.level);
+
         Poll::Ready(Ok(()))
     }
 }

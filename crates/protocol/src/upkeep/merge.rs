@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::pull::{Failed, Pull, Throttle};
-use crate::commit::DocketRow;
+use crate::commit::{DocketRow, Manager};
 use crate::config::Bug;
 use crate::events::Event;
 use crate::identity::{NodeId, Sender, Tenure};
@@ -20,7 +20,7 @@ use crate::keys::Key;
 use crate::local::Local;
 use crate::message::{Reply, Request};
 use crate::replica::layout::Timeline;
-use crate::replica::{Intent, IntentKey, Replica, versions};
+use crate::replica::{Intent, IntentKey, Replica};
 use crate::runtime::{Call, Context};
 use crate::segment::{Contents, Holding, Member, Origin, Progress, View};
 use crate::store::{Table, decode};
@@ -37,8 +37,8 @@ pub(crate) struct Survey {
     whole: bool,
     progress: Progress,
     floor: Timestamp,
-    /// No mark or version of its own lies above this.
-    high_water: Timestamp,
+    /// Above every mark and floor of its own, those of earlier runs too.
+    clock: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ pub(crate) struct LedgerPage {
     next: Option<LedgerCursor>,
 }
 
-pub(crate) fn on_survey(cx: &Context, holding: &Holding, replica: &Replica) -> Reply {
+pub(crate) fn on_survey(cx: &mut Context, holding: &Holding, replica: &Replica, manager: &Manager) -> Reply {
     let earlier_runs = if holding.fresh { Timestamp::ZERO } else { replica.ceiling_at_start };
     Reply::Surveyed(Survey {
         voter: holding.is_serving(cx.me),
@@ -64,8 +64,8 @@ pub(crate) fn on_survey(cx: &Context, holding: &Holding, replica: &Replica) -> R
         tenure: holding.tenure,
         whole: holding.contents == Contents::Whole,
         progress: holding.progress,
-        floor: replica.floor(),
-        high_water: replica.high_water(&holding.range).max(earlier_runs),
+        floor: manager.floor(),
+        clock: cx.timestamp().max(earlier_runs).max(manager.floor()).max(holding.progress.horizon),
     })
 }
 
@@ -158,7 +158,7 @@ impl Merge {
             }
             let Some((sources, is_roll_call)) = choose_sources(cx, call) else { return Poll::Pending };
             (self.survey, self.sources, self.is_roll_call) = (None, sources, is_roll_call);
-            self.plan(cx, local.holdings.get_mut(key).ok_or(Failed)?);
+            self.plan(cx, local.holdings.get_mut(key).ok_or(Failed)?, &mut local.replica);
         }
         while let Some(step) = self.steps.last_mut() {
             match step {
@@ -173,11 +173,10 @@ impl Merge {
         }
         let holding = local.holdings.get_mut(key).ok_or(Failed)?;
         for (_, survey) in &self.sources {
-            local.replica.raise_floor(cx, survey.floor);
-            // A clock that raised the floors may be gone, and below them nothing can be read or written.
-            cx.clock.hear(cx.now, survey.floor.max(survey.progress.horizon));
-            local.replica.inherit_high_water(cx, &holding.range, survey.high_water);
+            local.manager.raise_floor(cx, survey.floor);
+            cx.clock.hear(cx.now, survey.clock);
         }
+        local.replica.take_over(cx, &holding.range);
         holding.tenure = holding.view.member(cx.me.peer.id).map(|seat| seat.tenure);
         (holding.fresh, holding.latest) = (true, holding.latest.max(cx.timestamp()));
         holding.merged = cx.disk.write(vec![holding.record()]);
@@ -185,7 +184,7 @@ impl Merge {
         Poll::Ready(Ok(()))
     }
 
-    fn plan(&mut self, cx: &mut Context, holding: &mut Holding) {
+    fn plan(&mut self, cx: &mut Context, holding: &mut Holding, replica: &mut Replica) {
         let mut others: Vec<_> = self
             .sources
             .iter()
@@ -200,9 +199,7 @@ impl Merge {
             }
             None if holding.contents != Contents::Whole => {
                 holding.disown(Contents::Whole);
-                let mut batch = versions::clear(cx.disk.store(), &holding.range);
-                batch.push(holding.record());
-                cx.disk.write(batch);
+                replica.clear(cx, holding);
             }
             _ => {}
         }
@@ -286,10 +283,19 @@ fn inherit_ledger(
         };
         local.raise_forgotten(cx, key, page.forgotten);
         let holding = local.holdings.get_mut(key).ok_or(Failed)?;
-        for intent in page.intents.into_iter().filter(|intent| intent.id.at > holding.progress.level) {
+        for intent in page.intents {
             cx.count(Event::IntentInherited);
             // Its decision may have passed by already, so it counts as having waited for long.
-            local.replica.intents.insert(cx, Intent { arrived: Instant(0), ..intent });
+            local.replica.intents.insert(
+                cx,
+                Intent {
+                    arrived: Instant(0),
+                    stamper: None,
+                    earliest: Timestamp::ZERO,
+                    expired: false,
+                    ..intent
+                },
+            );
         }
         page.dockets.into_iter().for_each(|row| local.manager.inherit(cx, holding, row));
         match page.next {

@@ -57,6 +57,7 @@ pub(crate) struct Upkeep {
     /// By the start of the holding's range.
     desks: BTreeMap<Key, Desk>,
     throttle: Throttle,
+    uplink: Throttle,
     /// The one seat that this node is giving away for balance.
     moving: Option<(Key, Reason)>,
     shunned: BTreeMap<NodeId, Instant>,
@@ -105,14 +106,20 @@ impl Upkeep {
         self.last_progress = cx.now;
     }
 
-    pub fn on_pull(&mut self, cx: &Context, holding: &Holding, puller: NodeId, cursor: &PullCursor) -> Reply {
+    pub fn on_pull(
+        &mut self,
+        cx: &mut Context,
+        holding: &Holding,
+        puller: NodeId,
+        cursor: &PullCursor,
+    ) -> Reply {
         if let Some(desk) =
             self.desks.get_mut(&holding.range.start).filter(|_| cursor.until == Timestamp::MAX)
         {
             desk.pin(cx.now, puller, cursor.after.min(holding.progress.level).max(holding.progress.swept));
             self.last_progress = cx.now;
         }
-        pull::on_pull(cx, holding, cursor)
+        pull::on_pull(cx, holding, cursor, &mut self.uplink)
     }
 
     /// Moves every chore along, and starts those that are due.
@@ -134,7 +141,7 @@ impl Upkeep {
                     .holdings
                     .get_mut(key)
                     .filter(is_whole)
-                    .is_some_and(|holding| desk.sweeper.step(cx, holding))
+                    .is_some_and(|holding| desk.sweeper.step(cx, &mut local.replica.heads, holding))
             }) {
                 self.next_sweep = cx.now + SWEEP_PAUSE;
                 cx.reached(self.next_sweep);
@@ -274,7 +281,7 @@ fn next_chore(
         return Some(Chore::Merge(Merge::begin(cx, holding)));
     } else {
         let others = healthy.into_iter().filter(|(from, _)| *from != cx.me).collect();
-        return Levelling::begin(holding, &local.replica, others).map(Chore::Level);
+        return Levelling::begin(cx, holding, &local.replica, others).map(Chore::Level);
     };
     Change::begin(cx, &local.holdings, key, desk.rival, wish).map(Chore::Change)
 }

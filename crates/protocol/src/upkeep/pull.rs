@@ -26,6 +26,7 @@ use crate::store::Table;
 use crate::time::{Instant, Timestamp};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(700);
+const MAX_SCALE: u8 = 12;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +45,15 @@ pub(crate) struct PullCursor {
     /// Hashes of the puller's own journal entries, from `from` up to `listed_to`.
     have: Vec<u64>,
     listed_to: Option<Vec<u8>>,
+    /// How many chunks to send in one, so that a distant source can fill the bandwidth too.
+    scale: u8,
+}
+
+impl PullCursor {
+    fn is_full(&self, cx: &Context, rows: usize, bytes: usize) -> bool {
+        let scale = usize::from(self.scale.clamp(1, MAX_SCALE));
+        rows >= cx.tuning.chunk_rows * scale || bytes >= cx.tuning.chunk_bytes * scale
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,12 +61,23 @@ pub(crate) struct Chunk {
     pub rows: Vec<Row>,
     next: Option<Place>,
     progress: Progress,
+    /// Above the timestamp of every transaction whose locks the source has let go.
+    clock: Timestamp,
+    /// How long to leave the source alone, for the sake of its own bandwidth.
+    rest: Duration,
 }
 
-/// Keeps all of a node's copying within the bandwidth that its donor allows.
+/// Keeps all that a node fetches, or all that it sends, within the bandwidth that its donor allows.
 #[derive(Debug, Default)]
 pub(super) struct Throttle {
     next_at: Instant,
+}
+
+impl Throttle {
+    fn spend(&mut self, cx: &Context, from: Instant, bytes: u64) {
+        self.next_at = self.next_at.max(from)
+            + Duration::from_micros(bytes * 1_000_000 / cx.tuning.copy_bandwidth.max(1));
+    }
 }
 
 #[derive(Debug)]
@@ -72,6 +93,7 @@ pub(super) struct Pull {
     place: Place,
     /// The source's level when this pass began, which is ours once it ends.
     promised_level: Option<Timestamp>,
+    rest_until: Instant,
     call: Option<(Call, Instant)>,
 }
 
@@ -85,6 +107,7 @@ impl Pull {
             leisure: 1,
             place: Place::Journal(Vec::new()),
             promised_level: None,
+            rest_until: Instant(0),
             call: None,
         }
     }
@@ -103,7 +126,7 @@ impl Pull {
         loop {
             let holding = local.holdings.get_mut(key).ok_or(Failed)?;
             let Some((call, asked_at)) = &mut self.call else {
-                if self.until == Timestamp::MAX && !cx.reached(throttle.next_at) {
+                if self.until == Timestamp::MAX && !cx.reached(throttle.next_at.max(self.rest_until)) {
                     return Poll::Pending;
                 }
                 let request = Request::Pull(self.cursor(cx, holding)?);
@@ -130,10 +153,9 @@ impl Pull {
                 Reply::Chunk(chunk) => {
                     let bytes = Row::weigh(&chunk.rows) as u64;
                     cx.events.add(Event::BytesCopied, bytes);
-                    let spent = Duration::from_micros(bytes * 1_000_000 / cx.tuning.copy_bandwidth.max(1))
-                        * self.leisure;
-                    throttle.next_at = throttle.next_at.max(asked_at) + spent;
-                    if self.absorb(cx, local, key, chunk)? {
+                    throttle.spend(cx, asked_at, bytes * u64::from(self.leisure));
+                    self.rest_until = cx.now + chunk.rest.min(GIVE_UP_AFTER);
+                    if self.absorb(cx, local, key, *chunk)? {
                         return Poll::Ready(Ok(()));
                     }
                 }
@@ -157,24 +179,27 @@ impl Pull {
                 holding.save(cx);
             }
         }
+        let in_flight = cx.detector.patience(self.source.peer.id).as_secs_f64()
+            * (cx.tuning.copy_bandwidth / u64::from(self.leisure)) as f64;
+        let scale = ((in_flight / cx.tuning.chunk_bytes as f64 / 4.0) as u8).clamp(1, MAX_SCALE);
         let (from, until) = (self.place.clone(), self.until);
         let Place::Journal(start) = &from else {
             let after = self.promised_level.unwrap_or(Timestamp::MAX);
-            return Ok(PullCursor { from, after, until, have: Vec::new(), listed_to: None });
+            return Ok(PullCursor { from, after, until, have: Vec::new(), listed_to: None, scale });
         };
         let (after, mut have) = (holding.progress.level, Vec::new());
         let listed_to = Timeline { table: Table::Journal, range: &holding.range, after, until }.scan(
             cx.disk.store(),
             start,
             |entry| {
-                if have.len() >= cx.tuning.chunk_rows {
+                if have.len() >= cx.tuning.chunk_rows * usize::from(scale) {
                     return ControlFlow::Break(());
                 }
                 have.push(xxh3_64(entry.place));
                 ControlFlow::Continue(())
             },
         );
-        Ok(PullCursor { from, after, until, have, listed_to })
+        Ok(PullCursor { from, after, until, have, listed_to, scale })
     }
 
     /// Returns whether the pull is done.
@@ -186,18 +211,17 @@ impl Pull {
         chunk: Chunk,
     ) -> Result<bool, Failed> {
         let holding = local.holdings.get_mut(key).ok_or(Failed)?;
-        let Chunk { mut rows, next, progress: theirs } = chunk;
+        let Chunk { mut rows, next, progress: theirs, clock, .. } = chunk;
+        cx.clock.hear(cx.now, clock);
         rows.retain(|row| holding.range.contains(&row.key));
         let is_full_copy = matches!(self.place, Place::Keys(..));
         if is_full_copy && self.promised_level.is_none() {
             cx.count(Event::CopiedInFull);
             holding.disown(Contents::Fragments);
             holding.progress.level = theirs.level;
-            let mut batch = vec![holding.record()];
             if !cx.planted(Bug::KeepCollectedKeys) {
-                batch.extend(versions::clear(cx.disk.store(), &holding.range));
+                local.replica.clear(cx, holding);
             }
-            cx.disk.write(batch);
         }
         let level = *self.promised_level.get_or_insert(theirs.level);
         // What the source has collected never arrives, so we cannot be read below its horizon either.
@@ -212,9 +236,9 @@ impl Pull {
                 return Err(Failed);
             }
             holding.progress.swept = holding.progress.swept.max(theirs.swept);
-            rows.iter().for_each(|row| local.replica.restore(cx, holding, row));
+            rows.iter().for_each(|row| _ = local.replica.restore(cx, holding, row));
         } else {
-            rows.iter().for_each(|row| local.replica.apply(cx, holding, row));
+            rows.iter().for_each(|row| local.replica.apply(cx, holding, row, &None));
             if self.until < Timestamp::MAX {
                 cx.events.add(Event::VersionsLevelled, rows.len() as u64);
             }
@@ -227,7 +251,7 @@ impl Pull {
                 (self.place, self.promised_level) = (Place::Journal(Vec::new()), None);
             }
             None => {
-                local.raise_level(cx, key, level.min(self.until));
+                holding.raise_level(cx, level.min(self.until));
                 return Ok(true);
             }
         }
@@ -236,14 +260,21 @@ impl Pull {
 }
 
 /// The source's side.
-pub(crate) fn on_pull(cx: &Context, holding: &Holding, cursor: &PullCursor) -> Reply {
+pub(super) fn on_pull(
+    cx: &mut Context,
+    holding: &Holding,
+    cursor: &PullCursor,
+    uplink: &mut Throttle,
+) -> Reply {
     let (rows, next) = match &cursor.from {
         _ if !holding.is_source() => return Reply::NotServing,
         Place::Journal(_) if cursor.after < holding.progress.swept => return Reply::Truncated,
         Place::Journal(start) => missing_from_journal(cx, holding, cursor, start),
-        Place::Keys(key, at) => all_versions(cx, holding, key, *at),
+        Place::Keys(key, at) => all_versions(cx, holding, cursor, key, *at),
     };
-    Reply::Chunk(Chunk { rows, next, progress: holding.progress })
+    uplink.spend(cx, cx.now, Row::weigh(&rows) as u64);
+    let rest = uplink.next_at - cx.now;
+    Reply::Chunk(Box::new(Chunk { rows, next, progress: holding.progress, clock: cx.timestamp(), rest }))
 }
 
 fn missing_from_journal(
@@ -259,7 +290,7 @@ fn missing_from_journal(
     let mut visited = 0;
     let stopped_at = journal.scan(cx.disk.store(), start, |entry| {
         let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.place >= &end[..]);
-        if is_unlisted || visited >= 2 * cx.tuning.chunk_rows || bytes >= cx.tuning.chunk_bytes {
+        if is_unlisted || cursor.is_full(cx, visited / 2, bytes) {
             return ControlFlow::Break(());
         }
         visited += 1;
@@ -278,6 +309,7 @@ fn missing_from_journal(
 fn all_versions(
     cx: &Context,
     holding: &Holding,
+    cursor: &PullCursor,
     first: &Key,
     first_at: Timestamp,
 ) -> (Vec<Row>, Option<Place>) {
@@ -291,7 +323,7 @@ fn all_versions(
             let (version, value) = versions::parse(record);
             let is_last_needed = version.at <= holding.progress.swept;
             if version.at <= up_to {
-                if visited >= cx.tuning.chunk_rows || bytes >= cx.tuning.chunk_bytes {
+                if cursor.is_full(cx, visited, bytes) {
                     next = Some(Place::Keys(key.clone(), version.at));
                     return ControlFlow::Break(());
                 }

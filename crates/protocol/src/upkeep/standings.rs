@@ -8,6 +8,7 @@ use crate::identity::{Peer, Sender};
 use crate::keys::{Key, KeyRange};
 use crate::local::Local;
 use crate::message::Message;
+use crate::replica::layout::whole_buckets;
 use crate::ring::{Lookup, Ring};
 use crate::runtime::Context;
 use crate::segment::{Contents, Joining, Standing};
@@ -18,10 +19,9 @@ const KEEP_UNNEEDED: u32 = 10;
 impl Upkeep {
     /// Standings are promises, so they wait for the disk.
     pub(super) fn send_standings(&mut self, cx: &mut Context, local: &Local, range: &KeyRange) {
+        let me = cx.me.peer.id;
         let mut by_peer: BTreeMap<Peer, Vec<Standing>> = BTreeMap::new();
-        for holding in
-            local.holdings.overlapping(range).filter(|holding| holding.view.mentions(cx.me.peer.id))
-        {
+        for holding in local.holdings.overlapping(range).filter(|holding| holding.view.mentions(me)) {
             let Some(desk) = self.desks.get_mut(&holding.range.start) else { continue };
             let mut standing = local.standing(cx, holding);
             standing.progress.level = standing.progress.level.min(desk.pinned_level(cx.now));
@@ -88,9 +88,12 @@ impl Upkeep {
                 holding.latest = holding.latest.max(cx.timestamp());
             }
             let progress = holding.progress;
-            if holding.latest > progress.level.min(progress.forgotten) {
-                let floor = cx.timestamp() - cx.tuning.max_lateness;
-                local.replica.raise_floor(cx, floor);
+            let now = cx.timestamp();
+            if holding.latest > progress.level {
+                local.replica.mark(cx, now);
+            }
+            if holding.latest > progress.forgotten {
+                local.manager.raise_floor(cx, whole_buckets(now - cx.tuning.max_lateness));
             }
             let forgotten = sweep::raise_floors(cx, holding, desk.everyone(&view));
             local.raise_forgotten(cx, key, forgotten);

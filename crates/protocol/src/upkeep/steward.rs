@@ -70,8 +70,11 @@ pub(super) fn vacancy<'a>(
         return None;
     }
     let arcs = || 0..view.members.len();
-    let repair = arcs().find_map(|arc| {
-        let absent_since = absent_since(cx, view, desk, arc)?;
+    // The longest absent first, so that a second failure does not undo a copy that is under way.
+    let mut absent: Vec<_> =
+        arcs().filter_map(|arc| Some((absent_since(cx, view, desk, arc)?, arc))).collect();
+    absent.sort();
+    let repair = absent.into_iter().find_map(|(absent_since, arc)| {
         let heir = candidates.heir(cx, holding, arc)?;
         // A whole site that is away usually comes back, and copying it all elsewhere is not free.
         let site = &view.members[arc].location.site;

@@ -7,6 +7,7 @@
 use std::ops::ControlFlow;
 
 use crate::events::Event;
+use crate::replica::Heads;
 use crate::replica::layout::{Timeline, TimelineRow, whole_buckets};
 use crate::replica::versions::{collect_superseded, collect_tombstone};
 use crate::runtime::Context;
@@ -93,7 +94,7 @@ pub(super) struct Sweeper {
 
 impl Sweeper {
     /// Returns whether there was anything to do.
-    pub fn step(&mut self, cx: &mut Context, holding: &mut Holding) -> bool {
+    pub fn step(&mut self, cx: &mut Context, heads: &mut Heads, holding: &mut Holding) -> bool {
         let progress = holding.progress;
         let (mut batch, mut entries) = (Vec::new(), Vec::new());
         let delete = |table, row: &TimelineRow| Change::Delete { table, key: row.place.to_vec() };
@@ -118,7 +119,7 @@ impl Sweeper {
             if collect_superseded(cx.disk.store(), &key, at, &mut batch) {
                 cx.count(Event::VersionsCollected);
             }
-            if drops_tombstone && collect_tombstone(cx, holding, &key, at, &mut batch) {
+            if drops_tombstone && collect_tombstone(cx, heads, holding, &key, at, &mut batch) {
                 cx.count(Event::TombstonesCollected);
             }
         }

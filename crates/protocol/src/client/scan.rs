@@ -1,0 +1,72 @@
+//! The progress of reading one range, page by page.
+
+use super::evaluate::{Need, Seen};
+use crate::api::Detail;
+use crate::keys::{End, Key, KeyRange};
+use crate::replica::{Page, Slice};
+use crate::time::Timestamp;
+
+#[derive(Debug)]
+pub(super) struct Scan {
+    pub need: Need,
+    pub unread: KeyRange,
+    seen: Seen,
+}
+
+impl Scan {
+    pub fn new(need: Need) -> Self {
+        let seen = Seen { covered: need.range.clone(), rows: Vec::new(), live: 0, newest: Timestamp::ZERO };
+        Self { unread: need.range.clone(), need, seen }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unread.is_empty() || self.seen.live >= self.need.limit
+    }
+
+    /// What to ask of `range`. Only the next stretch of the scan is asked for rows.
+    pub fn slice(&self, range: KeyRange, is_next: bool) -> Slice {
+        let limit = if is_next { self.need.limit - self.seen.live } else { 0 };
+        Slice { range, direction: self.need.direction, limit, values: self.need.detail == Detail::Values }
+    }
+
+    /// Takes in the page of the scan's next slice. Returns the bytes that it now holds in addition.
+    pub fn extend(&mut self, slice: &Slice, Page { mut rows, mut cut }: Page) -> usize {
+        let seen = &mut self.seen;
+        let last_wanted = rows.iter().position(|row| {
+            seen.live += usize::from(row.version.is_live());
+            seen.newest = seen.newest.max(row.version.at);
+            seen.live >= self.need.limit
+        });
+        if let Some(last) = last_wanted {
+            rows.truncate(last + 1);
+            cut = Some(rows[last].key.clone());
+        }
+        let rest = match cut {
+            Some(cut) => Some(self.unread.split_after(&cut, slice.direction).1),
+            None => self.unread.without(&slice.range).next(),
+        };
+        self.unread = rest.unwrap_or(KeyRange { start: Key::new(), end: End::Before(Key::new()) });
+        if self.need.detail == Detail::Count {
+            return 0;
+        }
+        let bytes = rows.iter().map(|row| row.weight() + size_of_val(row)).sum();
+        if seen.rows.is_empty() {
+            seen.rows = rows
+        } else {
+            seen.rows.append(&mut rows)
+        }
+        bytes
+    }
+
+    /// A key that is missing may have been deleted as late as this, after the read's mark.
+    pub fn note_swept(&mut self, swept: Timestamp) {
+        self.seen.newest = self.seen.newest.max(swept);
+    }
+
+    pub fn finish(mut self) -> (Need, Seen) {
+        if !self.unread.is_empty() {
+            self.seen.covered = self.need.range.without(&self.unread).next().unwrap_or(self.seen.covered);
+        }
+        (self.need, self.seen)
+    }
+}

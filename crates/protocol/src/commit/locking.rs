@@ -1,0 +1,191 @@
+//! The first half of a commit: a majority of every touched segment locks and logs its share.
+//! Until the coordinator relays their votes, it may still give up by itself.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::{Decision, Prepare};
+use crate::config::Bug;
+use crate::identity::Peer;
+use crate::keys::{Key, KeyRange};
+use crate::message::{Reply, Request};
+use crate::replica::{Prepared, Share, TxnId, Version};
+use crate::runtime::{Call, Context};
+use crate::segment::{Tile, View};
+use crate::time::{Instant, Timestamp};
+
+/// Extra patience for large transactions, as if they crawled at this many bytes a second.
+const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Thwarted {
+    /// What it read has changed, or somebody else holds a lock.
+    Conflict,
+    /// A segment has moved on to another view.
+    Superseded,
+    /// A segment has no majority within reach.
+    Silence,
+}
+
+#[derive(Debug)]
+pub(crate) struct Locking {
+    shares: Vec<(Arc<Prepare>, Call)>,
+    gives_up_at: Instant,
+    /// The same, once some replica has objected and the rest may never make up for it.
+    gives_up_contested_at: Instant,
+}
+
+/// One segment's share, locked at a majority.
+#[derive(Debug)]
+pub(super) struct Held {
+    pub prepare: Arc<Prepare>,
+    pub view: Arc<View>,
+    pub holders: Vec<(Peer, Prepared)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Locked {
+    pub(super) shares: Vec<Held>,
+}
+
+impl Locking {
+    /// Sends the prepares, once every view is known. `whole` must write something.
+    pub fn begin(cx: &mut Context, whole: &Share, is_blind: bool) -> Poll<Self> {
+        let tiles = ready!(touched_tiles(cx, whole));
+        let id = TxnId { at: cx.timestamp(), nonce: cx.rng.u64(..) };
+        let shares: Vec<Share> = tiles.iter().map(|tile| whole.within(&tile.range)).collect();
+        // Stamps only work at the home. Failing a hot segment any will do, and taking turns spreads the work.
+        let heats = shares.iter().enumerate().filter(|(_, share)| !share.writes.is_empty());
+        let hottest = heats
+            .filter_map(|(index, share)| Some((cx.directory.heat_at(cx.now, &share.scope.start)?, index)))
+            .max();
+        let home = hottest.map_or_else(|| cx.rng.usize(..tiles.len()), |(_, index)| index);
+        let patience =
+            cx.tuning.commit_patience + Duration::from_secs(whole.weight() as u64) / SLOWEST_BYTES_PER_SECOND;
+
+        let ask = |(tile, share): (&Tile, Share)| {
+            let stamper = hottest
+                .map(|_| if cx.planted(Bug::StampEverywhere) { tile } else { &tiles[home] }.view.name());
+            let prepare =
+                Arc::new(Prepare { id, home: tiles[home].range.start.clone(), share, is_blind, stamper });
+            let call = Call::everyone(cx, &tile.view, &tile.range.start, Request::Prepare(prepare.clone()));
+            (prepare, call.patient(patience))
+        };
+        let shares = tiles.iter().zip(shares).map(ask).collect();
+        let contested_patience = patience / 8 + 2 * cx.detector.slow_round_trip();
+        Poll::Ready(Self {
+            shares,
+            gives_up_at: cx.now + patience * 4,
+            gives_up_contested_at: cx.now + contested_patience,
+        })
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Locked, Thwarted>> {
+        let mut is_locked = true;
+        for (_, call) in &mut self.shares {
+            let prepared =
+                |call: &Call| call.replies().filter(|reply| matches!(reply, Reply::Prepared(_))).count();
+            if prepared(call) < call.view().majority() {
+                call.poll(cx).map_err(|_| Thwarted::Superseded)?;
+            }
+            if prepared(call) >= call.view().majority() {
+                continue;
+            }
+            is_locked = false;
+            let conflicts = call.answers().count() - prepared(call);
+            if conflicts > call.view().slack()
+                || call.heard_from().count() > prepared(call) && cx.reached(self.gives_up_contested_at)
+            {
+                return Poll::Ready(Err(Thwarted::Conflict));
+            }
+        }
+        if !is_locked {
+            return if cx.reached(self.gives_up_at) {
+                Poll::Ready(Err(Thwarted::Silence))
+            } else {
+                Poll::Pending
+            };
+        }
+        let hold = |(prepare, call): (Arc<Prepare>, Call)| {
+            let view = call.view().clone();
+            let holders = call.into_answers().filter_map(|answered| match answered.reply {
+                Reply::Prepared(prepared) => Some((answered.from.peer, prepared)),
+                _ => None,
+            });
+            let holders: Vec<_> = holders.collect();
+            let heat = holders.iter().map(|(_, prepared)| prepared.heat).max().flatten();
+            cx.directory.note_heat(cx.now, &view.range, heat);
+            Held { prepare, view, holders }
+        };
+        Poll::Ready(Ok(Locked { shares: self.shares.drain(..).map(hold).collect() }))
+    }
+
+    pub fn abort(&self, cx: &mut Context) {
+        self.shares.iter().for_each(|(prepare, call)| unlock(cx, prepare, call.view()));
+    }
+}
+
+impl Held {
+    pub fn proposal(&self) -> Timestamp {
+        self.holders.iter().map(|(_, prepared)| prepared.at).max().unwrap_or_default()
+    }
+}
+
+impl Locked {
+    /// For a blind transaction: the newest version of each key that it has locked.
+    pub fn found(&self) -> impl Iterator<Item = (&Key, Option<Version>)> {
+        self.shares.iter().flat_map(|held| {
+            held.prepare.share.blind_keys().enumerate().map(|(index, key)| {
+                let found = || {
+                    held.holders
+                        .iter()
+                        .map(|(_, prepared)| (prepared.found.get(index).copied().flatten(), prepared.swept))
+                };
+                let newest = found().filter_map(|(version, _)| version).max_by_key(|version| version.at);
+                // A replica that has swept past a version and lacks the key knows that it was deleted.
+                (
+                    key,
+                    newest.filter(|newest| {
+                        !found().any(|(version, swept)| version.is_none() && newest.at <= swept)
+                    }),
+                )
+            })
+        })
+    }
+
+    pub fn abort(&self, cx: &mut Context) {
+        self.shares.iter().for_each(|held| unlock(cx, &held.prepare, &held.view));
+    }
+}
+
+/// Sent at once, so that it is ahead of a retry's prepares. Whoever misses it will ask the managers.
+fn unlock(cx: &mut Context, Prepare { id, share, .. }: &Prepare, view: &Arc<View>) {
+    let request = Request::Decide {
+        id: *id,
+        scope: share.scope.clone(),
+        decision: Arc::new(Decision::Abort),
+        writes: None,
+    };
+    Call::everyone(cx, view, &share.scope.start, request);
+}
+
+/// One tile for each view that the transaction touches, just wide enough for all that it does there.
+fn touched_tiles(cx: &mut Context, whole: &Share) -> Poll<Vec<Tile>> {
+    let written = whole.writes.iter().map(|write| KeyRange::single(&write.key));
+    let ranges =
+        whole.reads.iter().map(|read| read.range.clone()).filter(|range| !range.is_empty()).chain(written);
+    let mut pieces = Vec::new();
+    for tiling in ranges.map(|range| cx.tile(&range)).collect::<Vec<_>>() {
+        pieces.extend(ready!(tiling));
+    }
+    pieces.sort_by(|a, b| a.range.start.cmp(&b.range.start));
+    pieces.dedup_by(|next, tile| {
+        let same = Arc::ptr_eq(&tile.view, &next.view);
+        if same {
+            tile.range = tile.range.hull(&next.range);
+        }
+        same
+    });
+    Poll::Ready(pieces)
+}

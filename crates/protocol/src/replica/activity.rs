@@ -1,0 +1,51 @@
+//! Who has written what lately, as far as a reader needs to know: when, and under whose stamp.
+
+use super::watermarks::Watermarks;
+use crate::keys::{Key, KeyRange};
+use crate::segment::SegmentRef;
+use crate::time::{Instant, Timestamp};
+
+const MAX_STAMPERS: usize = 4;
+
+/// The view that stamps a transaction, named by the start of its range. Unstamped ones have none.
+pub(crate) type Stamper = Option<SegmentRef>;
+
+#[derive(Debug, Default)]
+pub(super) struct Activity {
+    unstamped: Watermarks,
+    stamped: Vec<(SegmentRef, Watermarks)>,
+}
+
+impl Activity {
+    pub fn note_write(&mut self, now: Instant, key: &Key, stamper: &Stamper, clock: Timestamp) {
+        let Some(stamper) = stamper else { return self.unstamped.raise_key(now, key, clock) };
+        let index = self.stamped.iter().position(|(known, _)| known == stamper).unwrap_or_else(|| {
+            if self.stamped.len() == MAX_STAMPERS {
+                self.stamped.sort_by_key(|(_, written)| std::cmp::Reverse(written.latest()));
+                self.stamped
+                    .pop()
+                    .into_iter()
+                    .for_each(|(_, written)| self.unstamped.raise_floor(written.latest()));
+            }
+            self.stamped.push((stamper.clone(), Watermarks::default()));
+            self.stamped.len() - 1
+        });
+        self.stamped[index].1.raise_key(now, key, clock);
+    }
+
+    pub fn note_unknown_writes(&mut self, now: Instant, range: &KeyRange, clock: Timestamp) {
+        self.unstamped.raise(now, range, clock);
+    }
+
+    /// The stampers of all that may have been written in `range` after `since`.
+    pub fn stampers_after<'a>(
+        &'a self,
+        range: &'a KeyRange,
+        since: Timestamp,
+    ) -> impl Iterator<Item = Option<&'a SegmentRef>> {
+        let all = [(None, &self.unstamped)]
+            .into_iter()
+            .chain(self.stamped.iter().map(|(stamper, written)| (Some(stamper), written)));
+        all.filter(move |(_, written)| written.is_after(range, since)).map(|(stamper, _)| stamper)
+    }
+}

@@ -1,0 +1,80 @@
+//! Tells when a node is offered more than it can do, and what share of new work would have to go.
+//!
+//! A turn takes in all the input that is waiting, so its length is the time that input has to queue.
+//! The share travels in every packet, and coordinators refuse requests at the door, before any
+//! replica has spent anything on them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::Instant;
+
+const TOLERABLE_TURN: f32 = 0.015;
+/// A node that is this far behind turns work away itself, and leaves it to the rest of its group.
+const HOPELESS_TURN: Duration = Duration::from_millis(150);
+/// How much strain builds up before anything is refused, so that one hiccup is simply sat out.
+const ALLOWANCE: f32 = 0.3;
+const MOST_SHED: f32 = 0.95;
+
+/// A share of new requests, in 256ths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Shed(pub u8);
+
+#[derive(Debug, Default)]
+pub(crate) struct Pressure {
+    turn_began: Option<Instant>,
+    last_turn: (Instant, Duration),
+    strain: f32,
+}
+
+impl Pressure {
+    pub fn note_input(&mut self, now: Instant) {
+        self.turn_began.get_or_insert(now);
+    }
+
+    pub fn end_turn(&mut self, now: Instant) {
+        let length = self.turn_began.take().map_or(Duration::ZERO, |began| now - began);
+        let excess = (length.as_secs_f32() / TOLERABLE_TURN - 1.0).min(2.0);
+        // A process that was stopped has not been overloaded all that while.
+        let elapsed = (now - self.last_turn.0).min(if excess > 0.0 { HOPELESS_TURN } else { Duration::MAX });
+        self.strain = (self.strain + excess * elapsed.as_secs_f32()).clamp(0.0, ALLOWANCE + MOST_SHED);
+        self.last_turn = (now, length);
+    }
+
+    pub fn shed(&self) -> Shed {
+        if self.strain <= ALLOWANCE {
+            return Shed(0);
+        }
+        // Answering to the queue as well as to its history keeps the share from swinging.
+        let queue = (self.last_turn.1.as_secs_f32() / TOLERABLE_TURN - 1.0) / 8.0;
+        Shed(((self.strain - ALLOWANCE + queue).min(MOST_SHED) * 256.0) as u8)
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.strain > ALLOWANCE && self.last_turn.1 > HOPELESS_TURN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn turns(pressure: &mut Pressure, now: &mut Instant, count: u32, millis: u64) -> Shed {
+        for _ in 0..count {
+            pressure.note_input(*now);
+            *now = *now + Duration::from_millis(millis);
+            pressure.end_turn(*now);
+        }
+        pressure.shed()
+    }
+
+    #[test]
+    fn sits_out_a_hiccup_sheds_under_overload_and_recovers() {
+        let (pressure, now) = (&mut Pressure::default(), &mut Instant(0));
+        assert_eq!(turns(pressure, now, 1, 30_000), Shed(0));
+        assert_eq!(turns(pressure, now, 500, 1), Shed(0));
+        assert!(turns(pressure, now, 20, 50) > Shed(200));
+        assert_eq!(turns(pressure, now, 1_200, 1), Shed(0));
+    }
+}

@@ -6,6 +6,7 @@
 mod client_port;
 mod driver;
 mod listener;
+mod pace;
 mod run;
 mod settings;
 mod transport;

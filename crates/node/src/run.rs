@@ -13,7 +13,7 @@ use torc_storage::{DiskStore, Folder, OpenError};
 
 use crate::driver::Driver;
 use crate::listener::Listener;
-use crate::{Settings, client_port};
+use crate::{Settings, client_port, pace};
 
 /// Lets the last answers and farewells reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
@@ -56,11 +56,9 @@ pub enum Ending {
 pub fn run(settings: Settings) -> Result<Ending, Error> {
     settings.check()?;
     allow_many_sockets()?;
-    tokio::runtime::Builder::new_current_thread()
-        .event_interval(1024)
-        .enable_all()
-        .build()?
-        .block_on(serve(settings))
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    // Looking at the sockets is a system call, and is better left until the work in hand is done.
+    pace::install(runtime.event_interval(1024).enable_all()).build()?.block_on(serve(settings))
 }
 
 async fn serve(mut settings: Settings) -> Result<Ending, Error> {

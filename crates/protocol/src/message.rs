@@ -9,7 +9,7 @@ use strum::IntoStaticStr;
 use crate::commit::{Decision, Prepare, Votes};
 use crate::identity::{Charter, NodeId, Sender};
 use crate::keys::{Key, KeyRange};
-use crate::replica::{FenceId, FenceToken, Prepared, Query, Readout, Row, TxnId, Write};
+use crate::replica::{Account, FenceId, FenceToken, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
 use crate::runtime::{Ballot, CallId, Shed};
 use crate::segment::{SegmentRef, Standing, View};
@@ -222,7 +222,10 @@ impl Message {
                 query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum()
             }
             Message::Reply { reply: Reply::Readout(readout), .. } => {
-                readout.pages.iter().map(|page| Row::weigh(&page.rows)).sum()
+                let weigh = |account: &Account| {
+                    if let Account::Page(page) = account { Row::weigh(&page.rows) } else { 0 }
+                };
+                readout.pages.iter().map(weigh).sum()
             }
             Message::Reply { reply: Reply::Chunk(chunk), .. } => Row::weigh(&chunk.rows),
             Message::Reply { reply: Reply::LedgerPage(page), .. } => {

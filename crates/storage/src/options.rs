@@ -10,7 +10,7 @@ use torc_protocol::store::Table;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-const BLOCK_CACHE: usize = 32 * MIB;
+const BLOCK_CACHE: usize = 192 * MIB;
 const ALL_WRITE_BUFFERS: usize = 96 * MIB;
 /// Bounds the time that a restart spends replaying.
 const ALL_LOGS: u64 = 192 * MIB as u64;

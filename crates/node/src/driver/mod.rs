@@ -5,7 +5,6 @@
 
 mod disk;
 mod handle;
-mod pace;
 mod timer;
 
 use std::collections::HashMap;
@@ -27,7 +26,6 @@ use crate::transport::{Route, Transport};
 use disk::Disk;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
-use pace::Pace;
 use timer::Timer;
 
 const WAITING_COMMANDS: usize = 1024;
@@ -73,16 +71,12 @@ impl Driver {
     }
 
     pub async fn run(mut self) -> Stop {
-        let (mut outputs, mut pace, mut inputs) = (Vec::new(), Pace::new(), 0);
+        let mut outputs = Vec::new();
         loop {
             self.node.take_outputs(self.timer.now(), &mut outputs);
             self.publish_identity();
             if let Some(stop) = self.carry_out(&mut outputs) {
                 return stop;
-            }
-            let_ready_tasks_run().await;
-            if pace.rest(inputs) {
-                tokio::task::yield_now().await;
             }
             tokio::select! {
                 Some(packet) = self.packets.recv() => self.node.receive(self.timer.now(), packet),
@@ -90,7 +84,6 @@ impl Driver {
                 () = self.timer.reach(self.node.next_wake()) => {}
             }
             let_ready_tasks_run().await;
-            inputs = 1 + self.packets.len() + self.commands.len();
             self.take_ready_inputs();
         }
     }

@@ -2,20 +2,59 @@
 
 use crate::config::Bug;
 use crate::keys::Key;
-use crate::replica::{Page, Row, Slice};
+use crate::replica::{Account, Page, Readout, Row, Slice};
 use crate::runtime::Context;
 use crate::time::Timestamp;
 
-/// One replica's page, with what its reply said about all its pages.
-pub(super) struct Testimony {
-    pub page: Page,
-    pub with_values: bool,
-    pub swept: Timestamp,
+/// A replica's reply, from which one slice after another is taken.
+pub(super) struct Witness {
+    accounts: std::vec::IntoIter<Account>,
+    with_values: bool,
+    swept: Timestamp,
+    level: Timestamp,
+}
+
+struct Testimony {
+    page: Page,
+    with_values: bool,
+    swept: Timestamp,
+}
+
+pub(super) enum Merged {
+    /// With the highest timestamp up to which any of the replicas has swept.
+    Page(Page, Timestamp),
+    /// The replica that sent the values lags behind another.
+    ValuesMissing,
+    /// A reply ran out of room, and leaves its last slices for the next round.
+    NotReached,
+}
+
+impl From<Readout> for Witness {
+    fn from(Readout { pages, with_values, swept, level, .. }: Readout) -> Self {
+        Self { accounts: pages.into_iter(), with_values, swept, level }
+    }
+}
+
+pub(super) fn merge_next(cx: &Context, slice: &Slice, witnesses: &mut [Witness]) -> Merged {
+    let (mut testimonies, mut level, mut needed_level) = (Vec::new(), None, Timestamp::ZERO);
+    for Witness { accounts, with_values, swept, level: theirs } in witnesses.iter_mut() {
+        match accounts.next() {
+            Some(Account::Page(page)) => {
+                level = level.max(Some(*theirs));
+                testimonies.push(Testimony { page, with_values: *with_values, swept: *swept });
+            }
+            Some(Account::NothingAbove(written)) => needed_level = needed_level.max(written),
+            None => return Merged::NotReached,
+        }
+    }
+    let swept = witnesses.iter().map(|witness| witness.swept).max().unwrap_or_default();
+    let page = (level >= Some(needed_level)).then(|| merge(cx, slice, testimonies)).flatten();
+    page.map_or(Merged::ValuesMissing, |page| Merged::Page(page, swept))
 }
 
 /// The newest version of each key, as far as every page is complete.
 /// Gives nothing if a value is wanted and its newest version came without it.
-pub(super) fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option<Page> {
+fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option<Page> {
     let order = |a: &Key, b: &Key| slice.direction.order(a, b);
     let cuts = testimonies.iter().filter_map(|testimony| testimony.page.cut.clone());
     let cut = if cx.planted(Bug::PageWithoutCut) { cuts.max_by(order) } else { cuts.min_by(order) };

@@ -15,7 +15,7 @@ use std::task::{Poll, ready};
 
 use super::cut::Cut;
 use super::evaluate::{Facts, Need};
-use super::pages::{Testimony, merge};
+use super::pages::{Merged, Witness, merge_next};
 use super::scan::Scan;
 use crate::api::{MAX_ANSWER_BYTES, Refusal};
 use crate::config::Bug;
@@ -247,25 +247,18 @@ impl Reading {
     fn absorb(&mut self, cx: &mut Context, calls: Vec<(Ask, Call)>) -> Result<Stage, Refusal> {
         for (Ask { query, scans, .. }, call) in calls {
             let readouts = call.into_answers().filter_map(|answered| match answered.reply {
-                Reply::Readout(readout) => {
-                    Some((readout.pages.into_iter(), readout.with_values, readout.swept))
-                }
+                Reply::Readout(readout) => Some(readout.into()),
                 _ => None,
             });
-            let mut readouts: Vec<_> = readouts.collect();
+            let mut witnesses: Vec<Witness> = readouts.collect();
             for (slice, index) in query.slices.iter().zip(scans).filter(|(slice, _)| slice.limit > 0) {
-                let testimonies = readouts.iter_mut().map(|(pages, with_values, swept)| {
-                    pages.next().map(|page| Testimony { page, with_values: *with_values, swept: *swept })
-                });
-                // A reply that ran out of room leaves its last slices for the next round.
-                let Some(testimonies) = testimonies.collect::<Option<Vec<_>>>() else { break };
-                testimonies.iter().for_each(|testimony| self.scans[index].note_swept(testimony.swept));
-                match merge(cx, slice, testimonies) {
-                    Some(page) => self.bytes += self.scans[index].extend(slice, page),
-                    None => {
+                match merge_next(cx, slice, &mut witnesses) {
+                    Merged::Page(page, swept) => self.bytes += self.scans[index].extend(slice, page, swept),
+                    Merged::ValuesMissing => {
                         cx.count(Event::ValueRefetched);
                         self.values_from_all = true;
                     }
+                    Merged::NotReached => break,
                 }
             }
         }

@@ -30,8 +30,10 @@ impl Scan {
     }
 
     /// Takes in the page of the scan's next slice. Returns the bytes that it now holds in addition.
-    pub fn extend(&mut self, slice: &Slice, Page { mut rows, mut cut }: Page) -> usize {
+    pub fn extend(&mut self, slice: &Slice, Page { mut rows, mut cut }: Page, swept: Timestamp) -> usize {
         let seen = &mut self.seen;
+        // A key that is missing may have been deleted as late as this, after the read's mark.
+        seen.newest = seen.newest.max(swept);
         let last_wanted = rows.iter().position(|row| {
             seen.live += usize::from(row.version.is_live());
             seen.newest = seen.newest.max(row.version.at);
@@ -56,11 +58,6 @@ impl Scan {
             seen.rows.append(&mut rows)
         }
         bytes
-    }
-
-    /// A key that is missing may have been deleted as late as this, after the read's mark.
-    pub fn note_swept(&mut self, swept: Timestamp) {
-        self.seen.newest = self.seen.newest.max(swept);
     }
 
     pub fn finish(mut self) -> (Need, Seen) {

@@ -25,7 +25,7 @@ use intents::Intents;
 pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId, Write};
 pub(crate) use prepare::Prepared;
 use read::Parked;
-pub(crate) use read::{Moment, Page, Query, Readout, Slice};
+pub(crate) use read::{Account, Moment, Page, Query, Readout, Slice};
 pub(crate) use versions::{Row, Version};
 
 use crate::keys::KeyRange;

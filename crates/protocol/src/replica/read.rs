@@ -49,11 +49,20 @@ pub(crate) struct Slice {
 /// One page for each slice with a limit, as far as the reply had room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Readout {
-    pub pages: Vec<Page>,
+    pub pages: Vec<Account>,
     pub with_values: bool,
     /// A key that is missing here, and was written at or below this, has been deleted.
     pub swept: Timestamp,
+    pub level: Timestamp,
     pub highest_accepted: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Account {
+    Page(Page),
+    /// Nothing here was written above this, so a replica with that level has it all. Most keys are
+    /// not written lately, and this way only the replica that sends their values has to look them up.
+    NothingAbove(Timestamp),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -202,6 +211,15 @@ impl Replica {
             if room.is_used_up() {
                 break;
             }
+            let common = holding.common_level;
+            if !with_values
+                && (holding.latest <= common
+                    || self.activity.stampers_after(&slice.range, common).next().is_none())
+            {
+                holding.traffic.note_read(&slice.range.start, 0);
+                pages.push(Account::NothingAbove(common));
+                continue;
+            }
             let only_version = slice.range.only_key().filter(|_| !(with_values && slice.values));
             let page = match only_version.map(|key| (key, self.heads.newest(cx, key))) {
                 Some((key, newest)) if newest.is_none_or(|version| version.at <= at) => {
@@ -214,9 +232,15 @@ impl Replica {
             holding
                 .traffic
                 .note_read(page.rows.first().map_or(&slice.range.start, |row| &row.key), page.rows.len());
-            pages.push(page);
+            pages.push(Account::Page(page));
         }
-        Readout { pages, with_values, swept: holding.progress.swept, highest_accepted: self.highest_accepted }
+        Readout {
+            pages,
+            with_values,
+            swept: holding.progress.swept,
+            level: holding.progress.level,
+            highest_accepted: self.highest_accepted,
+        }
     }
 }
 

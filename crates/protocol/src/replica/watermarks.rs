@@ -7,8 +7,8 @@ use std::time::Duration;
 use crate::keys::{Key, KeyRange};
 use crate::time::{Instant, Timestamp};
 
-const KEYS_PER_GENERATION: usize = 4096;
-const GENERATION_AGE: Duration = Duration::from_secs(2);
+const KEYS_PER_GENERATION: usize = 1 << 14;
+const GENERATION_AGE: Duration = Duration::from_secs(3);
 /// A query that spans more keys than this settles for the latest of them all.
 const MAX_KEYS_READ: usize = 64;
 
@@ -86,7 +86,7 @@ mod tests {
             let asked = KeyRange::new(vec![start], vec![start + rng.u8(1..4)]);
             let truth = written.iter().any(|(key, at)| asked.contains(key) && *at > since);
             assert!(marks.is_after(&asked, since) >= truth);
-            assert!(now.0 >= 4_000_000 || marks.is_after(&asked, since) == truth);
+            assert!(now.0 >= 6_000_000 || marks.is_after(&asked, since) == truth);
         }
     }
 }

@@ -68,6 +68,9 @@ pub(crate) struct Holding {
     /// The newest timestamp that levelling, sweeping and forgetting still have to reach.
     #[serde(skip)]
     pub latest: Timestamp,
+    /// A level that the other members have most likely reached too.
+    #[serde(skip)]
+    pub common_level: Timestamp,
     #[serde(skip)]
     pub bytes: u64,
     #[serde(skip)]
@@ -103,6 +106,7 @@ impl Holding {
             fresh: false,
             merged: SyncTicket::default(),
             latest: Timestamp::ZERO,
+            common_level: Timestamp::ZERO,
             bytes: 0,
             traffic: Traffic::default(),
             contention: Contention::default(),

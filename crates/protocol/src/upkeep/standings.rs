@@ -12,6 +12,7 @@ use crate::replica::layout::whole_buckets;
 use crate::ring::{Lookup, Ring};
 use crate::runtime::Context;
 use crate::segment::{Contents, Joining, Standing};
+use crate::time::Timestamp;
 
 /// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
 const KEEP_UNNEEDED: u32 = 10;
@@ -88,6 +89,8 @@ impl Upkeep {
                 holding.latest = holding.latest.max(cx.timestamp());
             }
             let progress = holding.progress;
+            let levels = desk.healthy(cx).into_iter().map(|(_, standing)| standing.progress.level);
+            holding.common_level = levels.fold(progress.level, Timestamp::min);
             let now = cx.timestamp();
             if holding.latest > progress.level {
                 local.replica.mark(cx, now);

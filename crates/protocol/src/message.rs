@@ -98,6 +98,7 @@ pub(crate) enum Request {
     /// Asks one member for a snapshot, which it shares among all who are waiting for one.
     Establish {
         ranges: Vec<KeyRange>,
+        failures: u32,
     },
     Fence {
         id: FenceId,

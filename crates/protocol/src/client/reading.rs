@@ -26,7 +26,7 @@ use crate::message::{Reply, Request};
 use crate::replica::{Moment, Query};
 use crate::runtime::{Call, Context};
 use crate::segment::{Member, Tile, View};
-use crate::time::Timestamp;
+use crate::time::{Instant, Timestamp};
 
 const UNFENCED_ATTEMPTS: u32 = 3;
 
@@ -60,7 +60,7 @@ enum Stage {
     Planning,
     Asking(Vec<(Ask, Call)>),
     Cutting(Vec<Ask>, Cut),
-    Fencing(Option<Call>),
+    Fencing(Option<(Call, Instant)>),
 }
 
 #[derive(Debug)]
@@ -71,6 +71,7 @@ pub(super) struct Reading {
     scans: Vec<Scan>,
     stage: Stage,
     attempts: u32,
+    failed_fences: u32,
     /// Keeps later rounds with the same replicas, whose clocks have just been heard.
     turn: usize,
     values_from_all: bool,
@@ -93,6 +94,7 @@ impl Reading {
             scans,
             stage: Stage::Planning,
             attempts: 0,
+            failed_fences: 0,
             turn,
             values_from_all: false,
             bytes: 0,
@@ -143,12 +145,19 @@ impl Reading {
                     None => self.try_again(),
                 },
                 Stage::Fencing(None) => Stage::Fencing(Some(ready!(self.ask_for_fence(cx)))),
-                Stage::Fencing(Some(call)) => match (ready!(call.poll_count(cx, 1)), call.replies().next()) {
-                    (Ok(()), Some(&Reply::Established(at))) => {
+                Stage::Fencing(Some((call, deadline))) => match (call.poll(cx), call.replies().next()) {
+                    (_, Some(&Reply::Established(at))) => {
                         self.at = Some(at);
                         Stage::Planning
                     }
-                    _ => Stage::Fencing(None),
+                    (Ok(()), _) if call.heard_from().next().is_none() && !cx.reached(*deadline) => {
+                        return Poll::Pending;
+                    }
+                    // Whatever made the range busy may be over by now.
+                    _ => {
+                        self.failed_fences += 1;
+                        Stage::Planning
+                    }
                 },
             };
         }
@@ -266,17 +275,22 @@ impl Reading {
     }
 
     /// All readers of a range ask the same member first, so that they can share its fences.
-    fn ask_for_fence(&self, cx: &mut Context) -> Poll<Call> {
+    fn ask_for_fence(&self, cx: &mut Context) -> Poll<(Call, Instant)> {
         let ranges: Vec<KeyRange> =
             self.scans.iter().filter(|scan| !scan.is_done()).map(|scan| scan.unread.clone()).collect();
         let Some(last) = ranges.iter().max_by_key(|range| &range.end) else { return Poll::Pending };
         let Some(tile) = ready!(cx.tile(last)).pop() else { return Poll::Pending };
         let mut members: Vec<_> = tile.view.peers().collect();
         members.sort_by_key(|peer| cx.detector.is_doubtful(cx.now, peer.id));
-        let targets = members.into_iter().map(|peer| (peer, Request::Establish { ranges: ranges.clone() }));
-        let patience = cx.tuning.fence_patience + 12 * cx.detector.slow_round_trip();
-        Poll::Ready(
-            Call::hedged(cx, &tile.view, &tile.range.start, targets, 1).patient(patience).one_at_a_time(),
-        )
+        let sharer = members[self.failed_fences as usize / 4 % members.len()];
+        let patience =
+            (cx.tuning.fence_patience + 8 * cx.detector.slow_round_trip()) * (2 + self.failed_fences.min(16));
+        let call = Call::each(
+            cx,
+            &tile.view,
+            &tile.range.start,
+            [(sharer, Request::Establish { ranges, failures: self.failed_fences })],
+        );
+        Poll::Ready((call.patient(patience / 2), cx.now + patience))
     }
 }

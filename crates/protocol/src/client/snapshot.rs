@@ -22,14 +22,14 @@ use crate::segment::View;
 use crate::time::{Instant, Timestamp};
 
 const MAX_READERS: usize = 1 << 14;
-/// A reader who is still there has asked again by then.
-const READER_PATIENCE: Duration = Duration::from_secs(5);
+const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 struct Reader {
     caller: Caller,
     ranges: Vec<KeyRange>,
-    since: Instant,
+    /// How many fences have failed it so far. Each makes the next one hold for longer.
+    failures: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,13 +64,12 @@ pub(crate) struct SharedSnapshots {
     readers: Vec<Reader>,
     served: usize,
     attempt: Option<Attempt>,
-    failures: u32,
 }
 
 impl SharedSnapshots {
-    pub fn enlist(&mut self, now: Instant, caller: Caller, ranges: Vec<KeyRange>) {
+    pub fn enlist(&mut self, caller: Caller, ranges: Vec<KeyRange>, failures: u32) {
         if self.readers.len() < MAX_READERS {
-            self.readers.push(Reader { caller, ranges, since: now });
+            self.readers.push(Reader { caller, ranges, failures });
         }
     }
 
@@ -78,12 +77,11 @@ impl SharedSnapshots {
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         loop {
             let Some(attempt) = &mut self.attempt else {
-                self.readers.retain(|reader| cx.now - reader.since < READER_PATIENCE);
-                if self.readers.is_empty() {
+                let Some(failures) = self.readers.iter().map(|reader| reader.failures).max() else {
                     return Poll::Ready(());
-                }
+                };
                 let patience = (cx.tuning.fence_patience + 4 * cx.detector.slow_round_trip())
-                    * (2 + self.failures.min(16))
+                    * (2 + failures.min(16))
                     / 2;
                 self.attempt = Some(ready!(Attempt::begin(cx, &self.readers, patience)));
                 self.served = self.readers.len();
@@ -91,14 +89,15 @@ impl SharedSnapshots {
             };
             match ready!(attempt.advance(cx)) {
                 Some(at) => {
-                    self.failures = 0;
                     cx.count(Event::SnapshotFenced);
                     self.readers
                         .drain(..self.served)
                         .for_each(|reader| cx.reply(reader.caller, Reply::Established(at)));
                 }
                 None => {
-                    self.failures += 1;
+                    self.readers
+                        .drain(..self.served)
+                        .for_each(|reader| cx.reply(reader.caller, Reply::NotServing));
                     if attempt.round != Round::Release {
                         attempt.next_round(cx, Round::Release);
                     }
@@ -161,7 +160,7 @@ impl Attempt {
                 let is_hopeless = self.round != Round::Settle || silent.any(is_gone);
                 if is_superseded
                     || (cx.reached(self.expires) && is_hopeless && !complete)
-                    || cx.reached(self.expires + READER_PATIENCE)
+                    || cx.reached(self.expires + LONGEST_SETTLING)
                 {
                     return Poll::Ready(None);
                 }

@@ -114,7 +114,10 @@ impl Locking {
                 _ => None,
             });
             let holders: Vec<_> = holders.collect();
-            let heat = holders.iter().map(|(_, prepared)| prepared.heat).max().flatten();
+            // Readers ask only some of the replicas, and a newcomer has seen few writers yet.
+            let mut heats: Vec<_> = holders.iter().filter_map(|(_, prepared)| prepared.heat).collect();
+            heats.sort();
+            let heat = heats.get(heats.len() / 2).copied();
             cx.directory.note_heat(cx.now, &view.range, heat);
             Held { prepare, view, holders }
         };

@@ -126,7 +126,7 @@ impl Node {
                 replica.mark(cx, at);
                 return cx.reply(caller, Reply::Marked { highest_accepted: replica.highest_accepted });
             }
-            Request::Establish { ranges } => return self.enlist(caller, segment, ranges),
+            Request::Establish { ranges, failures } => return self.enlist(caller, segment, ranges, failures),
             Request::Fence { id, ranges, patience } => {
                 let reply = replica.on_fence(cx, holding, id, ranges, patience);
                 return cx.reply(caller, reply);
@@ -178,7 +178,7 @@ impl Node {
         cx.reply_synced(caller, promise);
     }
 
-    fn enlist(&mut self, caller: Caller, segment: &SegmentRef, ranges: Vec<KeyRange>) {
+    fn enlist(&mut self, caller: Caller, segment: &SegmentRef, ranges: Vec<KeyRange>, failures: u32) {
         let start_of =
             |key| self.cx.directory.view_at(key).map(|view| view.range.start.clone()).unwrap_or_default();
         let first = ranges.iter().map(|range| &range.start).min().unwrap_or(&segment.key);
@@ -186,7 +186,7 @@ impl Node {
         let spawn = || self.tasks.spawn(Task::Snapshots(span.clone(), SharedSnapshots::default()));
         let task = *self.snapshots.entry(span.clone()).or_insert_with(spawn);
         if let Some(Task::Snapshots(_, snapshots)) = self.tasks.get_mut(task) {
-            snapshots.enlist(self.cx.now, caller, ranges);
+            snapshots.enlist(caller, ranges, failures);
         }
     }
 }

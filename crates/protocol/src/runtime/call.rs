@@ -55,8 +55,6 @@ pub(crate) struct Call {
     repeat_after: Duration,
     /// Whether reply times still say something about the network.
     timed: bool,
-    /// How many of those in reserve are asked at each nudge.
-    hedge_width: usize,
 }
 
 impl Call {
@@ -108,11 +106,6 @@ impl Call {
         self.patient(patience)
     }
 
-    /// For requests that are costly to serve.
-    pub fn one_at_a_time(self) -> Self {
-        Self { hedge_width: 1, ..self }
-    }
-
     fn unsent(
         cx: &mut Context,
         view: &Arc<View>,
@@ -129,7 +122,6 @@ impl Call {
             next_nudge: cx.now + FIRST_REPEAT,
             repeat_after: FIRST_REPEAT,
             timed: false,
-            hedge_width: usize::MAX,
         }
     }
 
@@ -247,8 +239,9 @@ impl Call {
         for target in self.targets.iter().filter(|target| matches!(target.state, State::Asked)) {
             cx.detector.note_waiting(cx.now, target.peer.id, self.began);
         }
-        if (0..self.hedge_width).take_while(|_| self.ask_reserve(cx)).count() > 0 {
+        if self.ask_reserve(cx) {
             cx.count(Event::Hedged);
+            while self.ask_reserve(cx) {}
         } else {
             // The members may be gone, with nobody left among them to say so.
             cx.directory.look_up(cx.now, &self.key);

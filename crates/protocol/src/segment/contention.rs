@@ -10,7 +10,9 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// Rarer meetings than this are cheaper to sit out than to stamp every write for.
 const MEETINGS_WHEN_HOT: f32 = 4.0;
 /// The segment that stamps now has this much of an edge, so that two equals do not keep trading places.
-const INCUMBENCY: f32 = 0.125;
+const INCUMBENCY: f32 = 0.25;
+/// Who stamps now is judged by about this many of the latest writers.
+const LATEST_WRITERS: f32 = 32.0;
 
 /// A transaction takes its stamp from the hottest segment that it writes. Those who write one busy
 /// range should all choose the same, and the one that most of them touch is the best bet.
@@ -23,6 +25,7 @@ pub(crate) struct Contention {
     faded_at: Instant,
     meetings: f32,
     writers: f32,
+    share_stamped_here: f32,
 }
 
 impl Contention {
@@ -34,12 +37,14 @@ impl Contention {
     /// Gives nothing if the segment is not hot.
     pub fn note_writer(&mut self, now: Instant, stamps_here: bool) -> Option<Heat> {
         self.fade(now);
-        self.writers += if stamps_here { 1.0 + INCUMBENCY } else { 1.0 };
-        (self.meetings >= MEETINGS_WHEN_HOT).then_some(Heat(self.writers as u32))
+        self.writers += 1.0;
+        self.share_stamped_here += (f32::from(stamps_here) - self.share_stamped_here) / LATEST_WRITERS;
+        let heat = self.writers * (1.0 + INCUMBENCY * self.share_stamped_here);
+        (self.meetings >= MEETINGS_WHEN_HOT).then_some(Heat(heat as u32))
     }
 
     fn fade(&mut self, now: Instant) {
         let left = 1.0 / (1.0 + (now - self.faded_at).div_duration_f32(MEMORY));
-        *self = Self { faded_at: now, meetings: self.meetings * left, writers: self.writers * left };
+        (self.faded_at, self.meetings, self.writers) = (now, self.meetings * left, self.writers * left);
     }
 }

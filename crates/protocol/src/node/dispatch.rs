@@ -102,7 +102,7 @@ impl Node {
                 if **decision == Decision::Abort {
                     return;
                 }
-                replica.apply_writes(cx, holdings, writes.as_deref().unwrap_or_default(), decision, &None);
+                replica.apply_writes(cx, holdings, writes.as_deref().unwrap_or_default(), decision);
             }
             Request::Settle { id, up_to, .. } => {
                 replica.open_fence(*id, *up_to);

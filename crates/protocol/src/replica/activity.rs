@@ -1,4 +1,7 @@
 //! Who has written what lately, as far as a reader needs to know: when, and under whose stamp.
+//!
+//! Only writes that held their locks here are noted. That is enough, since every write held them at
+//! some replica of any majority that a reader asks.
 
 use super::watermarks::Watermarks;
 use crate::keys::{Key, KeyRange};

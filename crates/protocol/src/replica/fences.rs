@@ -38,6 +38,7 @@ pub(super) struct Fence {
     token: FenceToken,
     pub segment: SegmentRef,
     ranges: Vec<KeyRange>,
+    set_at: Instant,
     expires: Instant,
 }
 
@@ -56,6 +57,8 @@ pub(super) struct Fences {
     deferred: Vec<Deferred>,
     /// Whether some deferred prepare may have come free.
     loosened: bool,
+    /// A fence that ran out has cost the writers its whole time for nothing, so they get as long again.
+    none_until: Instant,
 }
 
 impl Fences {
@@ -120,10 +123,13 @@ impl Replica {
         if let Some(fence) = standing.iter().find(|fence| fence.id == id) {
             return Reply::Fenced { token: fence.token, youngest };
         }
+        if standing.len() >= MAX_FENCES || cx.now < self.fences.none_until {
+            return Reply::NotServing;
+        }
         let token = FenceToken(cx.next_serial());
-        if standing.len() < MAX_FENCES && !cx.planted(Bug::ReadWithoutFence) {
+        if !cx.planted(Bug::ReadWithoutFence) {
             let expires = cx.now + patience.min(MAX_PATIENCE);
-            standing.push(Fence { id, token, segment: holding.segment(), ranges, expires });
+            standing.push(Fence { id, token, segment: holding.segment(), ranges, set_at: cx.now, expires });
         }
         Reply::Fenced { token, youngest }
     }
@@ -171,7 +177,10 @@ impl Replica {
     }
 
     pub fn drop_expired_fences(&mut self, cx: &mut Context) {
-        if self.fences.drop_where(|fence| fence.expires <= cx.now).is_some() {
+        let expired = self.fences.standing.iter().filter(|fence| fence.expires <= cx.now);
+        if let Some(longest) = expired.map(|fence| fence.expires - fence.set_at).max() {
+            self.fences.none_until = cx.now + longest;
+            self.fences.drop_where(|fence| fence.expires <= cx.now);
             cx.count(Event::FenceDropped);
         }
     }

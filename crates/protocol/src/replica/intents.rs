@@ -94,7 +94,6 @@ pub(crate) struct Intent {
     /// The epoch in which it was prepared.
     pub epoch: Epoch,
     pub share: Share,
-    #[serde(skip)]
     pub stamper: Stamper,
     /// If this replica's word goes into its timestamp, that will be no lower. Zero when unknown.
     #[serde(skip)]

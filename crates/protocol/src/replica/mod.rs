@@ -78,27 +78,24 @@ impl Replica {
         oldest.map_or(Timestamp::MAX, |intent| intent.id.at.previous()).min(cx.timestamp()).min(self.ceiling)
     }
 
-    /// After a merge: nothing is known about when the range was last written, so it was just now.
-    pub fn take_over(&mut self, cx: &mut Context, range: &KeyRange) {
+    /// Nothing is known about when the range was last read or written, so it was just now.
+    pub fn assume_busy(&mut self, cx: &mut Context, range: &KeyRange) {
         let now = cx.timestamp();
         self.mark(cx, now);
         self.activity.note_unknown_writes(cx.now, range, now);
     }
 
     /// Stores a committed version, unless the holding's level shows it to be here already or garbage.
-    pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row, stamper: &Stamper) {
-        if holding.contents != Contents::Nothing
-            && row.version.at > holding.progress.level
-            && self.restore(cx, holding, row)
-        {
-            self.activity.note_write(cx.now, &row.key, stamper, cx.timestamp());
+    pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
+        if holding.contents != Contents::Nothing && row.version.at > holding.progress.level {
+            self.restore(cx, holding, row);
         }
     }
 
-    /// Stores a version whatever the level. Returns whether it was new.
-    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) -> bool {
+    /// Stores a version whatever the level.
+    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
         self.mark(cx, row.version.at);
-        versions::apply(cx, &mut self.heads, holding, row)
+        versions::apply(cx, &mut self.heads, holding, row);
     }
 
     /// Deletes every version in a holding, together with the record that says so.
@@ -119,8 +116,7 @@ impl Replica {
     ) {
         let doomed = self.intents.iter().filter(|intent| intent.share.scope.overlaps(range) && which(intent));
         for id in doomed.map(|intent| intent.id).collect::<Vec<_>>() {
-            let now = cx.timestamp();
-            self.mark(cx, now);
+            self.assume_busy(cx, range);
             let (_, deletions) = self.intents.take(id, range);
             cx.disk.write(deletions);
             self.stop_waiting_for(cx, holdings, id);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::versions::{parse, scan_current};
-use super::{Intent, Observation, Replica, Stamper, TxnId, Version, Write};
+use super::{Intent, Observation, Replica, TxnId, Version, Write};
 use crate::commit::{Decision, Prepare};
 use crate::config::Bug;
 use crate::events::Event;
@@ -100,18 +100,21 @@ impl Replica {
         }
         let deferred = self.fences.withdraw(id, scope);
         let (intents, deletions) = self.intents.take(id, scope);
-        for intent in &intents {
-            self.apply_writes(cx, holdings, &intent.share.writes, decision, &intent.stamper);
-        }
         let unlocked: Vec<_> = deferred.iter().map(|waiting| waiting.prepare.share.within(scope)).collect();
-        for (share, waiting) in unlocked.iter().zip(&deferred) {
-            self.apply_writes(cx, holdings, &share.writes, decision, &waiting.prepare.stamper);
+        let mut shares = intents.iter().map(|intent| &intent.share).chain(&unlocked);
+        shares.clone().for_each(|share| self.apply_writes(cx, holdings, &share.writes, decision));
+        for Intent { share, stamper, .. } in intents.iter().filter(|_| *decision != Decision::Abort) {
+            let clock = cx.timestamp();
+            share
+                .writes
+                .iter()
+                .for_each(|write| self.activity.note_write(cx.now, &write.key, stamper, clock));
         }
         cx.disk.write(deletions);
         if !intents.is_empty() || !deferred.is_empty() {
             self.stop_waiting_for(cx, holdings, id);
         }
-        intents.iter().map(|intent| &intent.share).chain(&unlocked).any(|share| share.scope.covers(scope))
+        shares.any(|share| share.scope.covers(scope))
     }
 
     pub fn apply_writes(
@@ -120,11 +123,10 @@ impl Replica {
         holdings: &mut Holdings,
         writes: &[Write],
         decision: &Decision,
-        stamper: &Stamper,
     ) {
         for row in writes.iter().filter_map(|write| decision.row(write)) {
             if let Some(holding) = holdings.get_mut(&row.key) {
-                self.apply(cx, holding, &row, stamper);
+                self.apply(cx, holding, &row);
             }
         }
     }

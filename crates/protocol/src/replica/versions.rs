@@ -119,8 +119,7 @@ pub(crate) fn exact(store: &dyn Store, key: Key, at: Timestamp) -> Option<Row> {
     current.or_else(|| store.get(Table::History, &history_key(&key, at))).map(|record| row_of(key, &record))
 }
 
-/// Returns whether the version was new.
-pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, row: &Row) -> bool {
+pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, row: &Row) {
     let Row { key, version, value } = row;
     let mut record = postcard::to_extend(version, Vec::with_capacity(value.len() + 24)).expect("plain data");
     record.extend_from_slice(value);
@@ -130,7 +129,7 @@ pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, 
     let current =
         if heads.cached(key) == Some(None) { None } else { cx.disk.store().get(Table::Current, key) };
     match current.as_deref().map(parse) {
-        Some((newest, _)) if newest.at == version.at => return false,
+        Some((newest, _)) if newest.at == version.at => return,
         Some((newest, _)) if newest.at > version.at => {
             batch.push(put(Table::History, history_key(key, version.at), record))
         }
@@ -149,7 +148,6 @@ pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, 
     }
     holding.latest = holding.latest.max(version.at);
     cx.disk.write(batch);
-    true
 }
 
 /// Deletes the version that the one at `at` superseded. Returns whether there was one.

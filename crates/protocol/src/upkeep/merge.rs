@@ -176,7 +176,7 @@ impl Merge {
             local.manager.raise_floor(cx, survey.floor);
             cx.clock.hear(cx.now, survey.clock);
         }
-        local.replica.take_over(cx, &holding.range);
+        local.replica.assume_busy(cx, &holding.range);
         holding.tenure = holding.view.member(cx.me.peer.id).map(|seat| seat.tenure);
         (holding.fresh, holding.latest) = (true, holding.latest.max(cx.timestamp()));
         holding.merged = cx.disk.write(vec![holding.record()]);
@@ -288,13 +288,7 @@ fn inherit_ledger(
             // Its decision may have passed by already, so it counts as having waited for long.
             local.replica.intents.insert(
                 cx,
-                Intent {
-                    arrived: Instant(0),
-                    stamper: None,
-                    earliest: Timestamp::ZERO,
-                    expired: false,
-                    ..intent
-                },
+                Intent { arrived: Instant(0), earliest: Timestamp::ZERO, expired: false, ..intent },
             );
         }
         page.dockets.into_iter().for_each(|row| local.manager.inherit(cx, holding, row));

@@ -236,9 +236,9 @@ impl Pull {
                 return Err(Failed);
             }
             holding.progress.swept = holding.progress.swept.max(theirs.swept);
-            rows.iter().for_each(|row| _ = local.replica.restore(cx, holding, row));
+            rows.iter().for_each(|row| local.replica.restore(cx, holding, row));
         } else {
-            rows.iter().for_each(|row| local.replica.apply(cx, holding, row, &None));
+            rows.iter().for_each(|row| local.replica.apply(cx, holding, row));
             if self.until < Timestamp::MAX {
                 cx.events.add(Event::VersionsLevelled, rows.len() as u64);
             }

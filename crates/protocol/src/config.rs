@@ -48,6 +48,10 @@ pub struct Tuning {
     pub min_segment_bytes: u64,
     /// Larger segments are always split, so that each handoff stays short.
     pub max_segment_bytes: u64,
+    /// The most that this node holds, counting each key's newest version before compression.
+    pub max_bytes: u64,
+    /// Work a second, in reads of one key, below which a node's traffic matters less than its bytes.
+    pub light_work: u64,
     /// Client requests in progress, beyond which new ones are refused.
     pub max_requests: usize,
     #[cfg(feature = "planted-bugs")]
@@ -71,6 +75,8 @@ impl Default for Tuning {
             sample_bytes: 16 << 10,
             min_segment_bytes: 1 << 20,
             max_segment_bytes: 512 << 20,
+            max_bytes: u64::MAX,
+            light_work: 200,
             max_requests: 8192,
             #[cfg(feature = "planted-bugs")]
             planted_bug: None,

@@ -65,6 +65,14 @@ impl KeyRange {
         !self.end.is_above(&self.start)
     }
 
+    /// A key so little below the range that a border hardly ever lies in between.
+    pub(crate) fn just_below(&self) -> Option<Key> {
+        Some(match self.start.split_last()? {
+            (0, stem) => Key::copy_from_slice(stem),
+            (last, stem) => [stem, &[last - 1], &[u8::MAX; 8]].concat().into(),
+        })
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         &self.start[..] <= key && self.end.is_above(key)
     }

@@ -94,6 +94,7 @@ fn shrink_sizes(tuning: &mut Tuning, dice: &mut Dice) {
     tuning.sample_bytes = dice.one_of([8, 16, 16, 32]);
     tuning.min_segment_bytes = dice.magnitude(64.0, 400.0) as u64;
     tuning.max_segment_bytes = tuning.min_segment_bytes * dice.one_of([4, 8, 32]);
+    tuning.light_work = tuning.min_segment_bytes / 16;
 }
 
 fn shorten_timings(tuning: &mut Tuning, dice: &mut Dice) {

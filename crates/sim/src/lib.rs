@@ -3,6 +3,7 @@
 //! A run is a pure function of its seed and its [`Options`]: nothing here reads a clock, iterates in
 //! hash order or draws from an unseeded source, and tracing a run does not change it.
 
+mod balance;
 mod character;
 mod clients;
 mod dice;
@@ -16,6 +17,7 @@ mod spread;
 mod survey;
 mod world;
 
+pub use balance::{Reading, Trial, Workload};
 pub use faults::Fault;
 pub use options::Options;
 pub use run::{Tally, Verdict, simulate};

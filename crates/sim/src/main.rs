@@ -10,9 +10,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use torc_sim::{Options, Tally, Trace, Verdict, simulate};
+use torc_sim::{Options, Reading, Tally, Trace, Trial, Verdict, Workload, simulate};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const READING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Drives torc's protocol through seeded faults, and judges what its clients saw.
 #[derive(Parser)]
@@ -39,6 +40,20 @@ enum Command {
         #[command(flatten)]
         options: Options,
     },
+    /// Loads a calm ring, offers it traffic, and prints how evenly the nodes share both
+    Balance {
+        workload: Workload,
+        #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(5..=1000))]
+        nodes: u16,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// Seconds between the load and the traffic
+        #[arg(long, default_value_t = 0)]
+        rest: u64,
+        /// Seconds of traffic
+        #[arg(long, default_value_t = 120)]
+        seconds: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -49,8 +64,33 @@ fn main() -> ExitCode {
         Command::Replay { seed, trace, options } => {
             replay(seed, &options, if trace { Trace::Packets } else { Trace::Story })
         }
+        Command::Balance { workload, nodes, seed, rest, seconds } => {
+            balance(Trial::new(seed, nodes.into(), workload, Trial::tuning()), rest, seconds)
+        }
     };
     if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn balance(mut trial: Trial, rest: u64, seconds: u64) -> io::Result<bool> {
+    trial.load();
+    trial.rest(Duration::from_secs(rest));
+    writeln!(stdout(), "{}\n{}", Reading::HEADING, trial.reading())?;
+    for _ in 0..seconds.div_ceil(READING_INTERVAL.as_secs()) {
+        trial.serve(READING_INTERVAL);
+        writeln!(stdout(), "{}", trial.reading())?;
+    }
+    let mut reports = trial.reports();
+    reports.sort_by(|a, b| a.position.cmp(&b.position));
+    for report in reports {
+        let (site, seats, bytes, work) =
+            (report.location.site, report.seats.len(), report.bytes, report.ops_per_second);
+        writeln!(
+            stdout(),
+            "{site:?} {seats:3} seats {bytes:9} bytes {work:6} work  at {:?}",
+            report.position
+        )?;
+    }
+    Ok(true)
 }
 
 fn replay(seed: u64, options: &Options, trace: Trace) -> io::Result<bool> {

@@ -17,6 +17,7 @@ use crate::flags;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
 const YEAR_SECS: u64 = 365 * 24 * 3600;
 const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
 
@@ -64,6 +65,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = Tuning::default().copy_bandwidth / MIB)]
     #[arg(value_parser = value_parser!(u64).range(1..=1_000_000))]
     copy_mib_per_second: u64,
+    /// The most data that this node takes on, before compression and without old revisions [default: no limit]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1_000_000))]
+    max_data_gib: Option<u64>,
     /// Declare a live peer dead on this share of probes
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = flags::share)]
     #[arg(help_heading = "Fault drills")]
@@ -119,6 +123,7 @@ impl Args {
                 history: Duration::from_secs(self.history_secs),
                 site_grace: Duration::from_secs(self.site_grace_secs),
                 copy_bandwidth: self.copy_mib_per_second * MIB,
+                max_bytes: self.max_data_gib.map_or(sizes.max_bytes, |gib| gib * GIB),
                 ..sizes
             },
         };

@@ -55,7 +55,7 @@ impl Node {
             }
             Message::Invite(invitation) => {
                 self.learn(&invitation.view, true);
-                self.upkeep.on_invite(&mut self.cx, &self.local, &self.ring.card, from, invitation);
+                self.upkeep.on_invite(&mut self.cx, &mut self.local, &self.ring.card, from, invitation);
                 self.tasks.wake(self.upkeep_task);
             }
             Message::Decline(card) => {

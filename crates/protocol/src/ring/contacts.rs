@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::load::{Load, Terms};
 use crate::identity::{Incarnation, Location, NodeId, Peer};
 use crate::keys::Key;
 use crate::runtime::Context;
@@ -28,12 +29,6 @@ pub(crate) struct Position {
 /// Orders nodes round the ring. Spares, whose stretch is empty, come before the first arc.
 pub(crate) type Place<'a> = (Option<&'a Position>, NodeId);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Load {
-    pub bytes: u64,
-    pub ops_per_second: u64,
-}
-
 /// What a node says about itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Card {
@@ -44,6 +39,7 @@ pub(crate) struct Card {
     /// Where its stretch begins. The stretch ends where its successor's begins.
     pub position: Option<Position>,
     pub load: Load,
+    pub terms: Terms,
     pub leaving: bool,
     /// Whether it knows that the ring has been founded.
     pub is_founded: bool,

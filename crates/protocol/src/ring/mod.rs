@@ -7,6 +7,7 @@
 mod contacts;
 mod detector;
 mod directory;
+mod load;
 mod routing;
 
 use std::collections::BTreeMap;
@@ -14,9 +15,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use contacts::clockwise;
-pub(crate) use contacts::{Card, Contacts, Load, Position};
+pub(crate) use contacts::{Card, Contacts, Position};
 pub(crate) use detector::Detector;
 pub(crate) use directory::Directory;
+pub(crate) use load::{Load, Motion, Terms};
 pub(crate) use routing::Lookup;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +29,8 @@ use crate::runtime::Context;
 use crate::store::{Change, Table};
 use crate::time::Instant;
 
-const SUCCESSORS: usize = 3;
-const PREDECESSORS: usize = 2;
+/// How many successors a node keeps track of, and how many predecessors.
+pub(crate) const NEIGHBOURS: usize = 3;
 const GOSSIP: usize = 4;
 /// In probe intervals: how often to knock at a seed, and to write down whom to try after a restart.
 const SLOW_BEAT: u64 = 20;
@@ -152,8 +154,8 @@ impl Ring {
             // The prober's best neighbours as seen from here. This is all there is to stabilization,
             // and coming from random contacts it also joins rings that a partition left apart.
             let around = self.contacts.clockwise_from(cx, prober.place());
-            let before = around.iter().skip(SUCCESSORS).rev().take(PREDECESSORS);
-            gossip.extend(around.iter().take(SUCCESSORS).chain(before).map(|&card| card.clone()));
+            let before = around.iter().skip(NEIGHBOURS).rev().take(NEIGHBOURS);
+            gossip.extend(around.iter().take(NEIGHBOURS).chain(before).map(|&card| card.clone()));
             gossip.extend(self.contacts.gossip(cx, GOSSIP));
         }
         let card_at = |rank: u8| self.contacts.get(*self.pointers.get(usize::from(rank))?).cloned();
@@ -202,8 +204,8 @@ impl Ring {
 
     fn find_neighbours(&mut self, cx: &Context) {
         let around = self.contacts.clockwise_from(cx, self.card.place());
-        self.successors = around.iter().take(SUCCESSORS).map(|card| card.peer.id).collect();
-        self.predecessors = around.iter().rev().take(PREDECESSORS).map(|card| card.peer.id).collect();
+        self.successors = around.iter().take(NEIGHBOURS).map(|card| card.peer.id).collect();
+        self.predecessors = around.iter().rev().take(NEIGHBOURS).map(|card| card.peer.id).collect();
         match (self.successors.first(), self.pointers.first_mut()) {
             (Some(&successor), Some(first)) => *first = successor,
             (successor, _) => self.pointers = successor.into_iter().copied().collect(),

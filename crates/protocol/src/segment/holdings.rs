@@ -16,6 +16,7 @@ use crate::config::Bug;
 use crate::identity::{Sender, Tenure};
 use crate::keys::{Direction, Key, KeyRange, RangeMap, Ranged};
 use crate::message::Reply;
+use crate::ring::Load;
 use crate::runtime::{Ballot, Context, SyncTicket};
 use crate::store::{Change, Table, decode};
 use crate::time::Timestamp;
@@ -130,6 +131,11 @@ impl Holding {
         self.tenure = left.tenure.zip(right.tenure).map(|(left, right)| Tenure::joined(left, right));
         (self.contents, self.fresh, self.latest) =
             (Contents::Whole, left.fresh && right.fresh, left.latest.max(right.latest));
+        self.traffic.expect(left.load().work + right.load().work);
+    }
+
+    pub fn load(&self) -> Load {
+        Load { bytes: self.bytes, work: self.traffic.rate() as u64 }
     }
 
     pub fn segment(&self) -> SegmentRef {
@@ -189,6 +195,9 @@ impl Ranged for Holding {
     }
 
     fn set_range(&mut self, range: KeyRange) {
+        if range != self.range {
+            self.traffic.narrow(&range);
+        }
         self.range = range;
     }
 }

@@ -11,4 +11,5 @@ mod view;
 
 pub(crate) use contention::Heat;
 pub(crate) use holdings::{Contents, Holding, Holdings, Progress, Standing};
+pub(crate) use traffic::Spot;
 pub(crate) use view::{Epoch, Joining, Member, Origin, SegmentRef, Tile, View};

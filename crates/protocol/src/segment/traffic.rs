@@ -1,23 +1,189 @@
-//! How much work a segment has been lately.
+//! How much work a segment has been lately, and where among its keys that work falls.
+//!
+//! Work is counted in reads of one key by one replica. The sample of keys is bounded, and costs a
+//! request one comparison unless its key is drawn.
 
-use crate::keys::Key;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::keys::{Key, KeyRange};
+
+const WORK_PER_WRITE: u64 = 5;
+const ROWS_PER_WORK: u64 = 10;
+/// The weight of the newest beat in the rate.
+const SMOOTHING: f64 = 0.25;
+/// A sample is closed at the first beat at which it has the fewest keys, and thinned at the most.
+const FEWEST_KEYS: usize = 48;
+const MOST_KEYS: usize = 128;
+/// Enough that a request which straggles behind a tail is still ahead of the oldest sample.
+const SAMPLES_KEPT: usize = 3;
+/// Chance alone hardly ever puts this share of one sample between two neighbours in another.
+const SPOT_SHARE: f64 = 0.25;
+
+/// Work that no border could divide: it falls on one key, or on a place that moves on all the time,
+/// as the end of a log does.
+#[derive(Clone, Debug)]
+pub(crate) struct Spot {
+    pub first: Key,
+    pub last: Key,
+    share: f64,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Traffic {
-    work: u64,
+    /// Work a second.
+    rate: f64,
+    /// Oldest first, and each sorted.
+    samples: VecDeque<Vec<Key>>,
+    /// Whether the samples have ever sufficed to look for a spot.
+    is_surveyed: bool,
+    spot: Option<Spot>,
+
+    total: u64,
+    total_at_beat: u64,
+    drawn: Vec<Key>,
+    next_draw: u64,
+    /// One key is drawn for about 2 to this power units of work.
+    thinning: u32,
 }
 
 impl Traffic {
-    /// One key read is one unit of work.
-    pub fn note_read(&mut self, _first: &Key, rows: usize) {
-        self.work += 1 + rows as u64 / 16;
+    pub fn note_read(&mut self, first: &Key, rows: usize) {
+        self.note(first, 1 + rows as u64 / ROWS_PER_WORK);
     }
 
-    pub fn note_write(&mut self, _key: &Key) {
-        self.work += 4;
+    pub fn note_write(&mut self, key: &Key) {
+        self.note(key, WORK_PER_WRITE);
     }
 
-    pub fn take_work(&mut self) -> u64 {
-        std::mem::take(&mut self.work)
+    fn note(&mut self, key: &Key, work: u64) {
+        self.total += work;
+        while self.next_draw < self.total {
+            // A copy, since the key may be a slice of a large packet.
+            self.drawn.push(Key::copy_from_slice(key));
+            if self.drawn.len() >= MOST_KEYS {
+                self.drawn = self.drawn.drain(..).step_by(2).collect();
+                self.thinning += 1;
+            }
+            // Uneven strides keep the draws from falling in step with a client's pattern.
+            let (stride, scrambled) =
+                (1 << self.thinning, self.next_draw.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            self.next_draw += 1 + stride / 2 + (scrambled >> 32) % stride;
+        }
+    }
+
+    /// Takes in the work of the beat that has just ended.
+    pub fn beat(&mut self, elapsed: Duration) {
+        let work = self.total - std::mem::replace(&mut self.total_at_beat, self.total);
+        self.rate += SMOOTHING * (work as f64 / elapsed.as_secs_f64() - self.rate);
+        if self.drawn.len() >= FEWEST_KEYS {
+            let mut sample = std::mem::take(&mut self.drawn);
+            sample.sort();
+            if self.samples.len() == SAMPLES_KEPT {
+                self.samples.pop_front();
+            }
+            self.samples.push_back(sample);
+            self.thinning = self.thinning.saturating_sub(2);
+            if self.samples.len() > 1 && self.samples[0].len() >= FEWEST_KEYS / 2 {
+                (self.is_surveyed, self.spot) =
+                    (true, find_spot(&self.samples[0], &self.samples[self.samples.len() - 1]));
+            }
+        }
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.rate
+    }
+
+    /// Starts from another replica's measurement, so that a seat weighs the same before and after a move.
+    pub fn expect(&mut self, rate: u64) {
+        *self = Self { rate: rate as f64, ..Self::default() };
+    }
+
+    /// Whether it has been watched for long enough to tell a spot from a busy range.
+    pub fn is_charted(&self) -> bool {
+        self.is_surveyed && self.keys().count() >= FEWEST_KEYS / 2
+    }
+
+    /// The spot, if there is one, and its work a second.
+    pub fn spot(&self) -> Option<(&Spot, f64)> {
+        self.spot.as_ref().map(|spot| (spot, spot.share * self.rate))
+    }
+
+    /// Recent keys, each with the work a second that it stands for. Where there is a spot, older
+    /// samples are left out: they would show its trail as busy.
+    pub fn keys(&self) -> impl Iterator<Item = (&Key, f64)> {
+        let keys =
+            self.samples.iter().rev().take(if self.spot.is_some() { 1 } else { SAMPLES_KEPT }).flatten();
+        let each = self.rate / keys.clone().count() as f64;
+        keys.map(move |key| (key, each))
+    }
+
+    /// Keeps the part that falls in `range`.
+    pub fn narrow(&mut self, range: &KeyRange) {
+        let (inside, all) = (self.keys().filter(|(key, _)| range.contains(key)).count(), self.keys().count());
+        let share = if all == 0 { 0.5 } else { inside as f64 / all as f64 };
+        self.rate *= share;
+        self.total_at_beat = self.total - ((self.total - self.total_at_beat) as f64 * share) as u64;
+        for keys in self.samples.iter_mut().chain([&mut self.drawn]) {
+            keys.retain(|key| range.contains(key));
+        }
+        self.spot.take_if(|spot| !range.contains(&spot.last));
+        // A part whose traffic is all new may be a tail that was hidden in the whole.
+        let (oldest, newest) =
+            (self.samples.front().map_or(0, Vec::len), self.samples.back().map_or(0, Vec::len));
+        self.is_surveyed &= self.spot.is_some() || 3 * oldest > newest;
+        self.spot.iter_mut().for_each(|spot| spot.share = (spot.share / share).min(1.0));
+    }
+}
+
+/// Steady traffic spreads a new sample evenly over the gaps of an old one. A spot fills one gap.
+fn find_spot(old: &[Key], new: &[Key]) -> Option<Spot> {
+    let gap = |key: &Key| old.partition_point(|other| other < key);
+    let crowd = new.chunk_by(|a, b| gap(a) == gap(b)).max_by_key(|crowd| crowd.len())?;
+    // The fringes of the crowd may be other keys that happen to lie in the same gap.
+    let (fringe, share) = (crowd.len() / 8, crowd.len() as f64 / new.len() as f64);
+    let (first, last) = (crowd[fringe].clone(), crowd[crowd.len() - 1 - fringe].clone());
+    (share >= SPOT_SHARE).then_some(Spot { first, last, share })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Ten seconds of 1,000 writes a second.
+    fn watch(mut key: impl FnMut(u32) -> String) -> Traffic {
+        let mut traffic = Traffic::default();
+        for write in 1..=10_000 {
+            traffic.note_write(&key(write).into());
+            if write % 500 == 0 {
+                traffic.beat(Duration::from_millis(500));
+            }
+        }
+        traffic
+    }
+
+    fn scattered(write: u32) -> u32 {
+        write.wrapping_mul(2_654_435_761) % 1000
+    }
+
+    #[test]
+    fn a_busy_range_divides_with_its_keys() {
+        let mut traffic = watch(|write| format!("{:03}", scattered(write)));
+        assert!(traffic.is_charted() && traffic.spot().is_none());
+        traffic.narrow(&KeyRange::new("000", "250"));
+        assert!((900.0..1600.0).contains(&traffic.rate()), "{}", traffic.rate());
+    }
+
+    #[test]
+    fn tails_and_popular_keys_are_spots_even_among_other_traffic() {
+        let spots: [fn(u32) -> String; 3] =
+            [|n| format!("500/{n:05}"), |n| format!("500/{:05}", 99_999 - n), |_| "500/".into()];
+        for spot_key in spots {
+            let traffic = watch(|n| if n % 2 == 0 { spot_key(n) } else { format!("{:03}", scattered(n)) });
+            let (spot, work) = traffic.spot().expect("half of the work is a spot");
+            assert!(spot.first.starts_with(b"500/") && spot.last.starts_with(b"500/"));
+            assert!((1750.0..3250.0).contains(&work), "{work}");
+        }
     }
 }

@@ -1,5 +1,5 @@
 //! What a node is doing about one segment, and what it has heard from the other members.
-//! A desk lasts for one epoch: a new view cancels whatever was under way.
+//! A desk lasts for one epoch: a new view cancels whatever was under way, but for a copy for balance.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -7,26 +7,28 @@ use std::task::{Poll, ready};
 
 use serde::{Deserialize, Serialize};
 
+use super::balance::{Deal, fits};
 use super::change::{Change, Wish};
 use super::pull::{Pull, Throttle};
 use crate::identity::{Sender, Tenure};
 use crate::keys::Key;
 use crate::local::Local;
-use crate::ring::Card;
+use crate::ring::{Card, Load};
 use crate::runtime::{Ballot, Context};
-use crate::segment::{Member, Origin, View};
+use crate::segment::{Holding, Member, Origin, View};
 use crate::time::Instant;
 
 /// In probe intervals.
 const INVITATION_LIFETIME: u32 = 5;
-/// Nothing is at risk while a node is merely heavy, so such moves use only this part of the bandwidth.
-const BALANCE_LEISURE: u32 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Invitation {
     pub view: Arc<View>,
     pub arc: u8,
     pub reason: Reason,
+    pub load: Load,
+    /// Only for balance.
+    pub deal: Option<Deal>,
     /// A voter to copy from.
     pub source: Sender,
 }
@@ -34,15 +36,10 @@ pub(crate) struct Invitation {
 /// Why a seat is on offer, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Reason {
-    Repair {
-        healthy: u8,
-    },
+    Repair { healthy: u8 },
     Leave,
     Placement,
-    /// Only for a spare, or a neighbour on the arc who holds less than this.
-    Balance {
-        if_below_bytes: u64,
-    },
+    Balance,
 }
 
 #[derive(Debug)]
@@ -69,14 +66,30 @@ impl Member {
 impl Handoff {
     pub fn new(now: Instant, invitation: Invitation) -> Self {
         let mut pull = Pull::everything(invitation.source);
-        if matches!(invitation.reason, Reason::Balance { .. }) {
-            pull.leisure = BALANCE_LEISURE;
-        }
+        pull.is_leisurely = invitation.reason == Reason::Balance;
         Self { pull, invitation, renewed: now, change: None }
     }
 
     pub fn renew(&mut self, now: Instant, reason: Reason) {
         (self.renewed, self.invitation.reason) = (now, reason);
+    }
+
+    /// Whether the copy goes on under the segment's next view. All arcs tend to move the same segment
+    /// at once, and would otherwise each set the others back to the start. The source must be the giver,
+    /// and still in the same tenure and run, so that its copy is the one that this began with.
+    pub fn carry_over(&mut self, holding: &Holding, card: &Card) -> bool {
+        let Invitation { view, arc, reason, source, .. } = &self.invitation;
+        let seat = |view: &View| {
+            view.members.get(usize::from(*arc)).map(|seat| (seat.peer, seat.incarnation, seat.tenure))
+        };
+        self.pull.ask_again();
+        *reason == Reason::Balance
+            && self.is_copying()
+            && holding.is_intact()
+            && holding.range == view.range
+            && seat(&holding.view) == seat(view)
+            && seat(view).is_some_and(|(peer, ..)| peer == source.peer)
+            && fits(holding, usize::from(*arc), card)
     }
 
     pub fn has_lapsed(&self, cx: &mut Context) -> bool {

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 use std::time::Duration;
 
-use balance::Stretch;
+use balance::Balancer;
 use change::{Change, Wish};
 pub(crate) use change::{ViewPromise, on_ballot};
 use desk::{Chore, Desk};
@@ -34,13 +34,14 @@ pub(crate) use merge::{LedgerCursor, LedgerPage, Survey, on_ledger, on_survey};
 use placement::Shortfall;
 use pull::Throttle;
 pub(crate) use pull::{Chunk, PullCursor};
+use steward::neighbours_on_arc;
 
 use crate::config::Bug;
 use crate::identity::NodeId;
 use crate::keys::{Key, KeyRange};
 use crate::local::Local;
 use crate::message::Reply;
-use crate::ring::{Load, Position, Ring};
+use crate::ring::Ring;
 use crate::runtime::{Context, Stop};
 use crate::segment::{Contents, Holding, Member, Origin};
 use crate::time::{Instant, Timestamp};
@@ -58,14 +59,14 @@ pub(crate) struct Upkeep {
     desks: BTreeMap<Key, Desk>,
     throttle: Throttle,
     uplink: Throttle,
-    /// The one seat that this node is giving away for balance.
-    moving: Option<(Key, Reason)>,
+    balancer: Balancer,
     shunned: BTreeMap<NodeId, Instant>,
     /// Nodes that an operator has given up.
     pub lost: BTreeSet<NodeId>,
     last_progress: Instant,
     next_sweep: Instant,
     beats: u64,
+    last_beat: Instant,
 }
 
 impl Upkeep {
@@ -81,15 +82,10 @@ impl Upkeep {
             self.review(cx, local, ring, &key);
         }
         self.send_standings(cx, local, &KeyRange::ALL);
-        self.update_card(cx, local, ring, true);
+        self.measure_traffic(cx, local);
+        self.update_card(cx, local, ring);
         self.make_offers(cx, local, ring);
-        if self.beats.is_multiple_of(ANNOUNCE_EVERY) {
-            for (arc, holding) in Stretch::of(cx, &local.holdings).away {
-                ring.announce(cx, holding.view.clone(), arc as u8, 0);
-                // Its neighbours are who might take it back.
-                holding.range.end.key().into_iter().for_each(|end| cx.directory.look_up(cx.now, end));
-            }
-        }
+        self.stand_in(cx, local, ring);
     }
 
     pub fn on_view_change(
@@ -99,10 +95,24 @@ impl Upkeep {
         ring: &mut Ring,
         touched: &KeyRange,
     ) {
-        self.desks.retain(|key, _| !touched.contains(key));
+        self.desks.retain(|key, desk| {
+            if !touched.contains(key) {
+                return true;
+            }
+            let holding = local.holdings.get(key);
+            let chore = desk.chore.take_if(|chore| match chore {
+                Chore::Handoff(handoff) => {
+                    holding.is_some_and(|holding| handoff.carry_over(holding, &ring.card))
+                }
+                _ => false,
+            });
+            *desk = Desk::new(cx.now);
+            desk.chore = chore;
+            desk.chore.is_some()
+        });
         self.open_desks(cx, local);
         self.send_standings(cx, local, touched);
-        self.update_card(cx, local, ring, false);
+        self.update_card(cx, local, ring);
         self.last_progress = cx.now;
     }
 
@@ -235,21 +245,36 @@ impl Upkeep {
         true
     }
 
-    fn update_card(&self, cx: &mut Context, local: &mut Local, ring: &mut Ring, is_beat: bool) {
-        let mut ops_per_second = ring.card.load.ops_per_second;
-        if is_beat {
-            let take = |key| local.holdings.get_mut(key).map_or(0, |holding| holding.traffic.take_work());
-            let rate =
-                self.desks.keys().map(take).sum::<u64>() as f64 / cx.tuning.probe_interval.as_secs_f64();
-            ops_per_second = (3 * ops_per_second + rate as u64) / 4;
+    fn measure_traffic(&mut self, cx: &Context, local: &mut Local) {
+        let elapsed =
+            (cx.now - std::mem::replace(&mut self.last_beat, cx.now)).max(cx.tuning.probe_interval / 2);
+        for key in self.desks.keys() {
+            if let Some(holding) = local.holdings.get_mut(key).filter(|holding| holding.is_serving(cx.me)) {
+                holding.traffic.beat(elapsed);
+            }
         }
-        let stretch = Stretch::of(cx, &local.holdings);
-        let position = stretch
-            .home
-            .first()
-            .map(|first| Position { arc: stretch.arc as u8, key: first.range.start.clone() });
-        let load = Load { bytes: stretch.bytes(), ops_per_second };
-        ring.update_card(cx, |card| (card.position, card.load) = (position, load));
+    }
+
+    fn update_card(&mut self, cx: &mut Context, local: &Local, ring: &mut Ring) {
+        let stretch = self.balancer.stretch(cx, &local.holdings);
+        ring.update_card(cx, |card| (card.position, card.load) = (stretch.home.position(), stretch.load()));
+    }
+
+    /// Makes the seats outside the own stretch known where the ring expects them, and keeps in touch
+    /// with their neighbours, who might take them back.
+    fn stand_in(&mut self, cx: &mut Context, local: &Local, ring: &mut Ring) {
+        for run in self.balancer.stretch(cx, &local.holdings).away {
+            for holding in run.seats.iter().filter(|_| self.beats.is_multiple_of(ANNOUNCE_EVERY)) {
+                ring.announce(cx, holding.view.clone(), run.arc as u8, 0);
+            }
+            let (Some(first), Some(last)) = (run.seats.first(), run.seats.last()) else { continue };
+            for key in first.range.just_below().iter().chain(last.range.end.key()) {
+                cx.directory.look_up(cx.now, key);
+            }
+            let ([below, _], [_, above]) =
+                (neighbours_on_arc(cx, &first.view, run.arc), neighbours_on_arc(cx, &last.view, run.arc));
+            below.into_iter().chain(above).for_each(|peer| ring.watch(peer));
+        }
     }
 }
 

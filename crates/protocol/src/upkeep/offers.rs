@@ -4,16 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Upkeep;
-use super::balance::{Scale, Stretch};
-use super::change::Change;
+use super::balance::{Deal, Outlook, Step};
+use super::change::{Change, Wish};
 use super::desk::{Chore, Desk, Offer};
 use super::handoff::{Handoff, Invitation, Reason};
 use super::steward::{Candidates, is_steward, vacancy};
 use crate::identity::{NodeId, Peer, Sender};
-use crate::keys::Key;
 use crate::local::Local;
 use crate::message::Message;
-use crate::ring::{Card, Ring};
+use crate::ring::{Card, Load, Ring};
 use crate::runtime::Context;
 use crate::segment::{Holding, Joining};
 
@@ -35,8 +34,9 @@ impl Upkeep {
             .filter(|card| !card.leaving && !self.shunned.contains_key(&card.peer.id))
             .collect();
         let candidates = Candidates { live, willing };
-        let stretch = Stretch::of(cx, &local.holdings);
-        let scale = Scale::new(cx, stretch.bytes(), &candidates);
+        let me = ring.card.clone();
+        let outlook =
+            Outlook::new(cx, &me, &candidates, self.balancer.kept(cx, &local.holdings, &candidates));
         let leaving: Vec<NodeId> = contacts
             .iter()
             .chain([&ring.card])
@@ -56,59 +56,65 @@ impl Upkeep {
                 // Whoever has begun to copy keeps the offer, even if someone better has turned up.
                 let begun = desk.offer.filter(|offer| offer.arc == arc).map(|offer| offer.candidate);
                 let begun = begun.filter(|peer| candidates.willing.iter().any(|card| card.peer == *peer));
-                offers.push((holding, arc, reason, begun.unwrap_or(heir.peer)));
+                offers.push((holding, arc, reason, None, begun.unwrap_or(heir.peer)));
             } else if matches!(desk.chore, None | Some(Chore::Level(_)))
                 && desk.offer.is_none()
                 && (desk.all_healthy(cx, &holding.view)
                     || holding.view.joining != Joining::No
                     || holding.bytes > cx.tuning.max_segment_bytes)
-                && let Some(wish) = scale.reshaping(cx, &local.holdings, holding, |key| self.desks.get(key))
-                && let Some(change) = Change::begin(cx, &local.holdings, key, desk.rival, wish)
-                && let Some(desk) = self.desks.get_mut(key)
+                && let Some(wish) = outlook.reshaping(cx, &local.holdings, holding, |key| self.desks.get(key))
             {
-                desk.chore = Some(Chore::Change(change));
+                self.propose(cx, local, holding, wish);
             }
         }
-        if offers.is_empty() && !ring.card.leaving {
-            let is_movable = |holding: &Holding| {
-                let is_calm = |desk: &Desk| {
-                    desk.all_healthy(cx, &holding.view) && !matches!(desk.chore, Some(Chore::Change(_)))
-                };
+        if offers.is_empty() && !me.leaving {
+            let desk_of = |holding: &Holding| self.desks.get(&holding.range.start);
+            let is_calm = |holding: &&Holding| {
+                let is_idle = |desk: &Desk| !matches!(desk.chore, Some(Chore::Change(_)));
                 holding.view.joining == Joining::No
-                    && self.desks.get(&holding.range.start).is_some_and(is_calm)
+                    && desk_of(holding)
+                        .is_some_and(|desk| desk.all_healthy(cx, &holding.view) && is_idle(desk))
             };
-            let movable: Vec<&Key> = local
-                .holdings
-                .iter()
-                .filter(|holding| is_movable(holding))
-                .map(|holding| &holding.range.start)
-                .collect();
-            let begun =
-                self.moving.take().filter(|(key, _)| movable.contains(&key)).and_then(|(key, reason)| {
-                    let offer = self.desks.get(&key)?.offer?;
-                    let is_willing = candidates.willing.iter().any(|card| card.peer == offer.candidate);
-                    is_willing.then_some((local.holdings.get(&key)?, offer.arc, reason, offer.candidate))
-                });
-            let chosen = begun.or_else(|| {
-                let mut moves = scale.moves(cx, &stretch, &candidates).into_iter();
-                moves
-                    .find(|(holding, ..)| movable.contains(&&holding.range.start))
-                    .map(|(holding, arc, reason, card)| (holding, arc, reason, card.peer))
-            });
-            self.moving = chosen.map(|(holding, _, reason, _)| (holding.range.start.clone(), reason));
-            offers.extend(chosen);
+            let calm: Vec<_> = local.holdings.iter().filter(is_calm).map(|holding| &holding.range).collect();
+            for step in
+                self.balancer.steps(cx, &local.holdings, &outlook, |holding| calm.contains(&&holding.range))
+            {
+                match step {
+                    Step::Offer { holding, deal, taker } => {
+                        offers.push((holding, deal.arc(), Reason::Balance, Some(deal), taker))
+                    }
+                    Step::Split { holding, border } => self.propose(cx, local, holding, Wish::Split(border)),
+                }
+            }
         }
+        let terms = self.balancer.terms(cx, &outlook);
+        ring.update_card(cx, |card| card.terms = terms);
 
         for (key, desk) in &mut self.desks {
             desk.offer.take_if(|_| offers.iter().all(|(holding, ..)| holding.range.start != key));
         }
-        for (holding, arc, reason, candidate) in offers {
+        for (holding, arc, reason, deal, candidate) in offers {
             ring.watch(candidate);
-            self.invite(cx, holding, arc, reason, candidate);
+            self.invite(cx, holding, arc, (reason, deal), candidate);
         }
     }
 
-    fn invite(&mut self, cx: &mut Context, holding: &Holding, arc: usize, reason: Reason, candidate: Peer) {
+    fn propose(&mut self, cx: &mut Context, local: &Local, holding: &Holding, wish: Wish) {
+        if let Some(desk) = self.desks.get_mut(&holding.range.start)
+            && let Some(change) = Change::begin(cx, &local.holdings, &holding.range.start, desk.rival, wish)
+        {
+            desk.chore = Some(Chore::Change(change));
+        }
+    }
+
+    fn invite(
+        &mut self,
+        cx: &mut Context,
+        holding: &Holding,
+        arc: usize,
+        (reason, deal): (Reason, Option<Deal>),
+        candidate: Peer,
+    ) {
         let Some(desk) = self.desks.get_mut(&holding.range.start) else { return };
         let renewed = desk.offer.filter(|offer| (offer.arc, offer.candidate) == (arc, candidate));
         let offer = *desk.offer.insert(renewed.unwrap_or(Offer { arc, candidate, since: cx.now }));
@@ -117,13 +123,13 @@ impl Upkeep {
         if cx.now - offer.since > cx.tuning.probe_interval * OFFER_PATIENCE + slowest_copy {
             return self.shun(cx, candidate.id);
         }
-        // The sources take turns, so that no single survivor has to send everything.
+        // The sources take turns, so that no single survivor has to send everything. For balance it is
+        // the giver, whose seat is the only one that is sure to outlast the copy.
         let healthy = desk.healthy(cx);
-        let source = cx.rng.choice(&healthy).map_or(cx.me, |&(source, _)| source);
-        cx.send(
-            candidate,
-            Message::Invite(Invitation { view: holding.view.clone(), arc: arc as u8, reason, source }),
-        );
+        let in_turn = cx.rng.choice(&healthy).filter(|_| reason != Reason::Balance);
+        let source = in_turn.map_or(cx.me, |&(source, _)| source);
+        let (view, load) = (holding.view.clone(), holding.load());
+        cx.send(candidate, Message::Invite(Invitation { view, arc: arc as u8, reason, load, deal, source }));
     }
 
     pub fn shun(&mut self, cx: &Context, node: NodeId) {
@@ -134,7 +140,7 @@ impl Upkeep {
     pub fn on_invite(
         &mut self,
         cx: &mut Context,
-        local: &Local,
+        local: &mut Local,
         card: &Arc<Card>,
         from: Sender,
         invitation: Invitation,
@@ -144,28 +150,33 @@ impl Upkeep {
         if holding.view != invitation.view || !holding.is_intact() {
             return cx.send(from.peer, Message::Views(vec![holding.view.clone()]));
         }
-        let handoffs =
-            self.desks.values().filter(|desk| matches!(desk.chore, Some(Chore::Handoff(_)))).count();
-        let desk = self.desks.entry(key).or_insert_with(|| Desk::new(cx.now));
-        if let Some(Chore::Handoff(handoff)) = &mut desk.chore
-            && handoff.invitation.arc == invitation.arc
-        {
-            return handoff.renew(cx.now, invitation.reason);
-        }
-        let has_room = match invitation.reason {
-            Reason::Balance { if_below_bytes } => {
-                let stretch = Stretch::of(cx, &local.holdings);
-                handoffs == 0
-                    && stretch.could_grow_by(holding, arc)
-                    && (stretch.home.is_empty() || stretch.bytes() < if_below_bytes)
-            }
-            _ => handoffs < MAX_HANDOFFS,
-        };
+        let incoming = self.desks.values().filter_map(|desk| match &desk.chore {
+            Some(Chore::Handoff(handoff)) => Some(handoff.invitation.load),
+            _ => None,
+        });
+        let (handoffs, stretch) = (incoming.clone().count(), self.balancer.stretch(cx, &local.holdings));
+        let with_it: Load = incoming.chain([stretch.load(), invitation.load]).sum();
+        let is_wanted = invitation
+            .deal
+            .as_ref()
+            .is_none_or(|deal| self.balancer.welcomes(cx, &stretch, card, from.peer.id, deal));
+        let has_room = handoffs < MAX_HANDOFFS && with_it.bytes <= cx.tuning.max_bytes;
         let is_possible = arc < holding.view.members.len() && holding.view.arc_of(cx.me.peer.id).is_none();
-        if has_room && is_possible && !card.leaving && desk.chore.is_none() {
-            desk.chore = Some(Chore::Handoff(Box::new(Handoff::new(cx.now, invitation))));
-        } else {
-            cx.send(from.peer, Message::Decline(card.clone()));
+        let desk = self.desks.entry(key.clone()).or_insert_with(|| Desk::new(cx.now));
+        match &mut desk.chore {
+            Some(Chore::Handoff(handoff)) if handoff.invitation.arc == invitation.arc => {
+                handoff.renew(cx.now, invitation.reason)
+            }
+            None if is_wanted && has_room && is_possible && !card.leaving => {
+                desk.chore = Some(Chore::Handoff(Box::new(Handoff::new(cx.now, invitation.clone()))))
+            }
+            _ => return cx.send(from.peer, Message::Decline(card.clone())),
         }
+        invitation.deal.into_iter().for_each(|deal| self.balancer.expect(cx, from.peer.id, deal));
+        local
+            .holdings
+            .get_mut(&key)
+            .into_iter()
+            .for_each(|holding| holding.traffic.expect(invitation.load.work));
     }
 }

@@ -28,6 +28,8 @@ use crate::time::{Instant, Timestamp};
 const REPEAT_AFTER: Duration = Duration::from_millis(700);
 const MAX_SCALE: u8 = 12;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// A leisurely copy counts its bytes twice, and this many more for each row: rows are what takes CPU.
+const LEISURE_PER_ROW: u64 = 1500;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Place {
@@ -88,8 +90,8 @@ pub(super) struct Pull {
     source: Sender,
     until: Timestamp,
     may_replace_disk: bool,
-    /// How many times over each byte counts against the bandwidth.
-    pub leisure: u32,
+    /// Nothing is at risk while a node is merely heavy, so such a copy leaves time for clients.
+    pub is_leisurely: bool,
     place: Place,
     /// The source's level when this pass began, which is ours once it ends.
     promised_level: Option<Timestamp>,
@@ -104,7 +106,7 @@ impl Pull {
             source,
             until,
             may_replace_disk: false,
-            leisure: 1,
+            is_leisurely: false,
             place: Place::Journal(Vec::new()),
             promised_level: None,
             rest_until: Instant(0),
@@ -153,7 +155,8 @@ impl Pull {
                 Reply::Chunk(chunk) => {
                     let bytes = Row::weigh(&chunk.rows) as u64;
                     cx.events.add(Event::BytesCopied, bytes);
-                    throttle.spend(cx, asked_at, bytes * u64::from(self.leisure));
+                    let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
+                    throttle.spend(cx, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
                     self.rest_until = cx.now + chunk.rest.min(GIVE_UP_AFTER);
                     if self.absorb(cx, local, key, *chunk)? {
                         return Poll::Ready(Ok(()));
@@ -163,6 +166,11 @@ impl Pull {
                 _ => return Poll::Ready(Err(Failed)),
             }
         }
+    }
+
+    /// Drops the request that is out, since it names an epoch that has ended.
+    pub fn ask_again(&mut self) {
+        self.call = None;
     }
 
     fn begin_full_copy(&mut self) {
@@ -180,7 +188,7 @@ impl Pull {
             }
         }
         let in_flight = cx.detector.patience(self.source.peer.id).as_secs_f64()
-            * (cx.tuning.copy_bandwidth / u64::from(self.leisure)) as f64;
+            * (cx.tuning.copy_bandwidth / if self.is_leisurely { 4 } else { 1 }) as f64;
         let scale = ((in_flight / cx.tuning.chunk_bytes as f64 / 4.0) as u8).clamp(1, MAX_SCALE);
         let (from, until) = (self.place.clone(), self.until);
         let Place::Journal(start) = &from else {

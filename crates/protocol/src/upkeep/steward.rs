@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::desk::Desk;
 use super::handoff::Reason;
 use super::placement::Shortfall;
-use crate::identity::NodeId;
+use crate::identity::{NodeId, Peer};
 use crate::ring::Card;
 use crate::runtime::Context;
 use crate::segment::{Holding, Joining, Origin, View};
@@ -36,18 +36,17 @@ impl<'a> Candidates<'a> {
         let neighbours = neighbours_on_arc(cx, view, arc);
         let scatter = if is_large { &view.range.start[..] } else { &[] };
         self.outside(view).min_by_key(|card| {
-            let closeness =
-                (!is_large).then(|| (!card.is_spare(), !neighbours.contains(&Some(card.peer.id))));
+            let closeness = (!is_large).then(|| (!card.is_spare(), !neighbours.contains(&Some(card.peer))));
             let lot = xxh3_64_with_seed(scatter, card.peer.id.0 ^ view.members[arc].peer.id.0);
-            (Shortfall::with(view, arc, &card.location), closeness, lot)
+            (Shortfall::with(view, arc, &card.location), holding.bytes > card.terms.room, closeness, lot)
         })
     }
 }
 
 /// Who holds the same arc in the segments below and above, as far as the directory knows.
-pub(super) fn neighbours_on_arc(cx: &Context, view: &View, arc: usize) -> [Option<NodeId>; 2] {
+pub(super) fn neighbours_on_arc(cx: &Context, view: &View, arc: usize) -> [Option<Peer>; 2] {
     let above = view.range.end.key().and_then(|end| cx.directory.view_at(end));
-    [cx.directory.view_below(&view.range.start), above].map(|next| Some(next?.members.get(arc)?.peer.id))
+    [cx.directory.view_below(&view.range.start), above].map(|next| Some(next?.members.get(arc)?.peer))
 }
 
 pub(super) fn is_steward(cx: &Context, holding: &Holding, desk: &Desk) -> bool {

@@ -1,0 +1,137 @@
+//! Measures the balancer: loads a calm ring, offers it steady traffic, and watches the loads even out.
+//!
+//! The data is scaled down and the bandwidth with it, so that copying a node's share takes as long as
+//! 200 MB would with the default settings.
+
+mod workload;
+
+use std::fmt;
+use std::time::Duration;
+
+use torc_checker::{Outcome, Request};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_protocol::report::Report;
+pub use workload::Workload;
+use workload::{BYTES_PER_NODE, Generator};
+
+use crate::dice::Dice;
+use crate::scenario::{Layout, Scenario};
+use crate::survey::Survey;
+
+const REPLICAS: u8 = 5;
+const SHRINKAGE: u64 = 200;
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Trial {
+    pub ring: Scenario,
+    generator: Generator,
+    dice: Dice,
+}
+
+/// The ring at one moment. Counts are since its founding.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub at: Duration,
+    /// Of the node with the most, as a multiple of the mean.
+    pub peak_bytes: f64,
+    pub peak_work: f64,
+    /// As a multiple of all the bytes that the ring holds.
+    pub copied: f64,
+    pub moves: u64,
+    pub segments: usize,
+    pub spares: usize,
+    /// Nodes whose seats are not one stretch.
+    pub stand_ins: usize,
+    pub unanswered: usize,
+}
+
+impl Trial {
+    pub fn tuning() -> Tuning {
+        let usual = Tuning::default();
+        Tuning {
+            copy_bandwidth: usual.copy_bandwidth / SHRINKAGE,
+            chunk_bytes: 16 << 10,
+            sample_bytes: 1 << 10,
+            min_segment_bytes: BYTES_PER_NODE as u64 / 32,
+            light_work: 20,
+            ..usual
+        }
+    }
+
+    pub fn new(seed: u64, nodes: usize, workload: Workload, tuning: Tuning) -> Self {
+        let mut dice = Dice::new(seed);
+        let generator = Generator::new(workload, nodes, REPLICAS, dice.fork());
+        Self { ring: Scenario::calm(seed, Layout::even(nodes, REPLICAS), tuning), generator, dice }
+    }
+
+    pub fn load(&mut self) {
+        while let Some(batch) = self.generator.next_batch() {
+            self.offer(batch, self.generator.batches_per_second());
+        }
+    }
+
+    pub fn rest(&mut self, span: Duration) {
+        self.ring.run_for(span);
+    }
+
+    pub fn serve(&mut self, span: Duration) {
+        let (until, rate) = (self.ring.now() + span, self.generator.requests_per_second());
+        while rate > 0.0 && self.ring.now() < until {
+            let request = self.generator.next_request();
+            self.offer(request, rate);
+        }
+        self.rest(until.saturating_sub(self.ring.now()));
+    }
+
+    fn offer(&mut self, request: Request, rate: f64) {
+        let via = self.dice.pick(&self.ring.running()).expect("nobody stops in a trial");
+        self.ring.submit(via, 0, request, TIMEOUT);
+        self.ring.run_for(Duration::from_secs_f64(self.dice.between(0.0, 2.0) / rate));
+    }
+
+    pub fn reports(&self) -> Vec<Report> {
+        self.ring.running().into_iter().filter_map(|id| self.ring.report(id)).collect()
+    }
+
+    pub fn reading(&self) -> Reading {
+        let (reports, events) = (self.reports(), self.ring.events());
+        let total = |of: fn(&Report) -> u64| reports.iter().map(of).sum::<u64>().max(1) as f64;
+        let peak = |of| reports.iter().map(of).max().unwrap_or(0) as f64 * reports.len() as f64 / total(of);
+        let is_scattered = |report: &&Report| {
+            let arcs = report
+                .seats
+                .iter()
+                .map(|seat| seat.members.iter().position(|(peer, _)| *peer == report.peer));
+            let seats: Vec<_> = arcs.zip(&report.seats).collect();
+            seats.windows(2).any(|pair| {
+                pair[0].0 != pair[1].0 || pair[0].1.range.end.key() != Some(&pair[1].1.range.start)
+            })
+        };
+        let calls = self.ring.ended_calls().iter();
+        Reading {
+            at: self.ring.now(),
+            peak_bytes: peak(|report| report.bytes),
+            peak_work: peak(|report| report.ops_per_second),
+            copied: events.get(Event::BytesCopied) as f64 / total(|report| report.bytes),
+            moves: events.get(Event::SeatMoved),
+            segments: Survey::of(&self.ring).groups.len(),
+            spares: reports.iter().filter(|report| report.position.is_none()).count(),
+            stand_ins: reports.iter().filter(is_scattered).count(),
+            unanswered: calls.filter(|call| !matches!(call.outcome, Outcome::Answered(_))).count(),
+        }
+    }
+}
+
+impl Reading {
+    pub const HEADING: &str =
+        "second  peak bytes  peak work  copied   moves  segments  spares  stand-ins  unanswered";
+}
+
+impl fmt::Display for Reading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { at, peak_bytes, peak_work, copied, moves, segments, spares, stand_ins, unanswered } = self;
+        write!(f, "{:6} {peak_bytes:11.2} {peak_work:10.2} {copied:7.2} ", at.as_secs())?;
+        write!(f, "{moves:7} {segments:9} {spares:7} {stand_ins:10} {unanswered:11}")
+    }
+}

@@ -76,7 +76,8 @@ pub(crate) fn on_ballot(
 
 #[derive(Debug)]
 pub(super) struct Change {
-    key: Key,
+    /// As much of the view's range as is not known to have moved on.
+    range: KeyRange,
     wish: Wish,
     ballot: Ballot,
     call: Call,
@@ -105,7 +106,14 @@ impl Change {
         }
         let ballot = cx.ballot_above(rival.max(holding.promised));
         let call = Call::everyone(cx, view, &key, Request::PromiseView { ballot });
-        Some(Self { key, wish, ballot, call, proposal: None, deadline: cx.now + PATIENCE })
+        Some(Self {
+            range: holding.range.clone(),
+            wish,
+            ballot,
+            call,
+            proposal: None,
+            deadline: cx.now + PATIENCE,
+        })
     }
 
     /// Ends with the ballot that beat ours, if that is why it ended.
@@ -153,7 +161,7 @@ impl Change {
         self.call = Call::everyone(
             cx,
             &view,
-            &self.key,
+            &self.range.start,
             Request::AcceptView { ballot: self.ballot, next: next.clone() },
         );
         self.proposal = Some(next);
@@ -193,6 +201,7 @@ impl Change {
             Wish::Recover { stand_ins, .. } => {
                 self.reseat(&mut next)?;
                 self.give_up(&mut next, stand_ins);
+                next.range = self.range.clone();
                 cx.count(Event::RecoveredByOperator);
             }
             Wish::Learn => return None,

@@ -296,10 +296,10 @@ fn next_chore(
         is_member || view.relievers_of(*node).any(|arc| !desk.is_complete(view.members[arc].peer.id))
     };
     let has_had_time = cx.now - desk.opened > 3 * cx.tuning.probe_interval;
-    let wish = if !holding.is_intact() {
-        Wish::Learn
-    } else if has_had_time && healthy.len() < view.majority() && lost.iter().any(is_stranded) {
+    let wish = if has_had_time && healthy.len() < view.majority() && lost.iter().any(is_stranded) {
         Wish::Recover { lost: lost.clone(), stand_ins: stand_ins(cx, ring, holding, lost) }
+    } else if !holding.is_intact() {
+        Wish::Learn
     } else if seat.incarnation != cx.me.incarnation {
         Wish::Reseat
     } else if !holding.is_voter(cx.me) {

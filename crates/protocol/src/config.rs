@@ -105,6 +105,10 @@ pub enum Bug {
     StampBeforeLocks,
     /// A transaction takes stamps in every segment that it touches.
     StampEverywhere,
+    /// A cut binds the later stamps, but not the later cuts.
+    CutsMayRetreat,
+    /// A fence lets writers through again when it is asked to settle again.
+    FenceReopens,
     /// A fence counts as having held without asking the replicas that set it.
     SkipFenceConfirmation,
     /// Replicas leave tombstones out of pages.

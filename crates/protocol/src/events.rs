@@ -19,6 +19,10 @@ pub enum Event {
     CommitStamped,
     SnapshotQuiet,
     SnapshotStamped,
+    /// The view that stamped was none of those that were read.
+    SnapshotStampedElsewhere,
+    /// A reader met the writers of two stampers at once.
+    RivalStampers,
     SnapshotFenced,
     FenceDropped,
     PrepareDeferred,

@@ -92,6 +92,7 @@ pub(crate) enum Request {
         since: Timestamp,
         with_values: bool,
     },
+    /// Raises the frontier of a view that stamps.
     Mark {
         at: Timestamp,
     },
@@ -173,10 +174,10 @@ pub(crate) enum Reply {
     /// It was written to, but only by transactions with this stamp.
     Stamping {
         stamper: SegmentRef,
-        highest_accepted: Timestamp,
+        frontier: Timestamp,
     },
     Marked {
-        highest_accepted: Timestamp,
+        frontier: Timestamp,
     },
     Collected,
     Established(Timestamp),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
 use torc_sim::{CallId, Layout, MachineId, Scenario, Turn};
 
 const PROMISE: Duration = Duration::from_secs(10);
@@ -38,9 +39,24 @@ impl Delivery {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Manner {
+    is_stamped: bool,
+    is_blind: bool,
+}
+
+impl Manner {
+    fn each() -> impl Iterator<Item = Self> {
+        [false, true]
+            .into_iter()
+            .flat_map(|is_stamped| [false, true].map(|is_blind| Self { is_stamped, is_blind }))
+    }
+}
+
 #[derive(Debug)]
 struct Crash {
     coordinator: MachineId,
+    manner: Manner,
     step: usize,
     delivery: Delivery,
     also_down: Vec<MachineId>,
@@ -48,6 +64,10 @@ struct Crash {
 
 fn put(key: &str, value: String) -> Step {
     Step::Put { key: key.into(), value, previous: false }
+}
+
+fn get(key: &str) -> Step {
+    Step::Read(Read::of(Span::key(key)))
 }
 
 fn write_both(tag: &str) -> Request {
@@ -71,6 +91,22 @@ fn ring_with_keys_apart() -> (Scenario, [Vec<MachineId>; 2]) {
     (ring, groups.map(|group| group.machines()))
 }
 
+/// Has readers run into the coordinator's writes at the last key, until it takes stamps there.
+fn heat_up(ring: &mut Scenario, coordinator: MachineId) {
+    let scan = Request::of([Step::Read(Read::of(Span::new("z", "zz")))]);
+    for round in 0.. {
+        assert!(round < 20, "the segment should have become hot");
+        ring.submit(coordinator, 1, Request::of([put("z", format!("warm {round}"))]), PROMISE);
+        for reader in ring.running() {
+            ring.submit(reader, 2 + reader.0, scan.clone(), PROMISE);
+        }
+        ring.run_for(AFTERMATH);
+        if ring.events().get(Event::CommitStamped) > 0 {
+            break;
+        }
+    }
+}
+
 /// A commit under way, taken one of the coordinator's steps at a time.
 struct Commit {
     ring: Scenario,
@@ -80,9 +116,14 @@ struct Commit {
 }
 
 impl Commit {
-    fn begin(coordinator: MachineId) -> Self {
+    fn begin(coordinator: MachineId, manner: Manner) -> Self {
         let (mut ring, _) = ring_with_keys_apart();
-        let call = ring.submit(coordinator, 1, write_both("new"), PROMISE);
+        if manner.is_stamped {
+            heat_up(&mut ring, coordinator);
+        }
+        let mut request = write_both("new");
+        request.success.extend((!manner.is_blind).then(|| get("b")));
+        let call = ring.submit(coordinator, 1, request, PROMISE);
         Self { ends_at: ring.now() + PROMISE, ring, coordinator, call }
     }
 
@@ -109,7 +150,7 @@ impl Iterator for Commit {
 }
 
 fn survive(crash: &Crash) -> Result<(), String> {
-    let mut commit = Commit::begin(crash.coordinator);
+    let mut commit = Commit::begin(crash.coordinator, crash.manner);
     let turn = commit.nth(crash.step).expect("the commit runs as it did before");
     let acknowledged = commit.is_acknowledged();
     let ring = &mut commit.ring;
@@ -119,7 +160,7 @@ fn survive(crash: &Crash) -> Result<(), String> {
     let deadline = ring.now() + PROMISE;
     let others = ring.running();
     let (reader, writer) = (others[crash.step % others.len()], others[(crash.step + 1) % others.len()]);
-    let read_both = |_| Request::of(KEYS.map(|key| Step::Read(Read::of(Span::key(key)))));
+    let read_both = |_| Request::of(KEYS.map(get));
     let seen = ring.insist(reader, deadline, read_both).ok_or("the keys are not readable in time")?;
     let entries = seen.answers.iter().flat_map(|answer| answer.entries());
     match entries.filter(|entry| entry.value.starts_with("new")).count() {
@@ -134,16 +175,19 @@ fn survive(crash: &Crash) -> Result<(), String> {
 }
 
 /// Tries every step and delivery, each with `tries` of the `companies` that go down too, in rotation.
-fn survive_every_step(coordinator: MachineId, companies: &[Vec<MachineId>], tries: usize) {
-    let mut undisturbed = Commit::begin(coordinator);
+fn survive_every_step(coordinator: MachineId, manner: Manner, companies: &[Vec<MachineId>], tries: usize) {
+    let mut undisturbed = Commit::begin(coordinator, manner);
+    let stamps = |commit: &Commit| commit.ring.events().get(Event::CommitStamped);
+    let stamps_before = stamps(&undisturbed);
     let steps = undisturbed.by_ref().count();
+    assert_eq!(stamps(&undisturbed) > stamps_before, manner.is_stamped, "{manner:?}");
     assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");
 
     let moments = (0..steps).flat_map(|step| Delivery::EACH.map(|delivery| (step, delivery)));
     let crashes: Vec<_> = moments
         .flat_map(|moment| vec![moment; tries.min(companies.len())])
         .zip(companies.iter().cloned().cycle())
-        .map(|((step, delivery), also_down)| Crash { coordinator, step, delivery, also_down })
+        .map(|((step, delivery), also_down)| Crash { coordinator, manner, step, delivery, also_down })
         .collect();
     let failure = |crash| survive(crash).err().map(|reason| format!("{crash:?}: {reason}"));
     let failures: Vec<_> = crashes.par_iter().filter_map(failure).collect();
@@ -159,7 +203,7 @@ fn outsider(groups: &[Vec<MachineId>]) -> MachineId {
 fn a_commit_outlives_its_coordinator() {
     let (_, groups) = ring_with_keys_apart();
     for coordinator in [outsider(&groups), groups[0][0], groups[1][1]] {
-        survive_every_step(coordinator, &[Vec::new()], 1);
+        Manner::each().for_each(|manner| survive_every_step(coordinator, manner, &[Vec::new()], 1));
     }
 }
 
@@ -173,5 +217,8 @@ fn a_commit_outlives_its_coordinator_and_two_managers() {
             pairs.extend(group.iter().filter(|&&other| one < other).map(|&other| vec![one, other]));
         }
     }
-    survive_every_step(outsider(&groups), &Vec::from_iter(pairs), rayon::current_num_threads());
+    let pairs = Vec::from_iter(pairs);
+    for manner in Manner::each() {
+        survive_every_step(outsider(&groups), manner, &pairs, rayon::current_num_threads());
+    }
 }

@@ -1,61 +1,60 @@
 //! Finds a timestamp at which to cut the transactions that one view stamps.
 //!
-//! It is at least the highest that a majority of the view has accepted, so it covers every one that
-//! had taken effect when the read began. And it is marked at a majority, so every one that it
-//! covers holds all its locks by the time the cut is known.
+//! The members' frontiers are a register, which is read at a majority and written back to one.
+//! Reading it covers every transaction and every other cut that had taken effect when the read began.
+//! Writing it back makes this cut take effect: all that it covers holds its locks by then, and no
+//! later reader can miss it, although it may not be decided yet.
 
 use std::task::{Poll, ready};
 
 use crate::message::{Reply, Request};
 use crate::runtime::{Call, Context};
-use crate::segment::{Member, SegmentRef};
-use crate::time::Timestamp;
+use crate::segment::SegmentRef;
+use crate::time::{Instant, Timestamp};
 
 #[derive(Debug)]
 pub(super) struct Cut {
     pub stamper: SegmentRef,
     at: Timestamp,
-    covers_accepted: bool,
+    covers_frontier: bool,
     call: Option<Call>,
+    /// The ranges may be readable although their stamper is out of reach.
+    gives_up_at: Instant,
 }
 
 impl Cut {
     /// `calls` have their majorities. If one of them went to the stamper, that saves a round.
-    pub fn new<'a>(stamper: SegmentRef, at: Timestamp, mut calls: impl Iterator<Item = &'a Call>) -> Self {
-        let accepted = calls.find(|call| call.view().name() == stamper).map(highest_accepted);
+    pub fn new<'a>(
+        cx: &Context,
+        stamper: SegmentRef,
+        at: Timestamp,
+        mut calls: impl Iterator<Item = &'a Call>,
+    ) -> Self {
+        let frontier = calls.find(|call| call.view().name() == stamper).map(frontier);
         Self {
             stamper,
-            at: at.max(accepted.unwrap_or_default()),
-            covers_accepted: accepted.is_some(),
+            at: at.max(frontier.unwrap_or_default()),
+            covers_frontier: frontier.is_some(),
             call: None,
+            gives_up_at: cx.now + cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip(),
         }
     }
 
-    /// Gives nothing if the view is over.
+    /// Gives nothing if the view is over, or silent.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
-        loop {
+        while !cx.reached(self.gives_up_at) {
             if let Some(call) = &mut self.call {
                 if ready!(call.poll_majority(cx)).is_err() || call.view().name() != self.stamper {
-                    return Poll::Ready(None);
+                    break;
                 }
-                if std::mem::replace(&mut self.covers_accepted, true) {
+                if self.covers_frontier || frontier(call) <= self.at {
                     return Poll::Ready(Some(self.at));
                 }
-                self.at = self.at.max(highest_accepted(call));
-                self.call = None;
+                (self.at, self.covers_frontier, self.call) = (frontier(call), true, None);
             }
             let view = ready!(cx.view_of(&self.stamper.key));
-            cx.clock.hear(cx.now, self.at);
-            let has_passed =
-                |member: &&Member| member.peer.id == cx.me.peer.id || cx.detector.clock_of(member) >= self.at;
             if view.epoch > self.stamper.epoch {
-                return Poll::Ready(None);
-            }
-            if self.covers_accepted
-                && view.name() == self.stamper
-                && view.members.iter().filter(has_passed).count() >= view.majority()
-            {
-                return Poll::Ready(Some(self.at));
+                break;
             }
             // If our view is older than the stamper's, the answers will bring the newer one.
             let members =
@@ -63,14 +62,15 @@ impl Cut {
             let targets = members.iter().map(|member| (member.peer, Request::Mark { at: self.at }));
             self.call = Some(Call::hedged(cx, &view, &self.stamper.key, targets, view.majority()));
         }
+        Poll::Ready(None)
     }
 }
 
-fn highest_accepted(call: &Call) -> Timestamp {
-    let accepted = |reply: &Reply| match reply {
-        Reply::Stamping { highest_accepted, .. } | Reply::Marked { highest_accepted } => *highest_accepted,
-        Reply::Readout(readout) => readout.highest_accepted,
+fn frontier(call: &Call) -> Timestamp {
+    let reported = |reply: &Reply| match reply {
+        Reply::Stamping { frontier, .. } | Reply::Marked { frontier } => *frontier,
+        Reply::Readout(readout) => readout.frontier,
         _ => Timestamp::ZERO,
     };
-    call.replies().map(accepted).max().unwrap_or_default()
+    call.replies().map(reported).max().unwrap_or_default()
 }

@@ -6,7 +6,7 @@
 //!    says whether it has a writer pending in the ranges or has applied one since. If none has, the
 //!    versions at the attempt's timestamp are the state as it began. That takes one round.
 //! 2. **Stamped.** If the only writers all take their stamps from one view, the timestamp rises to
-//!    the highest that a majority of that view has accepted. Once it is marked there, a second round
+//!    that view's frontier. Once a majority of the view has been told of it, a second round
 //!    waits for the writers up to it, and checks that nobody else has come since the attempt began.
 //! 3. **Fenced**, when other writers keep coming.
 
@@ -227,6 +227,7 @@ impl Reading {
             }
         }
         stampers.dedup();
+        cx.events.add(Event::RivalStampers, (stampers.len() > 1).into());
         let Some((first, _)) = calls.first() else { return Ok(Stage::Planning) };
         match &stampers[..] {
             [] if !disturbed => {
@@ -236,12 +237,17 @@ impl Reading {
                     } else {
                         Event::SnapshotQuiet
                     });
+                    if let Moment::Quiet { but_for: Some(stamper) } = &first.query.moment
+                        && calls.iter().all(|(ask, _)| ask.view.name() != *stamper)
+                    {
+                        cx.count(Event::SnapshotStampedElsewhere);
+                    }
                     self.at = Some(first.query.at);
                 }
                 self.absorb(cx, calls)
             }
             [stamper] if !disturbed && !first.is_second_round() => {
-                let cut = Cut::new(stamper.clone(), first.query.at, calls.iter().map(|(_, call)| call));
+                let cut = Cut::new(cx, stamper.clone(), first.query.at, calls.iter().map(|(_, call)| call));
                 Ok(Stage::Cutting(calls.into_iter().map(|(ask, _)| ask).collect(), cut))
             }
             _ => Ok(self.try_again()),

@@ -184,9 +184,7 @@ impl Attempt {
                 Round::Settle => {
                     for reply in self.posts.iter().flat_map(|post| post.call.replies()) {
                         let Reply::Settled { clock } = *reply else { return Poll::Ready(None) };
-                        if !cx.planted(Bug::FenceTimestampFromProposals) {
-                            self.at = self.at.max(clock);
-                        }
+                        self.at = self.at.max(clock);
                     }
                     self.next_round(cx, Round::Release);
                     if cx.planted(Bug::SkipFenceConfirmation) || cx.planted(Bug::ReadWithoutFence) {

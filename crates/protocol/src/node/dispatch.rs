@@ -6,6 +6,7 @@ use super::Node;
 use super::tasks::Task;
 use crate::client::SharedSnapshots;
 use crate::commit::Decision;
+use crate::config::Bug;
 use crate::events::Event;
 use crate::identity::Sender;
 use crate::keys::KeyRange;
@@ -105,7 +106,7 @@ impl Node {
                 replica.apply_writes(cx, holdings, writes.as_deref().unwrap_or_default(), decision);
             }
             Request::Settle { id, up_to, .. } => {
-                replica.open_fence(*id, *up_to);
+                replica.open_fence(cx, *id, *up_to);
                 lock_for_freed(cx, &mut self.local);
             }
             _ => {}
@@ -123,8 +124,12 @@ impl Node {
                 return replica.on_read(cx, holding, caller, query, since, with_values);
             }
             Request::Mark { at } => {
-                replica.mark(cx, at);
-                return cx.reply(caller, Reply::Marked { highest_accepted: replica.highest_accepted });
+                if cx.planted(Bug::CutsMayRetreat) {
+                    replica.mark(cx, at);
+                } else {
+                    replica.raise_frontier(cx, at);
+                }
+                return cx.reply(caller, Reply::Marked { frontier: replica.frontier });
             }
             Request::Establish { ranges, failures } => return self.enlist(caller, segment, ranges, failures),
             Request::Fence { id, ranges, patience } => {
@@ -159,7 +164,7 @@ impl Node {
                 manager.on_ballot(cx, holding, (id, &segment.key), (caller.peer.id, ballot), None)
             }
             Request::AcceptVotes { id, ballot, votes } => {
-                replica.note_accepted(cx, votes.timestamp().unwrap_or_default());
+                replica.raise_frontier(cx, votes.timestamp().unwrap_or_default());
                 manager.on_ballot(cx, holding, (id, &segment.key), (caller.peer.id, ballot), Some(votes))
             }
 

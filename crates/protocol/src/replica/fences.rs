@@ -40,6 +40,7 @@ pub(super) struct Fence {
     ranges: Vec<KeyRange>,
     set_at: Instant,
     expires: Instant,
+    has_opened: bool,
 }
 
 #[derive(Debug)]
@@ -129,15 +130,26 @@ impl Replica {
         let token = FenceToken(cx.next_serial());
         if !cx.planted(Bug::ReadWithoutFence) {
             let expires = cx.now + patience.min(MAX_PATIENCE);
-            standing.push(Fence { id, token, segment: holding.segment(), ranges, set_at: cx.now, expires });
+            standing.push(Fence {
+                id,
+                token,
+                segment: holding.segment(),
+                ranges,
+                set_at: cx.now,
+                expires,
+                has_opened: false,
+            });
         }
         Reply::Fenced { token, youngest }
     }
 
     /// The first half of settling. The prepares that this frees must be served before the second.
-    pub fn open_fence(&mut self, id: FenceId, up_to: Timestamp) {
-        if let Some(token) = self.fences.standing.iter().find(|fence| fence.id == id).map(|fence| fence.token)
+    /// It happens only once, since the reply that counts may not wait for those freed by a repeat.
+    pub fn open_fence(&mut self, cx: &Context, id: FenceId, up_to: Timestamp) {
+        if let Some(fence) = self.fences.standing.iter_mut().find(|fence| fence.id == id)
+            && (!std::mem::replace(&mut fence.has_opened, true) || cx.planted(Bug::FenceReopens))
         {
+            let token = fence.token;
             self.fences.let_through(token, up_to);
         }
     }
@@ -152,7 +164,7 @@ impl Replica {
         up_to: Timestamp,
     ) {
         let mut awaited = self.pending_in(ranges);
-        awaited.retain(|writer| writer.at <= up_to);
+        awaited.retain(|writer| writer.at <= up_to && !cx.planted(Bug::FenceTimestampFromProposals));
         self.answer_when_decided(cx, holding, caller, Owed::Settled, awaited);
     }
 

@@ -44,8 +44,8 @@ pub(crate) struct Replica {
     pub intents: Intents,
     pub heads: Heads,
     activity: Activity,
-    /// The highest commit timestamp that this run has accepted as a manager.
-    pub highest_accepted: Timestamp,
+    /// The highest timestamp that this run has accepted as a manager, or been told that a reader cuts at.
+    pub frontier: Timestamp,
     fences: Fences,
     parked: Vec<Parked>,
     ceiling: Timestamp,
@@ -62,7 +62,7 @@ impl Replica {
             intents: Intents::load(cx),
             heads: Heads::new(cx.rng.u64(..)),
             activity: Activity::default(),
-            highest_accepted: Timestamp::ZERO,
+            frontier: Timestamp::ZERO,
             fences: Fences::default(),
             parked: Vec::new(),
             ceiling,
@@ -144,10 +144,10 @@ impl Replica {
         }
     }
 
-    /// Every later stamp must be above a timestamp that is about to take effect.
-    pub fn note_accepted(&mut self, cx: &mut Context, at: Timestamp) {
+    /// What was stamped up to `at` is about to take effect: later stamps must lie above, later cuts not below.
+    pub fn raise_frontier(&mut self, cx: &mut Context, at: Timestamp) {
         self.mark(cx, at);
-        self.highest_accepted = self.highest_accepted.max(at);
+        self.frontier = self.frontier.max(at);
     }
 
     /// Replies once the mark at `at` would survive a restart.

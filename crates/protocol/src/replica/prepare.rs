@@ -63,7 +63,7 @@ impl Replica {
             epoch: holding.view.epoch,
             share,
             stamper,
-            earliest: if stamps_here { Timestamp::MAX } else { at },
+            earliest: if stamps_here && !cx.planted(Bug::StampBeforeLocks) { Timestamp::MAX } else { at },
             arrived: cx.now,
             expired: false,
         };

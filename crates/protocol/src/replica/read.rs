@@ -54,7 +54,7 @@ pub(crate) struct Readout {
     /// A key that is missing here, and was written at or below this, has been deleted.
     pub swept: Timestamp,
     pub level: Timestamp,
-    pub highest_accepted: Timestamp,
+    pub frontier: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,8 +115,8 @@ impl Replica {
                 if let Some(stamper) =
                     first.filter(|_| but_for.is_none() && stampers.all(|other| other == first))
                 {
-                    let (stamper, highest_accepted) = (stamper.clone(), self.highest_accepted);
-                    return cx.reply(caller, Reply::Stamping { stamper, highest_accepted });
+                    let (stamper, frontier) = (stamper.clone(), self.frontier);
+                    return cx.reply(caller, Reply::Stamping { stamper, frontier });
                 }
                 drop(stampers);
                 // Those under the newest stamp are likely to be the next attempt's only company.
@@ -239,7 +239,7 @@ impl Replica {
             with_values,
             swept: holding.progress.swept,
             level: holding.progress.level,
-            highest_accepted: self.highest_accepted,
+            frontier: self.frontier,
         }
     }
 }

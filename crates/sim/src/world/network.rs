@@ -30,6 +30,8 @@ pub enum Fate {
     Drop,
     /// Until [`World::release`].
     Hold,
+    /// It is delivered, and a duplicate is held.
+    Echo,
 }
 
 #[derive(Clone, Debug)]
@@ -140,6 +142,7 @@ impl World {
         let is_shunned =
             self.network.grudge_against(&envelope, self.now).is_some_and(|it| it.delay.is_none());
         let mut arrivals = [None, None];
+        self.network.held.extend((fate == Fate::Echo).then(|| envelope.clone()));
         if fate == Fate::Hold {
             self.trace_packet(&envelope, format_args!("held"));
             self.network.held.push(envelope);

@@ -17,32 +17,29 @@ fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
     (ring, groups, outsider.expect("two groups leave a node over"))
 }
 
-/// A recovery hears of the votes from a manager that missed the prepare, and from another before
-/// the prepare reaches it. It must not close the dockets without knowing whom to tell.
+/// A recovery by a manager that missed the votes hears of them from one other. The far segment cannot
+/// ask for itself, so the dockets must not be closed before it has been told.
 #[test]
-fn a_recovery_that_finds_a_commit_but_no_scopes_still_tells_every_segment() {
+fn a_recovery_that_finds_a_commit_tells_every_segment() {
     // The coordinator draws the home, so the script is played for both.
-    for home in 0..2 {
+    let commits = [0, 1].map(|home| {
         let (mut ring, groups, coordinator) = ring_with_groups_apart();
         let [recoverer, witness, _] = groups[home][..] else { unreachable!("three replicas") };
         ring.intercept(move |envelope| {
             let is_recovery = envelope.carries("PromiseVotes");
             match (envelope.from, envelope.to) {
-                (_, to) if envelope.carries("Prepare") && [recoverer, witness].contains(&to) => Fate::Hold,
-                (_, to) if envelope.carries("Vote") && to == witness => Fate::Hold,
+                (_, to) if envelope.carries("Prepare") && to == recoverer => Fate::Hold,
+                (_, to) if envelope.carries("AcceptVotes") && to != witness => Fate::Drop,
                 pair if is_recovery && pair == (recoverer, witness) => Fate::Hold,
-                _ if is_recovery || envelope.carries("Accepted") => Fate::Drop,
+                _ if is_recovery || envelope.carries("AcceptedVotes") => Fate::Drop,
                 _ => Fate::Deliver,
             }
         });
         ring.submit(coordinator, 1, Request::of([put("a", "one half"), put("z", "the other")]), PROMISE);
         ring.run_for(SECOND / 3);
         ring.crash(coordinator);
-        ring.run_for(SECOND);
         ring.release(|envelope| envelope.to == recoverer);
-        ring.run_for(SECOND / 10);
-        ring.release(|envelope| envelope.carries("Vote") && !envelope.carries("PromiseVotes"));
-        ring.run_for(SECOND / 10);
+        ring.run_for(SECOND);
         ring.release(|envelope| envelope.from == recoverer);
 
         let others = groups[1 - home].clone();
@@ -53,7 +50,9 @@ fn a_recovery_that_finds_a_commit_but_no_scopes_still_tells_every_segment() {
         let found = ["a", "z"].map(|key| read(&mut ring, witness, Span::key(key)).len());
         assert_eq!(found[0], found[1], "half of the commit shows");
         assert!(ring.events().get(Event::CommitRecovered) > 0);
-    }
+        found[0]
+    });
+    assert!(commits.contains(&1), "the recovery should have found a commit");
 }
 
 #[test]

@@ -1,11 +1,17 @@
 //! Shortcuts in validating and in recovering a commit.
 
-use crate::stage::{Casting, SECOND, Stage, scan};
+use crate::stage::{Casting, Ends, SECOND, Stage, scan};
 
 pub fn a_write_slips_in_below_the_newest(casting: Casting) -> Stage {
-    let (mut stage, _, [fast, slow, scanner]) = casting.trio(|_| {});
-    stage.set_clock_ahead(fast);
-    stage.put(fast, "k2");
+    let (mut stage, Ends { k: [a, b, c], stamping, slow: [scanner, slow, _], .. }) = casting.two_ends(|_| {});
+
+    // k2 has a timestamp from the fast end, and only a knows it. So b and c will propose less for k1.
+    stage.lose(move |packet| packet.from == stamping && packet.to == b);
+    stage.lose(move |packet| packet.from == slow && packet.to == a);
+    stage.lose(move |packet| packet.from == scanner && packet.to == c);
+    stage.lose(move |packet| packet.to == c && packet.carries("Decide") && packet.from == stamping);
+    let writing = stage.begin_puts(stamping, ["k2", "z2"]);
+    stage.finish(writing);
 
     // A transaction has scanned the range when k1 appears in it. The highest timestamp is still k2's.
     let prepare = stage.hold(move |packet| packet.carries("Prepare") && packet.from == scanner);
@@ -23,7 +29,7 @@ pub fn the_coordinator_asks_too_late(casting: Casting) -> Stage {
     let (mut stage, _, [coordinator, reader, _]) = casting.trio(|_| {});
 
     // The managers commit a write without its coordinator, and in time forget all about it.
-    let report = stage.lose(|packet| packet.carries("Accepted"));
+    let report = stage.lose(move |packet| packet.carries("AcceptedVotes") && packet.to == coordinator);
     let write = stage.write("k");
     let writing = stage.begin(coordinator, [write]);
     stage.await_catch(&report);

@@ -6,6 +6,7 @@ mod disks;
 mod pages;
 mod snapshots;
 mod stage;
+mod stamps;
 mod views;
 
 use rayon::prelude::*;
@@ -24,7 +25,13 @@ fn story(bug: Bug) -> fn(Casting) -> Stage {
         Bug::MergeFromOne => views::the_first_source_missed_the_write,
         Bug::TrustOneRound => snapshots::a_write_falls_between_two_segments_replies,
         Bug::ReadWithoutFence => snapshots::a_later_write_has_a_lower_timestamp,
-        Bug::FenceIgnoresPending => snapshots::acknowledged_writers_are_still_pending,
+        Bug::FenceIgnoresPending | Bug::FenceTimestampFromProposals => {
+            snapshots::an_acknowledged_writer_is_still_pending
+        }
+        Bug::FenceReopens => snapshots::a_duplicate_lets_a_writer_through_the_fence,
+        Bug::StampBeforeLocks => stamps::the_last_lock_comes_after_the_cut,
+        Bug::StampEverywhere => stamps::only_the_home_hears_the_timestamp,
+        Bug::CutsMayRetreat => stamps::a_later_reader_cuts_lower,
         Bug::SkipFenceConfirmation => snapshots::the_fence_lapses_unnoticed,
         Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,

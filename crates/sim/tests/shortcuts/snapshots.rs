@@ -1,9 +1,12 @@
 //! Shortcuts in finding an instant at which to read several keys.
 
-use torc_checker::Request;
-use torc_sim::Layout;
+use std::rc::Rc;
+use std::time::Duration;
 
-use crate::stage::{Casting, SECOND, Stage, read, scan};
+use torc_checker::{Request, Step};
+use torc_sim::{CallId, Layout, MachineId};
+
+use crate::stage::{Casting, Ends, Rule, SECOND, Stage, read, scan, scan_z};
 
 pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
     let mut stage = casting.ring(Layout::even(9, 3), |tuning| {
@@ -27,61 +30,78 @@ pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
     stage
 }
 
-pub fn a_later_write_has_a_lower_timestamp(casting: Casting) -> Stage {
-    let (mut stage, [_, b, c], [fast, slow, reader]) =
-        casting.trio(|tuning| tuning.fence_patience = 2 * SECOND);
-    stage.set_clock_ahead(fast);
+/// Begins a read that finds its range busy, and holds it where it asks for a fence.
+fn ask_for_fence<const N: usize>(stage: &mut Stage, via: MachineId, steps: [Step; N]) -> (CallId, Rc<Rule>) {
+    stage.put(via, "k0");
+    let asking = stage.hold(|packet| packet.carries("Establish"));
+    let reading = stage.begin(via, steps);
+    stage.await_catch(&asking);
+    (reading, asking)
+}
 
-    // The range is busy, so the reader asks for a fence. The first replica sets it, and b is yet to.
-    stage.put(slow, "k0");
-    stage.lose(move |packet| packet.carries("Fence") && packet.to == c);
-    let late = stage.hold(|packet| packet.carries("Fence"));
-    let reading = stage.begin(reader, [scan()]);
-    stage.await_catch(&late);
-
-    // The highest timestamp that b then reports is that of k2, which lies below that of k1.
-    stage.lose(move |packet| packet.from == fast && packet.to == b);
-    stage.put(fast, "k1");
-    stage.put(slow, "k2");
-    stage.run_for(SECOND / 10);
-    stage.lift(late);
+/// Once the fence's timestamp is chosen, one write commits above it and then another below it.
+fn two_writes_overtake_the_mark(casting: Casting, fence_patience: Duration) -> Stage {
+    let (mut stage, Ends { k, fast, slow: [reader, slow, _], .. }) =
+        casting.two_ends(|tuning| tuning.fence_patience = fence_patience);
+    let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
+    let marking = stage
+        .hold(move |packet| k.contains(&packet.to) && (packet.carries("Release") || packet.carries("Read")));
+    stage.lift(asking);
+    stage.await_catch(&marking);
+    stage.put(fast, "z1");
+    stage.put(slow, "k1");
+    stage.lift(marking);
     stage.finish(reading);
     stage
 }
 
-/// Two writes are acknowledged, far ahead of the reader's clock, and no replica has been told so.
-pub fn acknowledged_writers_are_still_pending(casting: Casting) -> Stage {
-    let (mut stage, _, [fast, _, reader]) = casting.trio(|_| {});
-    stage.set_clock_ahead(fast);
-    stage.hold(move |packet| packet.carries("Decide") && packet.from == fast);
-    for key in ["k1", "k2"] {
-        let write = stage.write(key);
-        let writing = stage.begin(fast, [write]);
-        stage.finish(writing);
-    }
-    let reading = stage.begin(reader, [scan()]);
-    stage.finish(reading);
-    stage
+pub fn a_later_write_has_a_lower_timestamp(casting: Casting) -> Stage {
+    two_writes_overtake_the_mark(casting, 2 * SECOND)
 }
 
 pub fn the_fence_lapses_unnoticed(casting: Casting) -> Stage {
-    let (mut stage, _, [fast, slow, reader]) = casting.trio(|_| {});
-    stage.set_clock_ahead(fast);
+    two_writes_overtake_the_mark(casting, SECOND / 10)
+}
 
-    // The range is busy, and a write from the fast clock puts the fence's timestamp in the future.
-    stage.put(slow, "k0");
-    let asking = stage.hold(|packet| packet.carries("Establish"));
-    let reading = stage.begin(reader, [scan()]);
-    stage.await_catch(&asking);
-    stage.put(fast, "k1");
-    let settling = stage.hold(|packet| packet.carries("Settle"));
+pub fn an_acknowledged_writer_is_still_pending(casting: Casting) -> Stage {
+    let (mut stage, Ends { k, stamping, slow: [reader, slow, _], .. }) = casting.two_ends(|_| {});
+    let (reading, asking) = ask_for_fence(&mut stage, reader, [scan()]);
+
+    // k1 is acknowledged far above what its replicas have proposed, and they are not told. k2 lies below it.
+    let decision = stage
+        .hold(move |packet| packet.carries("Decide") && packet.from == stamping && k.contains(&packet.to));
+    let writing = stage.begin_puts(stamping, ["k1", "z1"]);
+    stage.finish(writing);
+    stage.put(slow, "k2");
+    stage.lift(asking);
+    stage.run_for(SECOND / 2);
+    stage.lift(decision);
+    stage.finish(reading);
+    stage
+}
+
+pub fn a_duplicate_lets_a_writer_through_the_fence(casting: Casting) -> Stage {
+    let (mut stage, Ends { k, fast, slow: [reader, slow, _], .. }) =
+        casting.two_ends(|tuning| tuning.fence_patience = 2 * SECOND);
+    let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
+
+    // The youngest pending writer has a fast clock, so slow ones will seem older for a while yet.
+    let decision = stage.hold(move |packet| packet.carries("Decide") && packet.from == fast);
+    stage.put(fast, "z1");
+    let settling = stage.echo(move |packet| packet.carries("Settle") && k.contains(&packet.to));
+    let marking = stage.hold(move |packet| packet.carries("Release") && k.contains(&packet.to));
     stage.lift(asking);
     stage.await_catch(&settling);
+    stage.lift(decision);
+    stage.await_catch(&marking);
 
-    // The fence lapses, and lets one write in above that timestamp and then one below it.
-    stage.put(fast, "k2");
-    stage.put(slow, "k3");
+    // One end is released and written above the timestamp. The other is still fenced, and written below it.
+    stage.put(fast, "z2");
+    let writing = stage.begin_puts(slow, ["k1"]);
+    stage.run_for(SECOND / 10);
     stage.lift(settling);
+    stage.finish(writing);
+    stage.lift(marking);
     stage.finish(reading);
     stage
 }

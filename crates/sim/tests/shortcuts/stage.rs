@@ -31,6 +31,39 @@ impl Casting {
         (stage, members, spares)
     }
 
+    /// The keys from `k` and the keys from `z` have a group each, and the latter's clocks run ahead.
+    pub fn two_ends(self, tune: impl FnOnce(&mut Tuning)) -> (Stage, Ends) {
+        let mut stage = self.ring(Layout { clock_lag: 2 * FAST_BY, ..Layout::even(12, 3) }, |tuning| {
+            (tuning.sample_bytes, tuning.min_segment_bytes) = (16, 256);
+            // Nobody finishes a commit that the story is holding up.
+            tuning.commit_patience = 3 * SECOND;
+            tuning.repair_after = 3600 * SECOND;
+            tune(tuning);
+        });
+        let filler: Vec<_> = (0..64).map(|n| stage.write(&format!("m{n:02}"))).collect();
+        stage.ask(MachineId(0), Request::of(filler));
+        let survey = stage.settle();
+        let [k, z]: [[MachineId; 3]; 2] =
+            ["k", "z"].map(|key| survey.group_of(key).machines().try_into().expect("three members"));
+        let is_outside = |node: &MachineId| !k.contains(node) && !z.contains(node);
+        let outsiders: Vec<_> = stage.running().into_iter().filter(is_outside).collect();
+        let [fast, stamping, p, q, r, ..] = outsiders[..] else { unreachable!("two groups leave six over") };
+        for via in [stamping, p, q, r] {
+            stage.ask(via, Request::of([scan(), scan_z()]));
+        }
+
+        for _ in 0..4 {
+            stage.put(stamping, "z0");
+            stage.ask(stamping, Request::of([scan_z()]));
+        }
+        // Levelling would carry the fast clock from group to group.
+        stage.lose(|packet| packet.carries("Pull"));
+        stage.set_clock_ahead(fast);
+        stage.put(fast, "z0");
+        stage.run_for(3 * FAST_BY);
+        (stage, Ends { k, fast, stamping, slow: [p, q, r] })
+    }
+
     pub fn ring(self, layout: Layout, tune: impl FnOnce(&mut Tuning)) -> Stage {
         let mut tuning = Tuning { planted_bug: self.bug, ..Tuning::default() };
         tune(&mut tuning);
@@ -47,6 +80,15 @@ impl Casting {
         stage.running().into_iter().for_each(|via| stage.get(via, "warm"));
         stage
     }
+}
+
+pub struct Ends {
+    /// The replicas of the keys from `k`. The other nodes named here replicate neither end.
+    pub k: [MachineId; 3],
+    pub fast: MachineId,
+    /// A slow node that has found the `z` end hot, and will take its next stamp there.
+    pub stamping: MachineId,
+    pub slow: [MachineId; 3],
 }
 
 pub struct Rule {
@@ -70,6 +112,10 @@ pub fn read(key: &str) -> Step {
 /// Reads every key that begins with `k`.
 pub fn scan() -> Step {
     Step::Read(Read::of(Span::new("k", "l")))
+}
+
+pub fn scan_z() -> Step {
+    Step::Read(Read::of(Span::new("z", "zz")))
 }
 
 impl Stage {
@@ -107,6 +153,12 @@ impl Stage {
         self.ask(via, Request::of([step]));
     }
 
+    /// Begins a transaction that puts each of `keys`.
+    pub fn begin_puts<const N: usize>(&mut self, via: MachineId, keys: [&str; N]) -> CallId {
+        let writes = keys.map(|key| self.write(key));
+        self.begin(via, writes)
+    }
+
     pub fn get(&mut self, via: MachineId, key: &str) {
         self.ask(via, Request::of([read(key)]));
     }
@@ -116,7 +168,7 @@ impl Stage {
     }
 
     /// Restarts a spare with a clock that runs ahead of the others.
-    pub fn set_clock_ahead(&mut self, spare: MachineId) {
+    fn set_clock_ahead(&mut self, spare: MachineId) {
         self.crash(spare);
         self.start_ahead(spare, FAST_BY);
         self.run_for(2 * SECOND);
@@ -125,6 +177,11 @@ impl Stage {
 
     pub fn hold(&mut self, picks: impl Fn(&Envelope) -> bool + 'static) -> Rc<Rule> {
         self.enact(Fate::Hold, picks)
+    }
+
+    /// Delivers what it picks, and again when it is lifted.
+    pub fn echo(&mut self, picks: impl Fn(&Envelope) -> bool + 'static) -> Rc<Rule> {
+        self.enact(Fate::Echo, picks)
     }
 
     pub fn lose(&mut self, picks: impl Fn(&Envelope) -> bool + 'static) -> Rc<Rule> {

@@ -45,6 +45,8 @@ pub enum Fault {
     Replace,
     Wipe,
     RollBack,
+    /// A node or a site falls behind with its input.
+    Overload,
 }
 
 impl Fault {
@@ -177,6 +179,12 @@ impl Nemesis {
     fn inflict(&mut self, world: &mut World, fault: Fault, victim: MachineId) -> bool {
         match fault {
             Fault::SlowDisk => world.hang_disk(victim, self.dice.millis(300.0, 10e3)),
+            Fault::Overload => {
+                let victims =
+                    if self.dice.chance(0.3) { site_of(world, victim) } else { BTreeSet::from([victim]) };
+                let (turn_length, span) = (self.dice.millis(20.0, 300.0), self.dice.millis(500.0, 4e3));
+                victims.into_iter().for_each(|victim| world.overload(victim, turn_length, span));
+            }
             Fault::Partition => self.partition(world, victim),
             Fault::Grudge => (0..self.dice.among(1..=6)).for_each(|_| self.bear_grudge(world)),
             Fault::Pause => {

@@ -44,6 +44,9 @@ pub(super) struct Process {
     /// The calls that the node has yet to answer, and by when.
     owed: BTreeMap<CallId, Instant>,
     paused: bool,
+    last_turn: Duration,
+    /// How long each turn takes, and until when. Otherwise turns take no time.
+    overload: (Duration, Duration),
     leaving: bool,
     restless_turns: u32,
     /// The second in which it last sent packets, and how many.
@@ -61,15 +64,23 @@ impl Process {
             next_turn: None,
             owed: BTreeMap::new(),
             paused: false,
+            last_turn: started_at,
+            overload: Default::default(),
             leaving: false,
             restless_turns: 0,
             sent: (0, 0),
         }
     }
 
+    fn turn_length(&self, time: Duration) -> Duration {
+        let (length, until) = self.overload;
+        if time < until { length } else { Duration::ZERO }
+    }
+
     /// Gives the node its inputs and takes its outputs; also returns when it next wants a turn.
     fn run(&mut self, time: Duration) -> (Vec<Output>, Duration) {
-        let now = self.clock.read(time - self.started_at);
+        let began = (time - self.turn_length(time).min(time)).max(mem::replace(&mut self.last_turn, time));
+        let now = self.clock.read(began - self.started_at);
         for input in mem::take(&mut self.inbox) {
             match input {
                 Input::Packet { packet, .. } => self.node.receive(now, packet),
@@ -82,7 +93,7 @@ impl Process {
                 }
             }
         }
-        let mut outputs = Vec::new();
+        let (now, mut outputs) = (self.clock.read(time - self.started_at), Vec::new());
         self.node.take_outputs(now, &mut outputs);
 
         for output in &outputs {
@@ -149,6 +160,12 @@ impl World {
         self.note(format_args!("{id:?} is paused"));
     }
 
+    pub(crate) fn overload(&mut self, id: MachineId, turn_length: Duration, span: Duration) {
+        let Some(process) = &mut self.machines[id.0].process else { return };
+        process.overload = (turn_length, self.now + span);
+        self.note(format_args!("{id:?} takes {turn_length:.3?} over each turn, for {span:.3?}"));
+    }
+
     pub fn resume(&mut self, id: MachineId) {
         if self.machines[id.0].process.as_mut().is_some_and(|process| mem::take(&mut process.paused)) {
             self.note(format_args!("{id:?} resumes"));
@@ -190,6 +207,7 @@ impl World {
     /// Makes sure of a turn no later than `at`, unless the node is paused.
     pub(super) fn plan_turn(&mut self, id: MachineId, at: Duration) {
         let Some(process) = &mut self.machines[id.0].process else { return };
+        let at = at.max(process.last_turn + process.turn_length(at));
         if !process.paused
             && process.next_turn.is_none_or(|planned| at < planned.at)
             && let Some(later) = process.next_turn.replace(self.agenda.plan(at, Happening::Turn(id)))

@@ -48,8 +48,8 @@ impl Casting {
         let is_outside = |node: &MachineId| !k.contains(node) && !z.contains(node);
         let outsiders: Vec<_> = stage.running().into_iter().filter(is_outside).collect();
         let [fast, stamping, p, q, r, ..] = outsiders[..] else { unreachable!("two groups leave six over") };
-        for via in [stamping, p, q, r] {
-            stage.ask(via, Request::of([scan(), scan_z()]));
+        for via in stage.running() {
+            ["k", "z"].into_iter().for_each(|key| stage.get(via, key));
         }
 
         for _ in 0..4 {

@@ -15,10 +15,13 @@ pub fn the_last_lock_comes_after_the_cut(casting: Casting) -> Stage {
     // The reader will show z1 but not z2, although k1 is still absent after z2 has been acknowledged.
     let reading = stage.begin(fast, [scan_z()]);
     stage.run_for(SECOND / 3);
+    let repeats = stage.lose(move |packet| packet.carries("Read") && packet.from == fast);
     stage.put(p, "z2");
     stage.get(q, "k1");
     stage.lift(last_lock);
     stage.finish(writing);
+    stage.run_for(SECOND / 5);
+    stage.lift(repeats);
     stage.finish(reading);
     stage
 }

@@ -1,6 +1,7 @@
 //! The options of `torc drill`.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,6 +15,11 @@ const LONG_RUN_MINUTES: u64 = 5;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
+    /// Start no nodes and inject nothing: record and judge the ring at these client addresses, while you strike it
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["nodes", "replicas", "faults", "suspect_rate", "clock_spread_ms", "replace_percent", "require"])]
+    pub endpoints: Vec<SocketAddr>,
+
     /// How many nodes to run, at three sites
     #[arg(long, default_value_t = 9, value_parser = between(3, 1000))]
     pub nodes: usize,
@@ -22,7 +28,7 @@ pub struct Args {
     #[arg(long, default_value_t = 5)]
     pub replicas: usize,
 
-    /// How long to keep starting faults
+    /// How long to keep starting faults, or to watch --endpoints
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     pub duration: Duration,
 
@@ -80,11 +86,17 @@ impl Args {
         Ok(())
     }
 
+    /// Whether the drill runs the nodes, or only watches a ring that is somebody else's.
+    pub(crate) fn owns_ring(&self) -> bool {
+        self.endpoints.is_empty()
+    }
+
     /// The least that the nodes must have counted. A long run with every fault has to reach the rare paths.
     pub(crate) fn requirements(&self) -> BTreeMap<&str, u64> {
         let minutes = self.duration.as_secs() / 60;
         let has_every_fault = Fault::value_variants().iter().all(|fault| self.faults.contains(fault));
-        let is_thorough = minutes >= LONG_RUN_MINUTES && has_every_fault && self.nodes > self.replicas;
+        let is_thorough =
+            self.owns_ring() && minutes >= LONG_RUN_MINUTES && has_every_fault && self.nodes > self.replicas;
         let usual =
             [("evicted_alive", minutes / LONG_RUN_MINUTES), ("commit_straddled_handoff", 10 * minutes)];
         let asked = self.require.iter().map(|(event, count)| (event.as_str(), *count));

@@ -2,7 +2,7 @@
 //!
 //! Clients record what they send and get back while one fault after another strikes the ring. Each fault starts
 //! from a whole ring and stays within what the promises cover, so any wrong answer, and any failure to recover,
-//! is the ring's. No process that the drill starts outlives it.
+//! is the ring's. No process that the drill starts outlives it. Given a ring that already runs, it only records and judges.
 
 mod args;
 mod coordinator;
@@ -12,6 +12,7 @@ mod firewall;
 mod load;
 mod report;
 mod ring;
+mod witness;
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -29,22 +30,23 @@ pub use fault::Fault;
 /// To partition the ring, it first replaces this process by a copy in a network namespace of its own.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.validate()?;
-    let firewall = args
-        .faults
-        .iter()
-        .any(|fault| fault.needs_firewall())
-        .then(firewall::Firewall::isolate)
-        .transpose()?;
+    let needs_firewall = args.owns_ring() && args.faults.iter().any(|fault| fault.needs_firewall());
+    let firewall = needs_firewall.then(firewall::Firewall::isolate).transpose()?;
     let seed = args.seed.unwrap_or_else(rand::random);
     let parent = args.data.clone().unwrap_or_else(std::env::temp_dir);
     let folder = parent.join(format!("torc-drill-{seed}-{}", std::process::id()));
     fs::create_dir_all(&parent)
         .and_then(|()| fs::create_dir(&folder))
         .with_context(|| format!("cannot create {}", folder.display()))?;
-    println!("Drilling {} nodes with --seed {seed} in {}", args.nodes, folder.display());
+    let nodes = if args.owns_ring() { args.nodes } else { args.endpoints.len() };
+    println!("Drilling {nodes} nodes with --seed {seed} in {}", folder.display());
 
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let record = runtime.block_on(drill::run(&args, seed, &folder, firewall))?;
+    let record = if args.owns_ring() {
+        runtime.block_on(drill::run(&args, seed, &folder, firewall))?
+    } else {
+        runtime.block_on(witness::run(&args, seed))?
+    };
     let report = report::Report::judge(&args, &record);
     print!("\n{report}");
     if report.passed() {
@@ -53,7 +55,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     fs::write(folder.join("report.txt"), format!("{}\n\n{report}", record.journal.join("\n")))?;
     save_history(&record.load.history, &folder.join("history.jsonl"))?;
-    println!("The history, and the nodes' logs and disks, are in {}", folder.display());
+    println!(
+        "The history, and the logs and disks of any nodes that the drill ran, are in {}",
+        folder.display()
+    );
     Ok(ExitCode::FAILURE)
 }
 

@@ -26,7 +26,7 @@ impl<'a> Report<'a> {
     pub fn judge(args: &Args, record: &'a Record) -> Self {
         let violation = torc_checker::check(&record.load.history).err();
         let mut report = Self { record, violation, verdicts: Vec::new() };
-        let verdicts = report.promises().into_iter().chain(report.progress());
+        let verdicts = report.promises().into_iter().chain(report.progress(args));
         report.verdicts = verdicts.map(|(name, verdict)| (name.to_owned(), verdict)).collect();
         for (event, required) in args.requirements() {
             let count = record.events.get(event).copied().unwrap_or(0);
@@ -85,16 +85,18 @@ impl<'a> Report<'a> {
         ]
     }
 
-    fn progress(&self) -> [(&'static str, Verdict); 2] {
+    fn progress(&self, args: &Args) -> [(&'static str, Verdict); 2] {
         let verdict = |result: Result<String, &anyhow::Error>| {
             result.map_or_else(|error| Verdict::Broken(format!("{error:#}")), Verdict::Kept)
         };
         let ending = &self.record.ending;
+        let (recovery, when) = if args.owns_ring() {
+            ("Between faults the ring is whole and every kind of operation succeeds", "every time")
+        } else {
+            ("Every kind of operation succeeds", "at the start and at the end")
+        };
         [
-            (
-                "Between faults the ring is whole and every kind of operation succeeds",
-                verdict(ending.recovery.as_ref().map(|()| "every time".to_owned())),
-            ),
+            (recovery, verdict(ending.recovery.as_ref().map(|()| when.to_owned()))),
             (
                 "At the end every key can be read",
                 verdict(ending.final_read.as_ref().map(|keys| format!("{keys} keys"))),

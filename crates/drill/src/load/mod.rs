@@ -48,12 +48,13 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn new(args: &Args, seed: u64, endpoints: Endpoints) -> Arc<Self> {
+    /// Touches only keys that start with `prefix`, of which there must be none yet.
+    pub fn new(args: &Args, seed: u64, endpoints: Endpoints, prefix: String) -> Arc<Self> {
         let workload = Workload::new(seed, "", args.keys);
         Arc::new(Self {
             origin: Instant::now(),
             endpoints,
-            wire: Wire { fences: workload.cells().cloned().collect() },
+            wire: Wire { prefix, fences: workload.cells().cloned().collect() },
             workload: Mutex::new(workload),
             record: Mutex::default(),
             serial: AtomicUsize::new(0),
@@ -98,7 +99,7 @@ impl Load {
             if lacking.is_empty() {
                 return Ok(());
             }
-            ensure!(Instant::now() < deadline, "on a whole ring, none of these succeeded: {lacking:?}");
+            ensure!(Instant::now() < deadline, "none of these succeeded: {lacking:?}");
             sleep(Duration::from_millis(100)).await;
         }
     }

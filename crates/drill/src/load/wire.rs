@@ -31,12 +31,13 @@ pub fn is_refusal(status: &Status) -> bool {
     }
 }
 
-/// Spreads the keys over the whole key space, in their order, so that they span many segments wherever the ring
-/// draws its borders. Each gets a first byte that rises with the number of fences at or below it.
+/// Spreads the keys over all the key space under `prefix`, in their order, so that they span many segments wherever the ring
+/// draws its borders. Each gets a byte after the prefix that rises with the number of fences at or below it.
 ///
 /// The fences are the cells. Their values are padded with spaces, which keeps their order, so that the ring finds
 /// them heavy enough to draw borders between them.
 pub struct Wire {
+    pub prefix: String,
     pub fences: Vec<Key>,
 }
 
@@ -142,7 +143,9 @@ impl Wire {
 
     fn key(&self, key: &str) -> Bytes {
         let rank = self.fences.partition_point(|fence| fence.as_str() <= key);
-        [&[(rank * 255 / (self.fences.len() + 1)) as u8], key.as_bytes()].concat().into()
+        [self.prefix.as_bytes(), &[(rank * 255 / (self.fences.len() + 1)) as u8], key.as_bytes()]
+            .concat()
+            .into()
     }
 
     fn value(&self, key: &str, value: &str) -> Bytes {
@@ -168,7 +171,7 @@ impl Wire {
     }
 
     fn entry(&self, kv: pb::KeyValue) -> Entry {
-        let name = String::from_utf8_lossy(kv.key.get(1..).unwrap_or_default());
+        let name = String::from_utf8_lossy(kv.key.get(self.prefix.len() + 1..).unwrap_or_default());
         let padded = String::from_utf8_lossy(&kv.value);
         let value = padded.trim_end();
         Entry {

@@ -5,15 +5,22 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use rocksdb::DBRecoveryMode::{self, PointInTime, TolerateCorruptedTailRecords};
 use rocksdb::{ColumnFamily, DB, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
 use torc_protocol::keys::{Direction, successor};
 use torc_protocol::store::{Change, Store, Table, Visitor};
 
 use crate::folder::{Folder, OpenError};
+use crate::mark::SyncMark;
 use crate::options;
 
 /// Of a write and a sync that fail together only one is told the cause, so each lets the other speak.
 const LAST_WORDS: Duration = Duration::from_millis(250);
+
+/// Forgives a log that is cut short, but not one whose last blocks hold zeros or rubbish.
+const STRICT: DBRecoveryMode = TolerateCorruptedTailRecords;
+/// Silently drops every record after a bad one, synced or not.
+const UP_TO_FIRST_FLAW: DBRecoveryMode = PointInTime;
 
 pub struct DiskStore {
     engine: Arc<Engine>,
@@ -26,6 +33,7 @@ pub struct Syncer(Arc<Engine>);
 
 struct Engine {
     db: DB,
+    mark: SyncMark,
     /// Dropped after `db`, so that the folder stays locked until the engine has closed.
     folder: Folder,
 }
@@ -35,13 +43,19 @@ impl DiskStore {
     pub fn open(folder: Folder) -> Result<Self, OpenError> {
         let db = match known_damage(&folder) {
             Some(damage) => start_over(&folder, &damage)?,
-            None => match open_db(&folder) {
+            None => match open_db(&folder, STRICT) {
+                Err(error) if is_damage(&error) && only_tail_is_torn(&folder)? => {
+                    tracing::warn!("dropping the torn, unsynced end of the log ({error})");
+                    open_db(&folder, UP_TO_FIRST_FLAW)?
+                }
                 Err(error) if is_damage(&error) => start_over(&folder, error.as_ref())?,
                 opened => opened?,
             },
         };
+        let mark = folder.sync_mark()?;
+        mark.reset()?;
         folder.sync()?;
-        Ok(Self { engine: Arc::new(Engine { db, folder }), unsynced: WriteOptions::default() })
+        Ok(Self { engine: Arc::new(Engine { db, mark, folder }), unsynced: WriteOptions::default() })
     }
 
     pub fn syncer(&self) -> Syncer {
@@ -128,7 +142,11 @@ impl Store for DiskStore {
 impl Syncer {
     /// Returns once every write that came before the call is on the disk.
     pub fn sync(&self) {
-        self.0.or_stop("sync", self.0.db.flush_wal(true));
+        let engine = &self.0;
+        let written = engine.db.latest_sequence_number();
+        engine.or_stop("sync", engine.db.flush_wal(true));
+        // A mark that stays behind is still true, and a failing disk will fail the log too.
+        let _ = engine.mark.set(written);
     }
 }
 
@@ -159,14 +177,23 @@ impl Engine {
     }
 }
 
-fn open_db(folder: &Folder) -> Result<DB, rocksdb::Error> {
-    DB::open_cf_descriptors(&options::database()?, folder.store(), options::column_families()?)
+fn open_db(folder: &Folder, recovery: DBRecoveryMode) -> Result<DB, rocksdb::Error> {
+    DB::open_cf_descriptors(&options::database(recovery)?, folder.store(), options::column_families()?)
+}
+
+/// Whether all that is known to have been synced lies before the log's first flaw. Leaves the log as it is.
+fn only_tail_is_torn(folder: &Folder) -> Result<bool, OpenError> {
+    let (options, families) = (options::database(UP_TO_FIRST_FLAW)?, options::column_families()?);
+    match DB::open_cf_descriptors_read_only(&options, folder.store(), families, false) {
+        Err(error) if is_damage(&error) => Ok(false),
+        opened => Ok(opened?.latest_sequence_number() >= folder.sync_mark()?.get()?),
+    }
 }
 
 fn start_over(folder: &Folder, damage: &str) -> Result<DB, OpenError> {
     let place = folder.set_store_aside()?;
     tracing::error!("the store is damaged ({damage}); moved it to {} to begin empty", place.display());
-    Ok(open_db(folder)?)
+    Ok(open_db(folder, STRICT)?)
 }
 
 /// Without its `CURRENT` file, RocksDB would take the store for a new one and clear it out.

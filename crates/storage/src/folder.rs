@@ -5,6 +5,7 @@
 //! FORMAT       the version of everything below
 //! store/       the engine's files
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
+//! store/SYNCED how far the log is known to have been synced
 //! damaged-N/   a former store/, kept for a person to look at
 //! ```
 
@@ -12,11 +13,14 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use crate::mark::SyncMark;
+
 const FORMAT: u32 = 1;
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
 const FORMAT_PREFIX: &str = "torc data format ";
 const DAMAGE_NOTE: &str = "DAMAGE";
+const SYNC_MARK: &str = "SYNCED";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -81,6 +85,10 @@ impl Folder {
 
     pub(crate) fn store(&self) -> PathBuf {
         self.path.join("store")
+    }
+
+    pub(crate) fn sync_mark(&self) -> io::Result<SyncMark> {
+        SyncMark::open(&self.store().join(SYNC_MARK))
     }
 
     pub(crate) fn note_damage(&self, what: &str) -> io::Result<()> {

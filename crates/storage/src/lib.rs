@@ -5,6 +5,7 @@
 
 mod engine;
 mod folder;
+mod mark;
 mod options;
 
 pub use engine::{DiskStore, Syncer};

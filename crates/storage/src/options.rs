@@ -15,14 +15,13 @@ const ALL_WRITE_BUFFERS: usize = 96 * MIB;
 /// Bounds the time that a restart spends replaying.
 const ALL_LOGS: u64 = 192 * MIB as u64;
 
-pub fn database() -> Result<Options, rocksdb::Error> {
+pub fn database(recovery: DBRecoveryMode) -> Result<Options, rocksdb::Error> {
     // Otherwise each log file reserves a whole write buffer's worth of disk at once.
     let mut options = Options::default().get_options_from_string("allow_fallocate=false")?;
     options.create_if_missing(true);
     options.create_missing_column_families(true);
 
-    // The default mode stops at the first bad record and silently drops every synced one after it.
-    options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
+    options.set_wal_recovery_mode(recovery);
     options.set_track_and_verify_wals_in_manifest(true);
     options.set_manual_wal_flush(true);
     options.set_max_total_wal_size(ALL_LOGS);

@@ -1,5 +1,6 @@
 //! Damage is never served, never taken for missing data, and never deleted.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
@@ -13,14 +14,18 @@ fn open(path: &Path) -> DiskStore {
     DiskStore::open(Folder::claim(path).unwrap()).unwrap()
 }
 
+fn put_rows(store: &mut DiskStore, rows: Range<u32>) {
+    for row in rows {
+        let key = row.to_be_bytes().to_vec();
+        store.write(vec![Change::Put { table: Table::Meta, key, value: vec![7; 200] }]);
+    }
+}
+
 /// A closed store whose rows are all still in its log.
 fn filled() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     let mut store = open(dir.path());
-    for row in 0..ROWS {
-        let key = row.to_be_bytes().to_vec();
-        store.write(vec![Change::Put { table: Table::Meta, key, value: vec![7; 200] }]);
-    }
+    put_rows(&mut store, 0..ROWS);
     store.syncer().sync();
     dir
 }
@@ -76,6 +81,46 @@ fn a_write_cut_short_loses_only_itself() {
     let dir = filled();
     edit(&largest_file(dir.path(), ".log"), |bytes| bytes.truncate(bytes.len() - 50));
     assert_eq!(rows(&open(dir.path())), ROWS - 1);
+}
+
+/// What lost power can leave of blocks that were never synced, depending on the file system.
+#[test]
+fn a_torn_tail_loses_nothing_that_was_synced() {
+    const BLOCK: usize = 4096;
+    let tears: [fn(&mut [u8]); 5] = [
+        |tail| tail.fill(0),
+        |tail| tail.fill(0xa5),
+        |tail| tail[100..].fill(0),
+        |tail| tail[..BLOCK].fill(0),
+        |tail| tail[3 * BLOCK..4 * BLOCK].fill(0),
+    ];
+    for (number, tear) in tears.into_iter().enumerate() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = open(dir.path());
+        put_rows(&mut store, 0..ROWS / 2);
+        store.syncer().sync();
+        let log = largest_file(dir.path(), ".log");
+        let synced = fs::read(&log).unwrap().len();
+        put_rows(&mut store, ROWS / 2..ROWS);
+        drop(store);
+        edit(&log, |bytes| tear(&mut bytes[synced..]));
+
+        let mut store = open(dir.path());
+        let kept = rows(&store);
+        assert!((ROWS / 2..ROWS).contains(&kept), "tear {number} left {kept} rows");
+        assert!(store.get(Table::Meta, &kept.to_be_bytes()).is_none(), "tear {number} left a gap");
+        put_rows(&mut store, kept..ROWS);
+        store.syncer().sync();
+        drop(store);
+        assert_eq!(rows(&open(dir.path())), ROWS);
+    }
+}
+
+#[test]
+fn damage_to_the_last_synced_write_is_no_torn_tail() {
+    let dir = filled();
+    edit(&largest_file(dir.path(), ".log"), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    assert_starts_over(dir.path());
 }
 
 /// Runs itself again as a child, since the reader's process has to end.

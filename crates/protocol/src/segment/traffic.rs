@@ -15,8 +15,9 @@ const SMOOTHING: f64 = 0.25;
 /// A sample is closed at the first beat at which it has the fewest keys, and thinned at the most.
 const FEWEST_KEYS: usize = 48;
 const MOST_KEYS: usize = 128;
-/// Enough that a request which straggles behind a tail is still ahead of the oldest sample.
-const SAMPLES_KEPT: usize = 3;
+/// The recent samples say where the work is now, and the others where it has been for a while.
+const RECENT_SAMPLES: usize = 3;
+const SAMPLES_KEPT: usize = 8;
 /// Chance alone hardly ever puts this share of one sample between two neighbours in another.
 const SPOT_SHARE: f64 = 0.25;
 
@@ -84,11 +85,14 @@ impl Traffic {
             }
             self.samples.push_back(sample);
             self.thinning = self.thinning.saturating_sub(2);
-            if self.samples.len() > 1 && self.samples[0].len() >= FEWEST_KEYS / 2 {
-                (self.is_surveyed, self.spot) =
-                    (true, find_spot(&self.samples[0], &self.samples[self.samples.len() - 1]));
+            if let Some((old, new)) = self.old_and_new().filter(|(old, _)| old.len() >= FEWEST_KEYS / 2) {
+                (self.is_surveyed, self.spot) = (true, find_spot(old, new));
             }
         }
+    }
+
+    fn old_and_new(&self) -> Option<(&[Key], &[Key])> {
+        Some((self.samples.iter().rev().take(RECENT_SAMPLES).skip(1).next_back()?, self.samples.back()?))
     }
 
     pub fn rate(&self) -> f64 {
@@ -114,9 +118,19 @@ impl Traffic {
     /// samples are left out: they would show its trail as busy.
     pub fn keys(&self) -> impl Iterator<Item = (&Key, f64)> {
         let keys =
-            self.samples.iter().rev().take(if self.spot.is_some() { 1 } else { SAMPLES_KEPT }).flatten();
+            self.samples.iter().rev().take(if self.spot.is_some() { 1 } else { RECENT_SAMPLES }).flatten();
         let each = self.rate / keys.clone().count() as f64;
         keys.map(move |key| (key, each))
+    }
+
+    /// Whether both sides of a border have been busy all along. That is never so in the trail of a tail,
+    /// however far some requests straggle behind it.
+    pub fn straddles(&self, border: &Key) -> bool {
+        let is_divided = |sample: &Vec<Key>| {
+            let below = sample.partition_point(|key| key < border);
+            10 * below.min(sample.len() - below) > sample.len()
+        };
+        self.samples.len() == SAMPLES_KEPT && self.samples.iter().all(is_divided)
     }
 
     /// Keeps the part that falls in `range`.
@@ -130,9 +144,8 @@ impl Traffic {
         }
         self.spot.take_if(|spot| !range.contains(&spot.last));
         // A part whose traffic is all new may be a tail that was hidden in the whole.
-        let (oldest, newest) =
-            (self.samples.front().map_or(0, Vec::len), self.samples.back().map_or(0, Vec::len));
-        self.is_surveyed &= self.spot.is_some() || 3 * oldest > newest;
+        self.is_surveyed &=
+            self.spot.is_some() || self.old_and_new().is_some_and(|(old, new)| 3 * old.len() > new.len());
         self.spot.iter_mut().for_each(|spot| spot.share = (spot.share / share).min(1.0));
     }
 }
@@ -176,6 +189,12 @@ mod tests {
     }
 
     #[test]
+    fn stragglers_do_not_make_a_trail_busy() {
+        let traffic = watch(|n| format!("{:05}", n.saturating_sub(2 * scattered(n))));
+        assert!((7000..10_000).step_by(100).all(|n| !traffic.straddles(&format!("{n:05}").into())));
+    }
+
+    #[test]
     fn tails_and_popular_keys_are_spots_even_among_other_traffic() {
         let spots: [fn(u32) -> String; 3] =
             [|n| format!("500/{n:05}"), |n| format!("500/{:05}", 99_999 - n), |_| "500/".into()];
@@ -183,6 +202,7 @@ mod tests {
             let traffic = watch(|n| if n % 2 == 0 { spot_key(n) } else { format!("{:03}", scattered(n)) });
             let (spot, work) = traffic.spot().expect("half of the work is a spot");
             assert!(spot.first.starts_with(b"500/") && spot.last.starts_with(b"500/"));
+            assert!(traffic.straddles(&"5".into()));
             assert!((1750.0..3250.0).contains(&work), "{work}");
         }
     }

@@ -107,7 +107,7 @@ fn item(number: usize) -> String {
 fn listed(number: usize, version: usize) -> [Step; 3] {
     [
         put(format!("listing/{:04}/{number}a", number % LISTINGS), 1),
-        put(format!("listing/{:04}/{number}b", number / LISTINGS % LISTINGS), 1),
+        put(format!("listing/{:04}/{number}b", number * number / 7 % LISTINGS), 1),
         put(format!("past/{number:07}/{version}"), 1),
     ]
 }

@@ -155,11 +155,12 @@ impl Balancer {
         let own = || self.gifts.iter().filter(|gift| gift.deal.kind != Move::Return);
         // A gift that was refused after the next had been promised would leave a hole.
         let is_free =
-            own().count() < MAX_GIFTS && own().all(|gift| gift.is_offered) && self.intakes.is_empty();
+            own().count() < MAX_GIFTS && own().all(|gift| gift.is_offered) && self.new_home().is_none();
         if is_at_home
             && is_free
             && cx.now >= self.rest_until
-            && let Some(portion) = outlook.next_portion(cx, &own().collect::<Vec<_>>())
+            && let Some(portion) =
+                outlook.next_portion(cx, &own().collect::<Vec<_>>(), &self.awaited().collect::<Vec<_>>())
         {
             if let Some((holding, border)) = portion.cut(cx) {
                 steps.extend(is_calm(holding).then_some(Step::Split { holding, border }));

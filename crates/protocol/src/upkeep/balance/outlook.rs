@@ -5,7 +5,7 @@
 use super::gift::{Gift, Portion};
 use super::scale::Scale;
 use super::stretch::{Run, Side, Stretch};
-use super::{MAX_GIFTS, Move, fits};
+use super::{Deal, MAX_GIFTS, Move, fits};
 use crate::identity::NodeId;
 use crate::ring::{Card, Load, Motion, NEIGHBOURS};
 use crate::runtime::Context;
@@ -14,6 +14,9 @@ use crate::upkeep::steward::{Candidates, neighbours_on_arc};
 
 /// A node changes its place only if it is worth this many times more at the new one.
 const RELOCATION_MARGIN: f64 = 1.12;
+/// How much of the step between two neighbours one shift moves. Less than all, or it could go back.
+const LEAST_OF_STEP: f64 = 0.4;
+const MOST_OF_STEP: f64 = 0.75;
 /// From this multiple of the mean on, a load is nearer to two nodes' share than to one.
 pub(super) const OVERFULL: f64 = 1.5;
 /// In shares of a disk's limit: balance fills it to the first, and from the second on it is emptied.
@@ -112,13 +115,30 @@ impl<'a> Outlook<'a> {
             / (nodes * (nodes + 1.0)).sqrt()
     }
 
-    /// What to give away next, besides the `gifts` that are under way.
-    pub(super) fn next_portion(&self, cx: &mut Context, gifts: &[&Gift]) -> Option<Portion<'a>> {
+    /// What to give away next, besides the `gifts` that are on their way out and those `awaited`.
+    pub(super) fn next_portion(
+        &self,
+        cx: &mut Context,
+        gifts: &[&Gift],
+        awaited: &[&Deal],
+    ) -> Option<Portion<'a>> {
+        let mine = self.scale.weigh(self.stretch.home.load());
+        let busy_sides = || {
+            gifts
+                .iter()
+                .map(|gift| gift.side)
+                .chain(awaited.iter().map(|deal| self.stretch.home.side_of(&deal.place)))
+        };
+        let free_sides: Vec<Side> =
+            Side::BOTH.into_iter().filter(|&side| busy_sides().all(|busy| busy != side)).collect();
+        if !awaited.is_empty() {
+            // Passing load on while more arrives lets a whole chain of borders move at once.
+            return self.shift(self.weight_of(self.me), &free_sides);
+        }
         if let Some(portion) = gifts.is_empty().then(|| self.make_room(cx)).flatten() {
             return Some(portion);
         }
-        let mine = self.scale.weigh(self.stretch.home.load());
-        let Some(portion) = self.recruit(cx, mine, gifts) else { return self.shift(mine, gifts) };
+        let Some(portion) = self.recruit(cx, mine, gifts) else { return self.shift(mine, &free_sides) };
         // Free nodes are few and many may want them, so those who need them most ask the most often.
         let rivals = self.willing().filter(|card| !self.scale.is_pinned(card));
         let heaviest = rivals.map(|card| self.weight_of(card)).fold(mine, f64::max);
@@ -158,7 +178,7 @@ impl<'a> Outlook<'a> {
     }
 
     /// Load for a lighter neighbour, if that relieves this node or makes room for a heavy one behind it.
-    fn shift(&self, mine: f64, gifts: &[&Gift]) -> Option<Portion<'a>> {
+    fn shift(&self, mine: f64, sides: &[Side]) -> Option<Portion<'a>> {
         let scale = &self.scale;
         let towards = |side: Side| {
             let taker = self.card_of(self.open_flank(side).next()?.peer.id)?;
@@ -169,15 +189,18 @@ impl<'a> Outlook<'a> {
             let level = (sum(&behind) + sum(&ahead)) / (behind.len() + ahead.len()) as f64;
             // What must cross this border in the end. Going beyond half of the step gets there sooner.
             let (flow, step) = (sum(&behind) - level * behind.len() as f64, mine - self.weight_of(taker));
-            let amount =
-                if scale.is_pinned(self.me) { step / 2.0 } else { flow.min(step * OVER).max(step * UNDER) };
+            let amount = if scale.is_pinned(self.me) {
+                step / 2.0
+            } else {
+                flow.min(step * MOST_OF_STEP).max(step * LEAST_OF_STEP)
+            };
             let portion = Portion::new(&self.stretch.home, side, *scale, amount, taker, Move::Shift);
             let is_worthwhile = step > scale.slack / 2.0 && portion.weight > scale.slack / 4.0;
             let is_needed = behind.iter().any(|&weight| scale.is_heavy(weight));
-            let is_free = taker.terms.motion != Motion::Taking && gifts.iter().all(|gift| gift.side != side);
+            let is_free = taker.terms.motion != Motion::Taking;
             (is_needed && is_worthwhile && is_free).then_some(portion)
         };
-        Side::BOTH.into_iter().filter_map(towards).max_by(|a, b| a.weight.total_cmp(&b.weight))
+        sides.iter().copied().filter_map(towards).max_by(|a, b| a.weight.total_cmp(&b.weight))
     }
 
     /// As much of a stand-in's run as its lighter neighbour should have; failing that, all for a spare.
@@ -234,6 +257,3 @@ impl<'a> Outlook<'a> {
         possible.min_by_key(|(cost, _)| *cost).map(|(_, portion)| portion)
     }
 }
-
-const OVER: f64 = 0.75;
-const UNDER: f64 = 0.4;

@@ -33,7 +33,8 @@ impl Outlook<'_> {
         match self.scale.hot_spot(holding) {
             Some(spot) if is_above(1) => by_bytes().border_beside(spot, 0.0),
             Some(spot) => Profile::of(cx, holding, &self.scale.work_only())
-                .border_beside(spot, holding.traffic.rate() / 4.0),
+                .border_beside(spot, holding.traffic.rate() / 5.0)
+                .filter(|border| holding.traffic.straddles(border)),
             None if holding.bytes > cx.tuning.max_segment_bytes => by_bytes().middle(),
             None if is_above(SEGMENTS_PER_STRETCH) && self.scale.is_known(holding) => by_bytes().middle(),
             None => None,

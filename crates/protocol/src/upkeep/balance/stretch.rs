@@ -71,6 +71,12 @@ impl<'a> Run<'a> {
         self.anchor().is_none_or(|anchor| anchor.reaches(place))
     }
 
+    /// The end at which the run grows by a place that it reaches.
+    pub(super) fn side_of(&self, place: &Anchor) -> Side {
+        let is_above = self.seats.first().is_some_and(|first| first.range.start < place.range.start);
+        if is_above { Side::Above } else { Side::Below }
+    }
+
     pub(super) fn is_at(&self, place: &Anchor) -> bool {
         place.arc == self.arc && self.seats.iter().any(|seat| seat.range.overlaps(&place.range))
     }

@@ -1,0 +1,81 @@
+//! The ring evens out its own load, copies little to do so, and then holds still.
+
+use std::time::Duration;
+
+use torc_protocol::config::Tuning;
+use torc_protocol::keys::KeyRange;
+use torc_sim::{Reading, Survey, Trial, Workload};
+
+const NODES: usize = 25;
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn loaded(workload: Workload, tuning: Tuning) -> Trial {
+    let mut trial = Trial::new(1, NODES, workload, tuning);
+    trial.load();
+    trial
+}
+
+/// The reading after a minute of rest, once another minute has shown that nothing moves any more.
+fn at_rest(trial: &mut Trial) -> Reading {
+    trial.rest(MINUTE);
+    let reading = trial.reading();
+    trial.rest(MINUTE);
+    assert_eq!(trial.reading().moves, reading.moves, "still moving");
+    reading
+}
+
+#[test]
+fn skewed_keys_and_a_sorted_import_spread_while_they_load() {
+    for workload in [Workload::Skewed, Workload::Import] {
+        let mut trial = loaded(workload, Trial::tuning());
+        assert!(trial.reading().peak_bytes < 3.0, "{:?}", trial.reading());
+        let end = at_rest(&mut trial);
+        assert!(end.peak_bytes < 1.5 && end.copied < 2.0 && end.spares == 0 && end.stand_ins == 0, "{end:?}");
+    }
+}
+
+#[test]
+fn a_busy_range_is_spread_within_a_minute() {
+    let mut trial = loaded(Workload::HotRange, Trial::tuning());
+    trial.rest(MINUTE);
+    trial.serve(MINUTE);
+    let end = trial.reading();
+    assert!(end.peak_work < 2.0 && end.unanswered == 0, "{end:?}");
+}
+
+#[test]
+fn a_tail_keeps_one_segment_to_itself_and_stays_where_it_is() {
+    let mut trial = loaded(Workload::HotTail, Trial::tuning());
+    trial.rest(MINUTE);
+    trial.serve(MINUTE / 4);
+    let before = Survey::of(&trial.ring).group_of("recent/9").members.clone();
+    trial.serve(MINUTE / 2);
+    let survey = Survey::of(&trial.ring);
+    let tail = survey.group_of("recent/9");
+    assert!(tail.range.covers(&KeyRange::new("recent/0000", "recent0")) && tail.range.start > "item/9", "{tail:?}");
+    assert_eq!(tail.members, before);
+    let hosts = trial.reports().into_iter().filter(|report| tail.members.contains(&report.peer));
+    assert!(hosts.map(|report| report.seats.len()).sum::<usize>() <= 2 * tail.members.len());
+}
+
+#[test]
+fn a_newcomer_takes_half_of_a_heavy_node_in_one_go() {
+    let mut trial = loaded(Workload::Skewed, Trial::tuning());
+    let before = at_rest(&mut trial);
+    let mean = trial.reports().iter().map(|report| report.bytes).sum::<u64>() / NODES as u64;
+    let newcomer = trial.ring.add_machine();
+    trial.rest(MINUTE / 4);
+    assert!(trial.ring.report(newcomer).is_some_and(|report| report.bytes > mean * 2 / 5));
+    assert!(at_rest(&mut trial).copied - before.copied < 2.0 / NODES as f64);
+}
+
+#[test]
+fn nodes_keep_within_their_disks_even_if_that_leaves_the_work_uneven() {
+    let max_bytes = 1700 << 10;
+    let mut trial = loaded(Workload::HotRange, Tuning { max_bytes, ..Trial::tuning() });
+    trial.rest(MINUTE);
+    for _ in 0..12 {
+        trial.serve(MINUTE / 12);
+        assert!(trial.reports().iter().all(|report| report.bytes <= max_bytes), "{:?}", trial.reading());
+    }
+}

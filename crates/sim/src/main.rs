@@ -65,7 +65,7 @@ fn main() -> ExitCode {
             replay(seed, &options, if trace { Trace::Packets } else { Trace::Story })
         }
         Command::Balance { workload, nodes, seed, rest, seconds } => {
-            balance(Trial::new(seed, nodes.into(), workload, Trial::tuning()), rest, seconds)
+            balance(Trial::new(seed, nodes.into(), workload, Trial::tuning(nodes.into())), rest, seconds)
         }
     };
     if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }

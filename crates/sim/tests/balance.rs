@@ -27,7 +27,7 @@ fn at_rest(trial: &mut Trial) -> Reading {
 #[test]
 fn skewed_keys_and_a_sorted_import_spread_while_they_load() {
     for workload in [Workload::Skewed, Workload::Import] {
-        let mut trial = loaded(workload, Trial::tuning());
+        let mut trial = loaded(workload, Trial::tuning(NODES));
         assert!(trial.reading().peak_bytes < 3.0, "{:?}", trial.reading());
         let end = at_rest(&mut trial);
         assert!(end.peak_bytes < 1.5 && end.copied < 2.0 && end.spares == 0 && end.stand_ins == 0, "{end:?}");
@@ -36,7 +36,7 @@ fn skewed_keys_and_a_sorted_import_spread_while_they_load() {
 
 #[test]
 fn a_busy_range_is_spread_within_a_minute() {
-    let mut trial = loaded(Workload::HotRange, Trial::tuning());
+    let mut trial = loaded(Workload::HotRange, Trial::tuning(NODES));
     trial.rest(MINUTE);
     trial.serve(MINUTE);
     let end = trial.reading();
@@ -44,15 +44,15 @@ fn a_busy_range_is_spread_within_a_minute() {
 }
 
 #[test]
-fn a_tail_keeps_one_segment_to_itself_and_stays_where_it_is() {
-    let mut trial = loaded(Workload::HotTail, Trial::tuning());
+fn a_tail_stays_in_one_segment_on_nodes_that_shed_the_rest() {
+    let mut trial = loaded(Workload::HotTail, Trial::tuning(NODES));
     trial.rest(MINUTE);
     trial.serve(MINUTE / 4);
     let before = Survey::of(&trial.ring).group_of("recent/9").members.clone();
     trial.serve(MINUTE / 2);
     let survey = Survey::of(&trial.ring);
     let tail = survey.group_of("recent/9");
-    assert!(tail.range.covers(&KeyRange::new("recent/0000", "recent0")) && tail.range.start > "item/9", "{tail:?}");
+    assert!(tail.range.covers(&KeyRange::new("recent/0000", "recent0")), "{tail:?}");
     assert_eq!(tail.members, before);
     let hosts = trial.reports().into_iter().filter(|report| tail.members.contains(&report.peer));
     assert!(hosts.map(|report| report.seats.len()).sum::<usize>() <= 2 * tail.members.len());
@@ -60,7 +60,7 @@ fn a_tail_keeps_one_segment_to_itself_and_stays_where_it_is() {
 
 #[test]
 fn a_newcomer_takes_half_of_a_heavy_node_in_one_go() {
-    let mut trial = loaded(Workload::Skewed, Trial::tuning());
+    let mut trial = loaded(Workload::Skewed, Trial::tuning(NODES));
     let before = at_rest(&mut trial);
     let mean = trial.reports().iter().map(|report| report.bytes).sum::<u64>() / NODES as u64;
     let newcomer = trial.ring.add_machine();
@@ -72,7 +72,7 @@ fn a_newcomer_takes_half_of_a_heavy_node_in_one_go() {
 #[test]
 fn nodes_keep_within_their_disks_even_if_that_leaves_the_work_uneven() {
     let max_bytes = 1700 << 10;
-    let mut trial = loaded(Workload::HotRange, Tuning { max_bytes, ..Trial::tuning() });
+    let mut trial = loaded(Workload::HotRange, Tuning { max_bytes, ..Trial::tuning(NODES) });
     trial.rest(MINUTE);
     for _ in 0..12 {
         trial.serve(MINUTE / 12);

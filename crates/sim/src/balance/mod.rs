@@ -1,7 +1,7 @@
 //! Measures the balancer: loads a calm ring, offers it steady traffic, and watches the loads even out.
 //!
 //! The data is scaled down and the bandwidth with it, so that copying a node's share takes as long as
-//! 200 MB would with the default settings.
+//! 200 MB would with the default settings. Rings of over 200 nodes share 40 GB between them instead.
 
 mod workload;
 
@@ -47,10 +47,10 @@ pub struct Reading {
 }
 
 impl Trial {
-    pub fn tuning() -> Tuning {
+    pub fn tuning(nodes: usize) -> Tuning {
         let usual = Tuning::default();
         Tuning {
-            copy_bandwidth: usual.copy_bandwidth / SHRINKAGE,
+            copy_bandwidth: usual.copy_bandwidth / SHRINKAGE * (nodes as u64 / SHRINKAGE).max(1),
             chunk_bytes: 16 << 10,
             sample_bytes: 1 << 10,
             min_segment_bytes: BYTES_PER_NODE as u64 / 32,

@@ -58,6 +58,7 @@ impl Ask {
 #[derive(Debug)]
 enum Stage {
     Planning,
+    Resting(Instant),
     Asking(Vec<(Ask, Call)>),
     Cutting(Vec<Ask>, Cut),
     Fencing(Option<(Call, Instant)>),
@@ -70,6 +71,7 @@ pub(super) struct Reading {
     at: Option<Timestamp>,
     scans: Vec<Scan>,
     stage: Stage,
+    began: Instant,
     attempts: u32,
     failed_fences: u32,
     /// Keeps later rounds with the same replicas, whose clocks have just been heard.
@@ -93,6 +95,7 @@ impl Reading {
             at,
             scans,
             stage: Stage::Planning,
+            began: cx.now,
             attempts: 0,
             failed_fences: 0,
             turn,
@@ -114,6 +117,8 @@ impl Reading {
                         self.ask(cx, asks)
                     }
                 },
+                Stage::Resting(until) if cx.reached(*until) => Stage::Planning,
+                Stage::Resting(_) => return Poll::Pending,
                 Stage::Asking(calls) => {
                     let (mut pending, mut superseded, mut busy) = (false, false, false);
                     for (_, call) in calls.iter_mut() {
@@ -142,7 +147,7 @@ impl Reading {
                         }
                         self.ask(cx, asks)
                     }
-                    None => self.try_again(),
+                    None => self.try_again(cx),
                 },
                 Stage::Fencing(None) => Stage::Fencing(Some(ready!(self.ask_for_fence(cx)))),
                 Stage::Fencing(Some((call, deadline))) => match (call.poll(cx), call.replies().next()) {
@@ -250,13 +255,18 @@ impl Reading {
                 let cut = Cut::new(cx, stamper.clone(), first.query.at, calls.iter().map(|(_, call)| call));
                 Ok(Stage::Cutting(calls.into_iter().map(|(ask, _)| ask).collect(), cut))
             }
-            _ => Ok(self.try_again()),
+            _ => Ok(self.try_again(cx)),
         }
     }
 
-    fn try_again(&mut self) -> Stage {
+    /// Two stampers usually mean that one is taking over from the other, which soon passes. A fence
+    /// would hold up every writer, so it is worth some waiting.
+    fn try_again(&mut self, cx: &mut Context) -> Stage {
         self.attempts += 1;
-        if self.attempts < UNFENCED_ATTEMPTS { Stage::Planning } else { Stage::Fencing(None) }
+        if self.attempts > UNFENCED_ATTEMPTS && cx.now - self.began > 2 * cx.tuning.fence_patience {
+            return Stage::Fencing(None);
+        }
+        Stage::Resting(cx.now + cx.tuning.fence_patience / 32 * (self.attempts - 1).min(8))
     }
 
     fn absorb(&mut self, cx: &mut Context, calls: Vec<(Ask, Call)>) -> Result<Stage, Refusal> {

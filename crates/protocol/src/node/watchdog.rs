@@ -42,11 +42,7 @@ impl Node {
         let intents = local.replica.intents.iter().filter(|intent| {
             cx.now - intent.arrived > patience
                 && !intent.expired
-                && is_overdue(
-                    intent.arrived,
-                    Some(intent.coordinator),
-                    turn_at(&intent.home).unwrap_or(replicas),
-                )
+                && is_overdue(intent.arrived, intent.coordinator, turn_at(&intent.home).unwrap_or(replicas))
         });
         let overdue = dockets
             .map(|(id, docket)| (id, &docket.home))

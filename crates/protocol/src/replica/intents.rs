@@ -90,7 +90,8 @@ pub(crate) struct Intent {
     pub id: TxnId,
     /// The replicas of this key are the transaction's managers.
     pub home: Key,
-    pub coordinator: NodeId,
+    #[serde(skip)]
+    pub coordinator: Option<NodeId>,
     /// The epoch in which it was prepared.
     pub epoch: Epoch,
     pub share: Share,

@@ -26,9 +26,10 @@ pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId, Write};
 pub(crate) use prepare::Prepared;
 use read::Parked;
 pub(crate) use read::{Account, Moment, Page, Query, Readout, Slice};
+use versions::Place;
 pub(crate) use versions::{Row, Version};
 
-use crate::keys::KeyRange;
+use crate::keys::{Key, KeyRange};
 use crate::message::Reply;
 use crate::runtime::{Caller, Context, SyncTicket};
 use crate::segment::{Contents, Holding, Holdings};
@@ -87,15 +88,22 @@ impl Replica {
 
     /// Stores a committed version, unless the holding's level shows it to be here already or garbage.
     pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
-        if holding.contents != Contents::Nothing && row.version.at > holding.progress.level {
-            self.restore(cx, holding, row);
+        if holding.contents == Contents::Whole && row.version.at > holding.progress.level {
+            self.mark(cx, row.version.at);
+            versions::apply(cx, &mut self.heads, holding, row);
         }
     }
 
-    /// Stores a version whatever the level.
-    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
-        self.mark(cx, row.version.at);
-        versions::apply(cx, &mut self.heads, holding, row);
+    /// Stores part of a full copy. Each key's versions come newest first, and follow those of `last_key`.
+    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, last_key: Option<&Key>, rows: &[Row]) {
+        self.mark(cx, rows.iter().map(|row| row.version.at).max().unwrap_or_default());
+        let mut batch = Vec::with_capacity(2 * rows.len());
+        for (before, row) in [last_key].into_iter().chain(rows.iter().map(|row| Some(&row.key))).zip(rows) {
+            let place =
+                if before == Some(&row.key) { Place::Superseded } else { Place::Newest { after: None } };
+            versions::store(cx, &mut self.heads, holding, row, place, &mut batch);
+        }
+        cx.disk.write(batch);
     }
 
     /// Deletes every version in a holding, together with the record that says so.

@@ -3,6 +3,7 @@
 //! Every version here was committed, but a replica may lack some: only a majority knows the truth.
 //! Applying versions is idempotent and works in any order.
 
+use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
@@ -119,27 +120,50 @@ pub(crate) fn exact(store: &dyn Store, key: Key, at: Timestamp) -> Option<Row> {
     current.or_else(|| store.get(Table::History, &history_key(&key, at))).map(|record| row_of(key, &record))
 }
 
+/// Where a version stands among those of its key.
+pub(super) enum Place {
+    /// It takes the place of this stored version, if there is one.
+    Newest {
+        after: Option<Vec<u8>>,
+    },
+    Superseded,
+}
+
 pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, row: &Row) {
+    let is_new_key = heads.cached(&row.key) == Some(None);
+    let current = if is_new_key { None } else { cx.disk.store().get(Table::Current, &row.key) };
+    let place = match current.as_deref().map(|record| parse(record).0.at.cmp(&row.version.at)) {
+        Some(Ordering::Equal) => return,
+        Some(Ordering::Greater) => Place::Superseded,
+        Some(Ordering::Less) | None => Place::Newest { after: current },
+    };
+    let mut batch = Vec::with_capacity(4);
+    store(cx, heads, holding, row, place, &mut batch);
+    cx.disk.write(batch);
+}
+
+pub(super) fn store(
+    cx: &Context,
+    heads: &mut Heads,
+    holding: &mut Holding,
+    row: &Row,
+    place: Place,
+    batch: &mut Vec<Change>,
+) {
     let Row { key, version, value } = row;
     let mut record = postcard::to_extend(version, Vec::with_capacity(value.len() + 24)).expect("plain data");
     record.extend_from_slice(value);
-    let put = |table, key, value| Change::Put { table, key, value };
-
-    let mut batch = Vec::with_capacity(4);
-    let current =
-        if heads.cached(key) == Some(None) { None } else { cx.disk.store().get(Table::Current, key) };
-    match current.as_deref().map(parse) {
-        Some((newest, _)) if newest.at == version.at => return,
-        Some((newest, _)) if newest.at > version.at => {
-            batch.push(put(Table::History, history_key(key, version.at), record))
-        }
-        older => {
-            resample(cx, holding, key, older.map(|(_, value)| value), Some(value), &mut batch);
-            let older_at = older.map(|(older, _)| older.at);
-            batch.extend(
-                older_at.zip(current).map(|(at, record)| put(Table::History, history_key(key, at), record)),
-            );
-            batch.push(put(Table::Current, key.to_vec(), record));
+    let retire = |record: Vec<u8>| Change::Put {
+        table: Table::History,
+        key: history_key(key, parse(&record).0.at),
+        value: record,
+    };
+    match place {
+        Place::Superseded => batch.push(retire(record)),
+        Place::Newest { after } => {
+            resample(cx, holding, key, after.as_deref().map(|older| parse(older).1), Some(value), batch);
+            batch.extend(after.map(retire));
+            batch.push(Change::Put { table: Table::Current, key: key.to_vec(), value: record });
             heads.update(key, Some(*version));
         }
     }
@@ -147,7 +171,6 @@ pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, 
         batch.push(Change::put(Table::Journal, timeline_key(key, version.at), &version.is_live()));
     }
     holding.latest = holding.latest.max(version.at);
-    cx.disk.write(batch);
 }
 
 /// Deletes the version that the one at `at` superseded. Returns whether there was one.

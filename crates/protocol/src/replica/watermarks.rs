@@ -21,10 +21,15 @@ struct Generation {
 
 impl Generation {
     fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
-        let mut keys = self.keys.range::<Key, _>(range.bounds()).rev().enumerate();
+        let has_key = || match range.only_key() {
+            Some(key) => self.keys.get(key).is_some_and(|&at| at > since),
+            None => {
+                let mut keys = self.keys.range::<Key, _>(range.bounds()).rev().enumerate();
+                keys.any(|(read, (_, &at))| at > since || read >= MAX_KEYS_READ)
+            }
+        };
         self.top > since
-            && (keys.any(|(read, (_, &at))| at > since || read >= MAX_KEYS_READ)
-                || self.ranges.iter().any(|(written, at)| *at > since && written.overlaps(range)))
+            && (has_key() || self.ranges.iter().any(|(written, at)| *at > since && written.overlaps(range)))
     }
 }
 

@@ -146,9 +146,10 @@ impl Detector {
     }
 
     /// How long to wait for a peer before asking another.
-    pub fn patience(&self, node: NodeId) -> Duration {
+    pub fn patience(&self, now: Instant, node: NodeId) -> Duration {
         let peak = self.round_trip(node).map_or(self.slow_round_trip, |round_trip| round_trip.peak);
-        peak * 3 / 2 + LEAST_PATIENCE
+        // Asking more replicas only adds to an overload.
+        (peak * 3 / 2 + LEAST_PATIENCE) * if self.knows_of_overload(now) { 3 } else { 1 }
     }
 
     /// The members in the order in which to ask them. `turn` rotates among those equally near.

@@ -84,7 +84,7 @@ impl Call {
     ) -> Self {
         let mut call = Self::unsent(cx, view, key, targets);
         let patience =
-            call.targets.iter().take(count).map(|target| cx.detector.patience(target.peer.id)).max();
+            call.targets.iter().take(count).map(|target| cx.detector.patience(cx.now, target.peer.id)).max();
         call.next_nudge = cx.now + patience.unwrap_or_default();
         call.timed = true;
         for _ in 0..count {

@@ -285,11 +285,15 @@ fn inherit_ledger(
         let holding = local.holdings.get_mut(key).ok_or(Failed)?;
         for intent in page.intents {
             cx.count(Event::IntentInherited);
-            // Its decision may have passed by already, so it counts as having waited for long.
-            local.replica.intents.insert(
-                cx,
-                Intent { arrived: Instant(0), earliest: Timestamp::ZERO, expired: false, ..intent },
-            );
+            // Its decision may have passed by already, so hearing from its coordinator is no reason to wait.
+            let intent = Intent {
+                coordinator: None,
+                arrived: cx.now,
+                earliest: Timestamp::ZERO,
+                expired: false,
+                ..intent
+            };
+            local.replica.intents.insert(cx, intent);
         }
         page.dockets.into_iter().for_each(|row| local.manager.inherit(cx, holding, row));
         match page.next {

@@ -95,6 +95,8 @@ pub(super) struct Pull {
     place: Place,
     /// The source's level when this pass began, which is ours once it ends.
     promised_level: Option<Timestamp>,
+    /// The last key that a full copy has stored.
+    last_key: Option<Key>,
     rest_until: Instant,
     call: Option<(Call, Instant)>,
 }
@@ -109,6 +111,7 @@ impl Pull {
             is_leisurely: false,
             place: Place::Journal(Vec::new()),
             promised_level: None,
+            last_key: None,
             rest_until: Instant(0),
             call: None,
         }
@@ -174,20 +177,18 @@ impl Pull {
     }
 
     fn begin_full_copy(&mut self) {
-        (self.place, self.promised_level) = (Place::Keys(Key::new(), Timestamp::MAX), None);
+        (self.place, self.promised_level, self.last_key) =
+            (Place::Keys(Key::new(), Timestamp::MAX), None, None);
     }
 
-    fn cursor(&mut self, cx: &mut Context, holding: &mut Holding) -> Result<PullCursor, Failed> {
-        match (holding.contents, &self.place) {
-            (Contents::Whole, _) | (Contents::Fragments, Place::Keys(..)) => {}
-            _ if !self.may_replace_disk => return Err(Failed),
-            (Contents::Fragments, _) => self.begin_full_copy(),
-            (Contents::Nothing, _) => {
-                holding.contents = Contents::Whole;
-                holding.save(cx);
+    fn cursor(&mut self, cx: &mut Context, holding: &Holding) -> Result<PullCursor, Failed> {
+        if holding.contents != Contents::Whole && matches!(self.place, Place::Journal(_)) {
+            if !self.may_replace_disk {
+                return Err(Failed);
             }
+            self.begin_full_copy();
         }
-        let in_flight = cx.detector.patience(self.source.peer.id).as_secs_f64()
+        let in_flight = cx.detector.patience(cx.now, self.source.peer.id).as_secs_f64()
             * (cx.tuning.copy_bandwidth / if self.is_leisurely { 4 } else { 1 }) as f64;
         let scale = ((in_flight / cx.tuning.chunk_bytes as f64 / 4.0) as u8).clamp(1, MAX_SCALE);
         let (from, until) = (self.place.clone(), self.until);
@@ -224,10 +225,13 @@ impl Pull {
         rows.retain(|row| holding.range.contains(&row.key));
         let is_full_copy = matches!(self.place, Place::Keys(..));
         if is_full_copy && self.promised_level.is_none() {
-            cx.count(Event::CopiedInFull);
+            cx.events.add(Event::CopiedInFull, (holding.contents == Contents::Whole).into());
+            let is_blank = holding.contents == Contents::Nothing;
             holding.disown(Contents::Fragments);
             holding.progress.level = theirs.level;
-            if !cx.planted(Bug::KeepCollectedKeys) {
+            if is_blank || cx.planted(Bug::KeepCollectedKeys) {
+                holding.save(cx);
+            } else {
                 local.replica.clear(cx, holding);
             }
         }
@@ -244,7 +248,8 @@ impl Pull {
                 return Err(Failed);
             }
             holding.progress.swept = holding.progress.swept.max(theirs.swept);
-            rows.iter().for_each(|row| local.replica.restore(cx, holding, row));
+            local.replica.restore(cx, holding, self.last_key.as_ref(), &rows);
+            self.last_key = rows.pop().map(|row| row.key).or(self.last_key.take());
         } else {
             rows.iter().for_each(|row| local.replica.apply(cx, holding, row));
             if self.until < Timestamp::MAX {

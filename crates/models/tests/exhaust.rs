@@ -42,22 +42,25 @@ fn a_write_survives_a_seat_that_passes_from_heir_to_heir() {
     check(&flaws, |flaw| exhaust(Handover { members: 3, spares: 2, changes: 2, restarts: 1, flaw }));
 }
 
-const PLAIN: Commit = Commit { reached: 2, recoveries: 1, handoff: false, forgetting: false, flaw: None };
+const PLAIN: Commit = Commit { recoveries: 1, handoff: false, forgetting: false, flaw: None };
 
 #[test]
 fn rival_recoveries_agree() {
-    check(&[commit::Flaw::VoteAfterPromise], |flaw| exhaust(Commit { recoveries: 2, flaw, ..PLAIN }));
+    use commit::Flaw::*;
+    check(&[VoteAfterPromise, GiveUpAfterRelaying], |flaw| exhaust(Commit { recoveries: 2, flaw, ..PLAIN }));
 }
 
 #[test]
 fn an_outcome_survives_the_handoff_of_a_manager() {
     use commit::Flaw::*;
-    check(&[VoteAfterSeal, InheritFromOne], |flaw| exhaust(Commit { handoff: true, flaw, ..PLAIN }));
+    check(&[VoteAfterSeal, InheritFromOne, CountAcrossViews], |flaw| {
+        exhaust(Commit { handoff: true, flaw, ..PLAIN })
+    });
 }
 
 #[test]
 fn a_commit_is_forgotten_only_once_it_is_applied() {
     use commit::Flaw::*;
-    let flaws = [CloseWithoutScopes, ForgetWithoutFloor, ForgottenMeansAborted];
+    let flaws = [CloseBeforeApplied, ForgetWithoutFloor, ForgottenMeansAborted];
     check(&flaws, |flaw| exhaust(Commit { forgetting: true, flaw, ..PLAIN }));
 }

@@ -1,26 +1,9 @@
 //! One manager's state for the transaction, as in the protocol's `commit/manager.rs`.
 
 use super::Decision;
-use crate::set::Set;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Promise {
-    pub ballot: u8,
-    /// The instances whose value is Prepared.
-    pub votes: Set,
-    pub has_scopes: bool,
-}
-
-impl Promise {
-    pub fn absorb(&mut self, other: Promise) {
-        if other.ballot > self.ballot {
-            (self.ballot, self.votes) = (other.ballot, other.votes);
-        } else if other.ballot == self.ballot {
-            self.votes = self.votes.union(other.votes);
-        }
-        self.has_scopes |= other.has_scopes;
-    }
-}
+/// The values of all instances, which are proposed together, with their ballot. Later ballots are greater.
+pub(super) type Accepted = Option<(u8, Decision)>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) enum Docket {
@@ -28,7 +11,7 @@ pub(super) enum Docket {
     Absent,
     Open {
         promised: u8,
-        accepted: Promise,
+        accepted: Accepted,
     },
     Closed(Decision),
     Forgotten,
@@ -36,9 +19,9 @@ pub(super) enum Docket {
 
 impl Docket {
     /// The promised ballot and what was accepted, unless the docket is closed or forgotten.
-    pub fn open(&mut self) -> Option<(&mut u8, &mut Promise)> {
+    pub fn open(&mut self) -> Option<(&mut u8, &mut Accepted)> {
         if *self == Docket::Absent {
-            *self = Docket::Open { promised: 0, accepted: Promise::default() };
+            *self = Docket::Open { promised: 0, accepted: None };
         }
         match self {
             Docket::Open { promised, accepted } => Some((promised, accepted)),
@@ -47,7 +30,7 @@ impl Docket {
     }
 
     /// Gives nothing if the ballot is outbid.
-    pub fn promise(&mut self, ballot: u8) -> Option<&mut Promise> {
+    pub fn promise(&mut self, ballot: u8) -> Option<&mut Accepted> {
         let (promised, accepted) = self.open().filter(|(promised, _)| **promised <= ballot)?;
         *promised = ballot;
         Some(accepted)
@@ -58,7 +41,7 @@ impl Docket {
             Docket::Open { promised, accepted } => {
                 if let Some((our_promise, ours)) = self.open() {
                     *our_promise = promised.max(*our_promise);
-                    ours.absorb(accepted);
+                    *ours = accepted.max(*ours);
                 }
             }
             Docket::Closed(_) | Docket::Forgotten if *self != Docket::Forgotten => *self = source,

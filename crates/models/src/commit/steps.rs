@@ -1,14 +1,9 @@
 //! What each action does, as in the protocol's `commit` module and `upkeep/sweep.rs`.
 
 use super::{
-    Action, Commit, Decision, Docket, Flaw, MAJORITY, MANAGERS, Manager, NEWCOMER, Promise, REMOTE, Recovery,
-    State,
+    Action, Commit, Decision, Docket, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, Recovery, State,
 };
 use crate::set::Set;
-
-fn decide(votes: Set) -> Decision {
-    if votes.has(REMOTE) && votes.count() > MAJORITY { Decision::Commit } else { Decision::Abort }
-}
 
 fn demand(condition: bool) -> Option<()> {
     condition.then_some(())
@@ -22,10 +17,10 @@ impl State {
     fn manager_mut(&mut self, manager: u8) -> &mut Manager {
         &mut self.managers[usize::from(manager)]
     }
+}
 
-    fn members(&self, epoch: u8) -> Set {
-        (0..MANAGERS).map(|node| if epoch == 1 && node == self.leaver { NEWCOMER } else { node }).collect()
-    }
+fn members(epoch: u8) -> Set {
+    (0..MANAGERS).map(|node| if epoch == 1 && node == LEAVER { NEWCOMER } else { node }).collect()
 }
 
 impl Commit {
@@ -39,48 +34,42 @@ impl Commit {
 
     fn serves(&self, state: &State, manager: u8, epoch: u8) -> bool {
         state.manager(manager).epoch == epoch
-            && state.members(epoch).has(manager)
+            && members(epoch).has(manager)
             && (manager != NEWCOMER || self.has_merged(state))
     }
 
-    /// What the coordinator and the recoveries have learned, and whether they know whom to tell.
-    pub(super) fn verdicts(&self, state: &State) -> impl Iterator<Item = (Decision, bool)> {
-        let reports =
-            |instance| state.managers.iter().filter(|manager| manager.reported.has(instance)).count();
-        let chosen = (0..=REMOTE).filter(|&instance| reports(instance) >= MAJORITY.into()).collect();
-        let learned = (decide(chosen) == Decision::Commit).then_some((Decision::Commit, true));
-        state.recoveries.iter().filter_map(Recovery::verdict).chain(learned)
+    /// What the coordinator and the recoveries have learned.
+    pub(super) fn verdicts(&self, state: &State) -> impl Iterator<Item = Decision> {
+        let [first, second] = state.relayed;
+        let accepts = match self.has(Flaw::CountAcrossViews) {
+            true => first.union(second).count(),
+            false => first.count().max(second.count()),
+        };
+        let learned = (accepts >= MAJORITY).then_some(Decision::Commit);
+        let own = state.has_given_up.then_some(Decision::Abort);
+        state.recoveries.iter().filter_map(Recovery::verdict).chain(own.or(learned))
     }
 
-    /// The decisions that someone has seen through: a commit, once every known scope has applied it.
+    /// The decisions that someone has seen through: a commit, once every segment has applied it.
     pub(super) fn finished(&self, state: &State) -> impl Iterator<Item = Decision> {
-        let is_owed = |&(decision, has_scopes): &_| {
-            decision == Decision::Commit && has_scopes && state.remote != Some(Decision::Commit)
-        };
-        self.verdicts(state).filter(move |verdict| !is_owed(verdict)).map(|(decision, _)| decision)
+        let is_applied = state.remote == Some(Decision::Commit) || self.has(Flaw::CloseBeforeApplied);
+        self.verdicts(state).filter(move |&decision| decision == Decision::Abort || is_applied)
     }
 
     /// Gives nothing if the action is not possible.
     pub(super) fn take(&self, state: &mut State, action: Action) -> Option<()> {
         match action {
-            Action::Prepare { participant } => {
-                if participant != REMOTE {
-                    demand(
-                        self.serves(state, participant, 0) && !state.manager(participant).has_raised_floor,
-                    )?;
-                    if let Some((_, accepted)) = state.manager_mut(participant).docket.open() {
-                        accepted.has_scopes = true;
-                    }
-                }
-                state.prepared.add(participant);
+            Action::Relay { manager, epoch } => self.relay(state, manager, epoch)?,
+            Action::GiveUp => {
+                demand(state.relayed == [Set::default(); 2] || self.has(Flaw::GiveUpAfterRelaying))?;
+                state.has_given_up = true;
             }
-            Action::Vote { participant, manager } => self.vote(state, participant, manager)?,
             Action::Ask { recovery, manager } => {
                 state.recoveries[usize::from(recovery)] = self.ask(state, recovery, manager)?
             }
             Action::Advance { recovery } => {
                 let recovery = &mut state.recoveries[usize::from(recovery)];
-                *recovery = self.advance(*recovery)?;
+                *recovery = recovery.advance()?;
             }
             Action::Seal { manager } => {
                 let manager = state.manager_mut(manager);
@@ -108,7 +97,7 @@ impl Commit {
             Action::Forget { manager } => {
                 let epoch = state.manager(manager).epoch;
                 let agrees = |member| self.serves(state, member, epoch) && state.manager(member).is_settled;
-                let is_agreed = state.members(epoch).iter().all(agrees);
+                let is_agreed = members(epoch).iter().all(agrees);
                 // Or it hears from one who has.
                 demand(is_agreed || state.managers.iter().any(|other| other.docket == Docket::Forgotten))?;
                 state.manager_mut(manager).docket = Docket::Forgotten;
@@ -121,16 +110,15 @@ impl Commit {
         Some(())
     }
 
-    /// Phase 2 of ballot 0, which belongs to the first view.
-    fn vote(&self, state: &mut State, participant: u8, manager: u8) -> Option<()> {
-        demand(self.serves(state, manager, 0) || self.has(Flaw::VoteAfterSeal) && manager != NEWCOMER)?;
+    /// Phase 2 of ballot 0.
+    fn relay(&self, state: &mut State, manager: u8, epoch: u8) -> Option<()> {
+        let ignores_seal = self.has(Flaw::VoteAfterSeal) && epoch == 0 && manager != NEWCOMER;
+        demand(!state.has_given_up && (self.serves(state, manager, epoch) || ignores_seal))?;
+        state.relayed[usize::from(epoch)].add(manager);
         let manager = state.manager_mut(manager);
         let (promised, accepted) = manager.docket.open()?;
         demand(!manager.has_raised_floor && (*promised == 0 || self.has(Flaw::VoteAfterPromise)))?;
-        accepted.votes.add(participant);
-        if decide(accepted.votes) == Decision::Commit {
-            manager.reported = accepted.votes;
-        }
+        *accepted = Some((0, Decision::Commit));
         Some(())
     }
 
@@ -138,49 +126,44 @@ impl Commit {
         let (ballot, mut recovery) = (recovery + 1, state.recoveries[usize::from(recovery)]);
         if recovery == Recovery::Idle {
             let epoch = state.manager(manager).epoch;
-            recovery = Recovery::Promise { epoch, heard: Set::default(), found: Promise::default() };
+            recovery = Recovery::Promise { epoch, heard: Set::default(), found: None };
         }
-        let is_accept = matches!(recovery, Recovery::Accept { .. });
-        let (Recovery::Promise { epoch, heard, found } | Recovery::Accept { epoch, heard, found }) =
-            &mut recovery
+        let (Recovery::Promise { epoch, heard, .. } | Recovery::Accept { epoch, heard, .. }) = &mut recovery
         else {
             return None;
         };
         demand(self.serves(state, manager, *epoch) && !heard.has(manager))?;
         heard.add(manager);
-        match &mut state.manager_mut(manager).docket {
-            &mut Docket::Closed(decision) => return Some(Recovery::Decided { decision, has_scopes: false }),
-            Docket::Forgotten if self.has(Flaw::ForgottenMeansAborted) => {
-                return Some(Recovery::Decided { decision: Decision::Abort, has_scopes: false });
+        match (&mut state.manager_mut(manager).docket, &mut recovery) {
+            (Docket::Closed(decision), _) => return Some(Recovery::Decided(*decision)),
+            (Docket::Forgotten, _) if self.has(Flaw::ForgottenMeansAborted) => {
+                return Some(Recovery::Decided(Decision::Abort));
             }
-            docket if is_accept => {
-                let accepted = docket.promise(ballot)?;
-                (accepted.ballot, accepted.votes) = (ballot, found.votes);
-            }
-            docket => found.absorb(*docket.promise(ballot)?),
+            (docket, Recovery::Accept { value, .. }) => *docket.promise(ballot)? = Some((ballot, *value)),
+            (docket, Recovery::Promise { found, .. }) => *found = (*found).max(*docket.promise(ballot)?),
+            _ => return None,
         }
         Some(recovery)
-    }
-
-    fn advance(&self, recovery: Recovery) -> Option<Recovery> {
-        match recovery {
-            Recovery::Promise { epoch, heard, found } if heard.count() >= MAJORITY => {
-                let is_blind = decide(found.votes) == Decision::Commit && !found.has_scopes;
-                demand(!is_blind || self.has(Flaw::CloseWithoutScopes))?;
-                Some(Recovery::Accept { epoch, heard: Set::default(), found })
-            }
-            Recovery::Accept { heard, found, .. } if heard.count() >= MAJORITY => {
-                Some(Recovery::Decided { decision: decide(found.votes), has_scopes: found.has_scopes })
-            }
-            _ => None,
-        }
     }
 }
 
 impl Recovery {
-    fn verdict(&self) -> Option<(Decision, bool)> {
+    fn advance(self) -> Option<Recovery> {
+        match self {
+            Recovery::Promise { epoch, heard, found } if heard.count() >= MAJORITY => {
+                let value = found.map_or(Decision::Abort, |(_, value)| value);
+                Some(Recovery::Accept { epoch, heard: Set::default(), value })
+            }
+            Recovery::Accept { heard, value, .. } if heard.count() >= MAJORITY => {
+                Some(Recovery::Decided(value))
+            }
+            _ => None,
+        }
+    }
+
+    fn verdict(&self) -> Option<Decision> {
         match *self {
-            Recovery::Decided { decision, has_scopes } => Some((decision, has_scopes)),
+            Recovery::Decided(decision) => Some(decision),
             _ => None,
         }
     }

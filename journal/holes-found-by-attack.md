@@ -3,13 +3,14 @@
 The protocol's rules had been argued on paper and run against random faults. Then they were read line by line, by
 someone who had not written them and wanted them to fail. That found ten holes. Nine are scripts in
 `crates/sim/tests/holes`, each of which failed before its fix. Most lie where two sound rules meet.
+A second reading, after votes were relayed and timestamps chosen last, found three more: 11 to 13.
 
 ## Wrong answers
 
 1. **Half a commit.** A recovery can hear the votes from a manager that missed the prepare, and a promise from one that
    gets the prepare a moment later. It then knew that the transaction had committed, but not which segments it touched,
    told nobody, and closed the dockets. A segment that was cut off until they were forgotten dropped its half.
-   *Now a recovery that finds a commit without its scopes asks again; by then a majority has logged them.*
+   *That was with direct votes. A relayed vote carries its scope, so whoever finds a commit knows whom to tell.*
 2. **Half a copy.** A member that had heard of only one half of a split answered a pull of the old view from the other
    half alone. The puller took that for the whole, called itself level, and later testified that the missing key had
    been deleted. *Now only a holding that spans its view is a source.*
@@ -36,6 +37,21 @@ someone who had not written them and wanted them to fail. That found ten holes. 
 10. **An empty range** in a writing transaction became an intent that overlapped nothing, so nothing ever removed it.
     *Now it is no share.*
 
+## With relayed votes
+
+Their stories are in `crates/sim/tests/shortcuts`. The first two gave wrong answers, and are kept as planted bugs.
+
+11. **A cut that retreats.** A reader with a fast clock cuts above a stamped writer that is not yet accepted, and waits
+    for it. Meanwhile an unstamped write in its range, which it will not show, is acknowledged. A second reader begins
+    after that, cuts at the highest accepted timestamp, and misses the stamped writer. No order explains both readers.
+    *Now a cut is written back to the stamper's majority before anything is read at it, and later cuts begin there.*
+    That costs a round, since clocks that have merely passed the cut no longer stand in for it.
+12. **A fence that opens twice.** Settling lets the older writers through and waits for them. A duplicate of the request
+    let through whoever had come since, with nobody waiting, and the fence still counted as having held. The reader
+    showed that write without one acknowledged before it began. *Now a fence opens once.*
+13. **A stamper out of reach.** A healthy range could not be read because a recent write to it had been stamped by a view
+    that did not answer. *Now a cut gives up, and the reader tries again or asks for a fence.*
+
 ## Suspicions that did not hold up
 
 These are arguments, except where a model is named.
@@ -45,8 +61,19 @@ These are arguments, except where a model is named.
 - **A predecessor as a source.** It stands for its seat only if neither it nor the heir has restarted. Both conditions
   are needed (`handover`).
 - **Joins.** A later view on the left either does not descend from the joined view, or a quorum has sealed the right.
-- **One-round snapshots.** A write at or below the timestamp was prepared at one of the replicas asked. There it is
+- **One-round snapshots.** A write at or below the timestamp was locked at one of the replicas asked. There it is
   pending, or was applied after the clock reading, or had taken effect before the read began.
+- **Cycles through several readers.** Everything has an instant. A stamped writer's is when the frontier of its stamper's
+  majority reaches its timestamp, or its decision if that comes first; either way it holds all its locks. Any other
+  writer's is its decision. A stamped reader's is when that frontier reaches its cut, or its beginning if that is later.
+  A quiet reader's is its beginning, and a fenced one's the start of the last round. Each of them misses only
+  writers that lock after its instant, or that its own stamper has put above its cut.
+- **A stamper that changes or splits.** Before the stamp, that aborts the commit. After it, votes accepted in a later view
+  imply that the earlier is sealed, so no cut begins there. Inherited and reloaded intents count as unstamped, and as
+  possibly below any timestamp.
+- **Late and duplicate prepares.** A blind one can lock a key again after its decision. Its reply goes unheard, and the
+  intent is finished or expires like any other. Until then that one replica holds up the key.
+- **Read locks.** Whoever lets one go has marked the commit first, and a newcomer hears its sources' clocks after their intents.
 - **Fences.** Every later writer needs a guard's vote. A new view needs a guard's seal, and that drops its fence.
 - **Forgetting.** A commit keeps a docket open at a majority until it is applied (`commit`). Without restarts, a
   majority's word would even do in place of everyone's.
@@ -65,7 +92,7 @@ These are arguments, except where a model is named.
 ## The models
 
 `crates/models` restates the rules by hand, so it checks the design and not the code. Each test exhausts one
-configuration, and demands that each weakened rule be refuted in it: 16 in all, holes 1 and 3 among them.
+configuration, and demands that each weakened rule be refuted in it: 18 in all, hole 3 among them.
 `cargo run -p torc-models --example exhaust -- --help` runs others. Every property held in these:
 
 | model | configuration | states | in the tests |
@@ -77,14 +104,13 @@ configuration, and demands that each weakened rule be refuted in it: 16 in all, 
 | | 3 members, 2 spares, 2 changes, 1 restart | 618,160 | yes |
 | | 3 members, 1 spare, 3 changes, 2 restarts | 9,828,068 | |
 | | 5 members, 1 spare, 1 change, 3 restarts | 10,675,288 | |
-| `commit` | 2 recoveries | 475,295 | yes |
-| | a handoff | 1,268,970 | yes |
-| | forgetting | 62,776 | yes |
-| | 2 recoveries and forgetting | 3,170,681 | |
-| | a handoff and forgetting | 10,255,194 | |
-| | the prepare reaches all 3 managers, with forgetting | 515,771 | |
-| | the prepare reaches all 3 managers, with a handoff | 5,394,901 | |
+| `commit` | 2 recoveries | 8,445 | yes |
+| | a handoff | 26,399 | yes |
+| | forgetting | 11,615 | yes |
+| | 2 recoveries and forgetting | 285,994 | |
+| | 2 recoveries and a handoff | 668,742 | |
+| | a handoff and forgetting | 2,610,567 | |
 
 They say nothing of progress, splits, joins, levels, tombstones, reads of ranges or an operator's recovery, and most of
 the holes were in those. `handover` chooses a view and merges in one step each, and allows a minority of rollbacks
-in the whole run. In `commit` nobody restarts, and one participant stands for the other segment.
+in the whole run. In `commit` nobody restarts, one intent stands for the other segment, and there are no timestamps.

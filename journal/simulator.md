@@ -22,38 +22,45 @@ evidence about a schedule that needs four or five coincidences.
 
 Each has a story in `crates/sim/tests/shortcuts`, which the checker must find wrong with the bug and right without.
 The last column is the first seed of `torc-sim run --bug NAME` to give a wrong answer; a ring that merely fails to heal
-does not count. Stamping is not built, so its shortcut is not planted.
+does not count.
 
 | shortcut | the story | first seed |
 |---|---|---|
-| `count-across-epochs` | five become six, and two disjoint majorities both create one key | 1 |
-| `take-from-suspects` | both sides of a partition create one key | 49 |
-| `read-without-fence` | a reader shows a later write without an earlier one from a fast clock | none in 1,500; see below |
+| `count-across-epochs` | five become six, and two disjoint majorities both create one key | 14 |
+| `take-from-suspects` | both sides of a partition create one key | 71 |
 | `trust-one-round` | half of a write to two segments shows | 0 |
-| `fence-ignores-pending` | acknowledged writes that no replica has applied are missed | 34 |
-| `skip-fence-confirmation` | the fence lapses, and then as without one | none in 1,500; see below |
-| `page-without-tombstones` | a deleted key returns from the replica that missed the delete | 3 |
-| `page-without-cut` | a key between the ends of two pages is skipped | 20 |
-| `validate-by-highest-timestamp` | a transaction commits without a key that slipped into its range | 430 |
-| `merge-from-one` | a newcomer and its one source are a majority without the write | 54 |
-| `forgotten-means-aborted` | a coordinator repeats a write that had committed | 138 |
-| `reply-before-sync` | a power cut loses an acknowledged write | 15 |
-| `trust-old-disk` | a restored disk and a laggard are a majority without the write | 14 |
-| `keep-collected-keys` | two restored disks bring a deleted key back | 226 |
+| `read-without-fence` | a reader shows a later write without an earlier one to a segment with a fast clock | none |
+| `skip-fence-confirmation` | the fence lapses, and then as without one | none |
+| `fence-ignores-pending`, `fence-timestamp-from-proposals` | a pending writer was acknowledged above its proposals, and a later one shows without it | none |
+| `fence-reopens` | a duplicate lets a later write in below the timestamp | none |
+| `stamp-before-locks` | a reader shows a write whose other key was still absent after the reader's instant | none |
+| `stamp-everywhere` | a reader cuts by a view that never heard the timestamp, and misses an acknowledged write | 335 |
+| `cuts-may-retreat` | a later reader misses a writer that an earlier one is waiting for | none |
+| `page-without-tombstones` | a deleted key returns from the replica that missed the delete | 11 |
+| `page-without-cut` | a key between the ends of two pages is skipped | 9 |
+| `validate-by-highest-timestamp` | a transaction commits without a key that slipped into its range | 54 |
+| `merge-from-one` | a newcomer and its one source are a majority without the write | 94 |
+| `forgotten-means-aborted` | a coordinator repeats a write that had committed | 46 |
+| `reply-before-sync` | a power cut loses an acknowledged write | 14 |
+| `trust-old-disk` | a restored disk and a laggard are a majority without the write | 1 |
+| `keep-collected-keys` | two restored disks bring a deleted key back | 69 |
 
-Random seeds are nearly blind to the two fence bugs. Both need two writes, one after the other, with their timestamps in
-the opposite order, within one round of one fence. With `--nodes 5 --faults clock,delay,grudge`, seed 1915 finds the
-first. None of 12,000 such seeds finds the second.
-Whoever changes the fences should write a story.
+"None" is none in 500. Random seeds reach these paths often: 3,000 of them made 55,000 fenced snapshots and 40,000
+stamped ones, 3,300 of those by a view that was not read, and met two stampers at once 27,000 times. Yet they are nearly
+blind to mistakes there, which show only if two segments' clocks stay apart while several calls fall within one round.
+Whoever changes the fences or the cuts should write a story.
 
 ## Wrong guesses
 
 - *Skewed wall clocks put timestamps out of order.* Hardly: every packet carries a clock, and nodes follow the fastest
   within a round trip. The simulator now backdates those readings, so that clocks stay up to a second apart.
+- *Backdated packets keep two groups' clocks apart.* Levelling carries a clock too, from group to group within seconds.
+  The stories that need two paces turn it off.
 - *Crashes expose a reply before the sync.* Not in 300 seeds. A sync takes less time than the rest of a commit, and one
   surviving copy is enough. Disks now often hang before the power fails. The first try let the hang end at the very
   instant of the crash, and so synced everything.
 - *Aiming at kinds of message reaches every rare path.* A forgotten commit needed faults aimed at coordinators too.
 - *A planted switch does what its name says.* `skip-fence-confirmation` still waited for the replies, and the timeout
-  of that wait hid it. `trust-one-round` read at a stale timestamp, which is a cruder bug. Both were planted anew.
+  of that wait hid it. `trust-one-round` read at a stale timestamp, which is a cruder bug. Both were planted anew, and so were
+  `stamp-before-locks` and `fence-timestamp-from-proposals`, which read at timestamps that nobody would choose.
 - *A failure under a planted bug is that bug.* Read the anomaly: see the first finding.

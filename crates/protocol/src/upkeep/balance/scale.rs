@@ -12,8 +12,8 @@ const BYTES_SHARE: f64 = 1.0 / 8.0;
 /// How far above the mean a node may be before anything moves for its sake.
 const WORK_SLACK: f64 = 0.08;
 const BYTES_SLACK: f64 = 0.3;
-/// Measured work wavers by about its square root.
-const NOISE_SLACK: f64 = 3.0;
+/// Measured work wavers by about one and a half times its square root.
+const NOISE_SLACK: f64 = 5.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Scale {

@@ -37,11 +37,20 @@ least that can spread five nodes' data over 25. Ranges are over two or three see
 | skewed keys: peak bytes 60 s after the load | 1.8 to 2.1 | 1.2 to 1.3, at rest |
 | copied | 0.8 to 1.0 | 1.0 to 1.4 |
 | a range at 20 times the rest: peak work after 20 s, 60 s | 6.6, 4.7 | 1.9 to 2.2, 1.4 to 1.5 |
-| copied for that, and seats moved in the minute after | | 0.9 to 1.0, and 1 or 2 |
+| copied for that; seats moved from then on | 0.6; 8 in 20 s | 0.9 to 1.0; 1 in 40 s |
 
-Part of the gain is a faster copy: the first balancer used an eighth of the bandwidth. LARGE
+Part of the gain is a faster copy: the first balancer used an eighth of the bandwidth.
 
-REAL
+On 100 nodes an import is at a peak of 1.3 and at rest 100 s after it ends, having copied 1.8. The busy range is down to
+2.1 in 20 s, and 1.5 in 60 s, for another 1.05 copied; it then still moves two seats a second. On 1,000 nodes the trial imports far faster
+than the founders can send: 80 s after it the peak had fallen from 160 to 52, but 30 s later it was back at 74, with
+four nodes in five in use. The cause is not known; a large refused gift that is then returned to a heavy neighbour would
+do it. That run was not followed to its end.
+
+With 25 real processes, 50,000 articles and 3,000 operations a second, on twelve cores shared with other work, peak work
+was 1.1 to 1.5 from 20 s after the load on, recent changes lay in one segment, and 1.9 GB had been copied for 1.3 GB held.
+In a second run the cores were so crowded that only 6% were on time. Measured work then swung widely, and the balancer
+chased it and copied 5 GB. Since then a node that turns requests away takes no gifts; that has not been measured.
 
 ## Options tried
 

@@ -26,7 +26,7 @@ use super::steward::Candidates;
 use crate::identity::{NodeId, Peer};
 use crate::keys::Key;
 use crate::ring::{Card, Load, Motion, Terms};
-use crate::runtime::Context;
+use crate::runtime::{Context, Shed};
 use crate::segment::{Holding, Holdings};
 use crate::time::Instant;
 
@@ -37,6 +37,8 @@ const MAX_GIFTS: usize = 4;
 const PROMISED_FOR: u32 = 6;
 const REST: u32 = 4;
 const RETURN_PATIENCE: u32 = 20;
+/// In probe intervals: how long after turning requests away a node takes no gifts.
+const CONVALESCENCE: u32 = 10;
 
 /// Why a node gives a seat away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,6 +86,7 @@ pub(super) struct Balancer {
     rest_until: Instant,
     /// When this node last had no seat that it could not return.
     unstuck: Instant,
+    strained_until: Instant,
 }
 
 impl Balancer {
@@ -106,6 +109,9 @@ impl Balancer {
 
     /// The seats that it has not promised to anyone. Takes note of what has come and gone.
     pub fn kept<'a>(&mut self, cx: &Context, holdings: &'a Holdings, candidates: &Candidates) -> Stretch<'a> {
+        if cx.pressure.shed() > Shed(0) {
+            self.strained_until = cx.now + cx.tuning.probe_interval * CONVALESCENCE;
+        }
         self.gifts.retain(|gift| candidates.willing.iter().any(|card| card.peer == gift.taker));
         let is_kept =
             |holding: &&Holding| self.gifts.iter().all(|gift| !gift.deal.place.range.covers(&holding.range));
@@ -224,8 +230,12 @@ impl Balancer {
         self.intakes.insert(giver, Intake { deal, until: cx.now + cx.tuning.probe_interval * PROMISED_FOR });
     }
 
-    /// The bytes that balance may still bring to this node.
+    /// The bytes that balance may still bring to this node. An overloaded one takes none: in a ring that is
+    /// overloaded everywhere, measured work means little and copying only adds to it.
     fn room(&self, cx: &Context, me: &Card) -> u64 {
+        if cx.now < self.strained_until {
+            return 0;
+        }
         let taken: Load = self.awaited().map(|deal| deal.load).chain([me.load]).sum();
         ((cx.tuning.max_bytes as f64 * DISK_FILLED) as u64).saturating_sub(taken.bytes)
     }

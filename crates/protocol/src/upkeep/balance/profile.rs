@@ -12,6 +12,9 @@ use crate::replica::versions::scan_sample;
 use crate::runtime::Context;
 use crate::segment::{Holding, Spot};
 
+/// In bytes.
+const FAR_SHORTER: usize = 6;
+
 /// Sampled keys in order, each with the weight that it stands for.
 pub(super) struct Profile(Vec<(Key, f64)>);
 
@@ -66,7 +69,9 @@ impl Profile {
         };
         let flanks = Side::BOTH.into_iter().map(flank).filter(|(_, flank)| flank.weight() > enough);
         let (side, flank) = flanks.max_by(|a, b| a.1.weight().total_cmp(&b.1.weight()))?;
-        flank.border(side, 0.6..=1.4)
+        let (near, any) = (flank.border(side, 0.6..=1.4)?, flank.border(side, 0.1..=1.9)?);
+        // A far shorter border is probably where the spot's own listing begins.
+        Some(if any.len() + FAR_SHORTER <= near.len() { any } else { near })
     }
 }
 

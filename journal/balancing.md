@@ -43,8 +43,8 @@ Part of the gain is a faster copy: the first balancer used an eighth of the band
 
 On 100 nodes an import is at a peak of 1.3 and at rest 100 s after it ends, having copied 1.8. The busy range is down to
 2.1 in 20 s, and 1.5 in 60 s, for another 1.05 copied; it then still moves two seats a second. On 1,000 nodes the trial imports far faster
-than the founders can send: 80 s after it the peak had fallen from 160 to 52, but 30 s later it was back at 74, with
-four nodes in five in use. The cause is not known; a large refused gift that is then returned to a heavy neighbour would
+than the founders can send: 80 s after it the peak had fallen from 160 to 52, but 40 s later it was back at 83, with
+seven nodes in eight in use. The cause is not known; a large refused gift that is then returned to a heavy neighbour would
 do it. That run was not followed to its end.
 
 With 25 real processes, 50,000 articles and 3,000 operations a second, on twelve cores shared with other work, peak work

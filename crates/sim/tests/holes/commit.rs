@@ -25,12 +25,13 @@ fn a_recovery_that_finds_a_commit_tells_every_segment() {
     let commits = [0, 1].map(|home| {
         let (mut ring, groups, coordinator) = ring_with_groups_apart();
         let [recoverer, witness, _] = groups[home][..] else { unreachable!("three replicas") };
+        read(&mut ring, coordinator, Span::new("a", "zz"));
         ring.intercept(move |envelope| {
             let is_recovery = envelope.carries("PromiseVotes");
             match (envelope.from, envelope.to) {
                 (_, to) if envelope.carries("Prepare") && to == recoverer => Fate::Hold,
                 (_, to) if envelope.carries("AcceptVotes") && to != witness => Fate::Drop,
-                pair if is_recovery && pair == (recoverer, witness) => Fate::Hold,
+                pair if is_recovery && pair == (recoverer, witness) => Fate::Deliver,
                 _ if is_recovery || envelope.carries("AcceptedVotes") => Fate::Drop,
                 _ => Fate::Deliver,
             }
@@ -39,8 +40,7 @@ fn a_recovery_that_finds_a_commit_tells_every_segment() {
         ring.run_for(SECOND / 3);
         ring.crash(coordinator);
         ring.release(|envelope| envelope.to == recoverer);
-        ring.run_for(SECOND);
-        ring.release(|envelope| envelope.from == recoverer);
+        ring.run_for(3 * SECOND);
 
         let others = groups[1 - home].clone();
         lose(&mut ring, move |envelope| envelope.carries("PromiseVotes") && others.contains(&envelope.from));

@@ -56,7 +56,7 @@ fn two_writes_overtake_the_mark(casting: Casting, fence_patience: Duration) -> S
 }
 
 pub fn a_later_write_has_a_lower_timestamp(casting: Casting) -> Stage {
-    two_writes_overtake_the_mark(casting, 2 * SECOND)
+    two_writes_overtake_the_mark(casting, SECOND)
 }
 
 pub fn the_fence_lapses_unnoticed(casting: Casting) -> Stage {
@@ -82,7 +82,7 @@ pub fn an_acknowledged_writer_is_still_pending(casting: Casting) -> Stage {
 
 pub fn a_duplicate_lets_a_writer_through_the_fence(casting: Casting) -> Stage {
     let (mut stage, Ends { k, fast, slow: [reader, slow, _], .. }) =
-        casting.two_ends(|tuning| tuning.fence_patience = 2 * SECOND);
+        casting.two_ends(|tuning| tuning.fence_patience = SECOND);
     let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
 
     // The youngest pending writer has a fast clock, so slow ones will seem older for a while yet.

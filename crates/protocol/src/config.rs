@@ -28,7 +28,7 @@ pub struct Tuning {
     pub repair_after: Duration,
     /// How long a whole site may be away before its replicas are made again elsewhere.
     pub site_grace: Duration,
-    /// How long a transaction may stay undecided before others finish it.
+    /// The unit of all patience with commits. Others finish one whose coordinator is silent well within it.
     pub commit_patience: Duration,
     /// How long a commit may take to reach its managers. Decisions are remembered at least this long.
     pub max_lateness: Duration,

@@ -58,11 +58,16 @@ impl Local {
     /// Deletes everything about a segment but the newest known view.
     pub fn drop_contents(&mut self, cx: &mut Context, key: &Key) {
         let Some(holding) = self.holdings.get_mut(key) else { return };
-        holding.disown(Contents::Nothing);
+        // If a crash cuts this short, what is left counts as fragments, and is dropped again.
+        holding.disown(Contents::Fragments);
         let range = holding.range.clone();
         self.replica.clear(cx, holding);
         cx.disk.write(Timeline::clear(cx.disk.store(), Table::Dockets, &range));
         self.manager.discard(&range, Timestamp::MAX);
         self.replica.discard(cx, &mut self.holdings, &range, |_| true);
+        if let Some(holding) = self.holdings.get_mut(key) {
+            holding.contents = Contents::Nothing;
+            holding.save(cx);
+        }
     }
 }

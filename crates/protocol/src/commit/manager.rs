@@ -11,7 +11,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, Votes};
-use crate::identity::NodeId;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::replica::TxnId;
@@ -46,8 +45,6 @@ pub(crate) struct DocketRow {
 pub(crate) struct OpenDocket {
     pub home: Key,
     pub opened: Instant,
-    /// Whoever was last seen working on it.
-    pub proposer: Option<NodeId>,
     acceptor: Acceptor,
 }
 
@@ -78,7 +75,7 @@ impl Manager {
             Self { floor: cx.disk.load(Table::Meta, FLOOR_KEY).unwrap_or_default(), ..Self::default() };
         cx.disk.store().scan(Table::Dockets, &[], None, Direction::Ascending, &mut |_, record| {
             if let DocketRow { id, home, docket: Docket::Open(acceptor) } = decode(record) {
-                manager.open.insert(id, OpenDocket { home, opened: cx.now, proposer: None, acceptor });
+                manager.open.insert(id, OpenDocket { home, opened: cx.now, acceptor });
             }
             ControlFlow::Continue(())
         });
@@ -113,7 +110,7 @@ impl Manager {
         cx: &mut Context,
         holding: &mut Holding,
         (id, home): (TxnId, &Key),
-        (proposer, ballot): (NodeId, Ballot),
+        ballot: Ballot,
         votes: Option<Arc<Votes>>,
     ) -> Reply {
         if ballot == Ballot::default() && id.at <= self.floor {
@@ -126,7 +123,7 @@ impl Manager {
             Ok(docket) => docket,
             Err(reply) => return reply,
         };
-        (docket.acceptor.promised, docket.proposer) = (ballot, Some(proposer));
+        docket.acceptor.promised = ballot;
         let reply = match votes {
             None => Reply::Promised(docket.acceptor.accepted.clone()),
             Some(votes) => {
@@ -200,12 +197,7 @@ impl Manager {
             return Err(Reply::Closed(decision));
         }
         holding.latest = holding.latest.max(id.at);
-        let blank = || OpenDocket {
-            home: home.clone(),
-            opened: cx.now,
-            proposer: None,
-            acceptor: Acceptor::default(),
-        };
+        let blank = || OpenDocket { home: home.clone(), opened: cx.now, acceptor: Acceptor::default() };
         Ok(self.open.entry(id).or_insert_with(blank))
     }
 }

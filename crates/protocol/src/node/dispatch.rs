@@ -161,11 +161,11 @@ impl Node {
                 };
             }
             Request::PromiseVotes { id, ballot } => {
-                manager.on_ballot(cx, holding, (id, &segment.key), (caller.peer.id, ballot), None)
+                manager.on_ballot(cx, holding, (id, &segment.key), ballot, None)
             }
             Request::AcceptVotes { id, ballot, votes } => {
                 replica.raise_frontier(cx, votes.timestamp().unwrap_or_default());
-                manager.on_ballot(cx, holding, (id, &segment.key), (caller.peer.id, ballot), Some(votes))
+                manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes))
             }
 
             Request::PromiseView { ballot } => upkeep::on_ballot(cx, holding, ballot, None),

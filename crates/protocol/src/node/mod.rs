@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use membership::Identity;
 use tasks::{Span, Task, Tasks};
+use watchdog::Watchdog;
 
 use crate::api::{Answer, Refusal, Transaction};
 use crate::client::Operation;
@@ -51,7 +52,7 @@ pub struct Node {
     /// Nothing is sent until this has been synced, so that nobody relies on an identity that a crash undoes.
     started: SyncTicket,
     next_beat: Instant,
-    next_watch: Instant,
+    watchdog: Watchdog,
     /// The seeds given at the start, until one of them has answered from the right ring.
     unconfirmed_seeds: Vec<SocketAddr>,
     farewell_beats: u32,
@@ -113,7 +114,7 @@ impl Node {
             requests: 0,
             answers: Vec::new(),
             next_beat: Instant::NEVER,
-            next_watch: Instant::NEVER,
+            watchdog: Watchdog::default(),
             unconfirmed_seeds: seeds,
             farewell_beats: 0,
             stop: None,
@@ -208,7 +209,7 @@ impl Node {
     pub fn next_wake(&self) -> Instant {
         let own = self
             .next_beat
-            .min(self.next_watch)
+            .min(self.watchdog.next_round)
             .min(self.cx.disk.sync_due())
             .min(self.cx.outbox.unhurried_due);
         own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())

@@ -1,59 +1,86 @@
 //! Notices transactions that have stayed undecided for too long, and sets out to finish them.
+//!
+//! Readers are waiting behind an intent, so a coordinator that has gone silent is probed early, and
+//! relieved if it stays so. One that is still talking may only be busy, and gets far longer.
+
+use std::collections::BTreeMap;
 
 use super::Node;
 use crate::commit::Finisher;
-use crate::identity::NodeId;
+use crate::identity::Peer;
 use crate::keys::Key;
 use crate::time::Instant;
 
-/// A coordinator that is still talking gets this many times the patience: it may only be busy.
+/// In multiples of the commit patience.
 const LEEWAY_WHILE_HEARD: u32 = 8;
 const MAX_STARTED_AT_ONCE: usize = 128;
 
+#[derive(Debug)]
+pub(super) struct Watchdog {
+    pub next_round: Instant,
+    /// Coordinators who have not been heard from since they were probed, and when that was.
+    silent: BTreeMap<Peer, Instant>,
+}
+
+impl Default for Watchdog {
+    fn default() -> Self {
+        Self { next_round: Instant::NEVER, silent: BTreeMap::new() }
+    }
+}
+
 impl Node {
     pub(super) fn watch_commits(&mut self) {
-        let Self { cx, local, .. } = self;
-        let patience = cx.tuning.commit_patience;
-        let is_idle = local.replica.intents.len() == 0 && local.manager.open_dockets().len() == 0;
-        if is_idle || self.next_watch == Instant::NEVER {
-            self.next_watch = if is_idle { Instant::NEVER } else { cx.now + patience };
+        let Self { cx, local, watchdog, ring, .. } = self;
+        let (now, me, patience) = (cx.now, cx.me, cx.tuning.commit_patience);
+        let silence = (patience / 8 + 2 * cx.detector.slow_round_trip()).min(patience);
+        if local.replica.intents.len() == 0 && local.manager.open_dockets().len() == 0 {
+            return *watchdog = Watchdog::default();
         }
-        if self.next_watch > cx.now {
+        watchdog.next_round = watchdog.next_round.min(now + silence);
+        if watchdog.next_round > now {
             return;
         }
-        self.next_watch = cx.now + patience / 8 + cx.jitter(patience / 4);
-        // Managers who hold locks go first, one after another: rivals only slow each other. A docket
-        // alone keeps nobody waiting.
+        watchdog.next_round = now + silence / 4 + cx.jitter(silence / 2);
+
+        let waiting = || {
+            local.replica.intents.iter().filter(|intent| !intent.expired && now - intent.arrived >= silence)
+        };
+        watchdog.silent.retain(|peer, probed| !cx.detector.heard_within(now, peer.id, now - *probed));
+        for coordinator in waiting().filter_map(|intent| intent.coordinator).filter(|&peer| peer != me.peer) {
+            if !cx.detector.heard_within(now, coordinator.id, silence)
+                && !watchdog.silent.contains_key(&coordinator)
+            {
+                watchdog.silent.insert(coordinator, now);
+                ring.ping(cx, coordinator);
+            }
+        }
+        watchdog.silent.retain(|&peer, _| waiting().any(|intent| intent.coordinator == Some(peer)));
+
+        // Managers go first, one after another: rivals only slow each other.
         let replicas = self.identity.charter.map_or(0, |charter| charter.replicas.into());
         let turn_at = |home: &Key| {
-            let serving = local.holdings.get(home).filter(|holding| holding.is_serving(cx.me));
-            serving.and_then(|holding| holding.view.arc_of(cx.me.peer.id))
+            let serving = local.holdings.get(home).filter(|holding| holding.is_serving(me));
+            serving.and_then(|holding| holding.view.arc_of(me.peer.id)).map(|arc| arc as u32)
         };
-        let is_overdue = |since: Instant, coordinator: Option<NodeId>, turn: usize| {
-            let is_heard = |node| node == cx.me.peer.id || cx.detector.heard_within(cx.now, node, patience);
-            let leeway = if coordinator.is_some_and(is_heard) { LEEWAY_WHILE_HEARD } else { 1 };
-            cx.now - since > patience * leeway + patience / 4 * turn as u32
-        };
+        let intents = waiting().filter(|intent| {
+            let due = match intent.coordinator.map(|peer| watchdog.silent.get(&peer)) {
+                Some(Some(&probed)) => probed + silence,
+                Some(None) => intent.arrived + patience * LEEWAY_WHILE_HEARD,
+                None => intent.arrived + patience,
+            };
+            now >= due + silence / 2 * turn_at(&intent.home).unwrap_or(replicas)
+        });
+        // A docket alone keeps nobody waiting.
         let dockets = local.manager.open_dockets().filter(|(_, docket)| {
-            cx.now - docket.opened > patience
-                && turn_at(&docket.home)
-                    .is_some_and(|turn| is_overdue(docket.opened, docket.proposer, replicas + turn))
+            let due = docket.opened + patience * LEEWAY_WHILE_HEARD;
+            now >= due && turn_at(&docket.home).is_some_and(|turn| now >= due + patience / 2 * turn)
         });
-        let intents = local.replica.intents.iter().filter(|intent| {
-            cx.now - intent.arrived > patience
-                && !intent.expired
-                && is_overdue(intent.arrived, intent.coordinator, turn_at(&intent.home).unwrap_or(replicas))
-        });
-        let overdue = dockets
-            .map(|(id, docket)| (id, &docket.home))
-            .chain(intents.map(|intent| (intent.id, &intent.home)));
+        let overdue = intents
+            .map(|intent| (intent.id, &intent.home))
+            .chain(dockets.map(|(id, docket)| (id, &docket.home)));
         let unattended = overdue.filter(|(id, _)| !self.finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
-        for finisher in
-            unattended.map(|(id, home)| Finisher::of_undecided(id, home.clone())).collect::<Vec<_>>()
-        {
-            if !self.finishing.contains(&finisher.id) {
-                self.spawn_finisher(finisher);
-            }
+        for (id, home) in unattended.map(|(id, home)| (id, home.clone())).collect::<BTreeMap<_, _>>() {
+            self.spawn_finisher(Finisher::of_undecided(id, home));
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::versions::size_of_row;
 use super::{Row, Stamper};
-use crate::identity::NodeId;
+use crate::identity::Peer;
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::runtime::Context;
 use crate::segment::Epoch;
@@ -91,7 +91,7 @@ pub(crate) struct Intent {
     /// The replicas of this key are the transaction's managers.
     pub home: Key,
     #[serde(skip)]
-    pub coordinator: Option<NodeId>,
+    pub coordinator: Option<Peer>,
     /// The epoch in which it was prepared.
     pub epoch: Epoch,
     pub share: Share,

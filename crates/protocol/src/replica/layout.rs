@@ -13,6 +13,7 @@ use crate::store::{Change, Store, Table};
 use crate::time::Timestamp;
 
 const BUCKET_BITS: u32 = 20;
+const BUCKETS_WALKED: u64 = 16;
 const TERMINATOR: [u8; 2] = [0, 0];
 
 /// Keeps the order of keys whatever follows them: a zero byte becomes `0 1`, and `0 0` ends the key.
@@ -101,8 +102,9 @@ impl Timeline<'_> {
         mut visit: impl FnMut(TimelineRow) -> ControlFlow<()>,
     ) -> Option<Vec<u8>> {
         let mut stopped_at = None;
-        let mut bucket = bucket_of(self.after.next()).max(leading_number(from));
-        while let Some(found) = self.first_bucket_from(store, bucket) {
+        let mut bucket = Some(bucket_of(self.after.next()).max(leading_number(from)))
+            .filter(|&first| first <= bucket_of(self.until));
+        while let Some(found) = bucket {
             let (start, end) = self.run_in(found);
             store.scan(
                 self.table,
@@ -125,7 +127,13 @@ impl Timeline<'_> {
             if stopped_at.is_some() {
                 break;
             }
-            bucket = found + 1;
+            // Searching for the next bucket means wading through other segments' deleted rows.
+            let is_near_end = bucket_of(self.until) - found <= BUCKETS_WALKED;
+            bucket = if is_near_end {
+                Some(found + 1).filter(|&next| next <= bucket_of(self.until))
+            } else {
+                self.first_bucket_from(store, found + 1)
+            };
         }
         stopped_at
     }

@@ -59,7 +59,7 @@ impl Replica {
         let intent = Intent {
             id,
             home,
-            coordinator: Some(caller.peer.id),
+            coordinator: Some(caller.peer),
             epoch: holding.view.epoch,
             share,
             stamper,

@@ -120,6 +120,14 @@ pub(crate) fn exact(store: &dyn Store, key: Key, at: Timestamp) -> Option<Row> {
     current.or_else(|| store.get(Table::History, &history_key(&key, at))).map(|record| row_of(key, &record))
 }
 
+/// What a write has left for the sweeper: nothing, an older version, or that and a tombstone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum JournalEntry {
+    Created,
+    Changed,
+    Deleted,
+}
+
 /// Where a version stands among those of its key.
 pub(super) enum Place {
     /// It takes the place of this stored version, if there is one.
@@ -158,6 +166,11 @@ pub(super) fn store(
         key: history_key(key, parse(&record).0.at),
         value: record,
     };
+    let entry = match (version.generation, &place) {
+        (0, _) => JournalEntry::Deleted,
+        (1, Place::Newest { after: None }) => JournalEntry::Created,
+        _ => JournalEntry::Changed,
+    };
     match place {
         Place::Superseded => batch.push(retire(record)),
         Place::Newest { after } => {
@@ -168,7 +181,7 @@ pub(super) fn store(
         }
     }
     if version.at > holding.progress.swept {
-        batch.push(Change::put(Table::Journal, timeline_key(key, version.at), &version.is_live()));
+        batch.push(Change::put(Table::Journal, timeline_key(key, version.at), &entry));
     }
     holding.latest = holding.latest.max(version.at);
 }

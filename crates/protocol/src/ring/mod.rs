@@ -101,6 +101,12 @@ impl Ring {
         card.issued = cx.timestamp();
     }
 
+    /// Asks for a sign of life, without counting its absence against the peer.
+    pub fn ping(&self, cx: &mut Context, peer: Peer) {
+        let probe = self.probe(cx, None);
+        cx.send(peer, probe);
+    }
+
     pub fn watch(&mut self, peer: Peer) {
         self.watched.insert(peer.id, peer);
     }

@@ -46,7 +46,7 @@ use crate::runtime::{Context, Stop};
 use crate::segment::{Contents, Holding, Member, Origin};
 use crate::time::{Instant, Timestamp};
 
-const SWEEP_PAUSE: Duration = Duration::from_millis(2);
+const SWEEP_PAUSE: Duration = Duration::from_millis(4);
 /// In probe intervals: how long a leave may stand still with, and without, anyone to take over.
 const LEAVE_PATIENCE: u32 = 60;
 const LONELY_LEAVE_PATIENCE: u32 = 4;

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use crate::events::Event;
 use crate::replica::Heads;
 use crate::replica::layout::{Timeline, TimelineRow, whole_buckets};
-use crate::replica::versions::{collect_superseded, collect_tombstone};
+use crate::replica::versions::{JournalEntry, collect_superseded, collect_tombstone};
 use crate::runtime::Context;
 use crate::segment::{Holding, Joining, Standing};
 use crate::store::{Change, Table, decode};
@@ -106,20 +106,25 @@ impl Sweeper {
             .or_else(|| {
                 self.journal.step(cx, holding, Table::Journal, progress.swept, |row| {
                     batch.push(delete(Table::Journal, &row));
-                    entries.push((row.key, row.at, !decode::<bool>(row.value)));
+                    entries.push((row.key, row.at, decode(row.value)));
                 })
             })
             .or_else(|| {
                 self.history.done_to = self.history.done_to.max(self.journal.done_to);
                 self.history.step(cx, holding, Table::Journal, progress.horizon, |row| {
-                    entries.push((row.key, row.at, false))
+                    // Tombstones have to wait for the journal's own broom.
+                    entries.push((
+                        row.key,
+                        row.at,
+                        decode::<JournalEntry>(row.value).min(JournalEntry::Changed),
+                    ))
                 })
             });
-        for (key, at, drops_tombstone) in entries {
-            if collect_superseded(cx.disk.store(), &key, at, &mut batch) {
+        for (key, at, entry) in entries {
+            if entry != JournalEntry::Created && collect_superseded(cx.disk.store(), &key, at, &mut batch) {
                 cx.count(Event::VersionsCollected);
             }
-            if drops_tombstone && collect_tombstone(cx, heads, holding, &key, at, &mut batch) {
+            if entry == JournalEntry::Deleted && collect_tombstone(cx, heads, holding, &key, at, &mut batch) {
                 cx.count(Event::TombstonesCollected);
             }
         }

@@ -319,7 +319,10 @@ impl Node {
             }
         };
         match polled {
-            Poll::Ready(()) => self.tasks.end(id),
+            Poll::Ready(()) => {
+                self.tasks.end(id);
+                self.cx.directory.waiting.remove(&id);
+            }
             Poll::Pending => self.tasks.sleep_until(id, self.cx.turn.wake),
         }
         finishers.into_iter().for_each(|finisher| self.spawn_finisher(finisher));

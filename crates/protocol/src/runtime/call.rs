@@ -55,6 +55,7 @@ pub(crate) struct Call {
     repeat_after: Duration,
     /// Whether reply times still say something about the network.
     timed: bool,
+    doubts_view: bool,
 }
 
 impl Call {
@@ -122,6 +123,7 @@ impl Call {
             next_nudge: cx.now + FIRST_REPEAT,
             repeat_after: FIRST_REPEAT,
             timed: false,
+            doubts_view: false,
         }
     }
 
@@ -193,11 +195,15 @@ impl Call {
         if let Some((from, reply)) = cx.take_reply(self.id) {
             self.absorb(cx, from, reply)?;
         }
-        if cx.reached(self.next_nudge) {
-            if cx.directory.epoch_at(&self.key) > self.view.epoch {
-                return Err(Superseded);
-            }
+        let is_due = cx.reached(self.next_nudge);
+        if (is_due || self.doubts_view) && cx.directory.epoch_at(&self.key) > self.view.epoch {
+            return Err(Superseded);
+        }
+        if is_due {
             self.nudge(cx);
+        }
+        if self.doubts_view {
+            cx.directory.waiting.insert(cx.turn.task);
         }
         Ok(())
     }
@@ -239,12 +245,19 @@ impl Call {
         for target in self.targets.iter().filter(|target| matches!(target.state, State::Asked)) {
             cx.detector.note_waiting(cx.now, target.peer.id, self.began);
         }
-        if self.ask_reserve(cx) {
+        let is_deserted = self.targets.iter().all(|target| {
+            cx.detector.is_doubtful(cx.now, target.peer.id) || matches!(target.state, State::InReserve)
+        });
+        let is_hedge = self.ask_reserve(cx);
+        if is_deserted || !is_hedge {
+            // The members may be gone, with nobody left among them to say so.
+            cx.directory.look_up(cx.now, &self.key);
+            self.doubts_view = true;
+        }
+        if is_hedge {
             cx.count(Event::Hedged);
             while self.ask_reserve(cx) {}
         } else {
-            // The members may be gone, with nobody left among them to say so.
-            cx.directory.look_up(cx.now, &self.key);
             for index in 0..self.targets.len() {
                 if !matches!(self.targets[index].state, State::Answered(_)) {
                     self.ask(cx, index);

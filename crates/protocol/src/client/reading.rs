@@ -39,12 +39,12 @@ pub(super) enum Consistency {
     At(Timestamp),
 }
 
-/// A question for one view, and the scan behind each of its slices.
+/// A question for one view, and for each of its slices the scan, and the place in that scan.
 #[derive(Debug)]
 struct Ask {
     view: Arc<View>,
     query: Arc<Query>,
-    scans: Vec<usize>,
+    scans: Vec<(usize, usize)>,
     /// Nearest first, each with its clock as it was last heard before the attempt.
     members: Vec<(Peer, Timestamp)>,
 }
@@ -180,8 +180,8 @@ impl Reading {
             if scan.need.direction == Direction::Descending {
                 tiles.reverse();
             }
-            tiles.truncate(if self.at.is_none() { usize::MAX } else { 1 });
-            let piece = |(rank, Tile { range, view })| (view, (scan.slice(range, rank == 0), index));
+            tiles.truncate(if self.at.is_none() { usize::MAX } else { scan.width });
+            let piece = |(rank, Tile { range, view })| (view, (scan.slice(range, rank), (index, rank)));
             pieces.extend(tiles.into_iter().enumerate().map(piece));
         }
         let (moment, at) = match (self.consistency, self.at) {
@@ -270,15 +270,16 @@ impl Reading {
     }
 
     fn absorb(&mut self, cx: &mut Context, calls: Vec<(Ask, Call)>) -> Result<Stage, Refusal> {
+        let mut pages = Vec::new();
         for (Ask { query, scans, .. }, call) in calls {
             let readouts = call.into_answers().filter_map(|answered| match answered.reply {
                 Reply::Readout(readout) => Some(readout.into()),
                 _ => None,
             });
             let mut witnesses: Vec<Witness> = readouts.collect();
-            for (slice, index) in query.slices.iter().zip(scans).filter(|(slice, _)| slice.limit > 0) {
+            for (slice, place) in query.slices.iter().zip(scans).filter(|(slice, _)| slice.limit > 0) {
                 match merge_next(cx, slice, &mut witnesses) {
-                    Merged::Page(page, swept) => self.bytes += self.scans[index].extend(slice, page, swept),
+                    Merged::Page(page, swept) => pages.push((place, slice.clone(), page, swept)),
                     Merged::ValuesMissing => {
                         cx.count(Event::ValueRefetched);
                         self.values_from_all = true;
@@ -286,6 +287,10 @@ impl Reading {
                     Merged::NotReached => break,
                 }
             }
+        }
+        pages.sort_by_key(|&(place, ..)| place);
+        for ((index, _), slice, page, swept) in pages {
+            self.bytes += self.scans[index].extend(&slice, page, swept);
         }
         if self.bytes > MAX_ANSWER_BYTES { Err(Refusal::TooLarge) } else { Ok(Stage::Planning) }
     }

@@ -2,35 +2,47 @@
 
 use super::evaluate::{Need, Seen};
 use crate::api::Detail;
-use crate::keys::{End, Key, KeyRange};
+use crate::keys::{Direction, End, Key, KeyRange};
 use crate::replica::{Page, Slice};
 use crate::time::Timestamp;
+
+const WIDEST: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Scan {
     pub need: Need,
     pub unread: KeyRange,
+    /// How many segments to ask for rows at once. It grows while they keep fitting in one reply each.
+    pub width: usize,
     seen: Seen,
 }
 
 impl Scan {
     pub fn new(need: Need) -> Self {
         let seen = Seen { covered: need.range.clone(), rows: Vec::new(), live: 0, newest: Timestamp::ZERO };
-        Self { unread: need.range.clone(), need, seen }
+        Self { unread: need.range.clone(), need, width: 1, seen }
     }
 
     pub fn is_done(&self) -> bool {
         self.unread.is_empty() || self.seen.live >= self.need.limit
     }
 
-    /// What to ask of `range`. Only the next stretch of the scan is asked for rows.
-    pub fn slice(&self, range: KeyRange, is_next: bool) -> Slice {
-        let limit = if is_next { self.need.limit - self.seen.live } else { 0 };
+    /// What to ask of `range`. Only the segments that come next are asked for rows.
+    pub fn slice(&self, range: KeyRange, rank: usize) -> Slice {
+        let limit = if rank < self.width { self.need.limit - self.seen.live } else { 0 };
         Slice { range, direction: self.need.direction, limit, values: self.need.detail == Detail::Values }
     }
 
-    /// Takes in the page of the scan's next slice. Returns the bytes that it now holds in addition.
+    /// Takes in a slice's page, if that is what comes next. Returns the bytes that it now holds in addition.
     pub fn extend(&mut self, slice: &Slice, Page { mut rows, mut cut }: Page, swept: Timestamp) -> usize {
+        let is_next = match slice.direction {
+            Direction::Ascending => slice.range.start == self.unread.start,
+            Direction::Descending => slice.range.end == self.unread.end,
+        };
+        if self.is_done() || !is_next {
+            return 0;
+        }
+        self.width = if cut.is_some() { 1 } else { WIDEST.min(self.width + 2) };
         let seen = &mut self.seen;
         // A key that is missing may have been deleted as late as this, after the read's mark.
         seen.newest = seen.newest.max(swept);

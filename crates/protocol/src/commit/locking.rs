@@ -22,7 +22,7 @@ const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 20;
 pub(crate) enum Thwarted {
     /// What it read has changed, or somebody else holds a lock.
     Conflict,
-    /// A segment has moved on to another view.
+    /// The view that was to stamp it is over.
     Superseded,
     /// A segment has no majority within reach.
     Silence,
@@ -31,6 +31,9 @@ pub(crate) enum Thwarted {
 #[derive(Debug)]
 pub(crate) struct Locking {
     shares: Vec<(Arc<Prepare>, Call)>,
+    /// Shares whose views have moved on, until the new ones are known.
+    displaced: Vec<Arc<Prepare>>,
+    patience: Duration,
     gives_up_at: Instant,
     /// The same, once some replica has objected and the rest may never make up for it.
     gives_up_contested_at: Instant,
@@ -64,31 +67,31 @@ impl Locking {
         let patience =
             cx.tuning.commit_patience + Duration::from_secs(whole.weight() as u64) / SLOWEST_BYTES_PER_SECOND;
 
-        let ask = |(tile, share): (&Tile, Share)| {
+        let begin = |(tile, share): (&Tile, Share)| {
             let stamper = hottest
                 .map(|_| if cx.planted(Bug::StampEverywhere) { tile } else { &tiles[home] }.view.name());
-            let prepare =
-                Arc::new(Prepare { id, home: tiles[home].range.start.clone(), share, is_blind, stamper });
-            let call = Call::everyone(cx, &tile.view, &tile.range.start, Request::Prepare(prepare.clone()));
-            (prepare, call.patient(patience))
+            ask(
+                cx,
+                tile,
+                Prepare { id, home: tiles[home].range.start.clone(), share, is_blind, stamper },
+                patience,
+            )
         };
-        let shares = tiles.iter().zip(shares).map(ask).collect();
+        let shares = tiles.iter().zip(shares).map(begin).collect();
         let contested_patience = patience / 8 + 2 * cx.detector.slow_round_trip();
         Poll::Ready(Self {
             shares,
+            displaced: Vec::new(),
+            patience,
             gives_up_at: cx.now + patience * 4,
             gives_up_contested_at: cx.now + contested_patience,
         })
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Locked, Thwarted>> {
-        let mut is_locked = true;
-        for (_, call) in &mut self.shares {
-            let prepared =
-                |call: &Call| call.replies().filter(|reply| matches!(reply, Reply::Prepared(_))).count();
-            if prepared(call) < call.view().majority() {
-                call.poll(cx).map_err(|_| Thwarted::Superseded)?;
-            }
+        self.follow_view_changes(cx)?;
+        let mut is_locked = self.displaced.is_empty();
+        for (_, call) in &self.shares {
             if prepared(call) >= call.view().majority() {
                 continue;
             }
@@ -124,7 +127,42 @@ impl Locking {
         Poll::Ready(Ok(Locked { shares: self.shares.drain(..).map(hold).collect() }))
     }
 
+    /// Takes in replies. A share whose view has moved on is prepared again in the new one, so that a wide
+    /// transaction does not need all its segments to stand still at once.
+    fn follow_view_changes(&mut self, cx: &mut Context) -> Result<(), Thwarted> {
+        let is_superseded =
+            |(_, call): &mut (_, Call)| prepared(call) < call.view().majority() && call.poll(cx).is_err();
+        let mut has_lost_stamper = false;
+        for (prepare, call) in self.shares.extract_if(.., is_superseded).collect::<Vec<_>>() {
+            has_lost_stamper |= prepare.stamps_in(call.view());
+            self.displaced.push(prepare);
+        }
+        if has_lost_stamper {
+            return Err(Thwarted::Superseded);
+        }
+        self.displaced.retain(|prepare| {
+            let Poll::Ready(tiles) = touched_tiles(cx, &prepare.share) else { return true };
+            for tile in tiles {
+                let (home, stamper) = (prepare.home.clone(), prepare.stamper.clone());
+                let piece = Prepare { share: prepare.share.within(&tile.range), home, stamper, ..**prepare };
+                let (piece, mut call) = ask(cx, &tile, piece, self.patience);
+                _ = call.poll(cx);
+                let place = self
+                    .shares
+                    .partition_point(|(other, _)| other.share.scope.start < piece.share.scope.start);
+                self.shares.insert(place, (piece, call));
+            }
+            false
+        });
+        Ok(())
+    }
+
     pub fn abort(&self, cx: &mut Context) {
+        for prepare in &self.displaced {
+            if let Some(view) = cx.directory.view_at(&prepare.share.scope.start).cloned() {
+                unlock(cx, prepare, &view);
+            }
+        }
         self.shares.iter().for_each(|(prepare, call)| unlock(cx, prepare, call.view()));
     }
 }
@@ -160,6 +198,16 @@ impl Locked {
     pub fn abort(&self, cx: &mut Context) {
         self.shares.iter().for_each(|held| unlock(cx, &held.prepare, &held.view));
     }
+}
+
+fn ask(cx: &mut Context, tile: &Tile, prepare: Prepare, patience: Duration) -> (Arc<Prepare>, Call) {
+    let prepare = Arc::new(prepare);
+    let call = Call::everyone(cx, &tile.view, &tile.range.start, Request::Prepare(prepare.clone()));
+    (prepare, call.patient(patience))
+}
+
+fn prepared(call: &Call) -> usize {
+    call.replies().filter(|reply| matches!(reply, Reply::Prepared(_))).count()
 }
 
 /// Sent at once, so that it is ahead of a retry's prepares. Whoever misses it will ask the managers.

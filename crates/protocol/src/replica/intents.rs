@@ -248,7 +248,11 @@ impl Intent {
     }
 
     fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {
-        self.share.scope.without(range).map(|rest| self.within(&rest)).collect::<Vec<_>>().into_iter()
+        let rests = self.share.scope.without(range).map(|rest| self.within(&rest));
+        rests
+            .filter(|rest| !rest.share.reads.is_empty() || !rest.share.writes.is_empty())
+            .collect::<Vec<_>>()
+            .into_iter()
     }
 
     fn place(&self) -> Vec<u8> {

@@ -40,8 +40,10 @@ pub struct Tuning {
     pub copy_bandwidth: u64,
     /// The most bytes in one reply to a read or a copy.
     pub chunk_bytes: usize,
-    /// The most rows in one such reply.
+    /// The most rows in one reply to a copy, each of which has to be written.
     pub chunk_rows: usize,
+    /// The most rows in one reply to a read, tombstones included.
+    pub page_rows: usize,
     /// Sizes are estimated from one key in about this many bytes.
     pub sample_bytes: u64,
     /// Smaller segments are not split for their size.
@@ -72,6 +74,7 @@ impl Default for Tuning {
             copy_bandwidth: 100 << 20,
             chunk_bytes: 256 << 10,
             chunk_rows: 256,
+            page_rows: 2048,
             sample_bytes: 16 << 10,
             min_segment_bytes: 1 << 20,
             max_segment_bytes: 512 << 20,

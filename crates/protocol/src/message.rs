@@ -11,7 +11,7 @@ use crate::identity::{Charter, NodeId, Sender};
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Account, FenceId, FenceToken, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
-use crate::runtime::{Ballot, CallId, Shed};
+use crate::runtime::{Ballot, CallId, Health};
 use crate::segment::{SegmentRef, Standing, View};
 use crate::time::Timestamp;
 use crate::upkeep::{Chunk, Invitation, LedgerCursor, LedgerPage, PullCursor, Survey, ViewPromise};
@@ -25,7 +25,7 @@ pub struct Packet {
     /// Unknown when knocking at a seed. Otherwise a new node at an old address must ignore the packet.
     pub(crate) to: Option<NodeId>,
     pub(crate) clock: Timestamp,
-    pub(crate) shed: Shed,
+    pub(crate) health: Health,
     pub(crate) messages: Vec<Message>,
 }
 

@@ -90,6 +90,7 @@ fn blueprint(dice: &mut Dice, options: &Options, faults: &[Fault]) -> Blueprint 
 /// Makes a few hundred small keys split, move and page as if they were millions.
 fn shrink_sizes(tuning: &mut Tuning, dice: &mut Dice) {
     tuning.chunk_rows = dice.among(2..=8);
+    tuning.page_rows = tuning.chunk_rows;
     tuning.chunk_bytes = dice.magnitude(32.0, 1024.0) as usize;
     tuning.sample_bytes = dice.one_of([8, 16, 16, 32]);
     tuning.min_segment_bytes = dice.magnitude(64.0, 400.0) as u64;

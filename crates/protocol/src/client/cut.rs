@@ -57,8 +57,7 @@ impl Cut {
                 break;
             }
             // If our view is older than the stamper's, the answers will bring the newer one.
-            let members =
-                cx.detector.nearest_first(cx.now, cx.me.peer, &view, self.at.0 as usize % view.members.len());
+            let members = cx.nearest_first(&view, self.at.0 as usize % view.members.len());
             let targets = members.iter().map(|member| (member.peer, Request::Mark { at: self.at }));
             self.call = Some(Call::hedged(cx, &view, &self.stamper.key, targets, view.majority()));
         }

@@ -195,7 +195,7 @@ impl Reading {
             let since = |member: &Member| {
                 if member.peer.id == cx.me.peer.id { at } else { cx.detector.clock_of(member) }
             };
-            let members = cx.detector.nearest_first(cx.now, cx.me.peer, &view, self.turn);
+            let members = cx.nearest_first(&view, self.turn);
             let members = members.into_iter().map(|member| (member.peer, since(member))).collect();
             Ask { view, query: Arc::new(Query { moment: moment.clone(), at, slices }), scans, members }
         };

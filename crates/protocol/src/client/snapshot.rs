@@ -130,7 +130,7 @@ impl Attempt {
         }
         let post = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
             let (id, key) = (FenceId(cx.rng.u64(..)), ranges[0].start.clone());
-            let members = cx.detector.nearest_first(cx.now, cx.me.peer, &view, 0);
+            let members = cx.nearest_first(&view, 0);
             let targets = members
                 .iter()
                 .map(|member| (member.peer, Request::Fence { id, ranges: ranges.clone(), patience }));

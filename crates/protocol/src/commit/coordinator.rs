@@ -57,7 +57,7 @@ impl Commit {
         };
         let votes = Votes(shares.iter().map(vote).collect());
         let ask_for_stamp = |(index, held): (usize, &Held)| {
-            let mut members = cx.detector.nearest_first(cx.now, cx.me.peer, &held.view, 0);
+            let mut members = cx.nearest_first(&held.view, 0);
             members.sort_by_key(|member| held.holders.iter().all(|(holder, _)| *holder != member.peer));
             let targets = members.iter().map(|member| (member.peer, Request::Stamp { id }));
             (

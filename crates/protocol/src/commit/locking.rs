@@ -59,10 +59,12 @@ impl Locking {
         let id = TxnId { at: cx.timestamp(), nonce: cx.rng.u64(..) };
         let shares: Vec<Share> = tiles.iter().map(|tile| whole.within(&tile.range)).collect();
         // Stamps only work at the home. Failing a hot segment any will do, and taking turns spreads the work.
-        let heats = shares.iter().enumerate().filter(|(_, share)| !share.writes.is_empty());
-        let hottest = heats
-            .filter_map(|(index, share)| Some((cx.directory.heat_at(cx.now, &share.scope.start)?, index)))
-            .max();
+        let written = shares.iter().enumerate().filter(|(_, share)| !share.writes.is_empty());
+        let heats = written
+            .filter_map(|(index, share)| Some((cx.directory.heat_at(cx.now, &share.scope.start)?, index)));
+        let hottest = heats.clone().max();
+        let had_choice =
+            hottest.is_some_and(|(hottest, _)| heats.filter(|(heat, _)| heat.rivals(hottest)).count() > 1);
         let home = hottest.map_or_else(|| cx.rng.usize(..tiles.len()), |(_, index)| index);
         let patience =
             cx.tuning.commit_patience + Duration::from_secs(whole.weight() as u64) / SLOWEST_BYTES_PER_SECOND;
@@ -73,7 +75,7 @@ impl Locking {
             ask(
                 cx,
                 tile,
-                Prepare { id, home: tiles[home].range.start.clone(), share, is_blind, stamper },
+                Prepare { id, home: tiles[home].range.start.clone(), share, is_blind, stamper, had_choice },
                 patience,
             )
         };

@@ -32,6 +32,8 @@ pub(crate) struct Prepare {
     pub is_blind: bool,
     /// A promise to ask this view for a stamp once every lock is held.
     pub stamper: Stamper,
+    /// Whether another of its segments would have made nearly as good a stamper.
+    pub had_choice: bool,
 }
 
 impl Prepare {

@@ -129,7 +129,7 @@ impl Node {
             && self.is_welcome(&packet)
         {
             self.cx.clock.hear(now, packet.clock);
-            self.cx.detector.note_packet(now, packet.from, packet.clock, packet.shed);
+            self.cx.detector.note_packet(now, packet.from, packet.clock, packet.health);
             self.upkeep.lost.remove(&packet.from.peer.id);
             for message in packet.messages {
                 self.dispatch(packet.from, message);
@@ -157,7 +157,7 @@ impl Node {
         if !cx.disk.is_synced(self.started) {
             self.next_beat = now;
         }
-        cx.disk.note_synced(ticket);
+        cx.disk.note_synced(now, ticket);
         cx.outbox.release(&cx.disk);
     }
 
@@ -198,7 +198,7 @@ impl Node {
             from: cx.me,
             to: None,
             clock: cx.timestamp(),
-            shed: cx.pressure.shed(),
+            health: cx.health(),
             messages: Vec::new(),
         };
         cx.outbox.flush(now, &blank, outputs);

@@ -45,7 +45,7 @@ impl Replica {
     /// Never waits for a lock, so there is no deadlock. The answer leaves once the intent is on disk.
     pub fn lock(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, prepare: Arc<Prepare>) {
         let stamps_here = prepare.stamps_in(&holding.view);
-        let Prepare { id, home, share, is_blind, stamper } = Arc::unwrap_or_clone(prepare);
+        let Prepare { id, home, share, is_blind, stamper, had_choice } = Arc::unwrap_or_clone(prepare);
         if self.intents.blocks(id, &share)
             || !(is_blind || share.reads.iter().all(|read| still_holds(cx, holding, read)))
         {
@@ -68,7 +68,8 @@ impl Replica {
             expired: false,
         };
         self.intents.insert(cx, intent);
-        let (swept, heat) = (holding.progress.swept, holding.contention.note_writer(cx.now, stamps_here));
+        let (swept, heat) =
+            (holding.progress.swept, holding.contention.note_writer(cx.now, stamps_here, had_choice));
         cx.reply_synced(caller, Reply::Prepared(Prepared { at, found, swept, heat }));
     }
 

@@ -205,7 +205,7 @@ impl Replica {
 
     fn read_out(&mut self, cx: &Context, holding: &mut Holding, query: &Query, with_values: bool) -> Readout {
         let at = if query.moment == Moment::Latest { Timestamp::MAX } else { query.at };
-        let mut room = Room { rows: cx.tuning.chunk_rows, bytes: cx.tuning.chunk_bytes };
+        let mut room = Room { rows: cx.tuning.page_rows, bytes: cx.tuning.chunk_bytes };
         let mut pages = Vec::with_capacity(query.slices.len());
         for slice in query.slices.iter().filter(|slice| slice.limit > 0) {
             if room.is_used_up() {

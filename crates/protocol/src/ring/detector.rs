@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::identity::{Incarnation, NodeId, Peer, Sender};
-use crate::runtime::Shed;
+use crate::identity::{Incarnation, NodeId, Sender};
+use crate::runtime::{Context, Health, Shed};
 use crate::segment::{Member, View};
 use crate::time::{Instant, Timestamp};
 
@@ -26,7 +26,7 @@ struct Observations {
     unanswered: u32,
     suspected_since: Option<Instant>,
     late_until: Instant,
-    shed: Shed,
+    health: Health,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,11 +46,11 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
-    pub fn note_packet(&mut self, now: Instant, from: Sender, clock: Timestamp, shed: Shed) {
+    pub fn note_packet(&mut self, now: Instant, from: Sender, clock: Timestamp, health: Health) {
         let peer = self.peers.entry(from.peer.id).or_default();
         (peer.last_contact, peer.heard_at, peer.late_until) = (now, Some(now), now);
-        peer.shed = shed;
-        if shed > Shed(0) {
+        peer.health = health;
+        if health.shed > Shed(0) {
             self.overloads_until = now + LATE_FOR;
         }
         if peer.clock.0 != from.incarnation || peer.clock.1 < clock {
@@ -129,9 +129,9 @@ impl Detector {
         now < self.overloads_until
     }
 
-    pub fn shed_by(&self, now: Instant, node: NodeId) -> Shed {
+    fn health_of(&self, now: Instant, node: NodeId) -> Health {
         let is_fresh = |peer: &&Observations| peer.heard_at.is_some_and(|heard_at| now - heard_at < LATE_FOR);
-        self.peers.get(&node).filter(is_fresh).map_or(Shed(0), |peer| peer.shed)
+        self.peers.get(&node).filter(is_fresh).map(|peer| peer.health).unwrap_or_default()
     }
 
     /// A reading that this member's clock is known to have passed already.
@@ -152,24 +152,35 @@ impl Detector {
         (peak * 3 / 2 + LEAST_PATIENCE) * if self.knows_of_overload(now) { 3 } else { 1 }
     }
 
-    /// The members in the order in which to ask them. `turn` rotates among those equally near.
-    pub fn nearest_first<'a>(&self, now: Instant, me: Peer, view: &'a View, turn: usize) -> Vec<&'a Member> {
-        let size = view.members.len();
-        let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + turn) % size]).collect();
-        members.sort_by_cached_key(|member| {
-            let node = member.peer.id;
-            let distance =
-                self.round_trip(node).map_or(0, |trip| trip.floor.as_micros() / NEARNESS_STEP.as_micros());
-            (self.is_doubtful(now, node), self.shed_by(now, node), node != me.id, distance)
-        });
-        members
-    }
-
     pub fn forget_strangers(&mut self, now: Instant) {
         self.peers.retain(|_, peer| now - peer.last_contact < FORGET_AFTER);
     }
 
     fn round_trip(&self, node: NodeId) -> Option<RoundTrip> {
         self.peers.get(&node)?.round_trip
+    }
+}
+
+impl Context {
+    pub fn health_of(&self, node: NodeId) -> Health {
+        if node == self.me.peer.id { self.health() } else { self.detector.health_of(self.now, node) }
+    }
+
+    /// The members in the order in which to ask them. `turn` rotates among those equally near.
+    pub fn nearest_first<'a>(&self, view: &'a View, turn: usize) -> Vec<&'a Member> {
+        let size = view.members.len();
+        let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + turn) % size]).collect();
+        members.sort_by_cached_key(|member| {
+            let node = member.peer.id;
+            let steps = |trip: RoundTrip| trip.floor.as_micros() / NEARNESS_STEP.as_micros();
+            let distance = self.detector.round_trip(node).map_or(0, steps);
+            (
+                self.detector.is_doubtful(self.now, node),
+                self.health_of(node),
+                node != self.me.peer.id,
+                distance,
+            )
+        });
+        members
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use crate::identity::Peer;
 use crate::keys::{End, Key, KeyRange, RangeMap};
 use crate::runtime::{Context, Shed, TaskId};
 use crate::segment::{Epoch, Heat, Tile, View};
@@ -139,10 +138,7 @@ impl Context {
             return false;
         }
         let shed_of = |tile: &Tile| {
-            let shed_by = |peer: Peer| {
-                if peer.id == self.me.peer.id { own } else { self.detector.shed_by(self.now, peer.id) }
-            };
-            let mut sheds: Vec<Shed> = tile.view.peers().map(shed_by).collect();
+            let mut sheds: Vec<Shed> = tile.view.peers().map(|peer| self.health_of(peer.id).shed).collect();
             *sheds.select_nth_unstable(tile.view.majority() - 1).1
         };
         let worst = ranges

@@ -10,6 +10,8 @@ use crate::time::Instant;
 /// How long a write that nobody waits for may go without asking for a sync of its own.
 const LAZY_SYNC: Duration = Duration::from_millis(40);
 
+const SLOW_SYNC: Duration = Duration::from_millis(250);
+
 /// Stands for every write so far. Tickets rise, and a later one covers all earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SyncTicket(u64);
@@ -20,6 +22,9 @@ pub(crate) struct Disk {
     requested: SyncTicket,
     synced: SyncTicket,
     sync_due: Instant,
+    /// Since when a sync has been awaited, and how long the last wait was.
+    waiting_since: Option<Instant>,
+    last_wait: Duration,
 }
 
 impl Disk {
@@ -27,7 +32,15 @@ impl Disk {
         // After a mere process crash the store may show writes that never reached the disk,
         // so what it holds at the start counts as unsynced.
         let (written, none) = (SyncTicket(1), SyncTicket(0));
-        Self { store, written, requested: none, synced: none, sync_due: Instant::NEVER }
+        Self {
+            store,
+            written,
+            requested: none,
+            synced: none,
+            sync_due: Instant::NEVER,
+            waiting_since: None,
+            last_wait: Duration::ZERO,
+        }
     }
 
     pub fn store(&self) -> &dyn Store {
@@ -71,12 +84,19 @@ impl Disk {
     pub fn take_sync_request(&mut self, now: Instant) -> Option<SyncTicket> {
         (self.sync_due <= now).then(|| {
             self.sync_due = Instant::NEVER;
+            self.waiting_since.get_or_insert(now);
             self.requested = self.written;
             self.requested
         })
     }
 
-    pub fn note_synced(&mut self, ticket: SyncTicket) {
+    pub fn is_slow(&self, now: Instant) -> bool {
+        self.waiting_since.is_some_and(|since| self.last_wait.max(now - since) > SLOW_SYNC)
+    }
+
+    pub fn note_synced(&mut self, now: Instant, ticket: SyncTicket) {
         self.synced = self.synced.max(ticket);
+        self.last_wait = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        self.waiting_since = (self.requested > self.synced).then_some(now);
     }
 }

@@ -16,7 +16,7 @@ pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
 use outbox::Haste;
 pub(crate) use outbox::Outbox;
-pub(crate) use pressure::{Pressure, Shed};
+pub(crate) use pressure::{Health, Pressure, Shed};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Answer, Refusal};
@@ -112,6 +112,10 @@ pub(crate) struct Context {
 impl Context {
     pub fn timestamp(&mut self) -> Timestamp {
         self.clock.read(self.now)
+    }
+
+    pub fn health(&self) -> Health {
+        Health { shed: self.pressure.shed(), has_slow_disk: self.disk.is_slow(self.now) }
     }
 
     pub fn count(&mut self, event: Event) {

@@ -21,6 +21,13 @@ const MOST_SHED: f32 = 0.95;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Shed(pub u8);
 
+/// What a node says of itself in every packet. Of two replicas, readers ask the lesser.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub has_slow_disk: bool,
+    pub shed: Shed,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Pressure {
     turn_began: Option<Instant>,

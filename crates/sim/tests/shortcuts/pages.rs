@@ -14,7 +14,7 @@ pub fn one_replica_missed_a_delete(casting: Casting) -> Stage {
 
 /// a's page ends at k2, and c's at k5. Nobody has spoken for k3.
 pub fn two_pages_end_at_different_keys(casting: Casting) -> Stage {
-    let (mut stage, [a, b, c], _) = casting.trio(|tuning| tuning.chunk_rows = 2);
+    let (mut stage, [a, b, c], _) = casting.trio(|tuning| tuning.page_rows = 2);
     stage.without(c, |stage| ["k1", "k2", "k3"].into_iter().for_each(|key| stage.put(a, key)));
     stage.without(b, |stage| {
         ["k4", "k5"].into_iter().for_each(|key| stage.put(a, key));

@@ -17,7 +17,7 @@ log-normal, with a median of a minute and one in ten over 7 minutes.
 
 ## The options
 
-f=5, mix 0/50/50, segments up to 512 MiB, 512 KiB chunks, repair after 4 s, 12 months a cell.
+f=5, mix 0/50/50, segments up to 512 MiB, 512 KiB chunks, the lowest arc first, repair after 4 s, 12 months a cell.
 
 | borders, heirs, stand-ins | lost, 1 Gbit/s | repair p50/p99, s | lost, 100 Mbit/s | repair p50/p99, s | heaviest machine |
 |---|---|---|---|---|---|
@@ -50,34 +50,33 @@ Aligned borders are a third better at 1 Gbit/s and no better at 100 Mbit/s, and 
 balancing of all arcs. Staying is a fifth better on slow links, but five times worse on fast ones, and it
 piles data on the oldest machines. Levelling that would cost the second copy after all.
 
-**The chunk size does not match.** A copy asks for one chunk a round trip. The default of 256 rows is
-about 187 KiB here, or 3 to 9 MB/s between sites however fast the link is. At 1 Gbit/s that loses eight
-times as many majorities as 2 MiB a round trip would. It even undoes the gain from scattering, since
-one heir runs many copies at once and fills its link: 86 ± 2, against 108 ± 3.
-Repairs want several chunks in flight. Short of that, segments of 128 MiB give 44 ± 2 at 1 Gbit/s,
-but they are the worse choice on slow links.
+**A copy must ask for more on a long link.** At first it asked for 256 rows a round trip, about 187 KiB here, or 3 to
+9 MB/s between sites however fast the link was. At 1 Gbit/s that lost eight times as many majorities as 2 MiB would. It
+even undid the gain from scattering, since one heir runs many copies at once and fills its link: 86 ± 2, against 108 ± 3.
+Now a copy asks for up to twelve such chunks in one, by its round trip and its bandwidth: 0.7 to 2 MiB between sites
+at 1 Gbit/s, and still one chunk at 100 Mbit/s. The steward also fills the longest-empty seat first.
 
-The fleet with the defaults as they are (187 KiB), 6 months a row. *Seen* is the count in those months
-of lost majorities / calls / calls at which a majority of the disks were gone.
+The fleet with those rules, and each node's copy bandwidth set to its link, 6 months a row. *Seen* is the count in those
+months of lost majorities / calls / calls at which a majority of the disks were gone.
 
 | Mbit/s | f | mix | repair p50 / p99, s | lost | calls | seen | Mbit/s used |
 |---|---|---|---|---|---|---|---|
-| 1000 | 5 | 0/0/100 | 95 / 137 | 217 ± 8 | 217 ± 8 | 103 / 103 / 103 | 8.2 |
-| 1000 | 5 | 0/50/50 | 56 / 137 | 108 ± 3 | 101 ± 3 | 40 / 39 / 7 | 6.4 |
-| 1000 | 5 | 0/90/10 | 53 / 137 | 54 ± 3 | 21 ± 1 | 21 / 11 / 0 | 4.9 |
-| 1000 | 5 | 80/15/5 | 53 / 137 | 0.85 ± 0.12 | 0.68 ± 0.12 | 0 / 0 / 0 | 7.7 |
-| 1000 | 7 | 0/0/100 | 55 / 149 | 8.0 ± 1.2 | 8.0 ± 1.2 | 6 / 6 / 6 | 11.5 |
-| 1000 | 7 | 0/50/50 | 53 / 137 | 2.7 ± 0.8 | 2.6 ± 0.9 | 1 / 1 / 0 | 9.0 |
-| 1000 | 7 | 0/90/10 | 53 / 137 | 0.78 ± 0.21 | 0.36 ± 0.12 | 0 / 0 / 0 | 7.0 |
-| 1000 | 7 | 80/15/5 | 53 / 137 | 0.0040 ± 0.0079 | 0.0040 ± 0.0079 | 0 / 0 / 0 | 10.7 |
-| 100 | 5 | 0/0/100 | 233 / 649 | 2203 ± 31 | 2203 ± 31 | 1069 / 1069 / 1069 | 8.1 |
-| 100 | 5 | 0/50/50 | 233 / 581 | 733 ± 20 | 716 ± 20 | 385 / 374 / 122 | 5.3 |
-| 100 | 5 | 0/90/10 | 233 / 521 | 163 ± 10 | 90 ± 7 | 91 / 49 / 1 | 3.0 |
-| 100 | 5 | 80/15/5 | 201 / 517 | 3.6 ± 0.9 | 2.9 ± 0.8 | 1 / 1 / 0 | 7.3 |
-| 100 | 7 | 0/0/100 | 215 / 696 | 312 ± 21 | 312 ± 21 | 159 / 159 / 159 | 11.2 |
-| 100 | 7 | 0/50/50 | 231 / 613 | 65 ± 7 | 65 ± 7 | 29 / 29 / 11 | 7.5 |
-| 100 | 7 | 0/90/10 | 201 / 523 | 5.6 ± 0.7 | 4.3 ± 0.8 | 2 / 2 / 0 | 4.2 |
-| 100 | 7 | 80/15/5 | 181 / 522 | 0.010 ± 0.008 | 0.0085 ± 0.0064 | 0 / 0 / 0 | 10.1 |
+| 1000 | 5 | 0/0/100 | 33 / 59 | 16 ± 1 | 16 ± 1 | 4 / 4 / 4 | 8.4 |
+| 1000 | 5 | 0/50/50 | 32 / 59 | 12 ± 1 | 11 ± 0 | 5 / 5 / 1 | 7.2 |
+| 1000 | 5 | 0/90/10 | 30 / 56 | 9.5 ± 0.3 | 3.1 ± 0.2 | 4 / 2 / 0 | 6.3 |
+| 1000 | 5 | 80/15/5 | 30 / 57 | 0.085 ± 0.019 | 0.055 ± 0.015 | 0 / 0 / 0 | 8.1 |
+| 1000 | 7 | 0/0/100 | 31 / 59 | 0.24 ± 0.11 | 0.24 ± 0.11 | 0 / 0 / 0 | 11.7 |
+| 1000 | 7 | 0/50/50 | 30 / 59 | 0.15 ± 0.09 | 0.15 ± 0.09 | 0 / 0 / 0 | 10.1 |
+| 1000 | 7 | 0/90/10 | 30 / 58 | 0.071 ± 0.041 | 0.011 ± 0.006 | 0 / 0 / 0 | 8.8 |
+| 1000 | 7 | 80/15/5 | 30 / 59 | no near miss | no near miss | 0 / 0 / 0 | 11.2 |
+| 100 | 5 | 0/0/100 | 233 / 604 | 2023 ± 36 | 2023 ± 36 | 1034 / 1034 / 1034 | 8.1 |
+| 100 | 5 | 0/50/50 | 233 / 555 | 686 ± 32 | 670 ± 31 | 338 / 332 / 112 | 5.3 |
+| 100 | 5 | 0/90/10 | 233 / 512 | 160 ± 7 | 87 ± 6 | 86 / 45 / 0 | 3.0 |
+| 100 | 5 | 80/15/5 | 201 / 518 | 3.6 ± 0.8 | 3.1 ± 0.8 | 3 / 3 / 0 | 7.3 |
+| 100 | 7 | 0/0/100 | 215 / 631 | 251 ± 13 | 251 ± 13 | 110 / 110 / 110 | 11.2 |
+| 100 | 7 | 0/50/50 | 231 / 567 | 44 ± 2 | 44 ± 2 | 17 / 17 / 3 | 7.4 |
+| 100 | 7 | 0/90/10 | 201 / 517 | 5.5 ± 2.1 | 3.8 ± 2.0 | 1 / 1 / 0 | 4.2 |
+| 100 | 7 | 80/15/5 | 179 / 523 | 0.018 ± 0.024 | 0.018 ± 0.024 | 0 / 0 / 0 | 10.1 |
 
 So the traffic fits in 100 Mbit/s with room to spare: about a tenth of the link at worst. The trouble
 there is the length of each repair. Calls are nearly as common as lost majorities, because a roll call
@@ -100,7 +99,7 @@ may be off by more than its margin.
 Nearly all of it flatters the result.
 
 - Departures are independent. No rack or site fails, there are no partitions and no wrong suspicion.
-- Copies have the whole link: no clients, no slow disks, no `copy_bandwidth`. The link is shared evenly
+- Copies have the whole link: no clients, no slow disks, no lower limit. The link is shared evenly
   among copies, and what one cannot use is not passed on.
 - Balance is ideal. An empty machine replaces a lost one at once and fetches exactly its stretch, one
   segment at a time and at full speed. The real balancer is slower on purpose and moves more, so the
@@ -117,14 +116,14 @@ A row of 12 months takes about a minute of CPU.
 
 ```sh
 fleet() { cargo run --release -p torc-fleet -- --link-mbit 1000,100 "$@"; }
-fleet --chunk-kib 512 --borders aligned,staggered --heirs one,scattered
-fleet --chunk-kib 512 --stand-ins stay
-fleet --chunk-kib 512 --max-segment-mib 128,2048
-fleet --chunk-kib 512 --mix 0/50/50,0/90/10 --repair-after 1,4,30,120,600
+early() { fleet --order lowest-arc "$@"; }
+early --chunk-kib 512 --borders aligned,staggered --heirs one,scattered
+early --chunk-kib 512 --stand-ins stay
+early --chunk-kib 512 --max-segment-mib 128,2048
+early --chunk-kib 512 --mix 0/50/50,0/90/10 --repair-after 1,4,30,120,600
 fleet --chunk-kib 512 --source random,same-site --order lowest-arc,longest-absent
-fleet --chunk-kib 2048
-fleet --chunk-kib 187 --months 6 --borders aligned,staggered --heirs one
-fleet --chunk-kib 187 --months 6 --max-segment-mib 128
-fleet --chunk-kib 187 --months 6 --churn 1
-fleet --chunk-kib 187 --months 6 --replicas 5,7 --mix 0/0/100,0/50/50,0/90/10,80/15/5
+early --chunk-kib 2048
+early --chunk-kib 187 --months 6 --borders aligned,staggered --heirs one,scattered
+fleet --months 6 --churn 1
+fleet --months 6 --replicas 5,7 --mix 0/0/100,0/50/50,0/90/10,80/15/5
 ```

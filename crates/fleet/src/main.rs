@@ -118,7 +118,7 @@ fn main() {
         .vary("source", &args.source, |scenario, value| scenario.source = value)
         .vary("order", &args.order, |scenario, value| scenario.order = value)
         .vary("segment, MiB", &args.max_segment_mib, |scenario, value| scenario.max_segment_mib = value)
-        .vary("chunk, KiB", &args.chunk_kib, |scenario, value| scenario.chunk_kib = value)
+        .vary("chunk, KiB", &args.chunk_kib, |scenario, value| scenario.chunk_kib = Some(value))
         .vary("repair after, s", &args.repair_after, |scenario, value| scenario.repair_after = value);
 
     let headings = [table.headings, MEASURES.map(String::from).to_vec()].concat();

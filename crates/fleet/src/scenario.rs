@@ -36,8 +36,8 @@ pub struct Scenario {
     pub source: Source,
     pub order: Order,
     pub max_segment_mib: u32,
-    /// What one copy fetches in a round trip.
-    pub chunk_kib: u32,
+    /// What one copy fetches in a round trip, if not as the protocol scales it.
+    pub chunk_kib: Option<u32>,
     pub repair_after: Seconds,
 }
 
@@ -130,9 +130,9 @@ impl Default for Scenario {
             heirs: Heirs::Scattered,
             stand_ins: StandIns::Return,
             source: Source::Random,
-            order: Order::LowestArc,
+            order: Order::LongestAbsent,
             max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,
-            chunk_kib: (tuning.chunk_bytes.min(tuning.chunk_rows * ROW_BYTES) >> 10) as u32,
+            chunk_kib: None,
             repair_after: tuning.repair_after.as_secs() as Seconds,
         }
     }
@@ -160,8 +160,18 @@ impl Scenario {
 
     /// The bytes a second of a copy that has both links to itself: it asks for one chunk at a time.
     pub(crate) fn fastest_copy(&self, source: MachineId, heir: MachineId) -> f64 {
-        let chunk = f64::from(self.chunk_kib) * 1024.0;
-        chunk / (ROUND_TRIPS[self.site(source)][self.site(heir)] + chunk / self.link())
+        let round_trip = ROUND_TRIPS[self.site(source)][self.site(heir)];
+        let chunk =
+            self.chunk_kib.map_or_else(|| self.scaled_chunk(round_trip), |kib| f64::from(kib) * 1024.0);
+        chunk / (round_trip + chunk / self.link())
+    }
+
+    /// As in the protocol's `upkeep/pull.rs`, on a node whose copy bandwidth is set to its link.
+    fn scaled_chunk(&self, round_trip: f64) -> f64 {
+        let Tuning { chunk_bytes, chunk_rows, .. } = Tuning::default();
+        let in_flight = (1.5 * round_trip + 0.008) * self.link();
+        let scale = (in_flight / chunk_bytes as f64 / 4.0).floor().clamp(1.0, 12.0);
+        scale * chunk_bytes.min(chunk_rows * ROW_BYTES) as f64
     }
 
     /// How long after a machine stops others begin to copy for its seats.

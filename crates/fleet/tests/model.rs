@@ -11,7 +11,7 @@ fn slow_to_notice(mix: &str) -> Scenario {
         data_gb: 40.0,
         max_segment_mib: 512,
         link_mbit: 1_000_000,
-        chunk_kib: 1 << 20,
+        chunk_kib: Some(1 << 20),
         repair_after: 1200,
         mix: mix.parse().unwrap(),
         borders: Borders::Aligned,

@@ -61,7 +61,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = Tuning::default().site_grace.as_secs())]
     #[arg(value_parser = value_parser!(u64).range(..=YEAR_SECS))]
     site_grace_secs: u64,
-    /// The most that this node fetches for repairs and moves
+    /// The most that this node fetches for repairs and moves, and the most that it sends
     #[arg(long, value_name = "N", default_value_t = Tuning::default().copy_bandwidth / MIB)]
     #[arg(value_parser = value_parser!(u64).range(1..=1_000_000))]
     copy_mib_per_second: u64,

@@ -75,7 +75,7 @@ impl Casting {
             let rule = rules.iter().find(|rule| (rule.picks)(packet));
             rule.inspect(|rule| rule.has_caught.set(true)).map_or(Fate::Deliver, |rule| rule.fate)
         });
-        let mut stage = Stage { ring, rules, values: 0 };
+        let mut stage = Stage { has_bug: self.bug.is_some(), ring, rules, values: 0 };
         // Everyone learns the view before the trouble starts.
         stage.running().into_iter().for_each(|via| stage.get(via, "warm"));
         stage
@@ -100,6 +100,7 @@ pub struct Rule {
 type Rules = Rc<RefCell<Vec<Rc<Rule>>>>;
 
 pub struct Stage {
+    has_bug: bool,
     ring: Scenario,
     rules: Rules,
     values: usize,
@@ -201,8 +202,11 @@ impl Stage {
         self.lift(cut);
     }
 
+    /// A planted bug may skip a step. Otherwise a rule that catches nothing means that the story is out of date.
+    #[track_caller]
     pub fn await_catch(&mut self, rule: &Rule) {
         self.run_until(|_| rule.has_caught.get());
+        assert!(rule.has_caught.get() || self.has_bug, "the story has missed its cue");
     }
 
     /// Ends a rule, and sends on what it has held.

@@ -1,0 +1,103 @@
+//! What repair costs: a restart fetches only what it missed, a newcomer keeps to its bandwidth,
+//! and wrong suspicion is nearly free.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const SECOND: Duration = Duration::from_secs(1);
+const KEYS: u64 = 400;
+const VALUE_BYTES: u64 = 1000;
+const BANDWIDTH: u64 = 20 * VALUE_BYTES;
+const VICTIM: MachineId = MachineId(4);
+
+fn key(number: u64) -> String {
+    format!("k{number:04}")
+}
+
+fn put(number: u64, tag: usize) -> Step {
+    let value = format!("{:1$}", format!("{number} {tag}"), VALUE_BYTES as usize);
+    Step::Put { key: key(number), value, previous: false }
+}
+
+fn write(ring: &mut Scenario, keys: Range<u64>) {
+    let deadline = ring.now() + 10 * SECOND;
+    let request = |attempt| Request::of(keys.clone().map(|number| put(number, attempt)));
+    ring.insist(MachineId(0), deadline, request).expect("the write should succeed in time");
+}
+
+/// Every node holds every key, so nothing moves for balance.
+fn filled_ring() -> Scenario {
+    let tuning = Tuning { copy_bandwidth: BANDWIDTH, chunk_rows: 4, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    write(&mut ring, 0..KEYS);
+    ring.settle();
+    ring
+}
+
+fn copied(ring: &Scenario) -> u64 {
+    ring.events().get(Event::BytesCopied)
+}
+
+#[test]
+fn a_short_restart_copies_only_what_it_missed() {
+    const MISSED: u64 = 10;
+    let mut ring = filled_ring();
+    let before = copied(&ring);
+    ring.crash(VICTIM);
+    write(&mut ring, KEYS..KEYS + MISSED);
+    ring.run_for(2 * SECOND);
+    ring.start(VICTIM);
+    ring.settle();
+    assert_eq!((copied(&ring) - before) / VALUE_BYTES, MISSED);
+}
+
+#[test]
+fn repair_starts_within_seconds_and_keeps_to_the_bandwidth() {
+    let mut ring = filled_ring();
+    let before = copied(&ring);
+    ring.add_machine_at(1);
+    ring.destroy(VICTIM);
+    ring.run_for(10 * SECOND);
+    assert!(copied(&ring) > before, "the repair should have begun");
+
+    for _ in 0..KEYS * VALUE_BYTES / BANDWIDTH / 5 {
+        let earlier = copied(&ring);
+        ring.run_for(5 * SECOND);
+        // A chunk may fall just inside either end.
+        assert!(copied(&ring) - earlier <= 5 * BANDWIDTH + 5 * VALUE_BYTES);
+    }
+    assert!(copied(&ring) - before >= KEYS * VALUE_BYTES, "the repair should have used its bandwidth");
+    ring.settle();
+}
+
+#[test]
+fn an_hour_of_wrong_suspicion_costs_few_operations_and_few_bytes() {
+    const OPERATIONS: usize = 7200;
+    const NODES: usize = 9;
+    let tuning = Tuning { suspect_rate: 0.005, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(NODES, 5), tuning);
+    write(&mut ring, 0..KEYS);
+    ring.settle();
+    let (before, mut missed) = (copied(&ring), 0);
+    for turn in 1..=OPERATIONS {
+        let (number, began) = (turn as u64 * 7 % KEYS, ring.now());
+        // The limits are the benchmark's.
+        let (step, limit) = match turn % 4 {
+            0 => (put(number, 1000 + turn), 350),
+            _ => (Step::Read(Read::of(Span::key(&key(number)))), 90),
+        };
+        let outcome = ring.call(MachineId(turn % NODES), Request::of([step]), Duration::from_millis(limit));
+        missed += usize::from(!matches!(outcome, Outcome::Answered(_)));
+        let rest = began + SECOND / 2 - ring.now();
+        ring.run_for(rest);
+    }
+    let (moved, suspicions) = (copied(&ring) - before, ring.events().get(Event::Suspected));
+    println!("{suspicions} suspicions cost {missed} of {OPERATIONS} operations, and moved {moved} bytes");
+    assert!(suspicions > 0 && missed < OPERATIONS / 1000 && moved < 5 * KEYS * VALUE_BYTES / 100);
+    ring.judge().unwrap();
+}

@@ -86,8 +86,7 @@ These are arguments, except where a model is named.
 - A founder rolled back to before the first view, and cut off with enough new nodes, founds a second ring under the same
   id. Old members that it can hear prevent this.
 - A roll call cannot tell if more than a minority of the disks are old, and then may answer wrongly.
-- If the missing half of a split can only be chosen again by roll call, and a member is gone for good, an operator's
-  recovery does not apply to it.
+- An operator's recovery now reaches the unknown half of a split whose member is gone for good, but no script shows it.
 
 ## The models
 

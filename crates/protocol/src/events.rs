@@ -10,7 +10,7 @@ pub enum Event {
     RequestShed,
     Committed,
     Aborted,
-    /// A transaction was prepared in one view, and committed in a later one.
+    /// A transaction was locked in one view, and its commit confirmed in a later one that seats another node.
     CommitStraddledHandoff,
     /// An undecided transaction was carried to a newcomer.
     IntentInherited,

@@ -14,14 +14,14 @@ use crate::local::Local;
 use crate::message::{Message, Reply, Request};
 use crate::replica::TxnId;
 use crate::runtime::{Call, Context};
-use crate::segment::Epoch;
+use crate::segment::View;
 
 /// A range that has yet to confirm a commit.
 #[derive(Debug)]
 pub(crate) struct Part {
     scope: KeyRange,
-    /// Only the coordinator has the writes, for replicas that did not prepare, and knows the epoch.
-    prepare: Option<(Arc<Prepare>, Epoch)>,
+    /// Only the coordinator has the writes, for replicas that did not prepare, and the view that did.
+    prepare: Option<(Arc<Prepare>, Arc<View>)>,
     call: Option<Call>,
 }
 
@@ -29,16 +29,15 @@ impl Part {
     pub(super) fn of(held: &Held) -> Self {
         Self {
             scope: held.prepare.share.scope.clone(),
-            prepare: Some((held.prepare.clone(), held.view.epoch)),
+            prepare: Some((held.prepare.clone(), held.view.clone())),
             call: None,
         }
     }
 
-    fn has_changed_view(&self) -> bool {
-        self.prepare
-            .as_ref()
-            .zip(self.call.as_ref())
-            .is_some_and(|((_, epoch), call)| *epoch < call.view().epoch)
+    /// Whether a seat has passed to another node since it was locked. A split, a join or a restart is no handoff.
+    fn was_handed_off(&self) -> bool {
+        let (Some((_, locked)), Some(call)) = (&self.prepare, &self.call) else { return false };
+        locked.epoch < call.view().epoch && call.view().peers().any(|peer| locked.arc_of(peer.id).is_none())
     }
 }
 
@@ -148,7 +147,7 @@ fn announce(
             None => call.ask_later(is_missing),
         }
         if call.answers().count() >= call.view().majority() {
-            *straddled |= parts.swap_remove(index).has_changed_view();
+            *straddled |= parts.swap_remove(index).was_handed_off();
         } else {
             index += 1;
         }

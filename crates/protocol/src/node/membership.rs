@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use crate::identity::{Charter, NodeId, RingId};
 use crate::message::{Message, Packet};
-use crate::runtime::{Disk, Stop};
+use crate::runtime::{Disk, Stop, SyncTicket};
 use crate::segment::View;
 use crate::store::{Change, Table};
 use crate::upkeep::first_view;
@@ -30,12 +30,20 @@ pub(super) struct Identity {
     founding: Founding,
     /// Passed on by gossip, to keep a founder with a rolled-back disk from founding again.
     pub is_founded: bool,
+    /// The write that gave it its charter.
+    #[serde(skip)]
+    enrolled: SyncTicket,
 }
 
 impl Identity {
     pub fn load_or_create(disk: &mut Disk, rng: &mut fastrand::Rng, found_with_replicas: Option<u8>) -> Self {
-        let fresh =
-            Self { id: NodeId(rng.u64(..)), charter: None, founding: Founding::NotByUs, is_founded: false };
+        let fresh = Self {
+            id: NodeId(rng.u64(..)),
+            charter: None,
+            founding: Founding::NotByUs,
+            is_founded: false,
+            enrolled: SyncTicket::default(),
+        };
         let mut identity = disk.load(Table::Meta, KEY).unwrap_or(fresh);
         if let (None, Some(replicas)) = (identity.charter, found_with_replicas) {
             (identity.charter, identity.founding) =
@@ -50,8 +58,12 @@ impl Identity {
         !self.is_founded && !matches!(self.founding, Founding::NotByUs)
     }
 
-    fn save(&self, disk: &mut Disk) {
-        disk.write(vec![Change::put(Table::Meta, KEY, self)]);
+    pub fn is_enrolled(&self, disk: &Disk) -> bool {
+        self.charter.is_some() && disk.is_synced(self.enrolled)
+    }
+
+    fn save(&self, disk: &mut Disk) -> SyncTicket {
+        disk.write(vec![Change::put(Table::Meta, KEY, self)])
     }
 }
 
@@ -83,7 +95,7 @@ impl Node {
             (Some(_), None) => only_probes,
             (None, Some(charter)) if packet.to.is_some() && matches!(charter.replicas, 3 | 5 | 7) => {
                 self.identity.charter = Some(charter);
-                self.identity.save(&mut cx.disk);
+                self.identity.enrolled = self.identity.save(&mut cx.disk);
                 cx.disk.sync_by(cx.now);
                 self.unconfirmed_seeds.clear();
                 true

@@ -98,6 +98,7 @@ impl Node {
             terms: Default::default(),
             leaving: false,
             is_founded: identity.is_founded,
+            is_enrolled: false,
             issued: wall,
         };
         Self {
@@ -159,6 +160,10 @@ impl Node {
         }
         cx.disk.note_synced(now, ticket);
         cx.outbox.release(&cx.disk);
+        if !self.ring.card.is_enrolled && self.identity.is_enrolled(&cx.disk) {
+            self.ring.update_card(cx, |card| card.is_enrolled = true);
+            self.next_beat = now;
+        }
     }
 
     /// Begins handing over every segment; ends in [`Output::Stop`].

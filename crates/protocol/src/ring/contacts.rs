@@ -43,6 +43,9 @@ pub(crate) struct Card {
     pub leaving: bool,
     /// Whether it knows that the ring has been founded.
     pub is_founded: bool,
+    /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so
+    /// nobody may count on it.
+    pub is_enrolled: bool,
     pub issued: Timestamp,
 }
 
@@ -71,7 +74,10 @@ pub(crate) struct Contacts {
 impl Contacts {
     pub fn learn(&mut self, cx: &Context, card: Arc<Card>) {
         let known = self.cards.get(&card.peer.id);
-        if card.peer.id != cx.me.peer.id && card.issued > known.map_or(self.cutoff, |known| known.issued) {
+        if card.is_enrolled
+            && card.peer.id != cx.me.peer.id
+            && card.issued > known.map_or(self.cutoff, |known| known.issued)
+        {
             self.cards.insert(card.peer.id, card);
         }
     }

@@ -70,9 +70,17 @@ impl Desk {
 
     /// Whether the member said lately that it votes.
     pub fn is_healthy(&self, cx: &Context, node: NodeId) -> bool {
-        let is_recent = |heard: &&Heard| cx.now - heard.at < cx.tuning.probe_interval * STANDING_LIFETIME;
-        self.heard.get(&node).filter(is_recent).is_some_and(|heard| heard.standing.voting)
-            && !cx.detector.suspects(node)
+        self.is_talking(cx, node) && self.has_voted(node) && !cx.detector.suspects(node)
+    }
+
+    pub fn is_talking(&self, cx: &Context, node: NodeId) -> bool {
+        self.heard
+            .get(&node)
+            .is_some_and(|heard| cx.now - heard.at < cx.tuning.probe_interval * STANDING_LIFETIME)
+    }
+
+    pub fn has_voted(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.standing.voting)
     }
 
     pub fn healthy(&self, cx: &Context) -> Vec<(Sender, &Standing)> {

@@ -104,8 +104,13 @@ pub(super) fn vacancy<'a>(
 /// but sends no standings has a disk that no longer syncs.
 fn absent_since(cx: &Context, view: &View, desk: &Desk, arc: usize) -> Option<Instant> {
     let member = &view.members[arc];
-    let suspected =
-        cx.detector.suspected_since(member.peer.id).filter(|&since| cx.now - since >= cx.tuning.repair_after);
+    // A suspect who still talks may well be alive. Evicting one after another, each change of view
+    // cutting short the last newcomer's merge, could keep a group weak for ever.
+    let is_settled = cx.now - desk.opened >= cx.tuning.repair_after
+        && view.peers().all(|peer| peer == member.peer || desk.has_voted(peer.id));
+    let suspected = cx.detector.suspected_since(member.peer.id).filter(|&since| {
+        cx.now - since >= cx.tuning.repair_after && (is_settled || !desk.is_talking(cx, member.peer.id))
+    });
     let patience = 2 * cx.tuning.repair_after + 6 * cx.tuning.probe_interval;
     let silent = Some(desk.last_heard(member.peer.id)).filter(|&since| cx.now - since >= patience);
     (member.origin == Origin::Lost).then_some(Instant(0)).or(suspected).or(silent)

@@ -185,7 +185,7 @@ impl World {
     }
 
     /// Tells every running node that these disks no longer exist.
-    pub(crate) fn declare_lost(&mut self, lost: Vec<NodeId>) {
+    pub fn declare_lost(&mut self, lost: Vec<NodeId>) {
         self.note(format_args!("an operator declares lost: {lost:?}"));
         for id in self.running() {
             self.feed(id, Input::DeclareLost(lost.clone()));

@@ -3,5 +3,6 @@
 
 mod collection;
 mod commit;
+mod recovery;
 mod stage;
 mod views;

@@ -1,12 +1,15 @@
-//! Data folders that are taken, foreign, damaged or full.
+//! Data folders that are taken, foreign, damaged, full or failing.
 
 use std::fs;
 use std::process::Command;
 
+use bytes::Bytes;
 use nix::sys::signal::Signal;
 use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::receipts::Receipts;
+use crate::support::client::{Client, Transport, put};
 use crate::support::fleet::Fleet;
 use crate::support::torc;
 
@@ -103,4 +106,38 @@ async fn nodes_stop_on_a_full_disk_and_come_back_with_all_that_they_acknowledged
     assert_eq!(Vec::from_iter((0..5).map(|number| id_of(&fleet, number))), ids);
     receipts.assert_honoured(&fleet).await;
     receipts.await_more().await;
+}
+
+#[tokio::test]
+async fn nodes_stop_on_a_failed_sync_and_acknowledge_nothing_that_it_held() {
+    const MAJORITY: std::ops::Range<usize> = 0..3;
+    let folder = TempDir::new().unwrap();
+    let (library, trigger) = (folder.path().join("failing_sync.so"), folder.path().join("trigger"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/failing_sync.c");
+    let flags = ["-shared", "-fPIC", &format!("-DTRIGGER={trigger:?}"), source, "-o"];
+    assert!(Command::new("cc").args(flags).arg(&library).status().unwrap().success());
+
+    let mut fleet = Fleet::found(5).await;
+    for number in MAJORITY {
+        fleet.kill([number]).await;
+        fleet[number].preload = Some(library.clone());
+        fleet.start(number);
+        fleet.await_whole().await;
+    }
+    let receipts = Receipts::collect(&fleet).await;
+
+    fs::write(&trigger, "").unwrap();
+    let unsynced = put(Bytes::from("unsynced"), Bytes::from("value"));
+    assert!(Client::new(fleet[4].client).call(Transport::Grpc, &unsynced).await.is_err());
+    for node in &mut fleet.nodes[MAJORITY] {
+        assert_eq!(node.ended().await.code(), Some(1));
+        for words in ["stopping: cannot", "Input/output error", "mend the disk"] {
+            assert!(node.log().contains(words), "node{} does not say {words:?}", node.number);
+        }
+    }
+
+    fs::remove_file(trigger).unwrap();
+    MAJORITY.for_each(|number| fleet.start(number));
+    fleet.await_whole().await;
+    receipts.assert_honoured(&fleet).await;
 }

@@ -54,6 +54,7 @@ impl Fleet {
             peer: (ip, port).into(),
             client: (ip, port + 1).into(),
             data: self.folder.path().join(format!("node{number}")),
+            preload: None,
             process: None,
         });
         self.start(number);
@@ -130,6 +131,8 @@ pub struct Node {
     pub peer: SocketAddr,
     pub client: SocketAddr,
     pub data: PathBuf,
+    /// A library that its next runs load first.
+    pub preload: Option<PathBuf>,
     process: Option<Child>,
 }
 
@@ -141,6 +144,7 @@ impl Node {
         command.arg("node").arg("--data").arg(&self.data).args(options);
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         command.arg(format!("--host=node{}", self.number)).stdin(Stdio::null()).stderr(log);
+        command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         self.process = Some(command.spawn().unwrap());
     }
 

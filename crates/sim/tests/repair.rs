@@ -1,0 +1,121 @@
+//! How a ring shares out a large repair: many heirs at once, the weakest groups first, and no source
+//! beyond its bandwidth.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use torc_checker::{Request, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Survey};
+
+const SECOND: Duration = Duration::from_secs(1);
+const KEYS: u64 = 800;
+const VALUE_BYTES: u64 = 1000;
+const BANDWIDTH: u64 = 10 * VALUE_BYTES;
+const VICTIM: MachineId = MachineId(4);
+
+/// Each segment takes seconds to copy. All is at one site, so that any node may be an heir.
+fn filled_ring(nodes: usize) -> Scenario {
+    let tuning = Tuning {
+        copy_bandwidth: BANDWIDTH,
+        chunk_rows: 1,
+        sample_bytes: VALUE_BYTES,
+        min_segment_bytes: 6 * BANDWIDTH,
+        max_segment_bytes: 6 * BANDWIDTH,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(nodes, 5) }, tuning);
+    let put = |number, attempt| {
+        let value = format!("{:1$}", format!("{number} {attempt}"), VALUE_BYTES as usize);
+        Step::Put { key: format!("k{number:04}"), value, previous: false }
+    };
+    let deadline = ring.now() + 10 * SECOND;
+    let request = |attempt| Request::of((0..KEYS).map(|number| put(number, attempt)));
+    ring.insist(MachineId(0), deadline, request).expect("the write should succeed in time");
+    // Balance is slow at this bandwidth.
+    ring.run_for(1200 * SECOND);
+    ring.settle();
+    ring
+}
+
+/// Every group loses a member, and eight empty nodes stand by.
+fn ring_with_many_heirs() -> Scenario {
+    let mut ring = filled_ring(5);
+    ring.destroy(VICTIM);
+    (0..8).for_each(|_| _ = ring.add_machine());
+    ring
+}
+
+/// The bytes that are copied in `span`, and who fetches them, while only `sources` can be asked.
+fn watch_copies(ring: &mut Scenario, sources: Vec<MachineId>, span: Duration) -> (u64, usize) {
+    let heirs = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = heirs.clone();
+    ring.intercept(move |envelope| {
+        if envelope.carries("Chunk") && envelope.to > VICTIM {
+            seen.borrow_mut().insert(envelope.to);
+        }
+        if envelope.carries("Pull") && !sources.contains(&envelope.to) { Fate::Drop } else { Fate::Deliver }
+    });
+    let before = ring.events().get(Event::BytesCopied);
+    ring.run_for(span);
+    (ring.events().get(Event::BytesCopied) - before, heirs.take().len())
+}
+
+#[test]
+fn large_segments_are_copied_to_several_heirs_at_once() {
+    let mut ring = ring_with_many_heirs();
+    ring.run_for(8 * SECOND);
+    let sources = ring.running();
+    let (bytes, heirs) = watch_copies(&mut ring, sources, 2 * SECOND);
+    assert!(heirs >= 4, "only {heirs} heirs are copying");
+    assert!(bytes > 2 * 2 * BANDWIDTH, "{bytes} bytes are no more than two heirs could fetch");
+}
+
+#[test]
+fn a_source_keeps_to_its_bandwidth_however_many_copy_from_it() {
+    const SECONDS: u64 = 30;
+    let mut ring = ring_with_many_heirs();
+    let groups = Survey::of(&ring).groups.len() as u64;
+    let source = vec![MachineId(0)];
+    watch_copies(&mut ring, source.clone(), 15 * SECOND);
+    let (bytes, heirs) = watch_copies(&mut ring, source, Duration::from_secs(SECONDS));
+    assert!(heirs >= 4, "only {heirs} heirs are copying");
+    assert!(bytes > SECONDS * BANDWIDTH / 2, "{bytes} bytes do not put the limit to the test");
+    // Each copy gets its first chunk before it is told to rest.
+    assert!(bytes <= SECONDS * BANDWIDTH + groups * VALUE_BYTES, "{bytes} bytes are over the limit");
+}
+
+#[test]
+fn each_heir_repairs_its_weakest_groups_first() {
+    let mut ring = filled_ring(8);
+    let mut groups = Survey::of(&ring).groups;
+    let strength = |group: &Group, dead: [MachineId; 2]| {
+        group.machines().into_iter().filter(|member| !dead.contains(member)).count()
+    };
+    // The two whose loss leaves the most even mix of groups with three and with four members.
+    let pairs = (0..8).flat_map(|a| (0..a).map(move |b| [MachineId(a), MachineId(b)]));
+    let left_with = |members, dead| groups.iter().filter(|group| strength(group, dead) == members).count();
+    let dead = pairs.max_by_key(|&dead| left_with(3, dead).min(left_with(4, dead))).unwrap();
+    dead.into_iter().for_each(|node| ring.destroy(node));
+
+    // For each heir, the strength of the groups that it joins, in that order.
+    let mut joined = BTreeMap::<MachineId, Vec<usize>>::new();
+    let repaired = ring.await_that(300 * SECOND, |world| {
+        let survey = Survey::of(world);
+        for group in groups.iter_mut().filter(|group| strength(group, dead) < 5) {
+            let next = survey.groups.iter().find(|next| next.range.contains(&group.range.start)).unwrap();
+            for heir in next.machines().into_iter().filter(|node| !group.machines().contains(node)) {
+                joined.entry(heir).or_default().push(strength(group, dead));
+            }
+            *group = next.clone();
+        }
+        let weak = groups.iter().find(|group| strength(group, dead) < 5);
+        weak.map_or(Ok(()), |group| Err(format!("not repaired: {group}")))
+    });
+    repaired.unwrap();
+    assert!(joined.values().any(|order| order.contains(&3) && order.contains(&4)), "no heir had a choice");
+    assert!(joined.values().all(|order| order.is_sorted()), "{joined:?}");
+}

@@ -14,6 +14,9 @@ use crate::runtime::Context;
 use crate::segment::{Holding, Joining, Origin, View};
 use crate::time::Instant;
 
+/// In probe intervals: how long a view lasts at least before a member who still talks is evicted.
+const RESPITE: u32 = 40;
+
 /// The nodes that could be given a seat, as far as this one knows.
 pub(super) struct Candidates<'a> {
     /// Every live contact.
@@ -105,8 +108,8 @@ pub(super) fn vacancy<'a>(
 fn absent_since(cx: &Context, view: &View, desk: &Desk, arc: usize) -> Option<Instant> {
     let member = &view.members[arc];
     // A suspect who still talks may well be alive. Evicting one after another, each change of view
-    // cutting short the last newcomer's merge, could keep a group weak for ever.
-    let is_settled = cx.now - desk.opened >= cx.tuning.repair_after
+    // cutting short the last newcomer's merge, could keep a group weak, and wide reads starting over, for ever.
+    let is_settled = cx.now - desk.opened >= cx.tuning.probe_interval * RESPITE
         && view.peers().all(|peer| peer == member.peer || desk.has_voted(peer.id));
     let suspected = cx.detector.suspected_since(member.peer.id).filter(|&since| {
         cx.now - since >= cx.tuning.repair_after && (is_settled || !desk.is_talking(cx, member.peer.id))

@@ -1,4 +1,5 @@
 use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::identity::NodeId;
 use torc_sim::{Envelope, Layout, MachineId, Scenario, Survey};
@@ -50,4 +51,43 @@ fn an_operator_recovers_the_half_of_a_split_that_the_survivors_never_learned() {
     write(&mut ring, other, |attempt| Request::of(["a", "z"].map(|key| put(key, format!("{key}{attempt}")))));
     ring.settle();
     ring.judge().unwrap();
+}
+
+/// Such a node comes back from a crash under another id, so its seat would wait for a disk that never was.
+#[test]
+fn no_view_names_a_node_whose_disk_does_not_hold_its_id() {
+    // A repair asks its heir first, whereas a recovery seats its stand-ins unasked.
+    for deaths in [1, 3] {
+        let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+        let members = ring.settle().group_of("k").machines();
+        let lost = destroy(&mut ring, &members[..deaths]);
+        let newcomer = ring.add_machine();
+        ring.hang_disk(newcomer, 10 * PROMISE);
+        ring.run_for(PROMISE);
+        ring.declare_lost(lost);
+        let deadline = ring.now() + PROMISE;
+        while ring.step(deadline).is_some() {
+            assert!(!Survey::of(&ring).group_of("k").machines().contains(&newcomer));
+        }
+
+        ring.crash(newcomer);
+        ring.start(newcomer);
+        (1..deaths).for_each(|_| _ = ring.add_machine());
+        assert!(ring.settle().group_of("k").machines().contains(&newcomer));
+    }
+}
+
+/// Nobody can stand in when the operator acts, so the seats must be filled once somebody can.
+#[test]
+fn a_group_that_was_recovered_without_stand_ins_takes_in_later_nodes() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    let lost = destroy(&mut ring, &members[..3]);
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost.clone());
+    ring.run_for(PROMISE);
+    (0..3).for_each(|_| _ = ring.add_machine());
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost);
+    ring.settle();
 }

@@ -129,8 +129,9 @@ impl Reading {
                     }
                     match (busy, superseded, pending) {
                         (true, ..) => Stage::Fencing(None),
-                        (_, true, _) => Stage::Planning,
                         (.., true) => return Poll::Pending,
+                        // Only now, so that one round finds every view that has moved on.
+                        (_, true, _) => Stage::Planning,
                         _ => {
                             let calls = std::mem::take(calls);
                             self.consider(cx, calls)?

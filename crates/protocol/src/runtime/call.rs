@@ -56,6 +56,7 @@ pub(crate) struct Call {
     /// Whether reply times still say something about the network.
     timed: bool,
     doubts_view: bool,
+    is_superseded: bool,
 }
 
 impl Call {
@@ -124,6 +125,7 @@ impl Call {
             repeat_after: FIRST_REPEAT,
             timed: false,
             doubts_view: false,
+            is_superseded: false,
         }
     }
 
@@ -192,6 +194,11 @@ impl Call {
 
     /// Takes in a reply if one has come, and nudges the silent if it is time.
     pub fn poll(&mut self, cx: &mut Context) -> Result<(), Superseded> {
+        self.is_superseded = self.is_superseded || self.listen(cx).is_err();
+        if self.is_superseded { Err(Superseded) } else { Ok(()) }
+    }
+
+    fn listen(&mut self, cx: &mut Context) -> Result<(), Superseded> {
         if let Some((from, reply)) = cx.take_reply(self.id) {
             self.absorb(cx, from, reply)?;
         }

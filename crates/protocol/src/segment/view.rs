@@ -65,20 +65,36 @@ pub(crate) enum Origin {
         evicted: bool,
         /// Whether the seat may have voted since the first of them held it.
         has_gap: bool,
+        /// Whether an operator has given up on the seat's past, should none of them have it.
+        is_excused: bool,
     },
     /// It has caught up at least once.
     Established,
     /// Its seat's past was empty, or an operator has given it up.
     Excused,
     /// An operator has given up on this very node, and nobody was there to take its seat.
-    Lost,
+    Lost { predecessors: Vec<(Peer, Tenure)> },
+}
+
+impl Origin {
+    /// Giving a member up does not give up those whom it took over from: it may never have caught up.
+    pub fn excused(predecessors: Vec<(Peer, Tenure)>) -> Self {
+        match predecessors.is_empty() {
+            true => Origin::Excused,
+            false => Origin::Relieves { predecessors, evicted: true, has_gap: true, is_excused: true },
+        }
+    }
 }
 
 impl Member {
+    pub fn is_lost(&self) -> bool {
+        matches!(self.origin, Origin::Lost { .. })
+    }
+
     /// The latest first.
     pub fn predecessors(&self) -> &[(Peer, Tenure)] {
         match &self.origin {
-            Origin::Relieves { predecessors, .. } => predecessors,
+            Origin::Relieves { predecessors, .. } | Origin::Lost { predecessors } => predecessors,
             _ => &[],
         }
     }

@@ -175,7 +175,7 @@ impl Change {
     fn roll_call_is_complete(&self) -> bool {
         self.call.view().members.iter().all(|member| {
             let has_answered = self.call.answers().any(|answered| answered.from.peer.id == member.peer.id);
-            has_answered || member.origin == Origin::Lost || self.is_given_up(member.peer.id)
+            has_answered || member.is_lost() || self.is_given_up(member.peer.id)
         })
     }
 
@@ -215,12 +215,13 @@ impl Change {
                     return None;
                 }
                 let origin = match incumbent.origin {
-                    Origin::Lost => Origin::Excused,
+                    Origin::Lost { .. } => Origin::excused(incumbent.predecessors().to_vec()),
                     _ => Origin::Relieves {
                         predecessors: [&[(incumbent.peer, incumbent.tenure)], incumbent.predecessors()]
                             .concat(),
                         evicted,
                         has_gap: false,
+                        is_excused: matches!(incumbent.origin, Origin::Relieves { is_excused: true, .. }),
                     },
                 };
                 cx.count(if evicted { Event::SeatRepaired } else { Event::SeatMoved });
@@ -258,7 +259,9 @@ impl Change {
                     origin if promise.complete => *origin = Origin::Established,
                     Origin::Relieves { has_gap, .. } => *has_gap = true,
                     Origin::Established => {}
-                    origin @ (Origin::Founder | Origin::Excused | Origin::Lost) => *origin = Origin::Excused,
+                    Origin::Founder | Origin::Excused | Origin::Lost { .. } => {
+                        member.origin = Origin::excused(member.predecessors().to_vec())
+                    }
                 }
             }
         }
@@ -268,24 +271,20 @@ impl Change {
     fn give_up(&self, next: &mut View, stand_ins: &[(usize, Member)]) {
         for (arc, member) in next.members.iter_mut().enumerate() {
             let promise = self.promises().find(|(from, _)| from.peer.id == member.peer.id);
+            let mut predecessors = member.predecessors().to_vec();
+            predecessors.retain(|(peer, _)| !self.is_given_up(peer.id));
             match (promise, stand_ins.iter().find(|(seat, _)| *seat == arc)) {
                 (None, Some((_, stand_in))) => {
-                    *member = Member { origin: Origin::Excused, ..stand_in.clone() }
+                    *member = Member { origin: Origin::excused(predecessors), ..stand_in.clone() }
                 }
-                (None, None) if self.is_given_up(member.peer.id) => {
-                    (member.origin, member.incarnation) = (Origin::Lost, Incarnation::default())
+                (None, None) if member.is_lost() || self.is_given_up(member.peer.id) => {
+                    (member.origin, member.incarnation) =
+                        (Origin::Lost { predecessors }, Incarnation::default())
                 }
                 // A majority of voters has answered, and this member is merely slower.
                 (None, None) => {}
-                (Some((_, promise)), _) => {
-                    if let Origin::Relieves { predecessors, has_gap, .. } = &mut member.origin {
-                        *has_gap |=
-                            predecessors.extract_if(.., |(peer, _)| self.is_given_up(peer.id)).count() > 0;
-                    }
-                    if member.predecessors().is_empty() {
-                        member.origin = if promise.complete { Origin::Established } else { Origin::Excused };
-                    }
-                }
+                (Some((_, promise)), _) if promise.complete => member.origin = Origin::Established,
+                (Some(_), _) => member.origin = Origin::excused(predecessors),
             }
         }
     }

@@ -241,15 +241,13 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, b
 
     // Whether the seat's past is on a disk that has answered, or was given up; nothing if unknown.
     let is_accounted_for = |member: &Member| {
-        if member.origin == Origin::Lost {
-            return Some(true);
-        }
-        for &(holder, tenure) in [(member.peer, member.tenure)].iter().chain(member.predecessors()) {
+        let itself = (!member.is_lost()).then_some((member.peer, member.tenure));
+        for &(holder, tenure) in itself.iter().chain(member.predecessors()) {
             if survey_of(holder.id)?.1.tenure == Some(tenure) {
                 return Some(true);
             }
         }
-        Some(matches!(member.origin, Origin::Founder | Origin::Excused))
+        Some(!matches!(member.origin, Origin::Established | Origin::Relieves { is_excused: false, .. }))
     };
     let accounted: Vec<bool> = view.members.iter().map(is_accounted_for).collect::<Option<_>>()?;
     (accounted.into_iter().filter(|&is_there| is_there).count() >= view.majority()).then_some((surveys, true))

@@ -292,14 +292,13 @@ fn next_chore(
     let seat = view.member(cx.me.peer.id)?;
     let healthy = desk.healthy(cx);
     let is_stranded = |node: &NodeId| {
-        let is_member = view.member(*node).is_some_and(|member| member.origin != Origin::Lost);
+        let is_member = view.member(*node).is_some_and(|member| !member.is_lost());
         is_member || view.relievers_of(*node).any(|arc| !desk.is_complete(view.members[arc].peer.id))
     };
     let has_had_time = cx.now - desk.opened > 3 * cx.tuning.probe_interval;
     let is_short = has_had_time && healthy.len() < view.majority();
     // With a majority given up and nobody to take their seats at the time, the recovery is not over.
-    let is_unfinished =
-        view.members.iter().filter(|member| member.origin == Origin::Lost).count() > view.slack();
+    let is_unfinished = view.members.iter().filter(|member| member.is_lost()).count() > view.slack();
     let stand_ins = if is_short { stand_ins(cx, ring, holding, lost) } else { Vec::new() };
     let wish = if is_short && (lost.iter().any(is_stranded) || is_unfinished && !stand_ins.is_empty()) {
         Wish::Recover { lost: lost.clone(), stand_ins }
@@ -325,7 +324,7 @@ fn stand_ins(
 ) -> Vec<(usize, Member)> {
     let mut view = (*holding.view).clone();
     let mut chosen = Vec::new();
-    let is_given_up = |member: &Member| member.origin == Origin::Lost || lost.contains(&member.peer.id);
+    let is_given_up = |member: &Member| member.is_lost() || lost.contains(&member.peer.id);
     for arc in (0..view.members.len()).filter(|&arc| is_given_up(&holding.view.members[arc])) {
         let is_free = |node| !lost.contains(&node) && view.arc_of(node).is_none();
         let free = ring.contacts.live(cx).into_iter().filter(|card| !card.leaving && is_free(card.peer.id));

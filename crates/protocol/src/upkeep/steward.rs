@@ -11,7 +11,7 @@ use super::placement::Shortfall;
 use crate::identity::{NodeId, Peer};
 use crate::ring::Card;
 use crate::runtime::Context;
-use crate::segment::{Holding, Joining, Origin, View};
+use crate::segment::{Holding, Joining, View};
 use crate::time::Instant;
 
 /// In probe intervals: how long a view lasts at least before a member who still talks is evicted.
@@ -116,5 +116,5 @@ fn absent_since(cx: &Context, view: &View, desk: &Desk, arc: usize) -> Option<In
     });
     let patience = 2 * cx.tuning.repair_after + 6 * cx.tuning.probe_interval;
     let silent = Some(desk.last_heard(member.peer.id)).filter(|&since| cx.now - since >= patience);
-    (member.origin == Origin::Lost).then_some(Instant(0)).or(suspected).or(silent)
+    member.is_lost().then_some(Instant(0)).or(suspected).or(silent)
 }

@@ -91,3 +91,35 @@ fn a_group_that_was_recovered_without_stand_ins_takes_in_later_nodes() {
     ring.declare_lost(lost);
     ring.settle();
 }
+
+/// Only the heir's predecessor has the write, and the heir is lost before it has caught up.
+#[test]
+fn giving_up_an_heir_does_not_give_up_its_predecessor() {
+    for spares in [0, 2] {
+        let mut ring = Scenario::calm(1, Layout::even(4, 3), Tuning::default());
+        let [leaver, laggard, doomed] = ring.settle().group_of("k").machines()[..] else {
+            unreachable!("three replicas")
+        };
+        let heir = ring.running().into_iter().find(|node| ![leaver, laggard, doomed].contains(node));
+        lose(&mut ring, move |envelope| {
+            let is_the_write =
+                envelope.to == laggard && carries_any(envelope, &["Prepare", "Decide", "Chunk"]);
+            is_the_write || envelope.carries("Survey")
+        });
+        write(&mut ring, leaver, |attempt| Request::of([put("k", attempt.to_string())]));
+        ring.run_for(SECOND);
+        ring.leave(leaver);
+        run_until(&mut ring, Event::SeatMoved);
+        ring.run_for(SECOND);
+        assert!(!Survey::of(&ring).group_of("k").machines().contains(&leaver));
+
+        let lost = destroy(&mut ring, &[heir.expect("a fourth node"), doomed]);
+        heal(&mut ring);
+        (0..spares).for_each(|_| _ = ring.add_machine());
+        ring.run_for(3 * SECOND);
+        ring.declare_lost(lost);
+        ring.run_for(3 * SECOND);
+        (spares..2).for_each(|_| _ = ring.add_machine());
+        assert_eq!(read(&mut ring, laggard, Span::key("k")).len(), 1, "with {spares} spares");
+    }
+}

@@ -85,7 +85,7 @@ impl Survey {
     }
 
     /// The destroyed disks that the restart rule makes a group wait for. It needs none while a majority
-    /// has kept its vote. Otherwise it needs every member's, and its predecessor's if one is incomplete.
+    /// has kept its vote. Otherwise it needs every member's, and its predecessor's if one is incomplete or gone.
     pub(crate) fn awaited_in_vain(&self, group: &Group, world: &World) -> Vec<NodeId> {
         let seats_of = |member: &Peer| {
             let seats = self.reports.get(&member.id).into_iter().flat_map(|report| &report.seats);
@@ -97,8 +97,8 @@ impl Survey {
         }
         let is_destroyed = |node: &NodeId| world.destroyed().contains_key(node);
         let members = group.members.iter().map(|member| member.id);
-        let has_newcomer = members.clone().any(|node| !is_destroyed(&node) && !self.is_complete(group, node));
-        let predecessors = group.relieved.iter().map(|peer| peer.id).filter(|_| has_newcomer);
+        let has_doubtful = members.clone().any(|node| is_destroyed(&node) || !self.is_complete(group, node));
+        let predecessors = group.relieved.iter().map(|peer| peer.id).filter(|_| has_doubtful);
         members.chain(predecessors).filter(is_destroyed).collect()
     }
 

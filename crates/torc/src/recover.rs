@@ -157,4 +157,14 @@ mod tests {
         assert_eq!(missing(false), [replaced]);
         assert_eq!(missing(true), []);
     }
+
+    #[test]
+    fn misses_the_predecessor_of_an_unreachable_member_too() {
+        let (heir, replaced) = (node(3, []).peer, node(9, []).peer);
+        let restarted = |number| {
+            let relieved = vec![replaced];
+            node(number, [SeatReport { voting: false, relieved, ..seat("", "", 1, [1, 2, 3]) }])
+        };
+        assert_eq!(Vec::from_iter(survey([1, 2].map(restarted)).segments[0].missing()), [heir, replaced]);
+    }
 }

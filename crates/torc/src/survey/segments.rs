@@ -12,7 +12,7 @@ pub struct Segment {
     pub epoch: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
-    /// Former members that do not answer, and that a member who has yet to catch up may be waiting for.
+    /// Former members that do not answer, and whose successor is not known to have caught up.
     pub missing_predecessors: Vec<Peer>,
 }
 
@@ -101,9 +101,11 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         }
     };
     let members: Vec<_> = view.members.iter().map(member).collect();
-    let has_newcomer = members.iter().any(|member| member.standing == Standing::Incomplete);
+    // Nobody can say of an unreachable member whether it ever caught up.
+    let has_doubtful =
+        members.iter().any(|member| matches!(member.standing, Standing::Incomplete | Standing::Unreachable));
     let missing_predecessors =
-        view.relieved.iter().copied().filter(|peer| has_newcomer && !nodes.contains_key(&peer.id)).collect();
+        view.relieved.iter().copied().filter(|peer| has_doubtful && !nodes.contains_key(&peer.id)).collect();
     Segment { range, epoch: view.epoch, bytes: view.bytes, members, missing_predecessors }
 }
 

@@ -18,6 +18,21 @@ them anew. So whatever a seed has shown is kept as a script or a check, and the 
 Random seeds had missed everything in `holes-found-by-attack.md`, three lost writes among it. Passing seeds are weak
 evidence about a schedule that needs four or five coincidences.
 
+## What took 100,000 seeds
+
+Each of these is rare enough to slip through a few thousand.
+
+| commit | failed | why |
+|---|--:|---|
+| `2765282` | 11 | A node was given a seat before its id was on disk, crashed, and came back as somebody else. And where half of all probes lie, live members were evicted one after another, each change cutting short the last newcomer's merge. |
+| `33a3bdb` | 2 | A recovery that found no stand-ins was never finished. A read of many segments started over whenever one changed its view, and so never ended; on 1,000 nodes that was also a flood. |
+| `36cb39b` | 1 | **A lost write.** An operator gave up a member that had not caught up, and the recovery forgot its predecessor too, whose disk had the write. Now it waits for that disk. The script is `giving_up_an_heir_does_not_give_up_its_predecessor`. |
+| `6a2863e` | 10 | If that predecessor was gone as well, the range waited for ever: neither `torc recover` nor the simulated operator named it. |
+
+The lost write was there all along, and two full runs had not shown it. It showed when unrelated changes dealt the seeds anew.
+So a clean run of 100,000 bounds how common a bug is, and no more. Three of these six are in the operator's recovery, which
+the models leave out; it deserves one of its own.
+
 ## Planted bugs
 
 Each has a story in `crates/sim/tests/shortcuts`, which the checker must find wrong with the bug and right without.

@@ -23,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Args {
     #[command(flatten)]
     entrance: Entrance,
-    /// Confirm, without being asked, that the unreachable members will never return
+    /// Confirm, without being asked, that the unreachable members and former members will never return
     #[arg(long)]
     yes: bool,
     /// How long to wait for the segments to serve again

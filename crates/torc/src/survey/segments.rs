@@ -12,7 +12,7 @@ pub struct Segment {
     pub epoch: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
-    /// Former members that do not answer, and whose successor is not known to have caught up.
+    /// Former members that do not answer, while any member is not known to have caught up.
     pub missing_predecessors: Vec<Peer>,
 }
 

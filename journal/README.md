@@ -1,0 +1,26 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+**Being right**
+
+| | |
+|---|---|
+| [Views, restarts and the ring](views-and-restarts.md) | One way to change a group, for joins, repairs and restarts alike |
+| [Letting go](letting-go.md) | When tombstones and commit records may be forgotten |
+| [The layout of repair](repair-layout.md) | Who copies what when a machine dies, from a model of the fleet |
+| [Holes found by attack](holes-found-by-attack.md) | What hostile readings of the protocol found |
+| [What the simulator found](simulator.md) | Its bugs, the planted ones, and where random seeds are blind |
+| [Cutting the power](power-loss.md) | Real syncs on separate machines |
+
+**Being fast**
+
+| | |
+|---|---|
+| [The baseline](baseline.md) | The first version, `6ed7632`, beside etcd |
+| [The hot listing](hot-listing.md) | From direct votes and fences to relayed votes and stamps |
+| [Overload and pacing](overload-and-pacing.md) | Refusing early, and working in batches |
+| [Balancing](balancing.md) | Spreading bytes and work without hashing |
+| [Libraries](libraries.md) | Where the first choice was left |
+
+[Acceptance runs](acceptance.md) says what the present version has been seen to do.

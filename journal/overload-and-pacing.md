@@ -1,0 +1,40 @@
+# Overload and pacing
+
+## Refusing early
+
+**The problem.** In the [baseline](baseline.md), overload fed itself. Late replies brought hedges, retries and recoveries
+of commits whose coordinators were alive. Those doubled the packets for the same number of answers, and the ring did not
+come back.
+
+**What did not suffice** was a bound on each node's open requests. The node that is short of time is a replica of a busy
+range, and the requests come in at all the others.
+
+**What was chosen.** A node measures how long its turns take. Under lasting strain it names, in every packet, a share of
+work that it wants to be spared, and its peers refuse that share of *new* requests, before they have any effect. Readers
+prefer the replica that asks for less. Work that has begun is finished, since it may hold locks. One long turn is sat out,
+so a pause does not count as overload.
+
+At 25,000 operations a second on too few cores, 3.7% were on time before and 69.8% after: one run each, on a busy machine.
+On a quiet one, 34,000 a second is just past capacity, and 93.9% are on time. Three times capacity has not been run.
+
+## Working in batches
+
+**The problem.** With many nodes on a machine, each is woken for one packet, answers it and sleeps again. Wake-ups and
+system calls then cost more than the protocol does.
+
+**What was chosen.** A node that is busy sleeps a moment before it looks at its sockets again, so that packets, replies and
+syncs gather. An idle node does not wait.
+
+| longest period | CPU an operation, µs | median read, ms |
+|--:|--:|--:|
+| none | 907 | 1.7 |
+| **2 ms** | 831 | 5.2 |
+| 4 ms | 742 | 7.5 |
+
+These are single runs at 8,500 a second on a noisy machine, so only the trend counts. A read has 90 ms and spends 20 or more
+between sites, so a few were given for CPU. **It is a real cost on one machine:** timed alternately, the median read is 5.6
+to 6.4 ms, against the baseline's 2.6 to 3.1.
+
+An operation gets cheaper as batches fill: about 1,000 µs at 8,500 a second, 676 at 17,000 and 548 at 25,000. A ring of five
+needs about 260 µs. So much of the cost on 25 nodes still goes with the number of packets and turns, not with the work in them.
+That is where to look next.

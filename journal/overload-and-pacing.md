@@ -14,6 +14,9 @@ work that it wants to be spared, and its peers refuse that share of *new* reques
 prefer the replica that asks for less. Work that has begun is finished, since it may hold locks. One long turn is sat out,
 so a pause does not count as overload.
 
+At first that refused a lone client too: a few values of 4 MiB on a busy machine make long turns, and its next request got
+"too many requests". Now a request that finds no other open at its node waits and draws again, until its deadline.
+
 At 25,000 operations a second on too few cores, 3.7% were on time before and 69.8% after: one run each, on a busy machine.
 On a quiet one, 34,000 a second is just past capacity, and 93.9% are on time. Three times capacity has not been run.
 

@@ -31,13 +31,18 @@ use crate::time::{Instant, Timestamp};
 /// A timestamp further ahead than this cannot have been handed out.
 const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
+const WAIT_AT_THE_DOOR: Duration = Duration::from_millis(100);
 
 /// What a transaction will answer, and what its keys inherit, if it commits.
 type Effects = (Outcome, Vec<Lineage>);
 
 #[derive(Debug)]
 enum Stage {
-    Arriving,
+    /// Under overload, a node's only request waits where others are refused: its client is no flood.
+    Arriving {
+        is_alone: bool,
+    },
+    Waiting(Instant),
     Evaluating,
     Reading(Reading),
     /// The effects of a blind attempt are not known yet.
@@ -69,7 +74,7 @@ pub(crate) struct Operation {
 }
 
 impl Operation {
-    pub fn new(request: RequestId, transaction: Transaction, deadline: Instant) -> Self {
+    pub fn new(request: RequestId, transaction: Transaction, deadline: Instant, is_alone: bool) -> Self {
         let (blind_share, (needs, facts)) = (transaction.blind_share(), Default::default());
         Self {
             request,
@@ -80,7 +85,7 @@ impl Operation {
             facts,
             basis: None,
             conflicts: 0,
-            stage: Stage::Arriving,
+            stage: Stage::Arriving { is_alone },
         }
     }
 
@@ -95,10 +100,10 @@ impl Operation {
         }
         loop {
             self.stage = match &mut self.stage {
-                Stage::Arriving if cx.sheds(self.transaction.ranges()) => {
-                    return Poll::Ready(Err(Refusal::Overloaded));
-                }
-                Stage::Arriving => Stage::Evaluating,
+                Stage::Arriving { .. } if !cx.sheds(self.transaction.ranges()) => Stage::Evaluating,
+                Stage::Arriving { is_alone: true } => Stage::Waiting(cx.now + WAIT_AT_THE_DOOR),
+                Stage::Arriving { is_alone: false } => return Poll::Ready(Err(Refusal::Overloaded)),
+                Stage::Waiting(until) if cx.reached(*until) => Stage::Arriving { is_alone: true },
                 Stage::Evaluating => match ready!(self.evaluate(cx))? {
                     Ok(stage) => stage,
                     Err(answer) => return Poll::Ready(Ok(answer)),
@@ -147,13 +152,14 @@ impl Operation {
                     }
                 }
                 Stage::Resting(until) if cx.reached(*until) => Stage::Evaluating,
-                Stage::Resting(_) => return Poll::Pending,
+                Stage::Waiting(_) | Stage::Resting(_) => return Poll::Pending,
             };
         }
     }
 
     fn give_up(&self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Refusal {
         match &self.stage {
+            Stage::Waiting(_) => return Refusal::Overloaded,
             Stage::Locking(locking, _) => locking.abort(cx),
             Stage::Committing(commit, _) if let Some(finisher) = commit.abandon(cx) => {
                 finishers.push(finisher);

@@ -146,8 +146,9 @@ impl Node {
         } else if self.farewell_beats > 0 {
             self.answer(request, Err(Refusal::Unavailable));
         } else {
+            let operation = Operation::new(request, transaction, now + timeout, self.requests == 0);
             self.requests += 1;
-            self.tasks.spawn(Task::Operation(Box::new(Operation::new(request, transaction, now + timeout))));
+            self.tasks.spawn(Task::Operation(Box::new(operation)));
             self.run_until_idle();
         }
     }

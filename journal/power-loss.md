@@ -1,6 +1,6 @@
 # Cutting the power on separate machines
 
-Three runs on nine virtual machines lost no acknowledged write and gave no wrong answer, and the ring came back by
+Four runs on nine virtual machines lost no acknowledged write and gave no wrong answer, and the ring came back by
 itself every time. One way to lose everything was found by construction, and is fixed. Some faults cost more time
 than they should.
 
@@ -11,7 +11,7 @@ than they should.
 | An acknowledged commit is saved; transactions are strictly serializable; a range read is whole and of one instant | the drill's checker, and the benchmark's checks and audit | kept |
 | A fault may delay or refuse an operation, and never makes it wrong; a node catches up before it answers | the same, with clients at every node | kept |
 | A crashed coordinator's transactions resolve within 10 s | only indirectly: after a node lost power, commits on the contended keys never paused for a second | not tested key by key |
-| The whole ring restarts with no operator | `/health`, `torc status` | kept, 14 times |
+| The whole ring restarts with no operator | `/health`, `torc status` | kept, 17 times |
 | Losing a site stops nothing | the drill's list of silences | kept, but see the second site below |
 | A short restart copies only what it missed | `bytes_copied` | kept in run 1; hidden by balancing in run 3 |
 | A torn end of the log is not taken for damage | constructed tears | **broken**, now fixed |
@@ -45,6 +45,10 @@ the drill's commits resumed 3 s after the last node. These stores held at most 1
 In run 1, a node with 60 MiB that was away for 2 s copied 1.3 MiB. In run 3 the balancer gave the same kind of node
 new segments within seconds, so its counter says nothing. A node that was away for 12 s had been replaced, and came back
 to nothing.
+
+A fourth run, on `6a2863e` with `--suspect-rate 0.005`, cut one node twice, a site twice and all nodes three times in 200 s.
+The drill judged 42,795 calls with 12,361 acknowledged commits, and the benchmark 400,669 operations and 165,467 keys; neither
+found anything. With the power off for 2 s, commits paused for 3.6 to 4.2 s.
 
 ## What failed
 

@@ -59,8 +59,9 @@ chased it and copied 5 GB. Since then a node that turns requests away takes no g
 | recruits at once: peak as an import ends; copied | **four**: 1.7 to 2.1; 1.8 to 1.9 | one: 3.2 to 3.7; 1.6 to 1.9 |
 | a full copy, when another arc changes the view: copied | **goes on**: 1.6 to 2.1 | starts again: 2.2 to 2.4 |
 | what bytes weigh under `site` traffic: peak bytes; peak work | **1/8**: 2.6 to 3.3; 1.3 to 1.6 | 1/4: 2.6 to 2.8; 1.3 to 1.6 |
+| a node that has been still for 30 s: copied when one node joins, in mean loads, over 40 seeds | **is heavy only from 1.3 slacks**: @A@ | keeps its slack: 1.9 on average, 21 at worst |
 
-The last is a draw at the light load that can be simulated. An eighth stays because it bounds the uneven work more
+What bytes weigh is a draw at the light load that can be simulated. An eighth stays because it bounds the uneven work more
 tightly on paper. Giving any segment to any light node would copy least of all, but gives up the stretch that lookups
 rely on, and was not tried.
 

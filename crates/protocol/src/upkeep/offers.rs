@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Upkeep;
-use super::balance::{Deal, Outlook, Step};
+use super::balance::{Deal, Step};
 use super::change::{Change, Wish};
 use super::desk::{Chore, Desk, Offer};
 use super::handoff::{Handoff, Invitation, Reason};
@@ -35,8 +35,7 @@ impl Upkeep {
             .collect();
         let candidates = Candidates { live, willing };
         let me = ring.card.clone();
-        let outlook =
-            Outlook::new(cx, &me, &candidates, self.balancer.kept(cx, &local.holdings, &candidates));
+        let outlook = self.balancer.outlook(cx, &me, &local.holdings, &candidates);
         let leaving: Vec<NodeId> = contacts
             .iter()
             .chain([&ring.card])

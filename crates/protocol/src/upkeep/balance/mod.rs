@@ -39,6 +39,8 @@ const REST: u32 = 4;
 const RETURN_PATIENCE: u32 = 20;
 /// In probe intervals: how long after turning requests away a node takes no gifts.
 const CONVALESCENCE: u32 = 10;
+/// In probe intervals: how long after its last move a node becomes harder to stir.
+const SETTLED_AFTER: u32 = 60;
 
 /// Why a node gives a seat away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub(super) struct Balancer {
     /// When this node last had no seat that it could not return.
     unstuck: Instant,
     strained_until: Instant,
+    last_moved: Instant,
 }
 
 impl Balancer {
@@ -107,8 +110,24 @@ impl Balancer {
         self.awaited().find(|deal| deal.kind == Move::Recruit).map(|deal| &deal.place)
     }
 
+    pub fn outlook<'a>(
+        &mut self,
+        cx: &Context,
+        me: &'a Card,
+        holdings: &'a Holdings,
+        candidates: &'a Candidates<'a>,
+    ) -> Outlook<'a> {
+        let mut outlook = Outlook::new(cx, me, candidates, self.kept(cx, holdings, candidates));
+        if !self.gifts.is_empty() || !self.intakes.is_empty() {
+            self.last_moved = cx.now;
+        } else if cx.now - self.last_moved > cx.tuning.probe_interval * SETTLED_AFTER {
+            outlook.scale = outlook.scale.settled();
+        }
+        outlook
+    }
+
     /// The seats that it has not promised to anyone. Takes note of what has come and gone.
-    pub fn kept<'a>(&mut self, cx: &Context, holdings: &'a Holdings, candidates: &Candidates) -> Stretch<'a> {
+    fn kept<'a>(&mut self, cx: &Context, holdings: &'a Holdings, candidates: &Candidates) -> Stretch<'a> {
         if cx.pressure.shed() > Shed(0) {
             self.strained_until = cx.now + cx.tuning.probe_interval * CONVALESCENCE;
         }

@@ -14,6 +14,8 @@ const WORK_SLACK: f64 = 0.08;
 const BYTES_SLACK: f64 = 0.3;
 /// Measured work wavers by about one and a half times its square root.
 const NOISE_SLACK: f64 = 5.0;
+/// Balancing ends with nodes just inside the slack, where every newcomer would tip them over again.
+const SETTLED_LEEWAY: f64 = 1.3;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Scale {
@@ -25,6 +27,8 @@ pub(super) struct Scale {
     pub share: f64,
     /// Smaller differences are not worth a copy.
     pub slack: f64,
+    /// A node is heavy from this many slacks above the mean.
+    leeway: f64,
 }
 
 impl Scale {
@@ -54,7 +58,12 @@ impl Scale {
             mean: work + bytes * per_byte,
             share: work + bytes_weight,
             slack: work * WORK_SLACK + work.sqrt() * NOISE_SLACK + bytes_weight * BYTES_SLACK,
+            leeway: 1.0,
         }
+    }
+
+    pub fn settled(self) -> Self {
+        Self { leeway: SETTLED_LEEWAY, ..self }
     }
 
     pub fn bytes_only(self) -> Self {
@@ -78,7 +87,7 @@ impl Scale {
     }
 
     pub fn is_heavy(&self, weight: f64) -> bool {
-        weight > self.mean + self.slack
+        weight > self.mean + self.slack * self.leeway
     }
 
     /// Whether one spot gives the node all the work that it should have.

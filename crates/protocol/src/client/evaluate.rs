@@ -32,6 +32,10 @@ impl Need {
         Self { at: None, range, direction: Direction::Ascending, limit: usize::MAX, detail }
     }
 
+    pub fn first_key_now(&self) -> Need {
+        Self::all(KeyRange::single(&self.range.start), Detail::Keys)
+    }
+
     /// The need that would meet this one as well.
     pub fn with_values(&self) -> Option<Need> {
         (self.detail != Detail::Values).then(|| Need { detail: Detail::Values, ..self.clone() })

@@ -30,6 +30,8 @@ use crate::time::{Instant, Timestamp};
 
 /// A timestamp further ahead than this cannot have been handed out.
 const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
+/// From this far ahead on, it may be this node's clock that is wrong.
+const DOUBTFULLY_AHEAD: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 const WAIT_AT_THE_DOOR: Duration = Duration::from_millis(100);
 
@@ -44,6 +46,8 @@ enum Stage {
     },
     Waiting(Instant),
     Evaluating,
+    /// A read whose only use is to hear a majority's clocks, which a node that has just started has not.
+    AskingTheTime(Reading),
     Reading(Reading),
     /// The effects of a blind attempt are not known yet.
     Locking(Locking, Option<Effects>),
@@ -70,6 +74,7 @@ pub(crate) struct Operation {
     facts: Facts,
     basis: Option<Basis>,
     conflicts: u32,
+    has_asked_the_time: bool,
     stage: Stage,
 }
 
@@ -85,6 +90,7 @@ impl Operation {
             facts,
             basis: None,
             conflicts: 0,
+            has_asked_the_time: false,
             stage: Stage::Arriving { is_alone },
         }
     }
@@ -108,6 +114,10 @@ impl Operation {
                     Ok(stage) => stage,
                     Err(answer) => return Poll::Ready(Ok(answer)),
                 },
+                Stage::AskingTheTime(reading) => {
+                    self.has_asked_the_time = ready!(reading.advance(cx)).is_ok();
+                    Stage::Evaluating
+                }
                 Stage::Reading(reading) => {
                     match (ready!(reading.advance(cx)), reading.consistency) {
                         (Ok((facts, _)), Consistency::At(_)) => self.facts.extend(facts),
@@ -177,12 +187,12 @@ impl Operation {
             return go_on(Stage::Locking(ready!(Locking::begin(cx, share, true)), None));
         }
         let Evaluation { result, missing, used, writes, lineages } = evaluate(&self.transaction, &self.facts);
-        if let Some(past) = missing.iter().find_map(|need| need.at) {
-            return go_on(ready!(read_past(
-                cx,
-                past,
-                missing.into_iter().filter(|need| need.at == Some(past))
-            ))?);
+        if let Some((past, need)) = missing.iter().find_map(|need| Some((need.at?, need))) {
+            if !self.has_asked_the_time && past > cx.timestamp() + DOUBTFULLY_AHEAD {
+                let first_key = [need.first_key_now()].into_iter();
+                return go_on(Stage::AskingTheTime(Reading::new(cx, Consistency::Latest, first_key)));
+            }
+            return go_on(read_past(cx, past, missing.into_iter().filter(|need| need.at == Some(past)))?);
         }
         if !missing.is_empty() {
             self.needs.extend(missing);
@@ -253,15 +263,9 @@ impl Operation {
     }
 }
 
-fn read_past(
-    cx: &mut Context,
-    at: Timestamp,
-    needs: impl Iterator<Item = Need>,
-) -> Poll<Result<Stage, Refusal>> {
-    // Until this node has heard from the ring, its clock may be too far off to judge a timestamp.
-    ready!(cx.view_of(&Default::default()));
+fn read_past(cx: &mut Context, at: Timestamp, needs: impl Iterator<Item = Need>) -> Result<Stage, Refusal> {
     let now = cx.timestamp();
-    Poll::Ready(if at > now + FURTHEST_AHEAD {
+    if at > now + FURTHEST_AHEAD {
         Err(Refusal::Future)
     } else if at < now - cx.tuning.history {
         Err(Refusal::Collected)
@@ -270,5 +274,5 @@ fn read_past(
         Ok(Stage::Resting(cx.now + Duration::from_micros(at.0 - now.0)))
     } else {
         Ok(Stage::Reading(Reading::new(cx, Consistency::At(at), needs)))
-    })
+    }
 }

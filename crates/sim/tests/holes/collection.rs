@@ -1,4 +1,4 @@
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -55,4 +55,19 @@ fn a_read_that_outlasts_a_tombstone_answers_at_a_revision_after_it() {
     heal(&mut ring);
     ring.run_for(PROMISE);
     ring.judge().unwrap();
+}
+
+/// The node has views on its disk, so it needs no word from the ring before it judges the revision.
+#[test]
+fn a_node_that_has_just_restarted_does_not_take_the_present_for_the_future() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let [restarted, hasty, reader] = [MachineId(0), MachineId(1), MachineId(2)];
+    ring.crash(restarted);
+    ring.crash(hasty);
+    ring.start_ahead(hasty, 86_400 * SECOND);
+    ring.run_for(2 * SECOND);
+    let page = |revision| Request::of([Step::Read(Read { revision, ..Read::of(Span::new("a", "z")) })]);
+    let Outcome::Answered(first) = ring.call(reader, page(None), PROMISE) else { panic!("no first page") };
+    ring.start(restarted);
+    assert!(matches!(ring.call(restarted, page(Some(first.revision)), PROMISE), Outcome::Answered(_)));
 }

@@ -59,7 +59,7 @@ chased it and copied 5 GB. Since then a node that turns requests away takes no g
 | recruits at once: peak as an import ends; copied | **four**: 1.7 to 2.1; 1.8 to 1.9 | one: 3.2 to 3.7; 1.6 to 1.9 |
 | a full copy, when another arc changes the view: copied | **goes on**: 1.6 to 2.1 | starts again: 2.2 to 2.4 |
 | what bytes weigh under `site` traffic: peak bytes; peak work | **1/8**: 2.6 to 3.3; 1.3 to 1.6 | 1/4: 2.6 to 2.8; 1.3 to 1.6 |
-| a node that has been still for 30 s: copied when one node joins, in mean loads, over 40 seeds | **is heavy only from 1.3 slacks**: @A@ | keeps its slack: 1.9 on average, 21 at worst |
+| a node that has been still for 30 s: copied when one node joins, in mean loads, over 40 seeds | **is heavy only from 1.3 slacks**: 0.7 on average, 2.8 at worst | keeps its slack: 1.9 on average, 21 at worst |
 
 What bytes weigh is a draw at the light load that can be simulated. An eighth stays because it bounds the uneven work more
 tightly on paper. Giving any segment to any light node would copy least of all, but gives up the stretch that lookups
@@ -74,6 +74,9 @@ rely on, and was not tried.
   every few seconds. A border must now divide the last eight samples alike.
 - **A verdict survives a split.** A tail that had once been missed was cut so often that it never again had an old sample
   to be recognised by.
+- **A newcomer's chain of moves comes from its going to the wrong node.** Leaving it to the very heaviest hardly helped. The
+  cause was that it lowers the mean, and so tips over every node that had come to rest just inside the slack. Widening the
+  whole slack cured that, but left overfull disks with no move that counted as worthwhile; only "heavy" is widened.
 - **Bandwidth is the right brake.** An eighth of it was slow for large values and no brake at all for small rows.
 
 ## What is still wrong

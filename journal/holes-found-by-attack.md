@@ -52,6 +52,17 @@ Their stories are in `crates/sim/tests/shortcuts`. The first two gave wrong answ
 13. **A stamper out of reach.** A healthy range could not be read because a recent write to it had been stamped by a view
     that did not answer. *Now a cut gives up, and the reader tries again or asks for a fence.*
 
+## From outside
+
+A recorder and a checker that share nothing with the drill judged 195,168 calls to real processes under faults. The data was
+always right, but it found two faults. The drill and the simulator are blind to the first, since they let any call be refused.
+
+14. **The present, taken for the future.** A node that had just restarted judged a revision by its own clock, and answered
+    "future revision" to a later page. It did wait for a view first, but it had views on its disk. *Now it reads at a majority,
+    and so hears their clocks, before it says that.*
+15. **One recovery was not enough.** `torc recover` did not name the dead predecessor of a dead member.
+    [The simulator](simulator.md) found this at the same time.
+
 ## Suspicions that did not hold up
 
 These are arguments, except where a model is named.
@@ -86,7 +97,6 @@ These are arguments, except where a model is named.
 - A founder rolled back to before the first view, and cut off with enough new nodes, founds a second ring under the same
   id. Old members that it can hear prevent this.
 - A roll call cannot tell if more than a minority of the disks are old, and then may answer wrongly.
-- An operator's recovery now reaches the unknown half of a split whose member is gone for good, but no script shows it.
 
 ## The models
 

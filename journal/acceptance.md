@@ -1,0 +1,68 @@
+# Acceptance runs
+
+What torc has been seen to do, and on which commit. No run here had a wrong answer or an unclean audit. The runs that
+failed on the way are in [the simulator's journal](simulator.md) and [the holes](holes-found-by-attack.md).
+
+## Speed, on one machine
+
+`ab83402`, on the quiet 32-core machine of [the baseline](baseline.md), which has etcd's figures. 25 nodes, 200,000 articles.
+
+```
+scripts/measure 25 --articles 200000 --warm-up 10 --duration 30 --rate RATE --seed SEED
+scripts/grow-under-load
+```
+
+Latencies are p50 / p99 / p99.9 in ms. Only 8,500 was run [three times](hot-listing.md); the others are single runs.
+
+| offered a second | on time | read | page | recent changes | edit | CPU, µs |
+|---|--:|---|---|---|---|--:|
+| 8,500 for 300 s, while 10 nodes join | 100.000% | 5.3 / 13 / 21 | 5.8 / 22 / 36 | 13 / 28 / 40 | 21 / 43 / 61 | 1,074 |
+| 17,000 | 100.000% | | | | | 676 |
+| 25,000 | 100.000% | 7.3 / 12 / 26 | 7.9 / 33 / 48 | 19 / 35 / 46 | 30 / 48 / 63 | 548 |
+| 34,000 | 93.886% | | | | | |
+
+The first row is 2,548,693 operations, and each newcomer took 31 to 320 MB. That cost 565 moves and 10.4 GB of copying,
+which is far too much. [The hot listing](hot-listing.md) has the figures between distant sites.
+
+## Drills
+
+Thirty minutes each, with every fault, `--suspect-rate 0.005`, clocks up to 500 ms apart and 100% of the nodes replaced an hour.
+
+```
+torc drill --nodes NODES --duration 30m --seed SEED
+```
+
+| commit | nodes | seed | faults | calls | unanswered | slowest recovery of a commit | live nodes' seats evicted | straddled handoffs | |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| `b813f43` | 9 | 101 | 215 | 712,395 | 2,171 | 0.50 s | 4,881 | (717) | passed |
+| `b813f43` | 100 | 102 | 143 | 803,935 | 1,015 | 0.85 s | 4,479 | (507) | passed |
+| `6a2863e` | 9 | 201 | 228 | 748,933 | 2,101 | 0.96 s | 3,656 | 435 | passed |
+| `6a2863e` | 100 | 202 | 161 | 816,256 | 891 | 1.5 s | 2,185 | **295** | **failed** |
+
+The figures in brackets are of an earlier, looser counter, which took any change of view for a handoff.
+
+The last run kept every promise, but the drill also demands 300 commits that straddle a handoff. **So no drill on 100 nodes has
+passed with the strict counter yet.** Probably the same load is spread over so many segments that few handoffs meet a commit.
+The cure is a drill that aims commits at the segments that are moving, not a lower demand or another seed.
+
+## Seeds
+
+On `830a7e7`, seeds 0 to 100,007 pass. So do 288 on 100 nodes and 36 on 1,000. On `f9e4295` the same seeds passed, and 150,000
+others. There the first 100,008 counted about 135,000 commits that straddled a handoff, 55,000 evictions of live nodes and
+150,000 rival claims to a range.
+
+```
+cargo run -p torc-sim -- run --seeds 100008
+```
+
+## Wrong suspicion
+
+25 real nodes served 2,000 operations a second for ten minutes with `--suspect-rate 0.005`, on shared cores. 1,265 wrong
+suspicions led to no eviction, no copy and no error, and 99.959% were on time. The next packet clears a suspicion long before
+a repair would begin. The balancer meanwhile moved 349 MB of 1.59 GB for reasons of its own. In a simulated hour, one
+operation of 7,200 missed and nothing was copied.
+
+## Elsewhere
+
+[Power cuts](power-loss.md) on separate machines lost nothing. [A modelled fleet](repair-layout.md) gives repair times and
+calls for an operator. An idle ring of 1,000 processes serves after 11 s, at a mean of 14.2 MB and 0.2% of a core each.

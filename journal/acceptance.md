@@ -24,6 +24,11 @@ Latencies are p50 / p99 / p99.9 in ms. Only 8,500 was run [three times](hot-list
 The first row is 2,548,693 operations, and each newcomer took 31 to 320 MB. That cost 565 moves and 10.4 GB of copying,
 which is far too much. [The hot listing](hot-listing.md) has the figures between distant sites.
 
+The growing run was repeated on `830a7e7`, on a like machine that was less quiet: 99.989% on time, with 249 requests refused as
+overload and 12.2 GB copied. After both runs `torc status` raised a concern about a segment, the second time that no majority
+served it, though no request had failed for that and the audit had just read every key. It asks the nodes at different instants,
+so it probably caught a change of view half way. That has not been confirmed.
+
 ## Drills
 
 Thirty minutes each, with every fault, `--suspect-rate 0.005`, clocks up to 500 ms apart and 100% of the nodes replaced an hour.

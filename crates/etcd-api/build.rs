@@ -14,6 +14,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         .ignore_unknown_fields()
         .build(&[".etcdserverpb"])?;
 
-    tonic_prost_build::configure().bytes(".").build_transport(false).compile_fds(descriptors)?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .build_server(false)
+        .build_transport(false)
+        .compile_fds(descriptors)?;
     Ok(())
 }

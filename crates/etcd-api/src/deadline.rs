@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use tonic::metadata::MetadataMap;
+use axum::http::{HeaderMap, HeaderName};
+
+static HEADER: HeaderName = HeaderName::from_static("grpc-timeout");
 
 const WITHOUT_DEADLINE: Duration = Duration::from_secs(10);
 const LONGEST: Duration = Duration::from_secs(300);
 const LONGEST_MARGIN: Duration = Duration::from_millis(100);
 
 /// A little less than the caller will wait, so that it still hears whether a failure had any effect.
-pub fn timeout(metadata: &MetadataMap) -> Duration {
-    let patience = metadata.get("grpc-timeout").and_then(|header| parse(header.to_str().ok()?));
+pub fn timeout(headers: &HeaderMap) -> Duration {
+    let patience = headers.get(&HEADER).and_then(|header| parse(header.to_str().ok()?));
     patience.map_or(WITHOUT_DEADLINE, |patience| LONGEST.min(patience - LONGEST_MARGIN.min(patience / 20)))
 }
 
@@ -33,9 +35,9 @@ mod tests {
     use super::*;
 
     fn timeout_for(header: &str) -> Duration {
-        let mut metadata = MetadataMap::new();
-        metadata.insert("grpc-timeout", header.parse().unwrap());
-        timeout(&metadata)
+        let mut headers = HeaderMap::new();
+        headers.insert("grpc-timeout", header.parse().unwrap());
+        timeout(&headers)
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! The JSON side of the port: the same calls, with the paths, bodies and status codes of etcd's gateway.
 
+use std::time::Duration;
+
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
@@ -9,57 +11,69 @@ use axum::{Json, Router};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tonic::metadata::MetadataMap;
-use tonic::{Code, Request, Status};
+use tonic::{Code, Status};
 use torc_protocol::api::MAX_REQUEST_BYTES;
 
 use crate::backend::Backend;
+use crate::deadline;
 use crate::error::{Invalid, unimplemented};
-use crate::pb::cluster_server::Cluster;
-use crate::pb::kv_server::Kv;
-use crate::pb::maintenance_server::Maintenance;
 use crate::service::{ETCD_VERSION, Reply, Service};
 
 /// Room for the largest request in base64, with its field names.
 const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 
-pub fn routes<B: Backend>(service: Service<B>) -> Router {
+/// The routes have no fallback, so they can be merged with any other router.
+pub fn routes<B: Backend>(backend: B) -> Router {
     let calls = Router::new()
-        .route("/kv/range", endpoint(async |api: Service<B>, call| api.range(call).await))
-        .route("/kv/put", endpoint(async |api: Service<B>, call| api.put(call).await))
-        .route("/kv/deleterange", endpoint(async |api: Service<B>, call| api.delete_range(call).await))
-        .route("/kv/txn", endpoint(async |api: Service<B>, call| api.txn(call).await))
-        .route("/kv/compaction", endpoint(async |api: Service<B>, call| api.compact(call).await))
-        .route("/maintenance/alarm", endpoint(async |api: Service<B>, call| api.alarm(call).await))
-        .route("/maintenance/status", endpoint(async |api: Service<B>, call| api.status(call).await))
-        .route("/cluster/member/list", endpoint(async |api: Service<B>, call| api.member_list(call).await))
+        .route(
+            "/kv/range",
+            endpoint(async |node: B, call, timeout| Service(&node).range(call, timeout).await),
+        )
+        .route("/kv/put", endpoint(async |node: B, call, timeout| Service(&node).put(call, timeout).await))
+        .route(
+            "/kv/deleterange",
+            endpoint(async |node: B, call, timeout| Service(&node).delete_range(call, timeout).await),
+        )
+        .route("/kv/txn", endpoint(async |node: B, call, timeout| Service(&node).txn(call, timeout).await))
+        .route(
+            "/kv/compaction",
+            endpoint(async |node: B, call, timeout| Service(&node).compact(call, timeout).await),
+        )
+        .route("/maintenance/alarm", endpoint(async |node: B, call, _| Service(&node).alarm(call)))
+        .route(
+            "/maintenance/status",
+            endpoint(async |node: B, call, timeout| Service(&node).status(call, timeout).await),
+        )
+        .route(
+            "/cluster/member/list",
+            endpoint(async |node: B, call, _| Service(&node).member_list(call).await),
+        )
         .route("/{*not_served}", post(async || failure(&unimplemented())));
     let version = async || Json(json!({ "etcdserver": ETCD_VERSION, "etcdcluster": "3.4.0" }));
     ["/v3", "/v3beta", "/v3alpha"]
         .into_iter()
         .fold(Router::new(), |router, prefix| router.nest(prefix, calls.clone()))
         .route("/version", get(version))
-        .with_state(service)
+        .with_state(backend)
 }
 
 fn endpoint<B, In, Out, Pending>(
-    method: impl Fn(Service<B>, Request<In>) -> Pending + Copy + Send + Sync + 'static,
-) -> MethodRouter<Service<B>>
+    method: impl Fn(B, In, Duration) -> Pending + Copy + Send + Sync + 'static,
+) -> MethodRouter<B>
 where
     B: Backend,
     In: DeserializeOwned + Default + Send + 'static,
     Out: Serialize,
     Pending: Future<Output = Reply<Out>> + Send + 'static,
 {
-    post(move |State(service), headers: HeaderMap, body: Body| async move {
+    post(move |State(backend), headers: HeaderMap, body: Body| async move {
         let reply = async {
             let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
             let call = parse(&body).map_err(|error| Status::invalid_argument(error.to_string()))?;
-            method(service, Request::from_parts(MetadataMap::from_headers(headers), Default::default(), call))
-                .await
+            method(backend, call, deadline::timeout(&headers)).await
         };
         match reply.await {
-            Ok(response) => Json(response.into_inner()).into_response(),
+            Ok(response) => Json(response).into_response(),
             Err(status) => failure(&status),
         }
     })

@@ -7,19 +7,11 @@
 mod backend;
 mod deadline;
 mod error;
-mod grpc;
-mod json;
+pub mod grpc;
+pub mod json;
 pub mod pb;
 mod service;
 mod translate;
 
 pub use backend::{Backend, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;
-
-/// Every route of the client API, to be served with HTTP/1 and HTTP/2 on one port.
-///
-/// It has no fallback, so it can be merged with any other router.
-pub fn router(backend: impl Backend) -> axum::Router {
-    let service = service::Service::new(backend);
-    grpc::routes(&service).merge(json::routes(service))
-}

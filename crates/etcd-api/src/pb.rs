@@ -1,4 +1,4 @@
-//! etcd's messages with their JSON forms, and gRPC clients and servers, from `proto/etcd.proto`.
+//! etcd's messages with their JSON forms, and gRPC clients, from `proto/etcd.proto`.
 
 #![allow(clippy::all, reason = "generated code")]
 

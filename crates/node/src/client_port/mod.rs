@@ -1,41 +1,55 @@
 //! One port for clients and operators: etcd's API and the node's own pages, over HTTP/1 and HTTP/2.
 
+mod http2;
 mod metrics;
 mod operator;
 
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto::Builder;
+use std::io::Cursor;
+use std::time::Duration;
+
+use axum::{BoxError, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::time::timeout;
 
 use crate::driver::Handle;
 use crate::listener::Listener;
 pub use operator::Loss;
 
-/// Wide enough that a large value crosses a slow link in a few round trips.
-const STREAM_WINDOW: u32 = 2 << 20;
-const CONNECTION_WINDOW: u32 = 16 << 20;
-const STREAMS_PER_CONNECTION: u32 = 8192;
+/// How HTTP/2's preface starts, and no HTTP/1 request.
+const HTTP2_OPENING: [u8; 4] = *b"PRI ";
+const OPENING_PATIENCE: Duration = Duration::from_secs(30);
 
 pub async fn serve(listener: Listener, node: Handle) {
-    let routes = torc_etcd_api::router(node.clone()).merge(operator::routes(node));
-    let service = TowerToHyperService::new(routes);
-
-    let mut http = Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new());
-    http.http2()
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        // After a pause, a whole connection's calls may have timed out; that is not an attack.
-        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize);
-
+    let routes = torc_etcd_api::json::routes(node.clone()).merge(operator::routes(node.clone()));
     loop {
         let (stream, client) = listener.accept().await;
-        let connection = http.serve_connection(TokioIo::new(stream), service.clone()).into_owned();
+        let connection = converse(stream, node.clone(), routes.clone());
         tokio::spawn(async move {
             if let Err(error) = connection.await {
                 tracing::debug!("lost the client at {client}: {error}");
             }
         });
     }
+}
+
+async fn converse(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    node: Handle,
+    routes: Router,
+) -> Result<(), BoxError> {
+    let mut opening = [0; HTTP2_OPENING.len()];
+    timeout(OPENING_PATIENCE, stream.read_exact(&mut opening)).await??;
+    let (reader, writer) = tokio::io::split(stream);
+    let stream = tokio::io::join(Cursor::new(opening).chain(reader), writer);
+    if opening == HTTP2_OPENING {
+        return http2::serve(stream, &node, &routes).await;
+    }
+    let mut http = http1::Builder::new();
+    let connection = http
+        .timer(TokioTimer::new())
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
+    Ok(connection.await?)
 }

@@ -1,0 +1,91 @@
+//! The body of a unary call or of its answer: a flag for compression, a length, and one message.
+
+use bytes::{Buf, BufMut, Bytes};
+use h2::RecvStream;
+use prost::Message;
+use tonic::Status;
+
+const PREFIX_BYTES: usize = 5;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error(transparent)]
+    Stream(#[from] h2::Error),
+    #[error("the message is larger than {0} bytes")]
+    TooLarge(usize),
+    #[error("compressed messages are not served")]
+    Compressed,
+    #[error("the body is not exactly one message")]
+    Misframed,
+    #[error(transparent)]
+    Malformed(#[from] prost::DecodeError),
+}
+
+impl From<Unreadable> for Status {
+    fn from(unreadable: Unreadable) -> Self {
+        let text = format!("torc: {unreadable}");
+        match unreadable {
+            Unreadable::TooLarge(_) => Status::out_of_range(text),
+            Unreadable::Compressed => Status::unimplemented(text),
+            _ => Status::internal(text),
+        }
+    }
+}
+
+pub fn encode(message: &impl Message) -> Bytes {
+    let length = message.encoded_len();
+    let mut body = Vec::with_capacity(PREFIX_BYTES + length);
+    body.put_u8(0);
+    body.put_u32(length as u32);
+    message.encode_raw(&mut body);
+    body.into()
+}
+
+/// Reads a body to its end. If it came in one frame, the message's keys and values are not copied.
+pub async fn receive<M: Message + Default>(stream: &mut RecvStream, limit: usize) -> Result<M, Unreadable> {
+    let mut body = next_chunk(stream).await?.unwrap_or_default();
+    if let Some(second) = next_chunk(stream).await? {
+        let mut joined = [body, second].concat();
+        while let Some(chunk) = next_chunk(stream).await? {
+            if joined.len() + chunk.len() > PREFIX_BYTES + limit {
+                return Err(Unreadable::TooLarge(limit));
+            }
+            joined.extend_from_slice(&chunk);
+        }
+        body = joined.into();
+    }
+    decode(body)
+}
+
+async fn next_chunk(stream: &mut RecvStream) -> Result<Option<Bytes>, h2::Error> {
+    let Some(chunk) = stream.data().await.transpose()? else { return Ok(None) };
+    stream.flow_control().release_capacity(chunk.len())?;
+    Ok(Some(chunk))
+}
+
+fn decode<M: Message + Default>(mut body: Bytes) -> Result<M, Unreadable> {
+    match (body.try_get_u8(), body.try_get_u32()) {
+        (Ok(0), Ok(length)) if length as usize == body.len() => Ok(M::decode(body)?),
+        (Ok(1), Ok(_)) => Err(Unreadable::Compressed),
+        _ => Err(Unreadable::Misframed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb::RangeRequest;
+
+    #[test]
+    fn a_body_is_exactly_one_plain_message() {
+        let message = RangeRequest { key: "key".into(), ..Default::default() };
+        let body = encode(&message);
+        let read = |bytes: &[u8]| decode::<RangeRequest>(Bytes::copy_from_slice(bytes));
+        assert_eq!(read(&body).unwrap(), message);
+        for cut in 0..body.len() {
+            assert!(matches!(read(&body[..cut]), Err(Unreadable::Misframed)));
+        }
+        assert!(matches!(read(&body.repeat(2)), Err(Unreadable::Misframed)));
+        assert!(matches!(read(&[&[1], &body[1..]].concat()), Err(Unreadable::Compressed)));
+    }
+}

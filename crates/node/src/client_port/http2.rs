@@ -1,0 +1,117 @@
+//! An HTTP/2 connection. Its calls all run within its one task, and what they have to say at one time
+//! leaves in one write. Requests that are not gRPC go to the same routes as over HTTP/1.
+
+use std::future::poll_fn;
+use std::task::Poll;
+
+use axum::body::Body;
+use axum::http::{Request, Response};
+use axum::{BoxError, Router};
+use bytes::Bytes;
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
+use h2::server::{Builder, SendResponse};
+use h2::{RecvStream, SendStream};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use torc_etcd_api::Backend;
+use torc_etcd_api::grpc::{self, Cork};
+
+/// Wide enough that a large value crosses a slow link in a few round trips.
+const STREAM_WINDOW: u32 = 2 << 20;
+const CONNECTION_WINDOW: u32 = 16 << 20;
+const STREAMS_PER_CONNECTION: usize = 8192;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+
+pub async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    node: &impl Backend,
+    routes: &Router,
+) -> Result<(), BoxError> {
+    let (cork, stream) = Cork::new(stream);
+    Ok(cork.around(take_calls(stream, node, routes)).await??)
+}
+
+async fn take_calls(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    node: &impl Backend,
+    routes: &Router,
+) -> Result<(), h2::Error> {
+    let mut connection = Builder::new()
+        .initial_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_concurrent_streams(STREAMS_PER_CONNECTION as u32)
+        // After a pause, a whole connection's calls may have timed out; that is not an attack.
+        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION)
+        .handshake(stream)
+        .await?;
+    let mut calls = FuturesUnordered::new();
+    poll_fn(|context| {
+        loop {
+            while let Poll::Ready(Some(())) = calls.poll_next_unpin(context) {}
+            let running = calls.len();
+            // A call that its client has cancelled no longer counts as a stream, but runs to its end.
+            if running >= STREAMS_PER_CONNECTION {
+                return connection.poll_closed(context);
+            }
+            while calls.len() < STREAMS_PER_CONNECTION {
+                match connection.poll_accept(context)? {
+                    Poll::Ready(Some((request, respond))) => {
+                        calls.push(answer(node, routes, request, respond))
+                    }
+                    Poll::Ready(None) => return Poll::Ready(Ok(())),
+                    Poll::Pending if calls.len() == running => return Poll::Pending,
+                    Poll::Pending => break,
+                }
+            }
+        }
+    })
+    .await
+}
+
+async fn answer(
+    node: &impl Backend,
+    routes: &Router,
+    request: Request<RecvStream>,
+    respond: SendResponse<Bytes>,
+) {
+    // Failing to answer means that the client has gone away, and there is nobody to tell.
+    if grpc::is_call(&request) {
+        let _ = grpc::serve(node, request, respond).await;
+    } else {
+        let _ = Box::pin(route(routes.clone(), request, respond)).await;
+    }
+}
+
+async fn route(
+    routes: Router,
+    request: Request<RecvStream>,
+    mut respond: SendResponse<Bytes>,
+) -> Result<(), BoxError> {
+    let (head, body) = TowerToHyperService::new(routes).call(request.map(body_of)).await?.into_parts();
+    let mut stream = respond.send_response(Response::from_parts(head, ()), false)?;
+    let mut chunks = body.into_data_stream();
+    while let Some(chunk) = chunks.next().await {
+        send_when_welcome(&mut stream, chunk?).await?;
+    }
+    Ok(stream.send_data(Bytes::new(), true)?)
+}
+
+fn body_of(mut stream: RecvStream) -> Body {
+    Body::from_stream(stream::poll_fn(move |context| {
+        stream.poll_data(context).map(|chunk| {
+            let chunk = chunk?;
+            Some(chunk.and_then(|chunk| stream.flow_control().release_capacity(chunk.len()).map(|()| chunk)))
+        })
+    }))
+}
+
+/// Waits until the client has room for more, so that a long body is never held whole.
+async fn send_when_welcome(stream: &mut SendStream<Bytes>, chunk: Bytes) -> Result<(), BoxError> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await.ok_or("the stream has closed")??;
+    }
+    Ok(stream.send_data(chunk, false)?)
+}

@@ -1,0 +1,156 @@
+//! The ring's authority: a folder that an operator keeps, away from the nodes.
+//!
+//! ```text
+//! ca.key        the one secret that lets anybody in
+//! ca.crt        what nodes and clients trust
+//! revoked.crl   the list of revocations
+//! issued/       a copy of each certificate, without its key, so that it can be revoked by name
+//! ```
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use rcgen::{BasicConstraints, GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::certificate::{self, Certificate, Name, Role};
+use crate::{Connector, Credentials, Flags, Invitation, Revocations, files};
+
+const KEY: &str = "ca.key";
+const CERTIFICATE: &str = "ca.crt";
+const REVOCATIONS: &str = "revoked.crl";
+const ISSUED: &str = "issued";
+const LIFETIME: Duration = Duration::from_hours(30 * 365 * 24);
+/// Of the certificate with which the authority's keeper calls a node.
+const VISIT: Duration = Duration::from_hours(1);
+
+pub struct Authority {
+    folder: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+    pem: String,
+    der: CertificateDer<'static>,
+}
+
+impl Authority {
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(KEY).exists()
+    }
+
+    pub fn create(folder: &Path) -> Result<Self> {
+        ensure!(!Self::exists(folder), "there is an authority in {} already", folder.display());
+        let name = format!("torc ring {:016x}", rand::random::<u64>());
+        let mut params = certificate::params(&name, SystemTime::now() + LIFETIME);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+        params.key_usages.extend([KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign]);
+        let key = KeyPair::generate()?;
+        files::write(&folder.join(CERTIFICATE), &params.self_signed(&key)?.pem())?;
+        Revocations::sign([], 0, &Issuer::from_params(&params, &key))?.save(&folder.join(REVOCATIONS))?;
+        files::write(&folder.join(KEY), &key.serialize_pem())?;
+        Self::open(folder)
+    }
+
+    pub fn open(folder: &Path) -> Result<Self> {
+        let shown = folder.display();
+        ensure!(Self::exists(folder), "there is no authority in {shown}; `torc authority create` makes one");
+        let key = files::read(&folder.join(KEY), |text| Ok(KeyPair::from_pem(text)?))?;
+        files::read(&folder.join(CERTIFICATE), |pem| {
+            let der = CertificateDer::from_pem_slice(pem.as_bytes())?;
+            let issuer = Issuer::from_ca_cert_der(&der, key)?;
+            Ok(Self { folder: folder.into(), issuer, pem: pem.into(), der })
+        })
+    }
+
+    /// Writes to `file` all that a machine needs to join the ring at `seeds`.
+    pub fn invite(&self, name: &Name, lifetime: Duration, seeds: &[SocketAddr], file: &Path) -> Result<()> {
+        let (certificate, key) = self.issue(Certificate::new(name.clone(), Role::Node, lifetime))?;
+        let blocks = [certificate, self.pem.clone(), key, self.revocations()?.pem().into()];
+        files::write(file, &Invitation::compose(name, seeds, &blocks))
+    }
+
+    /// Writes a client's three files into `folder`.
+    pub fn certify(&self, name: &Name, role: Role, lifetime: Duration, folder: &Path) -> Result<Flags> {
+        ensure!(name.to_string() != "ca", "the name ca is the authority's own");
+        let (certificate, key) = self.issue(Certificate::new(name.clone(), role, lifetime))?;
+        let write = |file: &str, text| {
+            let path = folder.join(file);
+            files::write(&path, text).map(|()| Some(path))
+        };
+        Ok(Flags {
+            cacert: write(CERTIFICATE, &self.pem)?,
+            cert: write(&format!("{name}.crt"), &certificate)?,
+            key: write(&format!("{name}.key"), &key)?,
+        })
+    }
+
+    /// Every certificate so far, by name and then by age.
+    pub fn issued(&self) -> Result<Vec<Certificate>> {
+        let parse = |text: &str| Certificate::parse(&CertificateDer::from_pem_slice(text.as_bytes())?);
+        let mut issued = Vec::new();
+        for entry in fs::read_dir(self.folder.join(ISSUED)).into_iter().flatten() {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "crt") {
+                issued.push(files::read(&path, parse)?);
+            }
+        }
+        issued.sort_by_key(|certificate| (certificate.name.clone(), certificate.serial));
+        Ok(issued)
+    }
+
+    pub fn revocations_file(&self) -> PathBuf {
+        self.folder.join(REVOCATIONS)
+    }
+
+    pub fn revocations(&self) -> Result<Revocations> {
+        files::read(&self.revocations_file(), |pem| Revocations::verify(pem, &self.der))
+    }
+
+    /// Signs a list of all that was revoked before, and `certificates`.
+    pub fn revoke(&self, certificates: &[Certificate]) -> Result<Revocations> {
+        self.extend(certificates.iter().map(|certificate| certificate.serial), 0)
+    }
+
+    /// Signs a list that supersedes a node's and forgets none of it, even if this folder is an old copy.
+    pub fn catch_up_with(&self, pem: &str) -> Result<Revocations> {
+        let theirs = Revocations::verify(pem, &self.der)?;
+        self.extend(theirs.serials(), theirs.edition())
+    }
+
+    /// Calls nodes with a certificate that is never written down.
+    pub fn connector(&self) -> Result<Connector> {
+        let key = KeyPair::generate()?;
+        let params = Certificate::new("authority".parse()?, Role::ReadOnly, VISIT).params();
+        let chain = vec![params.signed_by(&key, &self.issuer)?.into()];
+        Connector::with(&Credentials::new(self.der.clone(), chain, key.into()))
+    }
+
+    fn extend(&self, serials: impl Iterator<Item = u128>, beyond: u64) -> Result<Revocations> {
+        let lock = fs::File::open(&self.folder)?;
+        lock.lock()?;
+        let former = self.revocations()?;
+        let edition = certificate::microseconds_now().max(former.edition().max(beyond) + 1);
+        let list = Revocations::sign(former.serials().chain(serials), edition, &self.issuer)?;
+        list.save(&self.revocations_file())?;
+        Ok(list)
+    }
+
+    /// The certificate and its key, as PEM.
+    fn issue(&self, certificate: Certificate) -> Result<(String, String)> {
+        let mut params = certificate.params();
+        if certificate.role == Role::Node {
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            params.key_usages.push(KeyUsagePurpose::KeyCertSign);
+            // A browser that trusts the ring must not trust a donor for other people's host names.
+            let permitted_subtrees = certificate.hosts().map(GeneralSubtree::DnsName).into();
+            params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+        }
+        let key = KeyPair::generate()?;
+        let pem = params.signed_by(&key, &self.issuer)?.pem();
+        let Certificate { name, serial, .. } = certificate;
+        files::write(&self.folder.join(ISSUED).join(format!("{name}-{serial:x}.crt")), &pem)?;
+        Ok((pem, key.serialize_pem()))
+    }
+}

@@ -1,0 +1,134 @@
+//! What the authority says of somebody: a name and a role, until a certain time.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose};
+use rustls::pki_types::{CertificateDer, DnsName};
+use x509_parser::parse_x509_certificate;
+use x509_parser::x509::AttributeTypeAndValue;
+
+/// A certificate begins this long before it is made, so that a slow clock does not refuse it.
+const CLOCK_SLACK: Duration = Duration::from_hours(24);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Role {
+    /// Reads keys, and sees the ring's page, reports and metrics
+    ReadOnly,
+    /// Writes keys as well
+    ReadWrite,
+    /// Runs `torc recover` as well
+    Admin,
+    /// The only role that the peer port admits. On the client port it can only read.
+    #[value(skip)]
+    Node,
+}
+
+impl Role {
+    pub fn may_write(self) -> bool {
+        matches!(self, Self::ReadWrite | Self::Admin)
+    }
+}
+
+/// Of a machine or a client. It is fit to be a host name, and so a file name too.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name(String);
+
+impl FromStr for Name {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let fits = text.len() <= 64 && !text.ends_with('.') && DnsName::try_from(text).is_ok();
+        ensure!(fits, "a name is like a host name of up to 64 characters: alice, web-3 or db.example.org");
+        Ok(Self(text.to_ascii_lowercase()))
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certificate {
+    pub name: Name,
+    pub role: Role,
+    pub serial: u128,
+    pub expires: SystemTime,
+}
+
+impl Certificate {
+    pub(crate) fn new(name: Name, role: Role, lifetime: Duration) -> Self {
+        // Rises with time, and is random enough never to repeat.
+        let serial = u128::from(microseconds_now()) << 64 | u128::from(rand::random::<u64>());
+        Self { name, role, serial, expires: SystemTime::now() + lifetime }
+    }
+
+    /// The one that the authority signed, out of a `chain` that a handshake has verified.
+    pub(crate) fn in_chain(chain: &[CertificateDer], authority: &CertificateDer) -> Result<Self> {
+        let (_, authority) = parse_x509_certificate(authority)?;
+        let is_direct = |der| {
+            parse_x509_certificate(der).is_ok_and(|(_, it)| it.issuer().as_raw() == authority.subject().as_raw())
+        };
+        match chain {
+            [own, ..] if is_direct(own) => Self::parse(own),
+            // With a longer chain, it would be open which of the others the handshake went through.
+            [_, node] => Self::parse(node),
+            _ => bail!("the chain of certificates is too long"),
+        }
+    }
+
+    pub(crate) fn parse(der: &CertificateDer) -> Result<Self> {
+        fn text<'a>(field: Option<&'a AttributeTypeAndValue>) -> Result<&'a str> {
+            Ok(field.context("the certificate is not one of a torc node or client")?.as_str()?)
+        }
+        let (_, parsed) = parse_x509_certificate(der)?;
+        Ok(Self {
+            name: text(parsed.subject().iter_common_name().next())?.parse()?,
+            role: text(parsed.subject().iter_organizational_unit().next())?.parse()?,
+            serial: (&parsed.serial).try_into()?,
+            expires: parsed.validity().not_after.to_datetime().into(),
+        })
+    }
+
+    /// Zero once it has expired.
+    pub fn time_left(&self) -> Duration {
+        self.expires.duration_since(SystemTime::now()).unwrap_or_default()
+    }
+
+    pub(crate) fn params(&self) -> CertificateParams {
+        let mut params = params(&self.name.0, self.expires);
+        params.distinguished_name.push(DnType::OrganizationalUnitName, self.role.to_string());
+        params.serial_number = Some(self.serial.to_be_bytes().to_vec().into());
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        if self.role == Role::Node {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        params
+    }
+
+    /// The host names that a node may answer to.
+    pub(crate) fn hosts(&self) -> [String; 2] {
+        [self.name.0.clone(), "localhost".into()]
+    }
+}
+
+/// What all certificates have in common.
+pub(crate) fn params(name: &str, expires: SystemTime) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = (SystemTime::now() - CLOCK_SLACK).into();
+    params.not_after = expires.into();
+    params.key_usages.push(KeyUsagePurpose::DigitalSignature);
+    params.is_ca = rcgen::IsCa::ExplicitNoCa;
+    params.use_authority_key_identifier_extension = true;
+    params
+}
+
+pub(crate) fn microseconds_now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}

@@ -1,0 +1,155 @@
+//! How every command reaches a client port: in plain text, or with the certificates that its flags name.
+
+use std::fmt::{self, Display};
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1;
+use hyper::header::{CONTENT_TYPE, HOST};
+use hyper::http::request::Builder;
+use hyper::{Request, Uri};
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::net::TcpStream;
+use tonic::transport::{Channel, Endpoint};
+
+use crate::{Credentials, Dialler, Invitation, Protocol, Stream, files};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[group(id = "certificates")]
+pub struct Flags {
+    /// The certificate of the ring's authority
+    #[arg(long, value_name = "FILE", env = "TORC_CACERT", help_heading = "Certificates")]
+    pub cacert: Option<PathBuf>,
+    /// A client's certificate; or, without the other two, a node's invitation, which can only read
+    #[arg(long, value_name = "FILE", env = "TORC_CERT", help_heading = "Certificates")]
+    pub cert: Option<PathBuf>,
+    /// The key of that certificate
+    #[arg(long, value_name = "FILE", env = "TORC_KEY", help_heading = "Certificates")]
+    pub key: Option<PathBuf>,
+}
+
+impl Flags {
+    /// The environment variables that stand in for the flags.
+    pub const VARIABLES: [&str; 3] = ["TORC_CACERT", "TORC_CERT", "TORC_KEY"];
+
+    pub fn connector(&self) -> Result<Connector> {
+        let chain = |text: &str| {
+            let chain: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
+            ensure!(!chain.is_empty(), "there is no certificate in it");
+            Ok(chain)
+        };
+        let secret = |text: &str| PrivateKeyDer::from_pem_slice(text.as_bytes()).context("it holds no key");
+        Connector::with(&match (&self.cacert, &self.cert, &self.key) {
+            (None, None, None) => return Ok(Connector::default()),
+            (None, Some(invitation), None) => Invitation::read(invitation)
+                .context("--cert needs --cacert and --key, unless it is an invitation")?
+                .credentials(&[])?,
+            (Some(cacert), Some(cert), Some(key)) => Credentials::new(
+                files::read(cacert, chain)?.remove(0),
+                files::read(cert, chain)?,
+                files::read(key, secret)?,
+            ),
+            _ => bail!("give --cacert, --cert and --key together"),
+        })
+    }
+
+    /// As they are typed, for torc's commands and for `etcdctl` alike.
+    pub fn arguments(&self) -> Vec<String> {
+        let flags = [("cacert", &self.cacert), ("cert", &self.cert), ("key", &self.key)].into_iter();
+        flags.filter_map(|(flag, file)| Some(format!("--{flag}={}", file.as_ref()?.display()))).collect()
+    }
+}
+
+/// Plain text by default. It sets no time limits; callers do.
+#[derive(Clone, Default)]
+pub struct Connector {
+    http1: Option<Dialler>,
+    http2: Option<Dialler>,
+}
+
+impl Connector {
+    pub fn with(credentials: &Credentials) -> Result<Self> {
+        let dialler = |protocol| credentials.dialler(protocol, None).map(Some);
+        Ok(Self { http1: dialler(Protocol::Http1)?, http2: dialler(Protocol::Http2)? })
+    }
+
+    /// `http` or `https`.
+    pub fn scheme(&self) -> &'static str {
+        if self.http1.is_some() { "https" } else { "http" }
+    }
+
+    /// A gRPC channel that connects when it is first used, and again after a failure.
+    pub fn channel(&self, endpoint: &Endpoint) -> Channel {
+        endpoint.connect_with_connector_lazy(self.service())
+    }
+
+    /// Like [`Connector::channel`], but connects at once.
+    pub async fn connect(&self, endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error> {
+        endpoint.connect_with_connector(self.service()).await
+    }
+
+    /// A bare connection to `node`, which is `HOST:PORT`, for a caller that speaks HTTP/2 by itself.
+    pub async fn http2_stream(&self, node: impl Display) -> io::Result<Stream> {
+        open(self.http2.as_ref(), &node.to_string()).await
+    }
+
+    /// The body of a successful answer. This and [`Connector::post`] use a connection of their own.
+    pub async fn get(&self, node: impl Display, path: &str) -> Result<Bytes> {
+        self.call(node.to_string(), Request::get(path), Bytes::new()).await
+    }
+
+    pub async fn post(&self, node: impl Display, path: &str, kind: &str, body: Vec<u8>) -> Result<Bytes> {
+        self.call(node.to_string(), Request::post(path).header(CONTENT_TYPE, kind), body.into()).await
+    }
+
+    async fn call(&self, node: String, request: Builder, body: Bytes) -> Result<Bytes> {
+        let request = request.header(HOST, &node).body(Full::new(body))?;
+        let stream = open(self.http1.as_ref(), &node).await?;
+        let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let exchange = async move {
+            let (head, body) = sender.send_request(request).await?.into_parts();
+            hyper::Result::Ok((head.status, body.collect().await?.to_bytes()))
+        };
+        let (status, body) = match tokio::join!(exchange, connection) {
+            (Ok(answer), _) => answer,
+            (Err(error), _) if error.is_parse() && self.http1.is_none() => {
+                bail!("it does not speak plain HTTP; a ring with TLS needs --cacert, --cert and --key")
+            }
+            (_, Err(error)) | (Err(error), _) => return Err(error.into()),
+        };
+        ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body).trim());
+        Ok(body)
+    }
+
+    fn service(
+        &self,
+    ) -> impl tower::Service<Uri, Response = TokioIo<Stream>, Error = io::Error, Future: Send> + use<> {
+        let dialler = self.http2.clone();
+        tower::service_fn(move |uri: Uri| {
+            let dialler = dialler.clone();
+            async move {
+                let node = uri.authority().ok_or(io::ErrorKind::InvalidInput)?;
+                open(dialler.as_ref(), node.as_str()).await.map(TokioIo::new)
+            }
+        })
+    }
+}
+
+impl fmt::Debug for Connector {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.scheme())
+    }
+}
+
+async fn open(dialler: Option<&Dialler>, node: &str) -> io::Result<Stream> {
+    let socket = TcpStream::connect(node).await?;
+    socket.set_nodelay(true)?;
+    let Some(dialler) = dialler else { return Ok(Stream::plain(socket)) };
+    let host = node.rsplit_once(':').map_or(node, |(host, _)| host).trim_matches(['[', ']']);
+    Ok(dialler.connect(host, socket).await?.0)
+}

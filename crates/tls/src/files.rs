@@ -1,0 +1,28 @@
+//! Small files of keys and certificates. Errors name the file, and nobody ever sees half of one.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tempfile::NamedTempFile;
+
+pub fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    let parsed = fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    parsed.with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Durably, and for the owner's eyes only.
+pub fn write(path: &Path, text: &str) -> Result<()> {
+    let replace = || -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        fs::create_dir_all(folder)?;
+        let mut draft = NamedTempFile::new_in(folder)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist(&path)?;
+        File::open(folder)?.sync_all()
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}

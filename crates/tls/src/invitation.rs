@@ -1,0 +1,81 @@
+//! The one file that a donor gets: addresses to join, and in PEM the node's certificate, the authority's,
+//! the node's key, and the revocations so far.
+//!
+//! Ordinary TLS clients want a server's address in its certificate, and nobody knows a donor's in advance.
+//! So the node's certificate may sign one more, which the node makes for the addresses that it has.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use rcgen::{DnType, Issuer, KeyPair, SanType};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use x509_parser::parse_x509_certificate;
+
+use crate::{Certificate, Credentials, Name, Revocations, Role, files};
+
+const SEED: &str = "join ";
+
+#[derive(Debug)]
+pub struct Invitation {
+    pub certificate: Certificate,
+    pub seeds: Vec<SocketAddr>,
+    pub revocations: Revocations,
+    own: CertificateDer<'static>,
+    authority: CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Invitation {
+    pub(crate) fn compose(name: &Name, seeds: &[SocketAddr], blocks: &[String]) -> String {
+        let seeds: String = seeds.iter().map(|seed| format!("{SEED}{seed}\n")).collect();
+        format!(
+            "An invitation for {name} to a torc ring. Keep it secret, and run:\n  \
+             torc node --invitation THIS_FILE --data DIR --listen IP:PORT --client IP:PORT\n\n{seeds}\n{}",
+            blocks.concat()
+        )
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        files::read(path, Self::parse)
+    }
+
+    pub(crate) fn parse(text: &str) -> Result<Self> {
+        let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
+        let Ok(Ok([own, authority])) = certificates.map(<[_; 2]>::try_from) else {
+            bail!("it is not an invitation, such as `torc authority invite` makes");
+        };
+        let certificate = Certificate::parse(&own)?;
+        ensure!(certificate.role == Role::Node, "it is a client's certificate, not an invitation");
+        let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).context("its key is missing")?;
+
+        let (signed, signer) = (parse_x509_certificate(&own)?.1, parse_x509_certificate(&authority)?.1);
+        let is_whole = signed.verify_signature(Some(signer.public_key())).is_ok()
+            && signed.public_key().subject_public_key.as_ref() == KeyPair::try_from(&key)?.public_key_raw();
+        ensure!(is_whole, "its key and its certificates do not belong together");
+
+        let seeds = text.lines().filter_map(|line| line.strip_prefix(SEED));
+        let seed = |seed: &str| seed.trim().parse().with_context(|| format!("{seed:?} is not IP:PORT"));
+        let seeds = seeds.map(seed).collect::<Result<_>>()?;
+        let revocations = Revocations::verify(text, &authority)?;
+        Ok(Self { certificate, seeds, revocations, own, authority, key })
+    }
+
+    /// Good for `addresses`, for `localhost`, and for the invited name as a host name.
+    pub fn credentials(&self, addresses: &[IpAddr]) -> Result<Credentials> {
+        let mut params = self.certificate.params();
+        // A subject that equals its issuer would look self-signed.
+        params.distinguished_name.remove(DnType::OrganizationalUnitName);
+        params.serial_number = None;
+        for host in self.certificate.hosts() {
+            params.subject_alt_names.push(SanType::DnsName(host.try_into()?));
+        }
+        params.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
+
+        let issuer = Issuer::from_ca_cert_der(&self.own, KeyPair::try_from(&self.key)?)?;
+        let key = KeyPair::generate()?;
+        let chain = vec![params.signed_by(&key, &issuer)?.into(), self.own.clone()];
+        Ok(Credentials::new(self.authority.clone(), chain, key.into()))
+    }
+}

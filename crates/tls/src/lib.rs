@@ -1,0 +1,25 @@
+//! Who belongs to a ring, and connections that prove it. `docs/security.md` explains it for users.
+//!
+//! ```text
+//! authority ──► a client's certificate, which names a role
+//!     ├───────► a node's certificate, in an invitation ──► one that the node signs for its present addresses
+//!     └───────► the list of revocations
+//! ```
+//! Only what the authority itself has signed says who somebody is, so a node cannot grant anything.
+
+mod authority;
+mod certificate;
+mod connector;
+mod credentials;
+mod files;
+mod invitation;
+mod revocations;
+mod stream;
+
+pub use authority::Authority;
+pub use certificate::{Certificate, Name, Role};
+pub use connector::{Connector, Flags};
+pub use credentials::{Acceptor, Credentials, Dialler, Protocol};
+pub use invitation::Invitation;
+pub use revocations::Revocations;
+pub use stream::Stream;

@@ -1,0 +1,126 @@
+//! A TCP connection, plain or with TLS. TLS runs inside the caller's own reads and writes, and needs no
+//! more system calls for them than plain text does. What is written must be flushed.
+
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+/// The most that one system call moves under TLS.
+const READ_BYTES: usize = 64 << 10;
+const WRITE_BYTES: usize = 256 << 10;
+
+pub struct Stream(Kind);
+
+enum Kind {
+    Plain(TcpStream),
+    Tls(Box<TlsStream<ReadAhead>>),
+}
+
+trait Duplex: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
+
+impl Stream {
+    pub fn plain(socket: TcpStream) -> Self {
+        Self(Kind::Plain(socket))
+    }
+
+    pub(crate) fn tls(mut tls: TlsStream<ReadAhead>) -> Self {
+        match &mut tls {
+            TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES)),
+            TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES)),
+        }
+        Self(Kind::Tls(Box::new(tls)))
+    }
+
+    /// For its options.
+    pub fn socket(&self) -> &TcpStream {
+        match &self.0 {
+            Kind::Plain(socket) => socket,
+            Kind::Tls(tls) => &tls.get_ref().0.socket,
+        }
+    }
+
+    fn inner(&mut self) -> Pin<&mut dyn Duplex> {
+        match &mut self.0 {
+            Kind::Plain(socket) => Pin::new(socket),
+            Kind::Tls(tls) => Pin::new(&mut **tls),
+        }
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.inner().poll_read(cx, into)
+    }
+}
+
+/// rustls asks for 4 KiB at a time. This reads all that has come, and holds memory only until it is taken.
+pub(crate) struct ReadAhead {
+    socket: TcpStream,
+    unread: Bytes,
+}
+
+impl ReadAhead {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, unread: Bytes::new() }
+    }
+
+    fn inner(&mut self) -> Pin<&mut TcpStream> {
+        Pin::new(&mut self.socket)
+    }
+}
+
+impl AsyncRead for ReadAhead {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.unread.is_empty() {
+            let mut space = [const { MaybeUninit::uninit() }; READ_BYTES];
+            let mut read = ReadBuf::uninit(&mut space);
+            ready!(self.inner().poll_read(cx, &mut read))?;
+            let (now, later) = read.filled().split_at(read.filled().len().min(into.remaining()));
+            into.put_slice(now);
+            self.unread = Bytes::copy_from_slice(later);
+        } else {
+            let count = self.unread.remaining().min(into.remaining());
+            into.put_slice(&self.unread.split_to(count));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+macro_rules! write_to_inner {
+    ($($wrapper:ty),*) => {$(
+        impl AsyncWrite for $wrapper {
+            fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+                self.inner().poll_write(cx, bytes)
+            }
+
+            fn poll_write_vectored(
+                mut self: Pin<&mut Self>,
+                cx: &mut Context,
+                slices: &[IoSlice],
+            ) -> Poll<io::Result<usize>> {
+                self.inner().poll_write_vectored(cx, slices)
+            }
+
+            fn is_write_vectored(&self) -> bool {
+                true
+            }
+
+            fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+                self.inner().poll_flush(cx)
+            }
+
+            fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+                self.inner().poll_shutdown(cx)
+            }
+        }
+    )*};
+}
+
+write_to_inner!(Stream, ReadAhead);

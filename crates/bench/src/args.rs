@@ -46,6 +46,8 @@ pub struct Args {
     /// Also write the report to FILE as JSON, with a timeline
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+    #[command(flatten)]
+    pub certificates: torc_tls::Flags,
 }
 
 impl Args {

@@ -76,6 +76,10 @@ pub struct Args {
     /// Where to make the run's folder, which is kept only on failure [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
+
+    // For --endpoints. The drill's own nodes speak plain text, on loopback.
+    #[command(flatten)]
+    pub certificates: torc_tls::Flags,
 }
 
 impl Args {

@@ -55,7 +55,7 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Option<Firewal
     let mut drill = Drill {
         args,
         rng: SmallRng::seed_from_u64(!seed),
-        load: Load::new(args, seed, ring.endpoints.clone(), String::new()),
+        load: Load::new(args, seed, ring.endpoints.clone(), Default::default(), String::new()),
         ring,
         firewall,
         trials: Vec::new(),

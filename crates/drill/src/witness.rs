@@ -20,7 +20,13 @@ const SILENCE: Duration = Duration::from_secs(1);
 pub async fn run(args: &Args, seed: u64) -> Result<Record> {
     let prefix = format!("torc-drill-{:08x}/", rand::random::<u32>());
     println!("Writing under {prefix}; Ctrl-C ends the watch early");
-    let load = Load::new(args, seed, Arc::new(Mutex::new(args.endpoints.clone())), prefix);
+    let load = Load::new(
+        args,
+        seed,
+        Arc::new(Mutex::new(args.endpoints.clone())),
+        args.certificates.connector()?,
+        prefix,
+    );
     let mut clients = load.start(args);
     load.await_every_kind(args.patience).await.context("at the start")?;
     timeout(args.duration, ctrl_c()).await.unwrap_or(Ok(()))?;

@@ -72,7 +72,8 @@ impl Certificate {
     pub(crate) fn in_chain(chain: &[CertificateDer], authority: &CertificateDer) -> Result<Self> {
         let (_, authority) = parse_x509_certificate(authority)?;
         let is_direct = |der| {
-            parse_x509_certificate(der).is_ok_and(|(_, it)| it.issuer().as_raw() == authority.subject().as_raw())
+            parse_x509_certificate(der)
+                .is_ok_and(|(_, it)| it.issuer().as_raw() == authority.subject().as_raw())
         };
         match chain {
             [own, ..] if is_direct(own) => Self::parse(own),

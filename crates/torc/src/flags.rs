@@ -9,6 +9,8 @@ pub struct Entrance {
     /// The client address of any node of the ring
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:2379")]
     pub endpoint: SocketAddr,
+    #[command(flatten)]
+    pub certificates: torc_tls::Flags,
 }
 
 pub fn replicas(text: &str) -> Result<u8, &'static str> {

@@ -32,7 +32,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let caller = Caller::new()?;
+    let caller = Caller::new(&args.entrance.certificates)?;
     let survey = Survey::take(&caller, args.entrance.endpoint).await?;
     let stuck: Vec<_> = survey.segments.iter().filter(|segment| !segment.serves()).collect();
     for range in &survey.uncovered {

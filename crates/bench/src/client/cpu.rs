@@ -7,13 +7,10 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use http_body_util::BodyExt;
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
+use torc_tls::Connector;
 
 use super::{Address, Endpoints};
 
@@ -21,15 +18,14 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct CpuMeter {
     endpoints: Endpoints,
-    http: Client<HttpConnector, String>,
+    connector: Connector,
     last_readings: HashMap<Address, f64>,
     seconds: f64,
 }
 
 impl CpuMeter {
-    pub fn new(endpoints: Endpoints) -> Self {
-        let http = Client::builder(TokioExecutor::new()).build_http();
-        Self { endpoints, http, last_readings: HashMap::new(), seconds: 0.0 }
+    pub fn new(endpoints: Endpoints, connector: Connector) -> Self {
+        Self { endpoints, connector, last_readings: HashMap::new(), seconds: 0.0 }
     }
 
     /// The nodes that have answered at least once.
@@ -56,8 +52,7 @@ impl CpuMeter {
     }
 
     async fn scrape(&self, address: &Address) -> Option<f64> {
-        let response = self.http.get(format!("{}metrics", address.uri()).parse().ok()?).await.ok()?;
-        let body = response.into_body().collect().await.ok()?.to_bytes();
+        let body = self.connector.get(address.uri().authority()?, "/metrics").await.ok()?;
         let mut lines = str::from_utf8(&body).ok()?.lines();
         lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total ")?.parse().ok())
     }
@@ -81,7 +76,7 @@ mod tests {
 
     #[test]
     fn restarts_and_joins_add_only_what_was_spent_during_the_run() {
-        let mut meter = CpuMeter::new(Endpoints::Fixed(Vec::new()));
+        let mut meter = CpuMeter::new(Endpoints::Fixed(Vec::new()), Connector::default());
         for (node, reading) in [("a:1", 100.0), ("a:1", 103.0), ("b:1", 50.0), ("a:1", 1.0), ("b:1", 52.0)] {
             meter.record(node.parse().unwrap(), reading);
         }

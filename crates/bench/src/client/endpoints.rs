@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 use tonic::transport::Uri;
 
-/// A node's client port: `HOST:PORT`, with or without `http://`.
+/// A node's client port: `HOST:PORT`, with or without `http://` or `https://`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Address(Uri);
 
@@ -20,7 +20,7 @@ impl FromStr for Address {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let authority = text.strip_prefix("http://").unwrap_or(text);
+        let authority = text.trim_start_matches("http://").trim_start_matches("https://");
         let uri = Uri::builder().scheme("http").authority(authority).path_and_query("/").build();
         uri.ok()
             .filter(|uri| uri.port().is_some())

@@ -16,6 +16,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Response, Status};
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::{RangeRequest, RangeResponse, TxnRequest, TxnResponse};
+use torc_tls::Connector;
 
 use super::{Address, Endpoints};
 
@@ -75,8 +76,8 @@ struct Node {
 }
 
 impl Node {
-    fn new(address: Address) -> Self {
-        let channel = Endpoint::from(address.uri()).connect_timeout(PROBE_TIMEOUT).connect_lazy();
+    fn new(address: Address, connector: &Connector) -> Self {
+        let channel = connector.channel(&Endpoint::from(address.uri()).connect_timeout(PROBE_TIMEOUT));
         let kv = KvClient::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES);
         Self { address, kv, health: Cell::new(Health::Avoided) }
     }
@@ -91,13 +92,18 @@ impl Node {
 
 pub struct Pool {
     nodes: RefCell<Vec<Rc<Node>>>,
+    connector: Connector,
     timeout: Duration,
 }
 
 impl Pool {
     /// Connects to `endpoints`, and follows them for as long as the thread's runtime lives.
-    pub async fn connect(endpoints: Endpoints, timeout: Duration) -> anyhow::Result<Rc<Self>> {
-        let pool = Rc::new(Self { nodes: RefCell::default(), timeout });
+    pub async fn connect(
+        endpoints: Endpoints,
+        connector: Connector,
+        timeout: Duration,
+    ) -> anyhow::Result<Rc<Self>> {
+        let pool = Rc::new(Self { nodes: RefCell::default(), connector, timeout });
         pool.adopt(endpoints.list()?);
         join_all(pool.avoided().into_iter().map(Node::probe)).await;
         spawn_local(pool.clone().follow(endpoints));
@@ -111,7 +117,9 @@ impl Pool {
                 sleep(RETRY_PAUSE).await;
             }
         };
-        timeout(self.timeout, answered).await.ok().context("no endpoint answers; is the store running?")
+        timeout(self.timeout, answered).await.ok().context(
+            "no endpoint answers; is the store running, and does it need --cacert, --cert and --key?",
+        )
     }
 
     pub async fn range(&self, request: RangeRequest) -> Result<RangeResponse, Failure> {
@@ -176,7 +184,9 @@ impl Pool {
     fn adopt(&self, addresses: Vec<Address>) {
         let mut nodes = self.nodes.borrow_mut();
         let known: HashMap<_, _> = nodes.drain(..).map(|node| (node.address.clone(), node)).collect();
-        let node = |address| known.get(&address).cloned().unwrap_or_else(|| Rc::new(Node::new(address)));
+        let node = |address| {
+            known.get(&address).cloned().unwrap_or_else(|| Rc::new(Node::new(address, &self.connector)))
+        };
         nodes.extend(addresses.into_iter().map(node));
     }
 

@@ -42,7 +42,7 @@ fn on_threads(threads: usize, work: impl AsyncFn(usize) -> Result<()> + Sync) ->
 }
 
 async fn connect(args: &Args) -> Result<Rc<Pool>> {
-    Pool::connect(args.endpoints(), args.timeout).await
+    Pool::connect(args.endpoints(), args.certificates.connector()?, args.timeout).await
 }
 
 /// Does `work` for every item, a bounded number at a time, and stops at the first error.

@@ -138,7 +138,7 @@ impl Worker {
 async fn observe(args: &Args, tally: &Tally, finished: oneshot::Receiver<()>) -> Result<CpuTime> {
     let progress = Progress::new("traffic", (args.warm_up + args.duration).as_millis() as u64);
     let show = || progress.show((tally.start - args.warm_up).elapsed().as_millis() as u64, tally.status());
-    let mut servers = CpuMeter::new(args.endpoints());
+    let mut servers = CpuMeter::new(args.endpoints(), args.certificates.connector()?);
     let mut client_at_start = own_cpu_time();
     tokio::select! {
         _ = finished => {}

@@ -33,7 +33,8 @@ impl Client {
 
     pub async fn connect_to(&mut self, node: SocketAddr) {
         let connect = async {
-            Endpoint::new(format!("http://{node}"))?.connect_timeout(CONNECT_TIMEOUT).connect().await
+            let endpoint = Endpoint::new(format!("http://{node}"))?.connect_timeout(CONNECT_TIMEOUT);
+            self.load.connector.connect(&endpoint).await
         };
         self.connection = connect.await.ok().map(KvClient::new);
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use torc_checker::{Answer, Key, Kind, Operation, Read, Request, Step, Time, Workload};
+use torc_tls::Connector;
 
 use crate::args::Args;
 use crate::ring::Endpoints;
@@ -40,6 +41,7 @@ pub struct Successes {
 pub struct Load {
     origin: Instant,
     endpoints: Endpoints,
+    connector: Connector,
     wire: Wire,
     workload: Mutex<Workload>,
     record: Mutex<Record>,
@@ -49,11 +51,18 @@ pub struct Load {
 
 impl Load {
     /// Touches only keys that start with `prefix`, of which there must be none yet.
-    pub fn new(args: &Args, seed: u64, endpoints: Endpoints, prefix: String) -> Arc<Self> {
+    pub fn new(
+        args: &Args,
+        seed: u64,
+        endpoints: Endpoints,
+        connector: Connector,
+        prefix: String,
+    ) -> Arc<Self> {
         let workload = Workload::new(seed, "", args.keys);
         Arc::new(Self {
             origin: Instant::now(),
             endpoints,
+            connector,
             wire: Wire { prefix, fences: workload.cells().cloned().collect() },
             workload: Mutex::new(workload),
             record: Mutex::default(),

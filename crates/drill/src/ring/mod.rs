@@ -48,7 +48,7 @@ pub struct Ring<'a> {
 
 impl<'a> Ring<'a> {
     pub fn new(args: &'a Args, seed: u64, folder: &'a Path) -> Result<Self> {
-        let (rng, browser) = (SmallRng::seed_from_u64(seed), Browser::new()?);
+        let (rng, browser) = (SmallRng::seed_from_u64(seed), Browser::default());
         Ok(Self {
             args,
             folder,

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tokio::process::Command;
 use tokio::time::timeout;
+use torc_tls::{Connector, Flags};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +35,9 @@ impl Status {
     pub async fn ask(endpoint: SocketAddr) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["status", "--json", "--endpoint", &endpoint.to_string()]).kill_on_drop(true);
+        for variable in Flags::VARIABLES {
+            command.env_remove(variable);
+        }
         let output = timeout(STATUS_TIMEOUT, command.output()).await.context("torc status hangs")??;
         ensure!(
             output.status.success(),
@@ -64,15 +68,10 @@ impl Status {
 }
 
 /// Fetches the pages on the nodes' client ports.
-pub struct Browser(reqwest::Client);
+#[derive(Default)]
+pub struct Browser(Connector);
 
 impl Browser {
-    pub fn new() -> Result<Self> {
-        Ok(Self(
-            reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(PAGE_TIMEOUT).build()?,
-        ))
-    }
-
     pub async fn ensure_healthy(&self, node: SocketAddr) -> Result<()> {
         self.get(node, "health").await.map(drop).with_context(|| format!("{node} is not healthy"))
     }
@@ -86,7 +85,8 @@ impl Browser {
         Ok(self.get(node, "metrics").await?.lines().filter_map(event).collect())
     }
 
-    async fn get(&self, node: SocketAddr, page: &str) -> reqwest::Result<String> {
-        self.0.get(format!("http://{node}/{page}")).send().await?.error_for_status()?.text().await
+    async fn get(&self, node: SocketAddr, page: &str) -> Result<String> {
+        let body = timeout(PAGE_TIMEOUT, self.0.get(node, &format!("/{page}"))).await??;
+        Ok(String::from_utf8(body.into())?)
     }
 }

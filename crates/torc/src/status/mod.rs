@@ -26,7 +26,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let survey = Survey::take(&Caller::new()?, args.entrance.endpoint).await?;
+    let survey = Survey::take(&Caller::new(&args.entrance.certificates)?, args.entrance.endpoint).await?;
     let text = if args.json { format!("{:#}", as_json(&survey)) } else { as_text(&survey) };
     match writeln!(io::stdout(), "{text}") {
         // A reader such as `head` has seen all that it wants.

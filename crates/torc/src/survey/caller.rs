@@ -3,34 +3,35 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use reqwest::{Client, Result};
+use anyhow::Result;
+use tokio::time::timeout;
 use torc_node::Loss;
 use torc_protocol::report::Report;
+use torc_tls::{Connector, Flags};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
-pub struct Caller(Client);
+pub struct Caller(pub Connector);
 
 impl Caller {
-    pub fn new() -> Result<Self> {
-        // Kept connections would cost a descriptor for every node of the ring.
-        Client::builder().no_proxy().timeout(PATIENCE).pool_max_idle_per_host(0).build().map(Self)
+    pub fn new(certificates: &Flags) -> Result<Self> {
+        certificates.connector().map(Self)
     }
 
     pub async fn is_healthy(&self, node: SocketAddr) -> bool {
-        self.0
-            .get(format!("http://{node}/health"))
-            .send()
-            .await
-            .is_ok_and(|reply| reply.status().is_success())
+        soon(self.0.get(node, "/health")).await.is_ok()
     }
 
     pub async fn report(&self, node: SocketAddr) -> Result<Report> {
-        self.0.get(format!("http://{node}/node")).send().await?.error_for_status()?.json().await
+        Ok(serde_json::from_slice(&soon(self.0.get(node, "/node")).await?)?)
     }
 
     pub async fn declare(&self, node: SocketAddr, loss: &Loss) -> Result<()> {
-        self.0.post(format!("http://{node}/recover")).json(loss).send().await?.error_for_status().map(drop)
+        soon(self.0.post(node, "/recover", "application/json", serde_json::to_vec(loss)?)).await.map(drop)
     }
+}
+
+async fn soon<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(PATIENCE, call).await?
 }

@@ -34,9 +34,10 @@ pub struct Survey {
 impl Survey {
     /// Follows contacts from `entrance` until no new ones turn up.
     pub async fn take(caller: &Caller, entrance: SocketAddr) -> Result<Self> {
-        let first = caller.report(entrance).await.map_err(|error| {
-            anyhow!("no torc node answers at {entrance}: {}", anyhow::Error::from(error).root_cause())
-        })?;
+        let first = caller
+            .report(entrance)
+            .await
+            .map_err(|error| anyhow!("no torc node answers at {entrance}: {}", error.root_cause()))?;
         let charter = first.charter;
         let mut known = BTreeSet::from([first.client_address]);
         let mut newcomers = |report: &Report| -> Vec<_> {

@@ -94,7 +94,7 @@ fn node_flags(args: &Args, layout: &Layout, index: usize) -> Vec<String> {
 
 /// A node that ends this early could not start, and the list of endpoints would never be true.
 async fn wait_until_healthy(nodes: &mut [NodeProcess]) -> Result<()> {
-    let caller = Caller::new()?;
+    let caller = Caller::new(&Default::default())?;
     let mut healthy = 0;
     while let Some(next) = nodes.get(healthy) {
         if caller.is_healthy(next.place.client).await {

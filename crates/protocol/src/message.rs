@@ -10,6 +10,7 @@ use crate::commit::{Decision, Prepare, Votes};
 use crate::identity::{Charter, NodeId, Sender};
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Account, FenceId, FenceToken, Prepared, Query, Readout, Row, TxnId, Write};
+use crate::report::Report;
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
 use crate::runtime::{Ballot, CallId, Health};
 use crate::segment::{SegmentRef, Standing, View};
@@ -81,6 +82,10 @@ pub(crate) enum Message {
     Standings(Vec<Standing>),
     Invite(Invitation),
     Decline(Arc<Card>),
+
+    /// From a node that draws the ring.
+    Enquiry,
+    Report(Box<Report>),
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.

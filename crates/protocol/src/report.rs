@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use strum::{IntoStaticStr, VariantArray};
 
 use crate::identity::{Charter, Location, NodeId, Peer};
 use crate::keys::{Key, KeyRange};
@@ -16,18 +17,32 @@ pub struct Report {
     pub charter: Option<Charter>,
     /// The arc and key at which the node's stretch begins; a spare has none.
     pub position: Option<(u8, Key)>,
+    /// Whether it is handing its segments over.
+    pub leaving: bool,
     pub bytes: u64,
+    /// Its donor's gift, if that has a limit.
+    pub max_bytes: Option<u64>,
     pub ops_per_second: u64,
     /// The Chord# pointers: the nodes 1, 2, 4, 8 ... places further round the ring.
     pub pointers: Vec<NodeId>,
+    pub successors: Vec<NodeId>,
     /// Following these from any live node reaches every other.
     pub contacts: Vec<ContactReport>,
     /// The segments whose newest known view names this node.
     pub seats: Vec<SeatReport>,
+    /// The seats that it is copying the data for, in order to take them over.
+    pub copies: Vec<CopyReport>,
     /// Transactions that hold locks here.
     pub intents: usize,
     /// Transactions that this node manages and does not know to be finished.
     pub open_dockets: usize,
+}
+
+impl Report {
+    /// Orders nodes round the ring. Spares come before the first arc.
+    pub fn place(&self) -> (Option<&(u8, Key)>, NodeId) {
+        (self.position.as_ref(), self.peer.id)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,5 +64,27 @@ pub struct SeatReport {
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.
     pub complete: bool,
+    /// How many members have told this node lately that they vote, itself included.
+    pub healthy: usize,
     pub bytes: u64,
+    pub ops_per_second: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// The segment's first key.
+    pub start: Key,
+    pub arc: u8,
+    pub purpose: Purpose,
+}
+
+/// Why a replica moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr, VariantArray)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Purpose {
+    Repair,
+    Leave,
+    Placement,
+    Balance,
 }

@@ -1,10 +1,10 @@
 //! The `torc` command. Each subcommand is a module with its `Args` and its `run`.
 
+mod caller;
 mod flags;
 mod node;
 mod recover;
 mod status;
-mod survey;
 mod up;
 
 use std::process::ExitCode;

@@ -12,9 +12,10 @@ use tokio::time::{Instant, sleep};
 use torc_node::Loss;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
+use torc_survey::{Member, Segment, Standing};
 
+use crate::caller::Caller;
 use crate::flags::Entrance;
-use crate::survey::{Caller, Member, Segment, Standing, Survey};
 
 const CONFIRMATION: &str = "recover";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +34,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
-    let survey = Survey::take(&caller, args.entrance.endpoint).await?;
+    let survey = caller.survey(args.entrance.endpoint).await?;
     let stuck: Vec<_> = survey.segments.iter().filter(|segment| !segment.serves()).collect();
     for range in &survey.uncovered {
         println!("Keys {range:?}: no reachable node holds them, so there is nothing to recover them from.\n");
@@ -109,7 +110,7 @@ async fn declare_until_served(caller: &Caller, args: &Args, stuck: &[&Segment], 
         }
         sleep(POLL_INTERVAL).await;
 
-        let survey = Survey::take(caller, args.entrance.endpoint).await?;
+        let survey = caller.survey(args.entrance.endpoint).await?;
         let waiting: Vec<_> =
             survey.segments.iter().filter(|it| !it.serves() && was_stuck(&it.range)).collect();
         if waiting.is_empty() && !survey.uncovered.iter().any(was_stuck) {
@@ -129,9 +130,9 @@ fn reachable_members<'a>(segments: impl Iterator<Item = &'a Segment>) -> BTreeSe
 #[cfg(test)]
 mod tests {
     use torc_protocol::report::SeatReport;
+    use torc_survey::fixtures::{node, seat, survey};
 
     use super::*;
-    use crate::survey::fixtures::{node, seat, survey};
 
     #[test]
     fn promises_no_loss_only_with_a_majority_of_complete_disks() {

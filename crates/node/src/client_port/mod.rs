@@ -3,6 +3,7 @@
 mod http2;
 mod metrics;
 mod operator;
+mod ring;
 
 use std::io::Cursor;
 use std::time::Duration;
@@ -23,7 +24,9 @@ const HTTP2_OPENING: [u8; 4] = *b"PRI ";
 const OPENING_PATIENCE: Duration = Duration::from_secs(30);
 
 pub async fn serve(listener: Listener, node: Handle) {
-    let routes = torc_etcd_api::json::routes(node.clone()).merge(operator::routes(node.clone()));
+    let routes = torc_etcd_api::json::routes(node.clone())
+        .merge(ring::routes(node.clone()))
+        .merge(operator::routes(node.clone()));
     loop {
         let (stream, client) = listener.accept().await;
         let connection = converse(stream, node.clone(), routes.clone());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{Html, IntoResponse};
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,6 @@ pub struct Loss {
 
 pub fn routes(node: Handle) -> Router {
     Router::new()
-        .route("/", get(Html(include_str!("page.html"))))
         .route("/health", get(health))
         .route("/metrics", get(metrics))
         .route("/node", get(report))

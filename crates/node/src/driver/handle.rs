@@ -1,6 +1,7 @@
 //! How the rest of the process talks to the driver.
 
 use std::iter;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub enum Command {
     Leave,
     DeclareLost(Vec<NodeId>),
     Inspect(oneshot::Sender<Snapshot>),
+    Enquire(SocketAddr, oneshot::Sender<Report>),
 }
 
 pub struct Snapshot {
@@ -57,6 +59,13 @@ impl Handle {
         let (reply, snapshot) = oneshot::channel();
         self.command(Command::Inspect(reply)).await?;
         snapshot.await.ok()
+    }
+
+    /// The report of the node at a peer address. It waits for ever if that node is dead.
+    pub async fn enquire(&self, peer: SocketAddr) -> Option<Report> {
+        let (reply, report) = oneshot::channel();
+        self.command(Command::Enquire(peer, reply)).await?;
+        report.await.ok()
     }
 
     async fn command(&self, command: Command) -> Option<()> {

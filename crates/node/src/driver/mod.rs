@@ -4,6 +4,7 @@
 //! requests share a packet, a write and a sync.
 
 mod disk;
+mod enquiries;
 mod handle;
 mod timer;
 
@@ -24,6 +25,7 @@ use torc_storage::DiskStore;
 use crate::listener::Listener;
 use crate::transport::{Route, Transport};
 use disk::Disk;
+use enquiries::Enquiries;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
 use timer::Timer;
@@ -43,6 +45,7 @@ pub struct Driver {
     /// The protocol answers every request, and bounds how many it takes on.
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,
+    enquiries: Enquiries,
     identity: Arc<OnceLock<Identity>>,
 }
 
@@ -63,9 +66,19 @@ impl Driver {
         let (transport, packets) = Transport::start(peers);
         let timer = Timer::new();
         let node = Node::start(config, Box::new(store), fastrand::u64(..), timer.now(), wall);
-        let (replies, requests_made, identity) = Default::default();
-        let driver =
-            Self { node, timer, disk, transport, packets, commands, replies, requests_made, identity };
+        let (replies, requests_made, enquiries, identity) = Default::default();
+        let driver = Self {
+            node,
+            timer,
+            disk,
+            transport,
+            packets,
+            commands,
+            replies,
+            requests_made,
+            enquiries,
+            identity,
+        };
         let handle = Handle::new(sender, driver.identity.clone());
         Ok((driver, handle))
     }
@@ -112,6 +125,10 @@ impl Driver {
             Command::Leave => self.node.leave(now),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
             Command::Inspect(reply) => drop(reply.send(self.snapshot())),
+            Command::Enquire(peer, reply) => {
+                self.enquiries.expect(peer, reply);
+                self.node.enquire(now, peer);
+            }
         }
     }
 
@@ -126,6 +143,7 @@ impl Driver {
                     let _ = reply.send(result);
                 }
                 Output::Sync(ticket) => self.disk.request(ticket),
+                Output::Report(report) => self.enquiries.deliver(*report),
                 Output::Stop(why) => stop = Some(why),
             }
         }

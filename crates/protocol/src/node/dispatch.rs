@@ -12,7 +12,7 @@ use crate::identity::Sender;
 use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Reply, Request};
-use crate::runtime::{Caller, Context};
+use crate::runtime::{Caller, Context, Output};
 use crate::segment::{Contents, Origin, SegmentRef, View};
 use crate::upkeep;
 
@@ -63,6 +63,12 @@ impl Node {
                 self.upkeep.shun(cx, card.peer.id);
                 ring.learn(cx, [card]);
             }
+
+            Message::Enquiry => {
+                let report = Box::new(self.report());
+                self.cx.send(from.peer, Message::Report(report));
+            }
+            Message::Report(report) => self.answers.push(Output::Report(report)),
         }
     }
 

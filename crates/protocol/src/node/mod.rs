@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod membership;
+mod reporting;
 mod tasks;
 mod watchdog;
 
@@ -23,7 +24,6 @@ use crate::identity::{Incarnation, NodeId, Peer, Sender};
 use crate::local::Local;
 use crate::message::{Packet, Reply};
 use crate::replica::TxnId;
-use crate::report::{ContactReport, Report, SeatReport};
 use crate::ring::{Card, Ring};
 use crate::runtime::{CallId, Context, Disk, Outbox, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
 use crate::store::Store;
@@ -223,45 +223,6 @@ impl Node {
 
     pub fn events(&self) -> &Events {
         &self.cx.events
-    }
-
-    pub fn report(&self) -> Report {
-        let Self { cx, ring, local, .. } = self;
-        let card = &ring.card;
-        let contact = |card: &std::sync::Arc<Card>| ContactReport {
-            peer: card.peer,
-            client_address: card.client_address,
-            suspected: cx.detector.suspects(card.peer.id),
-        };
-        let seated = local.holdings.iter().filter(|holding| holding.view.arc_of(card.peer.id).is_some());
-        let seats = seated.map(|holding| SeatReport {
-            range: holding.range.clone(),
-            epoch: holding.view.epoch.0,
-            members: holding
-                .view
-                .members
-                .iter()
-                .map(|member| (member.peer, member.location.clone()))
-                .collect(),
-            relieved: holding.view.relieved().collect(),
-            voting: holding.is_serving(cx.me) && cx.disk.is_synced(holding.merged),
-            complete: holding.is_complete(cx.me) && cx.disk.is_synced(holding.merged),
-            bytes: holding.bytes,
-        });
-        Report {
-            peer: card.peer,
-            client_address: card.client_address,
-            location: card.location.clone(),
-            charter: self.identity.charter,
-            position: card.position.clone().map(|position| (position.arc, position.key)),
-            bytes: card.load.bytes,
-            ops_per_second: card.load.work,
-            pointers: ring.pointers().to_vec(),
-            contacts: ring.contacts.all().map(contact).collect(),
-            seats: seats.collect(),
-            intents: local.replica.intents.len(),
-            open_dockets: local.manager.open_dockets().len(),
-        }
     }
 
     fn beat(&mut self) {

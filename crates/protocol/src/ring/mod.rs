@@ -95,6 +95,10 @@ impl Ring {
         &self.pointers
     }
 
+    pub fn successors(&self) -> &[NodeId] {
+        &self.successors
+    }
+
     pub fn update_card(&mut self, cx: &mut Context, change: impl FnOnce(&mut Card)) {
         let card = Arc::make_mut(&mut self.card);
         change(card);

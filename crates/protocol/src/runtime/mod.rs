@@ -24,6 +24,7 @@ use crate::config::{Bug, Tuning};
 use crate::events::{Event, Events};
 use crate::identity::{Incarnation, Peer, Sender};
 use crate::message::{Message, Packet, Reply};
+use crate::report::Report;
 use crate::ring::{Detector, Directory};
 use crate::time::{Clock, Instant, Timestamp};
 
@@ -46,6 +47,8 @@ pub enum Output {
     },
     /// Make the store durable, then call [`Node::synced`](crate::Node::synced).
     Sync(SyncTicket),
+    /// A peer's answer to [`Node::enquire`](crate::Node::enquire).
+    Report(Box<Report>),
     Stop(Stop),
 }
 

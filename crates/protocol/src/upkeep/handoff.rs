@@ -13,6 +13,7 @@ use super::pull::{Pull, Throttle};
 use crate::identity::{Sender, Tenure};
 use crate::keys::Key;
 use crate::local::Local;
+use crate::report::{CopyReport, Purpose};
 use crate::ring::{Card, Load};
 use crate::runtime::{Ballot, Context};
 use crate::segment::{Holding, Member, Origin, View};
@@ -98,6 +99,17 @@ impl Handoff {
 
     pub fn is_copying(&self) -> bool {
         self.change.is_none()
+    }
+
+    pub fn report(&self) -> CopyReport {
+        let Invitation { view, arc, reason, .. } = &self.invitation;
+        let purpose = match reason {
+            Reason::Repair { .. } => Purpose::Repair,
+            Reason::Leave => Purpose::Leave,
+            Reason::Placement => Purpose::Placement,
+            Reason::Balance => Purpose::Balance,
+        };
+        CopyReport { start: view.range.start.clone(), arc: *arc, purpose }
     }
 
     /// Ends like a [`Change`].

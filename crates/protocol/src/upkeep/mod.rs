@@ -41,6 +41,7 @@ use crate::identity::NodeId;
 use crate::keys::{Key, KeyRange};
 use crate::local::Local;
 use crate::message::Reply;
+use crate::report::CopyReport;
 use crate::ring::Ring;
 use crate::runtime::{Context, Stop};
 use crate::segment::{Contents, Holding, Member, Origin};
@@ -187,6 +188,18 @@ impl Upkeep {
             false => (cx.now - self.last_progress > cx.tuning.probe_interval * patience)
                 .then_some(Stop::NobodyToTakeOver),
         }
+    }
+
+    pub fn healthy_members(&self, cx: &Context, holding: &Holding) -> usize {
+        self.desks.get(&holding.range.start).map_or(0, |desk| desk.healthy(cx).len())
+    }
+
+    pub fn copies(&self) -> Vec<CopyReport> {
+        let copies = self.desks.values().filter_map(|desk| match &desk.chore {
+            Some(Chore::Handoff(handoff)) => Some(handoff.report()),
+            _ => None,
+        });
+        copies.collect()
     }
 
     fn keys(&self) -> Vec<Key> {

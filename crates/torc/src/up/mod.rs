@@ -11,8 +11,8 @@ use clap::value_parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
+use crate::caller::Caller;
 use crate::flags;
-use crate::survey::Caller;
 use layout::Layout;
 use process::NodeProcess;
 

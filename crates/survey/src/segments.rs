@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 
+use serde::Serialize;
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
 use torc_protocol::report::{Report, SeatReport};
@@ -22,9 +23,12 @@ pub struct Member {
     /// Known only if it answered.
     pub client: Option<SocketAddr>,
     pub standing: Standing,
+    /// This replica's traffic, in reads of one key.
+    pub ops_per_second: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Standing {
     Voting,
     /// Its disk has caught up with the group before, but it does not vote now.
@@ -93,11 +97,13 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     let member = |(peer, location): &(Peer, Location)| {
         let node = nodes.get(&peer.id);
         let standing = node.map_or(Standing::Unreachable, |node| standing(node, &range, view.epoch));
+        let seat = node.and_then(|node| node.seats.iter().find(|seat| seat.range.covers(&range)));
         Member {
             peer: *peer,
             location: location.clone(),
             client: node.map(|node| node.client_address),
             standing,
+            ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),
         }
     };
     let members: Vec<_> = view.members.iter().map(member).collect();
@@ -123,7 +129,7 @@ fn standing(node: &Report, range: &KeyRange, epoch: u64) -> Standing {
 #[cfg(test)]
 mod tests {
     use super::Standing::*;
-    use crate::survey::fixtures::{node, seat, survey};
+    use crate::fixtures::{node, seat, survey};
 
     #[test]
     fn a_newer_view_hides_only_the_keys_that_it_covers() {

@@ -22,7 +22,9 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         relieved: Vec::new(),
         voting: true,
         complete: true,
+        healthy: 3,
         bytes: 0,
+        ops_per_second: 0,
     }
 }
 
@@ -34,11 +36,15 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         location,
         charter: Some(Charter { ring: RingId(1), replicas: 3 }),
         position: None,
+        leaving: false,
         bytes: 0,
+        max_bytes: None,
         ops_per_second: 0,
         pointers: Vec::new(),
+        successors: Vec::new(),
         contacts: Vec::new(),
         seats: seats.into(),
+        copies: Vec::new(),
         intents: 0,
         open_dockets: 0,
     }

@@ -13,6 +13,10 @@ pub fn key(key: &[u8]) -> String {
     format!("{}…{}", key[..HEAD_BYTES].escape_ascii(), key[key.len() - TAIL_BYTES..].escape_ascii())
 }
 
+pub fn start(range: &KeyRange) -> String {
+    if range.start.is_empty() { "(the first key)".to_owned() } else { key(&range.start) }
+}
+
 pub fn range(range: &KeyRange) -> String {
     format!("[{}..{})", key(&range.start), range.end.key().map(|end| key(end)).unwrap_or_default())
 }

@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use tokio::time::timeout;
 use torc_node::Loss;
 use torc_protocol::report::Report;
+use torc_survey::Survey;
 use torc_tls::{Connector, Flags};
 
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -23,7 +24,20 @@ impl Caller {
         soon(self.0.get(node, "/health")).await.is_ok()
     }
 
-    pub async fn report(&self, node: SocketAddr) -> Result<Report> {
+    /// Asks every node itself, so the picture is fresh and does not depend on what one node can reach.
+    pub async fn survey(&self, entrance: SocketAddr) -> Result<Survey> {
+        let first = self
+            .report(entrance)
+            .await
+            .map_err(|error| anyhow!("no torc node answers at {entrance}: {}", error.root_cause()))?;
+        let survey = Survey::take(first, |contact| {
+            let (caller, node) = (self.clone(), contact.client_address);
+            async move { caller.report(node).await.ok() }
+        });
+        Ok(survey.await)
+    }
+
+    async fn report(&self, node: SocketAddr) -> Result<Report> {
         Ok(serde_json::from_slice(&soon(self.0.get(node, "/node")).await?)?)
     }
 

@@ -1,0 +1,180 @@
+// Draws the ring. Each arc is the whole key space once, with an equal width for every segment, and the
+// spares wait in the opening at the top. Shapes of one colour share a path, so that a thousand nodes
+// make hardly more elements than nine.
+
+import { flaw, shortId, show, svg } from "./common.js";
+
+const TURN = 2 * Math.PI;
+const OPENING = 0.26;
+const ARC_GAP = 0.045;
+// Radii, from the centre outwards.
+const CHORDS = 338;
+const HEAT = [346, 404];
+const BAND = [410, 446];
+const FLAWS = [451, 462];
+const LABELS = 480;
+// Traffic below this never fills the scale, so that an idle ring looks idle.
+const LEAST_PEAK_OPS = 100;
+const NAME_WIDTH = 44;
+const MOVES_DRAWN = 200;
+
+const xy = (angle, radius) => [radius * Math.sin(angle), -radius * Math.cos(angle)];
+const point = (angle, radius) => xy(angle, radius).map(value => value.toFixed(1)).join(" ");
+const path = (kind, shapes) => svg("path", { class: kind, d: shapes.join("") });
+
+const sector = ([from, to], [inner, outer]) =>
+  `M${point(from, outer)}A${outer} ${outer} 0 0 1 ${point(to, outer)}` +
+  `L${point(to, inner)}A${inner} ${inner} 0 0 0 ${point(from, inner)}Z`;
+
+function dot(angle, radius, size) {
+  const half = `a${size} ${size} 0 0 0`;
+  return `M${point(angle, radius)}m${-size} 0${half} ${2 * size} 0${half} ${-2 * size} 0`;
+}
+
+// The further it goes, the deeper it dips towards the centre.
+function chord(from, to) {
+  const reach = Math.acos(Math.cos(to - from)) / Math.PI;
+  const dip = CHORDS * (1 - 0.75 * Math.sqrt(reach));
+  return `M${point(from, CHORDS)}C${point(from, dip)} ${point(to, dip)} ${point(to, CHORDS)}`;
+}
+
+function label(kind, text, angle, radius) {
+  const upright = Math.cos(angle) < 0 ? angle + Math.PI : angle;
+  const transform = `translate(${point(angle, radius)}) rotate(${(upright / TURN) * 360})`;
+  return svg("text", { class: kind, transform }, text);
+}
+
+// Leaves a hairline between neighbours, or less where they are crowded.
+function inset([from, to]) {
+  const margin = Math.min(0.003, (to - from) / 8);
+  return [from + margin, to - margin];
+}
+
+const middle = ([from, to]) => (from + to) / 2;
+
+function pathsByKind(items, kindOf, shapeOf) {
+  return [...Map.groupBy(items, kindOf)].map(([kind, alike]) => path(kind, alike.map(shapeOf)));
+}
+
+export class Dial {
+  constructor(ring) {
+    this.ring = ring;
+    this.arcs = [...Array(ring.replicas ?? 0).keys()];
+    this.arcWidth = (TURN - OPENING + ARC_GAP) / this.arcs.length;
+    this.seats = this.arcs.flatMap(arc =>
+      ring.segments.map((segment, index) => {
+        return { ...segment.seats[arc], segment, arc, index, span: this.span(arc, index) };
+      }));
+    this.runs = this.findRuns();
+
+    const spares = ring.nodes.filter(node => !node.place && !node.unreachable);
+    this.spareWidth = Math.min(0.05, (OPENING - ARC_GAP) / spares.length);
+    this.spares = spares.map((node, index) => {
+      const from = (index - spares.length / 2) * this.spareWidth;
+      return { node, span: [from, from + this.spareWidth] };
+    });
+    const homes = this.runs.filter(({ node: { place }, arc, first, last }) =>
+      place?.[0] === arc && first <= place[1] && place[1] <= last);
+    // Later entries win: a node is drawn at its own stretch rather than where it stands in.
+    const spots = [...this.runs, ...this.spares, ...homes];
+    this.angles = new Map(spots.map(({ node, span }) => [node.id, middle(span)]));
+  }
+
+  span(arc, first = 0, count = 1) {
+    const start = OPENING / 2 + arc * this.arcWidth;
+    const width = (this.arcWidth - ARC_GAP) / Math.max(1, this.ring.segments.length);
+    return [start + first * width, start + (first + count) * width];
+  }
+
+  // The unbroken rows of seats that one node holds on one arc.
+  findRuns() {
+    const runs = [];
+    for (const { node, arc, index, span } of this.seats) {
+      const run = runs.at(-1);
+      if (run?.node === node && run.arc === arc) [run.last, run.span[1]] = [index, span[1]];
+      else runs.push({ node, arc, first: index, last: index, span: [...span] });
+    }
+    return runs;
+  }
+
+  draw() {
+    const arcs = this.arcs.map(arc => this.span(arc, 0, this.ring.segments.length || 1));
+    show("ring",
+      path("bed", arcs.map(span => sector(span, HEAT))),
+      path("track", arcs.map(span => sector(inset(span), BAND))),
+      arcs.map((span, arc) => label("arc", `ARC ${arc + 1}`, middle(span), LABELS)),
+      this.drawHeat(), this.drawNodes(), this.drawSpares(), this.drawFlaws(), this.drawMoves());
+  }
+
+  drawHeat() {
+    const peak = this.seats.reduce((most, seat) => Math.max(most, seat.ops), LEAST_PEAK_OPS);
+    const [inner, outer] = HEAT;
+    const bar = ({ span, ops }) => sector(inset(span), [outer - (outer - inner) * Math.sqrt(ops / peak), outer]);
+    const shades = Map.groupBy(this.seats.filter(seat => seat.ops), seat => Math.ceil(5 * Math.sqrt(seat.ops / peak)));
+    return [...shades].map(([shade, seats]) =>
+      svg("path", { class: "heat", opacity: 0.15 + 0.17 * shade, d: seats.map(bar).join("") }));
+  }
+
+  drawNodes() {
+    const roomy = this.runs.filter(({ span: [from, to] }) => (to - from) * BAND[0] > NAME_WIDTH);
+    return [
+      ...pathsByKind(this.runs, run => run.node.colour, run => sector(inset(run.span), BAND)),
+      ...roomy.map(run => label("name", shortId(run.node.id), middle(run.span), middle(BAND))),
+    ];
+  }
+
+  // They stand in up to four rows when there are too many for one.
+  drawSpares() {
+    if (!this.spares.length) return [];
+    const room = this.spareWidth * BAND[0];
+    const rows = Math.min(4, Math.ceil(8 / room));
+    const size = Math.max(1.5, Math.min(8, 0.42 * room * rows));
+    const radius = spare => middle(BAND) + 10 * ((this.spares.indexOf(spare) % rows) - (rows - 1) / 2);
+    return [
+      ...pathsByKind(this.spares, spare => spare.node.colour, spare => dot(middle(spare.span), radius(spare), size)),
+      label("arc", "SPARES", 0, LABELS),
+    ];
+  }
+
+  // At least a few pixels wide, so that one bad seat among thousands still shows.
+  drawFlaws() {
+    const flag = ({ span: [from, to] }) => sector(inset([from, Math.max(to, from + 0.008)]), FLAWS);
+    return pathsByKind(this.seats.filter(seat => flaw(seat.standing)), seat => flaw(seat.standing), flag);
+  }
+
+  drawMoves() {
+    const moves = this.ring.moves.slice(0, MOVES_DRAWN);
+    const takers = moves.map(move => this.angles.get(move.to));
+    return [
+      path("move", moves.map((move, at) => chord(middle(this.span(move.arc, move.segment)), takers[at]))),
+      path("", takers.map(angle => dot(angle, CHORDS, 3))),
+    ];
+  }
+
+  // A route ends at the owner of the key's place. A dashed hop leads on from there to a stand-in.
+  drawRoutes(whereabouts) {
+    if (!whereabouts) return show("routes");
+    const routes = whereabouts.replicas.flatMap(({ node, route }, arc) => {
+      const stops = route.map(id => this.angles.get(id)).filter(angle => angle !== undefined);
+      const seat = this.span(arc, whereabouts.segment);
+      const toStandIn = route.at(-1) !== node && this.angles.has(node) ? [this.angles.get(node)] : [];
+      return [
+        path("hop", stops.slice(1).map((stop, before) => chord(stops[before], stop))),
+        path("hop aside", toStandIn.map(angle => chord(stops.at(-1), angle))),
+        path("", stops.map((stop, hop) => dot(stop, CHORDS, hop ? 4 : 8))),
+        path("outline", [sector(seat, [HEAT[0], BAND[1] + 2])]),
+      ];
+    });
+    show("routes", routes);
+  }
+
+  // The seat or the spare at a point of the drawing. All that its node holds is outlined.
+  pointAt({ x, y }) {
+    const [radius, angle] = [Math.hypot(x, y), Math.atan2(x, -y)];
+    const isUnder = ({ span: [from, to] }) => [angle, angle + TURN].some(at => from <= at && at < to);
+    const found = HEAT[0] < radius && radius < FLAWS[1] ? this.spares.find(isUnder) ?? this.seats.find(isUnder) : null;
+    const held = [...this.runs, ...this.spares].filter(({ node }) => node === found?.node);
+    show("pointed", path("outline", held.map(({ span }) => sector(span, BAND))));
+    return found;
+  }
+}

@@ -1,0 +1,76 @@
+//! Surveys the ring over the peer protocol, for browsers that can reach only this node.
+//!
+//! Nothing is asked while nobody watches. All watchers share one survey, and after it comes a rest that
+//! grows with the ring, so no number of them costs more than 100 reports a second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use torc_protocol::report::{ContactReport, Report};
+use torc_survey::Survey;
+
+use super::picture;
+use crate::driver::Handle;
+
+const SHORTEST_REST: Duration = Duration::from_secs(2);
+const REST_PER_NODE: Duration = Duration::from_millis(10);
+/// A packet may be lost, so a node is asked twice before it counts as silent.
+const ATTEMPTS: usize = 2;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Sighting {
+    pub survey: Survey,
+    /// The survey as JSON for the page.
+    pub picture: Bytes,
+}
+
+#[derive(Clone)]
+pub struct Surveyor {
+    wanted: Arc<Notify>,
+    recent: watch::Receiver<Option<Arc<Sighting>>>,
+}
+
+impl Surveyor {
+    pub fn start(node: Handle) -> Self {
+        let (wanted, (publish, recent)) = (Arc::new(Notify::new()), watch::channel(None));
+        // A task of its own, so that a watcher who hangs up cannot make a survey begin anew.
+        tokio::spawn(survey_on_demand(node, wanted.clone(), publish));
+        Self { wanted, recent }
+    }
+
+    /// `None` once the node has stopped.
+    pub async fn recent(mut self) -> Option<Arc<Sighting>> {
+        if self.recent.borrow().is_none() {
+            self.wanted.notify_one();
+        }
+        self.recent.wait_for(Option::is_some).await.ok()?.clone()
+    }
+}
+
+async fn survey_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Sender<Option<Arc<Sighting>>>) {
+    loop {
+        wanted.notified().await;
+        let Some(own) = node.inspect().await else { return };
+        let survey = Survey::take(own.report, |contact| ask(node.clone(), contact.clone())).await;
+        let rest = SHORTEST_REST.max(REST_PER_NODE * survey.nodes.len() as u32);
+        let draw = move || Sighting { picture: picture::of(&survey, rest).to_string().into(), survey };
+        let Ok(sighting) = spawn_blocking(draw).await else { return };
+        publish.send_replace(Some(Arc::new(sighting)));
+        sleep(rest).await;
+        let stale = publish.send_replace(None);
+        spawn_blocking(|| drop(stale));
+    }
+}
+
+async fn ask(node: Handle, contact: ContactReport) -> Option<Report> {
+    for _ in 0..ATTEMPTS {
+        if let Ok(report) = timeout(PATIENCE, node.enquire(contact.peer.address)).await {
+            return report;
+        }
+    }
+    None
+}

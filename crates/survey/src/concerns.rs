@@ -1,0 +1,194 @@
+//! What is wrong with a ring, whether it can mend that by itself, and what to do if not.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use serde::Serialize;
+use torc_protocol::identity::Location;
+use torc_protocol::keys::KeyRange;
+
+use crate::{Segment, Standing, Survey, abridge};
+use Gravity::{Mending, NeedsPerson, Well};
+
+const RANGES_NAMED: usize = 3;
+/// Beyond this share of all gifts, repairs begin to run out of places to go.
+const FULL_SHARE: f64 = 0.85;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gravity {
+    Well,
+    Mending,
+    NeedsPerson,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Concern {
+    pub gravity: Gravity,
+    pub text: String,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Verdict {
+    pub gravity: Gravity,
+    pub headline: &'static str,
+    /// The gravest first.
+    pub concerns: Vec<Concern>,
+}
+
+impl Survey {
+    pub fn verdict(&self) -> Verdict {
+        let mut concerns = concerns(self);
+        concerns.sort_by_key(|concern| Reverse(concern.gravity));
+        let gravity = concerns.first().map_or(Well, |gravest| gravest.gravity);
+        let headline = match gravity {
+            Well => "All is well: every key has all its replicas, and nothing needs a person.",
+            Mending => "Nothing needs a person yet: the ring is mending itself.",
+            NeedsPerson => "The ring needs a person.",
+        };
+        Verdict { gravity, headline, concerns }
+    }
+}
+
+fn concerns(survey: &Survey) -> Vec<Concern> {
+    let only = |text| vec![Concern { gravity: NeedsPerson, text }];
+    let Some(charter) = survey.nodes[0].charter else {
+        return only("This node has not reached its ring yet. Check the addresses in its --join.".into());
+    };
+    let (nodes, replicas) = (survey.nodes.len(), usize::from(charter.replicas));
+    if survey.segments.is_empty() && survey.silent.is_empty() && nodes < replicas {
+        return only(format!(
+            "The ring has {nodes} of the {replicas} nodes that it needs to begin. Start more."
+        ));
+    }
+    flawed_ranges(survey, replicas).chain(fullness(survey)).collect()
+}
+
+fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Concern> {
+    let locations = || survey.nodes.iter().map(|node| &node.location);
+    let (hosts, sites) = (tally(locations(), host), tally(locations(), site));
+    // No site should hold a majority, unless there are too few sites to avoid it.
+    let site_limit = replicas.div_ceil(sites.len()).max(replicas / 2);
+    let seats_within_limit: usize = sites.iter().map(|&nodes| nodes.min(site_limit)).sum();
+
+    let ranges = |flawed: &dyn Fn(&Segment) -> bool| {
+        Vec::from_iter(survey.segments.iter().filter(|it| flawed(it)).map(|it| it.range.clone()))
+    };
+    let mended_given = |places: usize, otherwise| match places >= replicas {
+        true => (Mending, "The ring sees to this by itself."),
+        false => (NeedsPerson, otherwise),
+    };
+    let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
+    [
+        ("No reachable node holds", survey.uncovered.clone(), (NeedsPerson, "Bring their nodes back.")),
+        (
+            "No majority serves",
+            ranges(&|segment| !segment.serves() && lacks_disks(segment)),
+            (NeedsPerson, "Bring their nodes back, or see what `torc recover` offers."),
+        ),
+        (
+            "No majority has caught up yet with",
+            ranges(&|segment| !segment.serves() && !lacks_disks(segment)),
+            (Mending, "All their nodes are running."),
+        ),
+        (
+            "Replicas are missing for",
+            ranges(&|segment| segment.serves() && segment.count(Standing::Voting) < replicas),
+            mended_given(survey.nodes.len(), "Too few nodes are left to make new ones: add some."),
+        ),
+        (
+            "Replicas share a host for",
+            ranges(&|segment| most_sharing(segment, host) > 1),
+            mended_given(hosts.len(), "Add nodes on other hosts."),
+        ),
+        (
+            "One site holds too many replicas of",
+            ranges(&|segment| most_sharing(segment, site) > site_limit),
+            mended_given(seats_within_limit, "Add nodes at the other sites."),
+        ),
+    ]
+    .into_iter()
+    .filter(|(_, ranges, _)| !ranges.is_empty())
+    .map(|(flaw, ranges, (gravity, advice))| Concern {
+        gravity,
+        text: format!("{flaw} the keys in {}. {advice}", name_some(&ranges)),
+    })
+}
+
+/// One full node is no concern, since the ring balances round it.
+fn fullness(survey: &Survey) -> Option<Concern> {
+    let gifts: f64 = survey.nodes.iter().map(|node| Some(node.max_bytes? as f64)).sum::<Option<_>>()?;
+    let share = survey.nodes.iter().map(|node| node.bytes as f64).sum::<f64>() / gifts;
+    let text =
+        format!("{:.0}% of the donated space is used. Add nodes, or raise --max-data-gib.", share * 100.0);
+    (share > FULL_SHARE).then_some(Concern { gravity: NeedsPerson, text })
+}
+
+type Fate = fn(&Location) -> &str;
+
+fn host(location: &Location) -> &str {
+    &location.host
+}
+
+fn site(location: &Location) -> &str {
+    &location.site
+}
+
+/// How many of the locations share each fate.
+fn tally<'a>(locations: impl Iterator<Item = &'a Location>, fate: Fate) -> Vec<usize> {
+    let mut counts = HashMap::new();
+    locations.for_each(|location| *counts.entry(fate(location)).or_default() += 1);
+    counts.into_values().collect()
+}
+
+fn most_sharing(segment: &Segment, fate: Fate) -> usize {
+    tally(segment.members.iter().map(|member| &member.location), fate).into_iter().max().unwrap_or_default()
+}
+
+fn name_some(ranges: &[KeyRange]) -> String {
+    let named = Vec::from_iter(ranges.iter().take(RANGES_NAMED).map(abridge::range)).join(", ");
+    match ranges.len().saturating_sub(RANGES_NAMED) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::report::Report;
+
+    use super::*;
+    use crate::fixtures::{node, seat, survey};
+
+    /// Judges a ring of a single segment, of which only some nodes answer.
+    #[track_caller]
+    fn check(members: [u16; 3], answering: &[u16], gravity: Gravity, beginnings: &[&str]) {
+        let nodes = answering.iter().map(|&number| node(number, [seat("", "", 1, members)]));
+        let verdict = survey(Vec::from_iter(nodes)).verdict();
+        assert_eq!((verdict.gravity, verdict.concerns.len()), (gravity, beginnings.len()), "{verdict:?}");
+        let mut pairs = verdict.concerns.iter().zip(beginnings);
+        assert!(pairs.all(|(concern, beginning)| concern.text.starts_with(beginning)), "{verdict:?}");
+    }
+
+    #[test]
+    fn calls_for_a_person_only_if_the_ring_cannot_help_itself() {
+        check([1, 2, 3], &[1, 2, 3], Well, &[]);
+        check([1, 2, 3], &[1, 2, 6], Mending, &["Replicas are missing"]);
+        check([1, 2, 3], &[1, 2], NeedsPerson, &["Replicas are missing"]);
+        check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves"]);
+        check([1, 2, 4], &[1, 2, 3, 4], Mending, &["One site"]);
+        check([1, 4, 7], &[1, 2, 4, 7], Mending, &["One site"]);
+    }
+
+    #[test]
+    fn is_full_only_when_all_gifts_together_are() {
+        let gravity = |gifts: [Option<u64>; 3]| {
+            let seated = |number| node(number, [seat("", "", 1, [1, 2, 3])]);
+            let nodes = (1..).zip(gifts).map(|(at, max_bytes)| Report { bytes: 90, max_bytes, ..seated(at) });
+            survey(Vec::from_iter(nodes)).verdict().gravity
+        };
+        assert_eq!(gravity([Some(100), Some(100), Some(100)]), NeedsPerson);
+        assert_eq!(gravity([Some(100), Some(100), Some(200)]), Well);
+        assert_eq!(gravity([Some(100), Some(100), None]), Well);
+    }
+}

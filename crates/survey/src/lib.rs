@@ -1,0 +1,111 @@
+//! A picture of a whole ring, pieced together from its nodes, since none of them has one.
+//!
+//! The ring page, `torc status` and `torc recover` all judge by it, and differ only in how they reach a
+//! node. The nodes answer at slightly different times, so a change in progress can show as a flaw.
+
+pub mod abridge;
+mod concerns;
+#[cfg(any(test, feature = "fixtures"))]
+pub mod fixtures;
+mod moves;
+mod route;
+mod segments;
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+
+use tokio::task::{JoinSet, spawn_blocking};
+use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::report::{ContactReport, Report};
+
+pub use concerns::{Concern, Gravity, Verdict};
+pub use moves::Move;
+pub use segments::{Member, Segment, Standing};
+
+const CALLS_AT_ONCE: usize = 128;
+
+pub struct Survey {
+    /// The node at which it began.
+    pub entrance: NodeId,
+    /// The nodes that answered, in order of client address.
+    pub nodes: Vec<Report>,
+    /// The client addresses of nodes that others know of, but that did not answer.
+    pub silent: Vec<SocketAddr>,
+    /// In key order, and without overlaps.
+    pub segments: Vec<Segment>,
+    /// Key ranges that none of the nodes holds.
+    pub uncovered: Vec<KeyRange>,
+}
+
+impl Survey {
+    /// Follows contacts from `first` until no new ones turn up. `ask` must not wait long for a dead node.
+    pub async fn take<Asking>(first: Report, ask: impl Fn(&ContactReport) -> Asking) -> Self
+    where
+        Asking: Future<Output = Option<Report>> + Send + 'static,
+    {
+        let charter = first.charter;
+        let mut known = HashSet::from([first.peer.address]);
+        let mut newcomers = |report: &Report| -> Vec<_> {
+            report.contacts.iter().filter(|contact| known.insert(contact.peer.address)).cloned().collect()
+        };
+
+        let mut waiting = newcomers(&first);
+        let (mut nodes, mut silent) = (vec![first], Vec::new());
+        let mut calls = JoinSet::new();
+        loop {
+            let room = CALLS_AT_ONCE - calls.len();
+            for contact in waiting.drain(waiting.len().saturating_sub(room)..) {
+                let asking = ask(&contact);
+                calls.spawn(async move { (contact, asking.await) });
+            }
+            let Some(call) = calls.join_next().await else { break };
+            match call.expect("asking does not panic") {
+                // An old address may have passed to another node, even of another ring.
+                (asked, Some(report))
+                    if report.charter == charter && report.peer.address == asked.peer.address =>
+                {
+                    waiting.extend(newcomers(&report));
+                    nodes.push(report);
+                }
+                (asked, _) => silent.push(asked.client_address),
+            }
+        }
+        // A large ring takes milliseconds, which a node's own thread cannot spare.
+        spawn_blocking(|| Self::of(nodes, silent)).await.expect("piecing together does not panic")
+    }
+
+    fn of(mut nodes: Vec<Report>, mut silent: Vec<SocketAddr>) -> Self {
+        let entrance = nodes[0].peer.id;
+        nodes.sort_by_key(|node| node.client_address);
+        silent.sort();
+        let (segments, uncovered) = segments::piece_together(&nodes);
+        Self { entrance, nodes, silent, segments, uncovered }
+    }
+
+    /// The index of the segment that holds `key`.
+    pub fn segment_at(&self, key: &[u8]) -> Option<usize> {
+        let index = self.segments.partition_point(|segment| !segment.range.end.is_above(key));
+        self.segments.get(index)?.range.contains(key).then_some(index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+    use crate::fixtures::node;
+
+    #[tokio::test]
+    async fn reaches_nodes_that_the_first_does_not_know_and_names_the_silent() {
+        let contact = |number| {
+            let Report { peer, client_address, .. } = node(number, []);
+            ContactReport { peer, client_address, suspected: false }
+        };
+        let report = |number| Report { contacts: vec![contact(1), contact(number + 1)], ..node(number, []) };
+        let answer = |port| (port <= 300).then(|| report(port));
+        let survey = Survey::take(report(1), |asked| ready(answer(asked.peer.address.port()))).await;
+        assert_eq!((survey.nodes.len(), survey.silent), (300, vec![contact(301).client_address]));
+    }
+}

@@ -1,0 +1,180 @@
+//! `torc status`: the state of a ring, for a person or for a script.
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStringExt;
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use comfy_table::{Table, presets};
+use indicatif::HumanBytes;
+use serde_json::{Value, json};
+use torc_protocol::keys::Key;
+use torc_protocol::report::Report;
+use torc_survey::{Gravity, Member, Move, Segment, Standing, Survey, Verdict, abridge};
+
+use crate::caller::Caller;
+use crate::flags::Entrance;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    entrance: Entrance,
+    /// Print JSON, with keys in base64 and "" for the open end
+    #[arg(long)]
+    json: bool,
+    /// Show only this key's replicas, and the route to each
+    #[arg(long, value_name = "KEY", conflicts_with = "json")]
+    locate: Option<OsString>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let survey = Caller::new(&args.entrance.certificates)?.survey(args.entrance.endpoint).await?;
+    let text = match args.locate {
+        Some(key) => format!("{}\n\n{}", verdict(&survey), replicas_of(&survey, &key.into_vec().into())),
+        None if args.json => format!("{:#}", as_json(&survey)),
+        None => as_text(&survey),
+    };
+    match writeln!(io::stdout(), "{text}") {
+        // A reader such as `head` has seen all that it wants.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => Ok(outcome?),
+    }
+}
+
+fn as_json(survey: &Survey) -> Value {
+    let node = |node: &Report| {
+        json!({
+            "id": format!("{:016x}", node.peer.id.0),
+            "client": node.client_address,
+            "peer": node.peer.address,
+            "site": node.location.site,
+            "host": node.location.host,
+            "bytes": node.bytes,
+            "ops_per_second": node.ops_per_second,
+        })
+    };
+    let segment = |segment: &Segment| {
+        json!({
+            "start": BASE64_STANDARD.encode(&segment.range.start),
+            "end": segment.range.end.key().map(|end| BASE64_STANDARD.encode(end)).unwrap_or_default(),
+            "epoch": segment.epoch,
+            "bytes": segment.bytes,
+            "members": Vec::from_iter(segment.with(Standing::Voting).filter_map(|member| member.client)),
+        })
+    };
+    let verdict = survey.verdict();
+    json!({
+        "needs_person": verdict.gravity == Gravity::NeedsPerson,
+        "concerns": Vec::from_iter(verdict.concerns.iter().map(|concern| &concern.text)),
+        "nodes": Vec::from_iter(survey.nodes.iter().map(node)),
+        "segments": Vec::from_iter(survey.segments.iter().map(segment)),
+        "silent": survey.silent,
+    })
+}
+
+fn as_text(survey: &Survey) -> String {
+    let mut parts = vec![verdict(survey), nodes(survey), segments(survey)];
+    parts.extend(moves(survey));
+    parts.join("\n\n")
+}
+
+fn verdict(survey: &Survey) -> String {
+    let Verdict { headline, concerns, .. } = survey.verdict();
+    let mut lines = vec![headline.to_owned()];
+    lines.extend(concerns.iter().map(|concern| format!("  - {}", concern.text)));
+    if !survey.silent.is_empty() {
+        let silent = Vec::from_iter(survey.silent.iter().map(ToString::to_string));
+        lines.push(format!("No answer from {}.", silent.join(", ")));
+    }
+    lines.join("\n")
+}
+
+fn nodes(survey: &Survey) -> String {
+    let rows = survey.nodes.iter().map(|node| {
+        let gift = node.max_bytes.map(|most| format!(" of {}", HumanBytes(most))).unwrap_or_default();
+        [
+            format!("{:?}{}", node.peer.id, if node.leaving { "(leaving)" } else { "" }),
+            node.client_address.to_string(),
+            node.location.site.to_string(),
+            node.location.host.to_string(),
+            node.position.as_ref().map_or("spare".to_owned(), |(arc, _)| (arc + 1).to_string()),
+            node.seats.len().to_string(),
+            format!("{}{gift}", HumanBytes(node.bytes)),
+            node.ops_per_second.to_string(),
+        ]
+    });
+    table(["NODE", "CLIENT", "SITE", "HOST", "ARC", "SEGMENTS", "SIZE", "OPS/S"], rows)
+}
+
+fn segments(survey: &Survey) -> String {
+    let rows = survey.segments.iter().map(|segment| {
+        [
+            abridge::start(&segment.range),
+            segment.epoch.to_string(),
+            HumanBytes(segment.bytes).to_string(),
+            segment.members.iter().map(|member| member.ops_per_second).sum::<u64>().to_string(),
+            Vec::from_iter(segment.members.iter().map(describe)).join(" "),
+        ]
+    });
+    table(["SEGMENT FROM", "EPOCH", "SIZE", "OPS/S", "MEMBERS"], rows)
+}
+
+fn moves(survey: &Survey) -> Option<String> {
+    let moves = survey.moves();
+    let rows = moves.iter().map(|Move { segment, arc, from, to, purpose }| {
+        let start = abridge::start(&survey.segments[*segment].range);
+        [start, (arc + 1).to_string(), format!("{from:?} → {to:?}"), <&str>::from(purpose).to_owned()]
+    });
+    (!moves.is_empty()).then(|| table(["MOVING SEGMENT FROM", "ARC", "NODES", "FOR"], rows))
+}
+
+fn replicas_of(survey: &Survey, key: &Key) -> String {
+    let Some(segment) = survey.segment_at(key).map(|index| &survey.segments[index]) else {
+        return "No reachable node holds this key.".to_owned();
+    };
+    let rows = (0..).zip(&segment.members).map(|(arc, member)| {
+        let route = survey.route(arc, key).into_iter().map(|hop| format!("{hop:?}"));
+        [
+            (arc + 1).to_string(),
+            describe(member),
+            member.location.site.to_string(),
+            member.location.host.to_string(),
+            Vec::from_iter(route).join(" → "),
+        ]
+    });
+    let replicas = table(["ARC", "NODE", "SITE", "HOST", "ROUTE"], rows);
+    format!("The key is in {}.\n{replicas}", abridge::range(&segment.range))
+}
+
+fn describe(member: &Member) -> String {
+    let remark = match member.standing {
+        Standing::Voting => "",
+        Standing::Complete | Standing::Incomplete => "(catching up)",
+        Standing::Unreachable => "(unreachable)",
+    };
+    format!("{:?}{remark}", member.peer.id)
+}
+
+fn table<const COLUMNS: usize>(
+    header: [&str; COLUMNS],
+    rows: impl Iterator<Item = [String; COLUMNS]>,
+) -> String {
+    Table::new().load_preset(presets::NOTHING).set_header(header).add_rows(rows).trim_fmt()
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_survey::fixtures::{node, seat, survey};
+
+    use super::*;
+
+    #[test]
+    fn json_has_base64_keys_and_only_the_members_that_vote() {
+        let json = as_json(&survey([node(1, [seat("m", "", 7, [1, 2, 3])]), node(2, [])]));
+        let segment =
+            json!({ "start": "bQ==", "end": "", "epoch": 7, "bytes": 0, "members": ["127.0.0.1:1"] });
+        assert_eq!(json["segments"], json!([segment]));
+        assert_eq!(json["nodes"][1]["client"], "127.0.0.1:2");
+    }
+}

@@ -2,10 +2,12 @@
 # counters. However the script ends, its processes and their data go with it.
 #
 # TORC names the binary, FIRST_PORT the first of the loopback ports, and TMPDIR the disk.
+# TLS=1 gives the ring, and the benchmark, certificates.
 
 root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
 torc=${TORC:-${CARGO_TARGET_DIR:-$root/target}/release/torc}
 first_port=${FIRST_PORT:-21000}
+curl=(curl --silent)
 
 fail() {
     echo "${0##*/}: $1" >&2
@@ -25,14 +27,21 @@ start_store() {
     data=$(mktemp -d -t torc-trial.XXXXXX)
     trap clean_up EXIT
     if [[ $1 == etcd ]]; then
+        [[ ! ${TLS:-} ]] || fail "TLS=1 is only for torc"
         "$root/scripts/etcd-cluster" "$data" "$first_port" >&2 &
     else
-        "$torc" up --nodes "$1" --data "$data" --base-port "$first_port" &
+        "$torc" up --nodes "$1" --data "$data" --base-port "$first_port" ${TLS:+--tls} &
+        [[ ! ${TLS:-} ]] || use_certificates
     fi
     await $! test -e "$data/endpoints" || fail "the store did not start"
     # A copy, since the launcher owns the original.
     endpoints=$data/bench-endpoints
     cp "$data/endpoints" "$endpoints"
+}
+
+use_certificates() {
+    export TORC_CACERT=$data/ca.crt TORC_CERT=$data/admin.crt TORC_KEY=$data/admin.key
+    curl+=(--proto-default https --cacert "$TORC_CACERT" --cert "$TORC_CERT" --key "$TORC_KEY")
 }
 
 # await PID COMMAND...: repeats the command until it succeeds, and fails if the process ends first.
@@ -65,7 +74,7 @@ finish_bench() {
 
 # Each of torc's counters, summed over the nodes that answer.
 counters() {
-    { sed 's|$|/metrics|' "$endpoints" | xargs curl --silent --max-time 5 || true; } |
+    { sed 's|$|/metrics|' "$endpoints" | xargs "${curl[@]}" --max-time 5 || true; } |
         sed -nE 's/^torc_events_total\{event="(.*)"\}/\1/p; s/^torc_(.*)_total /\1 /p' |
         awk '{ sum[$1] += $2 } END { for (name in sum) printf "%s %.0f\n", name, sum[name] }' | sort
 }

@@ -14,6 +14,9 @@ pub trait Backend: Clone + Send + Sync + 'static {
         timeout: Duration,
     ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
 
+    /// Whether the client on whose behalf this handle is used may change anything.
+    fn may_write(&self) -> bool;
+
     /// Asked for on every call.
     fn identity(&self) -> Identity;
 
@@ -40,5 +43,5 @@ pub struct Member {
     pub id: u64,
     pub name: String,
     pub peer: SocketAddr,
-    pub client: SocketAddr,
+    pub client_url: String,
 }

@@ -61,6 +61,10 @@ pub fn refused(refusal: Refusal) -> Status {
     }
 }
 
+pub fn permission_denied() -> Status {
+    Status::permission_denied("etcdserver: permission denied")
+}
+
 pub fn unimplemented() -> Status {
     Status::unimplemented("torc: this part of etcd's API is not served")
 }

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use prost::Message;
 use tonic::Status;
-use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal};
+use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal, Transaction};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::Backend;
-use crate::error::{Invalid, refused, unimplemented};
+use crate::error::{Invalid, permission_denied, refused, unimplemented};
 use crate::pb;
 use crate::translate::Call;
 
@@ -31,8 +31,11 @@ impl<B: Backend> Service<'_, B> {
         if call.encoded_len() > MAX_REQUEST_BYTES {
             return Err(Invalid::RequestTooLarge.into());
         }
-        let Answer { timestamp, outcome } =
-            self.0.execute(call.transaction()?, timeout).await.map_err(refused)?;
+        let transaction = call.transaction()?;
+        if !self.0.may_write() && !only_reads(&transaction) {
+            return Err(permission_denied());
+        }
+        let Answer { timestamp, outcome } = self.0.execute(transaction, timeout).await.map_err(refused)?;
         Ok(call.answer(self.header(timestamp), outcome))
     }
 
@@ -112,9 +115,17 @@ impl<B: Backend> Service<'_, B> {
             id: member.id,
             name: member.name,
             peer_ur_ls: vec![format!("torc://{}", member.peer)],
-            client_ur_ls: vec![format!("http://{}", member.client)],
+            client_ur_ls: vec![member.client_url],
         });
         let header = Some(self.header(Timestamp::default()));
         Ok(pb::MemberListResponse { header, members: members.collect() })
     }
+}
+
+/// As in etcd, a write counts even in a branch that would not run.
+fn only_reads(transaction: &Transaction) -> bool {
+    transaction.then.iter().chain(&transaction.otherwise).all(|operation| match operation {
+        Operation::Nested(nested) => only_reads(nested),
+        other => matches!(other, Operation::Read(_)),
+    })
 }

@@ -4,6 +4,7 @@
 //! hops between threads. A second one waits for the disk.
 
 mod client_port;
+mod door;
 mod driver;
 mod listener;
 mod pace;

@@ -11,6 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use torc_protocol::Stop;
 use torc_storage::{DiskStore, Folder, OpenError};
 
+use crate::door::{Door, Port, Trust};
 use crate::driver::Driver;
 use crate::listener::Listener;
 use crate::{Settings, client_port, pace};
@@ -24,8 +25,12 @@ pub enum Error {
     Undialable(SocketAddr),
     #[error("{0} cannot be reached from the --listen address: one is IPv4 and the other IPv6")]
     OtherFamily(SocketAddr),
-    #[error("{0} is not a loopback address, and traffic would be plain text; --insecure allows that")]
+    #[error(
+        "{0} is not a loopback address, and traffic would be plain text; give --invitation, or --insecure"
+    )]
     Exposed(SocketAddr),
+    #[error(transparent)]
+    Invitation(anyhow::Error),
     #[error("this node has no data yet: give --found to start a new ring, or --join to enter one")]
     NoRing,
     #[error(
@@ -67,9 +72,15 @@ async fn serve(mut settings: Settings) -> Result<Ending, Error> {
     // Once this is caught, a limit on the size of files is an error like any other full disk.
     let _file_too_large = signal(SignalKind::from_raw(Signal::SIGXFSZ as i32))?;
 
+    let open = |file| Trust::open(file, settings.own_addresses(), &settings.data);
+    let trust = settings.invitation.as_deref().map(open).transpose().map_err(Error::Invitation)?;
     let config = &mut settings.config;
-    let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));
-    let (peers, clients) = (listen(config.address)?, listen(config.client_address)?);
+    let listen = |address, port| match Listener::bind(address) {
+        Ok(listener) => Ok(Door::new(listener, port, trust.clone())),
+        Err(error) => Err(Error::Listen(address, error)),
+    };
+    let (peers, clients) =
+        (listen(config.address, Port::Peers)?, listen(config.client_address, Port::Clients)?);
     (config.address, config.client_address) = (peers.address(), clients.address());
     if config.client_address.ip().is_unspecified() {
         config.client_address.set_ip(config.address.ip());
@@ -80,6 +91,9 @@ async fn serve(mut settings: Settings) -> Result<Ending, Error> {
     let (driver, node) = Driver::start(settings.config.clone(), settings.wall_clock(), store, peers)?;
     tracing::info!(peers = %settings.config.address, clients = %settings.config.client_address, "listening");
     tokio::spawn(client_port::serve(clients, node.clone()));
+    if let Some(trust) = trust {
+        tokio::spawn(trust.keep_up());
+    }
     // A task of its own, because waking the future that the runtime blocks on costs a system call.
     let mut driving = tokio::spawn(driver.run());
 

@@ -1,8 +1,10 @@
 //! What a node is started with, and which combinations are refused before anything is touched.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use nix::ifaddrs::getifaddrs;
 use torc_protocol::config::Config;
 use torc_protocol::time::Timestamp;
 use torc_storage::Folder;
@@ -13,6 +15,8 @@ use crate::Error;
 pub struct Settings {
     pub data: PathBuf,
     pub config: Config,
+    /// The file of this node's certificate. With it, both ports speak only TLS.
+    pub invitation: Option<PathBuf>,
     /// Allows plain text on addresses other than loopback.
     pub insecure: bool,
     /// Shifts the wall clock, for fault drills.
@@ -29,7 +33,7 @@ impl Settings {
             return Err(Error::OtherFamily(*seed));
         }
         let exposed = [address, client_address].into_iter().chain(seeds).find(|at| !at.ip().is_loopback());
-        if let Some(exposed) = exposed.filter(|_| !self.insecure) {
+        if let Some(exposed) = exposed.filter(|_| !self.insecure && self.invitation.is_none()) {
             return Err(Error::Exposed(*exposed));
         }
         if !self.names_a_ring() && !Folder::exists(&self.data) {
@@ -40,6 +44,18 @@ impl Settings {
 
     pub(crate) fn names_a_ring(&self) -> bool {
         self.config.found_with_replicas.is_some() || !self.config.seeds.is_empty()
+    }
+
+    /// Those at which the node can be reached.
+    pub(crate) fn own_addresses(&self) -> Vec<IpAddr> {
+        let mut addresses = vec![self.config.address.ip(), self.config.client_address.ip()];
+        if self.config.client_address.ip().is_unspecified() {
+            for address in getifaddrs().into_iter().flatten().filter_map(|interface| interface.address) {
+                addresses.extend(address.as_sockaddr_in().map(|address| IpAddr::from(address.ip())));
+                addresses.extend(address.as_sockaddr_in6().map(|address| IpAddr::from(address.ip())));
+            }
+        }
+        addresses
     }
 
     pub(crate) fn wall_clock(&self) -> Timestamp {

@@ -46,7 +46,7 @@ impl Authority {
         let mut params = certificate::params(&name, SystemTime::now() + LIFETIME);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
         params.key_usages.extend([KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign]);
-        let key = KeyPair::generate()?;
+        let key = certificate::new_key()?;
         files::write(&folder.join(CERTIFICATE), &params.self_signed(&key)?.pem())?;
         Revocations::sign([], 0, &Issuer::from_params(&params, &key))?.save(&folder.join(REVOCATIONS))?;
         files::write(&folder.join(KEY), &key.serialize_pem())?;
@@ -121,7 +121,7 @@ impl Authority {
 
     /// Calls nodes with a certificate that is never written down.
     pub fn connector(&self) -> Result<Connector> {
-        let key = KeyPair::generate()?;
+        let key = certificate::new_key()?;
         let params = Certificate::new("authority".parse()?, Role::ReadOnly, VISIT).params();
         let chain = vec![params.signed_by(&key, &self.issuer)?.into()];
         Connector::with(&Credentials::new(self.der.clone(), chain, key.into()))
@@ -147,7 +147,7 @@ impl Authority {
             let permitted_subtrees = certificate.hosts().map(GeneralSubtree::DnsName).into();
             params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
         }
-        let key = KeyPair::generate()?;
+        let key = certificate::new_key()?;
         let pem = params.signed_by(&key, &self.issuer)?.pem();
         let Certificate { name, serial, .. } = certificate;
         files::write(&self.folder.join(ISSUED).join(format!("{name}-{serial:x}.crt")), &pem)?;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose};
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::{CertificateDer, DnsName};
 use x509_parser::parse_x509_certificate;
 use x509_parser::x509::AttributeTypeAndValue;
@@ -128,6 +128,11 @@ pub(crate) fn params(name: &str, expires: SystemTime) -> CertificateParams {
     params.is_ca = rcgen::IsCa::ExplicitNoCa;
     params.use_authority_key_identifier_extension = true;
     params
+}
+
+/// Every client knows P-256, and its signatures are many times cheaper to check than those of P-384.
+pub(crate) fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 pub(crate) fn microseconds_now() -> u64 {

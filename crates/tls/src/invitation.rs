@@ -13,7 +13,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::parse_x509_certificate;
 
-use crate::{Certificate, Credentials, Name, Revocations, Role, files};
+use crate::{Certificate, Credentials, Name, Revocations, Role, certificate, files};
 
 const SEED: &str = "join ";
 
@@ -74,7 +74,7 @@ impl Invitation {
         params.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
 
         let issuer = Issuer::from_ca_cert_der(&self.own, KeyPair::try_from(&self.key)?)?;
-        let key = KeyPair::generate()?;
+        let key = certificate::new_key()?;
         let chain = vec![params.signed_by(&key, &issuer)?.into(), self.own.clone()];
         Ok(Credentials::new(self.authority.clone(), chain, key.into()))
     }

@@ -1,5 +1,6 @@
 //! The `torc` command. Each subcommand is a module with its `Args` and its `run`.
 
+mod authority;
 mod caller;
 mod flags;
 mod node;
@@ -27,6 +28,8 @@ enum Command {
     Status(status::Args),
     /// Bring back key ranges that have lost their majority for good
     Recover(recover::Args),
+    /// Invite machines, certify clients, and revoke either
+    Authority(authority::Args),
     /// Offer the Tallgrass workload to a ring, or to etcd, and check its answers
     Bench(torc_bench::Args),
     /// Run a ring under load and faults, and check every answer against the promises
@@ -46,6 +49,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Up(args) => block_on(up::run(args))?,
         Command::Status(args) => block_on(status::run(args))?,
         Command::Recover(args) => block_on(recover::run(args))?,
+        Command::Authority(args) => block_on(authority::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
         Command::Drill(args) => return torc_drill::run(args),
     }

@@ -12,6 +12,7 @@ use nix::unistd::{gethostname, getppid};
 use torc_node::{Ending, Settings};
 use torc_protocol::config::{Config, Tuning};
 use torc_protocol::identity::Location;
+use torc_tls::Invitation;
 
 use crate::flags;
 
@@ -50,6 +51,9 @@ pub struct Args {
     /// With --found: the copies of each key, 3, 5 or 7
     #[arg(long, value_name = "N", default_value_t = flags::DEFAULT_REPLICAS, value_parser = flags::replicas)]
     replicas: u8,
+    /// Speak only TLS, with this file from `torc authority invite`. Replacing the file renews the certificate
+    #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
+    invitation: Option<PathBuf>,
     /// Allow plain text on addresses other than loopback
     #[arg(long)]
     insecure: bool,
@@ -112,12 +116,17 @@ impl Args {
             None => gethostname().context("cannot tell the hostname; give --host")?.to_string_lossy().into(),
         };
         let sizes = self.segment_kib.map_or_else(Tuning::default, |kib| with_segments_of(kib * KIB));
+        let mut seeds = self.join;
+        if let Some(file) = self.invitation.as_ref().filter(|_| seeds.is_empty() && !self.found) {
+            seeds = Invitation::read(file)?.seeds;
+            seeds.retain(|&seed| seed != self.listen);
+        }
         let config = Config {
             address: self.listen,
             client_address: self.client,
             location: Location { site: self.site.into(), host: host.into() },
             found_with_replicas: self.found.then_some(self.replicas),
-            seeds: self.join,
+            seeds,
             tuning: Tuning {
                 suspect_rate: self.suspect_rate,
                 history: Duration::from_secs(self.history_secs),
@@ -130,6 +139,7 @@ impl Args {
         Ok(Settings {
             data: self.data,
             config,
+            invitation: self.invitation,
             insecure: self.insecure,
             clock_offset_ms: self.clock_offset_ms,
         })

@@ -12,6 +12,7 @@ use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::report::Report;
+use torc_tls::Role;
 
 use crate::transport::Traffic;
 
@@ -39,11 +40,17 @@ pub struct Handle {
     commands: mpsc::Sender<Command>,
     /// Unset until the node has reached its ring.
     identity: Arc<OnceLock<Identity>>,
+    /// That of the client on whose behalf it is used, if the client has a certificate.
+    role: Option<Role>,
 }
 
 impl Handle {
     pub(super) fn new(commands: mpsc::Sender<Command>, identity: Arc<OnceLock<Identity>>) -> Self {
-        Self { commands, identity }
+        Self { commands, identity, role: None }
+    }
+
+    pub fn on_behalf_of(&self, role: Option<Role>) -> Self {
+        Self { role, ..self.clone() }
     }
 
     pub async fn leave(&self) {
@@ -80,6 +87,10 @@ impl Backend for Handle {
         answer.await.unwrap_or(Err(Refusal::OutcomeUnknown))
     }
 
+    fn may_write(&self) -> bool {
+        self.role.is_none_or(Role::may_write)
+    }
+
     fn identity(&self) -> Identity {
         self.identity.get().copied().unwrap_or(Identity { ring: 0, node: 0 })
     }
@@ -87,13 +98,14 @@ impl Backend for Handle {
     async fn overview(&self) -> Overview {
         let Some(Snapshot { report, .. }) = self.inspect().await else { return Overview::default() };
         let others = report.contacts.iter().filter(|contact| contact.peer.id != report.peer.id);
+        let scheme = if self.role.is_some() { "https" } else { "http" };
         let members = iter::once((report.peer, report.client_address))
             .chain(others.map(|contact| (contact.peer, contact.client_address)))
             .map(|(peer, client)| Member {
                 id: peer.id.0,
                 name: format!("{:?}", peer.id),
                 peer: peer.address,
-                client,
+                client_url: format!("{scheme}://{client}"),
             })
             .collect();
         Overview { stored_bytes: report.bytes, members }

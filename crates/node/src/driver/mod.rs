@@ -22,7 +22,7 @@ use torc_protocol::time::Timestamp;
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::DiskStore;
 
-use crate::listener::Listener;
+use crate::door::Door;
 use crate::transport::{Route, Transport};
 use disk::Disk;
 use enquiries::Enquiries;
@@ -54,7 +54,7 @@ impl Driver {
         config: Config,
         wall: Timestamp,
         store: DiskStore,
-        peers: Listener,
+        peers: Door,
     ) -> io::Result<(Self, Handle)> {
         let (sender, commands) = mpsc::channel(WAITING_COMMANDS);
         let (syncer, synced) = (store.syncer(), sender.clone());

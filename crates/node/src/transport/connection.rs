@@ -11,7 +11,9 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::outbox::Outbox;
-use super::{Payload, Traffic, wire};
+use super::wire::{self, Frame};
+use super::{Payload, Traffic};
+use crate::door::Trust;
 
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
@@ -24,6 +26,7 @@ pub async fn run<P: Payload>(
     outbox: &Outbox,
     inbox: &mpsc::Sender<P>,
     traffic: &Traffic,
+    trust: Option<&Trust>,
     retire: impl Fn(),
 ) -> io::Result<()> {
     let used = AtomicBool::new(false);
@@ -34,9 +37,14 @@ pub async fn run<P: Payload>(
             used.store(true, Relaxed);
             traffic.bytes_received.inc_by(count as u64);
             let mut unread = &buffer[..];
-            while let Some(packet) = wire::take_frame(&mut unread)? {
-                traffic.packets_received.inc();
-                inbox.send(packet).await.map_err(|_| io::ErrorKind::NotConnected)?;
+            while let Some(frame) = wire::take_frame(&mut unread)? {
+                match frame {
+                    Frame::Packet(packet) => {
+                        traffic.packets_received.inc();
+                        inbox.send(packet).await.map_err(|_| io::ErrorKind::NotConnected)?;
+                    }
+                    Frame::Notice(notice) => notice.heed(trust.ok_or(io::ErrorKind::InvalidData)?, outbox)?,
+                }
             }
             discard_front(buffer.len() - unread.len(), &mut buffer);
             buffer.reserve(LEAST_READ_BYTES);
@@ -50,6 +58,7 @@ pub async fn run<P: Payload>(
         while outbox.take_into(&mut buffer).await {
             used.store(true, Relaxed);
             writer.write_all(&buffer).await?;
+            writer.flush().await?;
             traffic.bytes_sent.inc_by(buffer.len() as u64);
             discard_front(buffer.len(), &mut buffer);
         }

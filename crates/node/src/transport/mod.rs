@@ -1,10 +1,11 @@
 //! Carries packets between peers, on a best effort: sending never waits, and whatever cannot be
 //! delivered soon is dropped. Nothing that a peer sends can harm more than its own connection.
 //!
-//! A connection is dialled when first needed and then carries both directions. `socket` makes byte
-//! streams, and `connection` works on any byte stream, so encryption belongs between those two.
+//! A connection is dialled when first needed and then carries both directions. `socket` makes TCP
+//! connections, the door makes them TLS on a ring that has it, and `connection` works on either.
 
 mod connection;
+mod notices;
 mod outbox;
 mod socket;
 #[cfg(test)]
@@ -21,18 +22,21 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use torc_tls::Stream;
 
-use crate::listener::Listener;
+use crate::door::{Door, Guest, HANDSHAKE_PATIENCE, Trust, log_failure, while_valid};
+use notices::Notice;
 use outbox::Outbox;
 use wire::Hello;
 
 const INBOX_PACKETS: usize = 1024;
-const HELLO_PATIENCE: Duration = Duration::from_secs(5);
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
+/// A refusal does not mend itself soon, and each try costs both sides a handshake.
+const BACKOFF_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
 pub trait Payload: Serialize + DeserializeOwned + Send + 'static {}
 impl<P: Serialize + DeserializeOwned + Send + 'static> Payload for P {}
@@ -56,17 +60,24 @@ pub struct Traffic {
 
 pub struct Transport<P> {
     address: SocketAddr,
+    /// None in plain text.
+    trust: Option<Arc<Trust>>,
     outboxes: Mutex<HashMap<Route, Arc<Outbox>>>,
     inbox: mpsc::Sender<P>,
     pub traffic: Traffic,
 }
 
 impl<P: Payload> Transport<P> {
-    pub fn start(listener: Listener) -> (Arc<Self>, mpsc::Receiver<P>) {
+    pub fn start(door: Door) -> (Arc<Self>, mpsc::Receiver<P>) {
         let (inbox, arrivals) = mpsc::channel(INBOX_PACKETS);
         let (outboxes, traffic) = Default::default();
-        let transport = Arc::new(Self { address: listener.address(), outboxes, inbox, traffic });
-        tokio::spawn(transport.clone().listen(listener));
+        let transport =
+            Arc::new(Self { address: door.address(), trust: door.trust.clone(), outboxes, inbox, traffic });
+        if let Some(trust) = &door.trust {
+            tokio::spawn(transport.clone().follow(trust.clone()));
+        }
+        let host = transport.clone();
+        tokio::spawn(door.serve(move |guest| host.clone().answer(guest)));
         (transport, arrivals)
     }
 
@@ -85,45 +96,49 @@ impl<P: Payload> Transport<P> {
 
     /// Keeps trying for as long as packets keep coming.
     async fn dial(self: Arc<Self>, route: Route, outbox: Arc<Outbox>) {
-        let hello = Hello { port: self.address.port(), bulk: route.bulk };
         let mut backoff = SHORTEST_BACKOFF;
         while !outbox.is_empty() {
             // When two peers dial each other at once, both settle on the lower one's connection.
             outbox.set_preferred(self.address < route.peer);
-            match socket::dial(self.address.ip(), route.peer, hello).await {
-                Ok(stream) => {
-                    self.converse(stream, route, &outbox).await;
-                    break;
-                }
-                Err(error) => log_failure(route.peer, &error),
-            }
+            let Err(error) = self.call(route, &outbox).await else { break };
+            log_failure(route.peer, &error);
             outbox.set_preferred(false);
             self.traffic.packets_dropped.inc_by(outbox.discard());
-            sleep(backoff).await;
+            sleep(if error.kind() == io::ErrorKind::InvalidData { BACKOFF_AFTER_REFUSAL } else { backoff })
+                .await;
             backoff = LONGEST_BACKOFF.min(backoff * 2);
         }
         self.retire(route, &outbox);
     }
 
-    async fn listen(self: Arc<Self>, listener: Listener) {
-        loop {
-            let (stream, from) = listener.accept().await;
-            let transport = self.clone();
-            tokio::spawn(async move {
-                transport.answer(stream, from).await.unwrap_or_else(|error| log_failure(from, &error));
-            });
+    /// Fails if it gets no connection, or is refused.
+    async fn call(&self, route: Route, outbox: &Arc<Outbox>) -> io::Result<()> {
+        let socket = socket::dial(self.address.ip(), route.peer).await?;
+        let (mut stream, peer) = match self.trust.as_deref() {
+            None => (Stream::plain(socket), None),
+            Some(trust) => {
+                let greeting = Box::pin(trust.greet_peer(socket));
+                let (stream, certificate) = timeout(HANDSHAKE_PATIENCE, greeting).await??;
+                (stream, Some((trust, certificate)))
+            }
+        };
+        stream.write_all(&Hello { port: self.address.port(), bulk: route.bulk }.encode()).await?;
+        match while_valid(peer, self.converse(stream, route, outbox)).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
+            outcome => outcome.unwrap_or_else(|error| log_failure(route.peer, &error)),
         }
+        Ok(())
     }
 
-    async fn answer(&self, mut stream: TcpStream, from: SocketAddr) -> io::Result<()> {
-        socket::limit_stalls(&stream)?;
-        let hello = timeout(HELLO_PATIENCE, Hello::read(&mut stream)).await??;
+    async fn answer(self: Arc<Self>, Guest { mut stream, from, .. }: Guest) -> io::Result<()> {
+        socket::limit_stalls(stream.socket())?;
+        let hello = timeout(HANDSHAKE_PATIENCE, Hello::read(&mut stream)).await??;
         let route = Route { peer: SocketAddr::new(from.ip(), hello.port), bulk: hello.bulk };
         let outbox = Arc::<Outbox>::default();
         self.adopt(route, &outbox);
-        self.converse(stream, route, &outbox).await;
-        self.retire(route, &outbox);
-        Ok(())
+        // The door may end this conversation at any point.
+        scopeguard::defer!(self.retire(route, &outbox));
+        self.converse(stream, route, &outbox).await
     }
 
     /// A peer that dials has given up on any older connection, so replies go to the new one.
@@ -134,11 +149,21 @@ impl<P: Payload> Transport<P> {
         }
     }
 
-    async fn converse(&self, mut stream: TcpStream, route: Route, outbox: &Arc<Outbox>) {
+    async fn converse(&self, stream: Stream, route: Route, outbox: &Arc<Outbox>) -> io::Result<()> {
         self.traffic.connections_opened.inc();
+        if let Some(trust) = &self.trust {
+            outbox.notify(&Notice::edition(trust));
+        }
         let retire = || self.retire(route, outbox);
-        let outcome = connection::run(stream.split(), outbox, &self.inbox, &self.traffic, retire).await;
-        outcome.unwrap_or_else(|error| log_failure(route.peer, &error));
+        connection::run(
+            tokio::io::split(stream),
+            outbox,
+            &self.inbox,
+            &self.traffic,
+            self.trust.as_deref(),
+            retire,
+        )
+        .await
     }
 
     /// From now on, packets for this route need another connection.
@@ -148,13 +173,5 @@ impl<P: Payload> Transport<P> {
             outboxes.remove(&route);
         }
         outbox.close();
-    }
-}
-
-/// Peers come and go all day; only one that talks nonsense is worth a person's attention.
-fn log_failure(peer: SocketAddr, error: &io::Error) {
-    match error.kind() {
-        io::ErrorKind::InvalidData => tracing::warn!("closed the connection with {peer}: {error}"),
-        _ => tracing::debug!("no connection with {peer}: {error}"),
     }
 }

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Notify;
 
+use super::notices::Notice;
 use super::wire;
 
 /// One packet may overshoot this, so that even the largest can be sent.
@@ -33,6 +34,16 @@ impl Outbox {
         state.packets += u64::from(queued);
         self.changed.notify_one();
         queued
+    }
+
+    /// Nothing repeats a notice, so it has room of its own, beyond what packets can fill.
+    pub fn notify(&self, notice: &Notice) {
+        let mut state = self.state.lock();
+        if state.frames.len() < FULL_AT_BYTES + 2 * wire::MAX_PACKET_BYTES {
+            wire::append_notice(&mut state.frames, notice);
+            state.packets += 1;
+            self.changed.notify_one();
+        }
     }
 
     /// Waits for frames and trades them for the empty `buffer`. False once closed and drained.

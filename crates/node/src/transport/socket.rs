@@ -6,12 +6,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
-use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::wire::Hello;
 use crate::listener::socket_for;
 
 /// The kernel waits a second before it repeats a lost SYN; overlapping attempts are quicker.
@@ -19,14 +17,12 @@ const NEXT_ATTEMPT_AFTER: Duration = Duration::from_millis(200);
 const ATTEMPTS: usize = 10;
 const LONGEST_STALL_MS: u32 = 2000;
 
-pub async fn dial(from: IpAddr, to: SocketAddr, hello: Hello) -> io::Result<TcpStream> {
+pub async fn dial(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
     for _ in 0..ATTEMPTS {
         attempts.spawn(connect(from, to));
         if let Ok(Some(outcome)) = timeout(NEXT_ATTEMPT_AFTER, attempts.join_next()).await {
-            let mut stream = outcome??;
-            stream.write_all(&hello.encode()).await?;
-            return Ok(stream);
+            return outcome?;
         }
     }
     Err(io::ErrorKind::TimedOut.into())

@@ -1,7 +1,10 @@
 use bytes::Bytes;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 
 use super::*;
+use crate::door::Port;
+use crate::listener::Listener;
 
 struct Peer {
     transport: Arc<Transport<Bytes>>,
@@ -14,7 +17,8 @@ impl Peer {
     }
 
     fn at(address: SocketAddr) -> Self {
-        let (transport, arrivals) = Transport::start(Listener::bind(address).unwrap());
+        let (transport, arrivals) =
+            Transport::start(Door::new(Listener::bind(address).unwrap(), Port::Peers, None));
         Self { transport, arrivals }
     }
 
@@ -131,7 +135,7 @@ async fn an_idle_connection_closes_without_losing_a_packet_that_crosses_the_clos
     let (ours, mut theirs) = tokio::io::duplex(1024);
     let (outbox, traffic) = Default::default();
     let (inbox, mut arrivals) = mpsc::channel::<Bytes>(1);
-    let running = connection::run(tokio::io::split(ours), &outbox, &inbox, &traffic, || outbox.close());
+    let running = connection::run(tokio::io::split(ours), &outbox, &inbox, &traffic, None, || outbox.close());
     let peer = async {
         let start = tokio::time::Instant::now();
         assert!(theirs.read_u8().await.is_err());

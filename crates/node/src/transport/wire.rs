@@ -4,7 +4,7 @@
 //! hello   "torc"  version: u16  listening port: u16  bulk: u8
 //! frame   length: u32  that many bytes of one packet, in postcard
 //! ```
-//! Numbers are big-endian.
+//! Numbers are big-endian. With the length's top bit set, a frame holds a notice in place of a packet.
 
 use std::io;
 
@@ -12,12 +12,20 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::notices::Notice;
+
 const MAGIC: [u8; 4] = *b"torc";
 /// Rises whenever the encoding of a packet changes.
 const VERSION: u16 = 1;
 const HELLO_BYTES: usize = 9;
 const LENGTH_BYTES: usize = size_of::<u32>();
+const NOTICE_BIT: u32 = 1 << 31;
 pub const MAX_PACKET_BYTES: usize = 64 << 20;
+
+pub enum Frame<P> {
+    Packet(P),
+    Notice(Notice),
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hello {
@@ -43,6 +51,14 @@ impl Hello {
 
 /// Appends one frame, unless the packet is too large for one.
 pub fn append_frame(buffer: &mut Vec<u8>, packet: &impl Serialize) -> bool {
+    append(buffer, packet, 0)
+}
+
+pub fn append_notice(buffer: &mut Vec<u8>, notice: &Notice) {
+    append(buffer, notice, NOTICE_BIT);
+}
+
+fn append(buffer: &mut Vec<u8>, packet: &impl Serialize, kind: u32) -> bool {
     let start = buffer.len();
     let body = start + LENGTH_BYTES;
     buffer.resize(body, 0);
@@ -53,21 +69,26 @@ pub fn append_frame(buffer: &mut Vec<u8>, packet: &impl Serialize) -> bool {
         buffer.truncate(start);
         return false;
     }
-    buffer[start..body].copy_from_slice(&(length as u32).to_be_bytes());
+    buffer[start..body].copy_from_slice(&(length as u32 | kind).to_be_bytes());
     true
 }
 
 /// Takes the first frame off `bytes`, if all of it has arrived.
-pub fn take_frame<P: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<Option<P>> {
-    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let length = u32::from_be_bytes(*length) as usize;
+pub fn take_frame<P: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<Option<Frame<P>>> {
+    let Some((head, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let head = u32::from_be_bytes(*head);
+    let length = (head & !NOTICE_BIT) as usize;
     if length > MAX_PACKET_BYTES {
         return Err(malformed(format!("it announced a frame of {length} bytes")));
     }
     let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
     *bytes = rest;
+    Ok(Some(if head & NOTICE_BIT == 0 { Frame::Packet(decode(body)?) } else { Frame::Notice(decode(body)?) }))
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
     match postcard::take_from_bytes(body) {
-        Ok((packet, [])) => Ok(Some(packet)),
+        Ok((content, [])) => Ok(content),
         _ => Err(malformed("it sent a frame that is not a packet")),
     }
 }

@@ -24,6 +24,8 @@ pub struct Place {
     pub site: &'static str,
     pub data: PathBuf,
     pub log: PathBuf,
+    /// Exists only in a ring with TLS.
+    pub invitation: PathBuf,
     pub client: SocketAddr,
     pub peer: SocketAddr,
 }
@@ -59,6 +61,7 @@ impl Layout {
             site: SITES[usize::from(index) % SITES.len()],
             data: self.folder.join(name(index)),
             log: self.folder.join(name(index)).with_extension("log"),
+            invitation: self.folder.join(name(index)).with_extension("invitation"),
             client: address(2 * index),
             peer: address(2 * index + 1),
         })

@@ -1,5 +1,6 @@
 //! `torc up`: a ring of real node processes on this machine, spread over three pretend sites.
 
+mod certificates;
 mod layout;
 mod process;
 
@@ -37,6 +38,9 @@ pub struct Args {
     /// Have each node declare a live peer dead on this share of probes
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = flags::share)]
     suspect_rate: f64,
+    /// For a new ring: use TLS, with an authority and an admin's certificate in the folder
+    #[arg(long)]
+    tls: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -63,16 +67,20 @@ pub async fn run(args: Args) -> Result<()> {
 /// Returns only when there is no ring left to look after.
 async fn supervise(args: &Args, layout: &Layout, nodes: &mut Vec<NodeProcess>) -> Result<()> {
     let mut child_ended = signal(SignalKind::child())?;
+    let admin = certificates::issue(&args.data, layout, args.tls)?;
     eprintln!("Starting {} nodes in {}", layout.nodes, args.data.display());
     for (index, place) in layout.places().enumerate() {
         nodes.push(NodeProcess::spawn(place, &node_flags(args, layout, index))?);
     }
 
-    wait_until_healthy(nodes).await?;
+    wait_until_healthy(nodes, &Caller::new(&admin)?).await?;
     layout.announce()?;
     let (first, list) = (nodes[0].place.client, layout.endpoints());
     eprintln!("The ring serves at {first}, and at the other addresses in {}", list.display());
-    eprintln!("See it at http://{first}/ and stop it with Ctrl-C");
+    match admin.arguments().join(" ").as_str() {
+        "" => eprintln!("See it at http://{first}/ and stop it with Ctrl-C"),
+        flags => eprintln!("Clients need {flags}\nStop it with Ctrl-C"),
+    }
 
     while !nodes.is_empty() {
         child_ended.recv().await;
@@ -93,8 +101,7 @@ fn node_flags(args: &Args, layout: &Layout, index: usize) -> Vec<String> {
 }
 
 /// A node that ends this early could not start, and the list of endpoints would never be true.
-async fn wait_until_healthy(nodes: &mut [NodeProcess]) -> Result<()> {
-    let caller = Caller::new(&Default::default())?;
+async fn wait_until_healthy(nodes: &mut [NodeProcess], caller: &Caller) -> Result<()> {
     let mut healthy = 0;
     while let Some(next) = nodes.get(healthy) {
         if caller.is_healthy(next.place.client).await {

@@ -31,6 +31,7 @@ impl NodeProcess {
             .args(["--site", place.site, "--host", &place.name])
             .args(["--die-with-parent", &process::id().to_string()])
             .args(flags)
+            .args(place.invitation.exists().then(|| format!("--invitation={}", place.invitation.display())))
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log)

@@ -1,0 +1,214 @@
+//! A node's certificate and the ring's revocations, both of which change while it runs.
+//!
+//! Renewing is replacing the invitation's file. The list of revocations is only ever traded for a later
+//! edition with the authority's signature, and is kept in the data folder.
+
+use std::io;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use prometheus_client::metrics::counter::Counter;
+use tokio::net::TcpStream;
+use tokio::sync::{Mutex, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use torc_tls::{
+    Acceptor, Certificate, Credentials, Dialler, Invitation, Protocol, Revocations, Role, Stream,
+};
+
+use super::Port;
+
+const STORED_LIST: &str = "revoked.crl";
+const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_secs(2);
+const DAY: Duration = Duration::from_hours(24);
+const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
+
+pub struct Trust {
+    invitation: PathBuf,
+    addresses: Vec<IpAddr>,
+    papers: watch::Sender<Papers>,
+    stored_list: PathBuf,
+    stored_edition: Mutex<u64>,
+    pub refusals: Counter,
+}
+
+pub struct Papers {
+    pub certificate: Certificate,
+    pub revocations: Revocations,
+    credentials: Arc<Credentials>,
+    from_peers: Acceptor,
+    from_clients: Acceptor,
+    to_peers: Dialler,
+}
+
+impl Papers {
+    fn new(
+        certificate: Certificate,
+        credentials: Arc<Credentials>,
+        revocations: Revocations,
+    ) -> Result<Self> {
+        Ok(Self {
+            from_peers: credentials.acceptor(&[Protocol::Peer], &revocations)?,
+            from_clients: credentials.acceptor(&[Protocol::Http2, Protocol::Http1], &revocations)?,
+            to_peers: credentials.dialler(Protocol::Peer, Some(&revocations))?,
+            certificate,
+            credentials,
+            revocations,
+        })
+    }
+
+    /// Fails unless the invitation is still good, by its own list and by the `known` one.
+    fn of(invitation: Invitation, credentials: Credentials, known: Option<Revocations>) -> Result<Self> {
+        let Invitation { certificate, revocations, .. } = invitation;
+        let revocations =
+            known.filter(|known| known.edition() > revocations.edition()).unwrap_or(revocations);
+        ensure!(!certificate.time_left().is_zero(), "the invitation has expired; ask for a new one");
+        ensure!(!revocations.contains(&certificate), "the invitation has been revoked");
+        Self::new(certificate, credentials.into(), revocations)
+    }
+}
+
+impl Trust {
+    /// Clients and peers will accept the node at any of `addresses`.
+    pub fn open(file: &Path, addresses: Vec<IpAddr>, data: &Path) -> Result<Arc<Self>> {
+        let invitation = Invitation::read(file)?;
+        let credentials = invitation.credentials(&addresses)?;
+        let stored_list = data.join(STORED_LIST);
+        let stored = std::fs::read(&stored_list).ok().and_then(|pem| {
+            let list = credentials.verify(&String::from_utf8_lossy(&pem));
+            list.inspect_err(|error| tracing::warn!("ignoring {}: {error:#}", stored_list.display())).ok()
+        });
+        Ok(Arc::new(Self {
+            stored_edition: stored.as_ref().map_or(0, Revocations::edition).into(),
+            papers: watch::Sender::new(Papers::of(invitation, credentials, stored)?),
+            invitation: file.into(),
+            addresses,
+            stored_list,
+            refusals: Counter::default(),
+        }))
+    }
+
+    pub fn papers(&self) -> watch::Ref<'_, Papers> {
+        self.papers.borrow()
+    }
+
+    /// Tells of each renewal, and each new list.
+    pub fn changes(&self) -> watch::Receiver<Papers> {
+        self.papers.subscribe()
+    }
+
+    pub(super) async fn accept(&self, port: Port, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
+        let acceptor = match port {
+            Port::Peers => self.papers().from_peers.clone(),
+            Port::Clients => self.papers().from_clients.clone(),
+        };
+        let accepted = acceptor.accept(socket).await;
+        let accepted = if port == Port::Peers { accepted.and_then(only_a_node) } else { accepted };
+        accepted.inspect_err(|error| {
+            self.refusals.inc_by((error.kind() == io::ErrorKind::InvalidData).into());
+        })
+    }
+
+    pub async fn greet_peer(&self, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
+        let dialler = self.papers().to_peers.clone();
+        only_a_node(dialler.connect(&socket.peer_addr()?.ip().to_string(), socket).await?)
+    }
+
+    /// Returns once `certificate` is no longer good.
+    pub(super) async fn withdrawal_of(&self, certificate: &Certificate) -> io::Error {
+        let mut changes = self.changes();
+        let expiry = async {
+            while !certificate.time_left().is_zero() {
+                sleep(certificate.time_left().min(DAY)).await;
+            }
+        };
+        tokio::select! {
+            _ = changes.wait_for(|papers| papers.revocations.contains(certificate)) => {
+                refusal(certificate, "has been revoked")
+            }
+            () = expiry => refusal(certificate, "has expired"),
+        }
+    }
+
+    /// Puts a list of revocations in force, unless a later one is.
+    pub fn adopt(&self, pem: &str) -> Result<()> {
+        let papers = self.papers();
+        let list = papers.credentials.verify(pem)?;
+        if list.edition() > papers.revocations.edition() {
+            tracing::info!(revoked = list.serials().len(), "has a new list of revocations");
+            let next = Papers::new(papers.certificate.clone(), papers.credentials.clone(), list)?;
+            drop(papers);
+            self.papers.send_replace(next);
+        }
+        Ok(())
+    }
+
+    /// Returns once the list in force would outlast a power cut.
+    pub async fn store(&self) -> Result<()> {
+        let mut stored_edition = self.stored_edition.lock().await;
+        if self.papers().revocations.edition() > *stored_edition {
+            let (list, path) = (self.papers().revocations.clone(), self.stored_list.clone());
+            *stored_edition = spawn_blocking(move || list.save(&path).map(|()| list.edition())).await??;
+        }
+        Ok(())
+    }
+
+    /// Stores new lists, takes up renewals, and warns daily of a certificate that needs one.
+    pub async fn keep_up(self: Arc<Self>) {
+        let mut changes = self.changes();
+        let (mut last_seen, mut next_warning) = (None, Instant::now());
+        loop {
+            let version = self.version_of_invitation();
+            if std::mem::replace(&mut last_seen, version) != version {
+                self.renew().unwrap_or_else(|error| tracing::warn!("keeps its old certificate: {error:#}"));
+            }
+            if next_warning <= Instant::now() {
+                next_warning += DAY;
+                self.warn_of_expiry();
+            }
+            tokio::select! {
+                _ = changes.changed() => self.store().await.unwrap_or_else(|error| tracing::warn!("{error:#}")),
+                () = sleep(LOOK_FOR_RENEWAL_EVERY) => {}
+            }
+        }
+    }
+
+    fn version_of_invitation(&self) -> Option<(SystemTime, u64)> {
+        let file = self.invitation.metadata().ok()?;
+        Some((file.modified().ok()?, file.len()))
+    }
+
+    fn renew(&self) -> Result<()> {
+        let invitation = Invitation::read(&self.invitation)?;
+        if invitation.certificate != self.papers().certificate {
+            let credentials = invitation.credentials(&self.addresses)?;
+            let known = credentials.verify(self.papers().revocations.pem());
+            let known = known.ok().context("the new invitation is to another ring")?;
+            self.papers.send_replace(Papers::of(invitation, credentials, Some(known))?);
+            tracing::info!("renewed its certificate");
+        }
+        Ok(())
+    }
+
+    fn warn_of_expiry(&self) {
+        let left = self.papers().certificate.time_left();
+        if left < WARN_BEFORE_EXPIRY {
+            let (days, file) = (left.div_duration_f64(DAY).ceil(), self.invitation.display());
+            tracing::warn!("its certificate expires within {days} days; put a new invitation at {file}");
+        }
+    }
+}
+
+fn only_a_node((stream, certificate): (Stream, Certificate)) -> io::Result<(Stream, Certificate)> {
+    match certificate.role {
+        Role::Node => Ok((stream, certificate)),
+        _ => Err(refusal(&certificate, "is a client's, not a node's")),
+    }
+}
+
+fn refusal(certificate: &Certificate, flaw: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the certificate of {} {flaw}", certificate.name))
+}

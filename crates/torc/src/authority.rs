@@ -1,0 +1,152 @@
+//! `torc authority`: lets machines and clients into a ring, and shuts them out again.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::timeout;
+use torc_tls::{Authority, Certificate, Name, Revocations, Role};
+
+const LONGEST_LIFETIME: Duration = Duration::from_hours(20 * 366 * 24);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The authority's folder. Keep it off the nodes, and keep a copy
+    #[arg(long, value_name = "DIR", default_value = "torc-authority", global = true)]
+    dir: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make the authority of a new ring
+    Create,
+    /// Write NAME.invitation, with which a machine joins; for a name that has one, this is a renewal
+    Invite {
+        #[command(flatten)]
+        terms: Terms,
+        /// The peer addresses of a few nodes, so that the donor needs no --join
+        #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
+        join: Vec<SocketAddr>,
+    },
+    /// Write NAME.crt, NAME.key and ca.crt for a client
+    Certify {
+        #[command(flatten)]
+        terms: Terms,
+        #[arg(long)]
+        role: Role,
+    },
+    /// Revoke all certificates of these names, and tell the ring
+    Revoke {
+        /// Without any, the ring is only told of the revocations so far
+        #[arg(value_name = "NAME")]
+        names: Vec<Name>,
+        /// Spare each name's newest certificate, as after a renewal
+        #[arg(long)]
+        keep_newest: bool,
+        /// The client address of any node, which tells all the others
+        #[arg(long, value_name = "IP:PORT")]
+        endpoint: Option<String>,
+    },
+    /// Show every certificate, and when it expires
+    List,
+}
+
+#[derive(clap::Args)]
+struct Terms {
+    /// One for each machine or client. Clients can reach a node by its name, if that is its host name
+    #[arg(value_name = "NAME", required = true)]
+    names: Vec<Name>,
+    /// How long the certificate is good
+    #[arg(long, value_name = "TIME", default_value = "1year", value_parser = lifetime)]
+    valid_for: Duration,
+    /// The folder to write to
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+}
+
+fn lifetime(text: &str) -> Result<Duration> {
+    let lifetime = humantime::parse_duration(text)?;
+    ensure!(lifetime <= LONGEST_LIFETIME, "it must be at most 20 years");
+    Ok(lifetime)
+}
+
+pub async fn run(Args { dir, action }: Args) -> Result<()> {
+    let authority =
+        if let Action::Create = action { Authority::create(&dir) } else { Authority::open(&dir) }?;
+    match action {
+        Action::Create => {
+            eprintln!("Made an authority in {}. Whoever has that folder rules the ring.", dir.display())
+        }
+        Action::Invite { terms, join } => {
+            for name in &terms.names {
+                let file = terms.out.join(format!("{name}.invitation"));
+                authority.invite(name, terms.valid_for, &join, &file)?;
+                println!("{}", file.display());
+            }
+        }
+        Action::Certify { terms, role } => {
+            for name in &terms.names {
+                println!(
+                    "{}",
+                    authority.certify(name, role, terms.valid_for, &terms.out)?.arguments().join(" ")
+                );
+            }
+        }
+        Action::Revoke { names, keep_newest, endpoint } => {
+            revoke(&authority, &names, keep_newest)?;
+            match endpoint {
+                Some(node) => tell(&authority, &node).await?,
+                None => eprintln!(
+                    "The ring does not know yet. Add --endpoint, or post {} to /revocations on any node.",
+                    authority.revocations_file().display()
+                ),
+            }
+        }
+        Action::List => {
+            let revocations = authority.revocations()?;
+            authority.issued()?.iter().for_each(|it| println!("{}", describe(it, &revocations)));
+        }
+    }
+    Ok(())
+}
+
+fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()> {
+    let issued = authority.issued()?;
+    let mut revoked = Vec::new();
+    for name in names {
+        let its: Vec<_> = issued.iter().filter(|certificate| certificate.name == *name).cloned().collect();
+        ensure!(!its.is_empty(), "there is no certificate for {name}, so nothing was revoked");
+        revoked.extend_from_slice(&its[..its.len() - usize::from(keep_newest)]);
+    }
+    let revocations = authority.revoke(&revoked)?;
+    revoked.iter().for_each(|certificate| println!("{}", describe(certificate, &revocations)));
+    Ok(())
+}
+
+async fn tell(authority: &Authority, node: &str) -> Result<()> {
+    let connector = authority.connector()?;
+    let exchange = async {
+        let theirs = connector.get(node, "/revocations").await?;
+        let list = authority.catch_up_with(str::from_utf8(&theirs)?)?;
+        connector.post(node, "/revocations", "application/x-pem-file", list.pem().into()).await
+    };
+    let told = timeout(PATIENCE, exchange).await.unwrap_or_else(|late| Err(late.into()));
+    told.with_context(|| format!("the ring does not know yet, since {node} could not be told"))?;
+    eprintln!("{node} has stored the list, and passes it on");
+    Ok(())
+}
+
+fn describe(certificate: &Certificate, revocations: &Revocations) -> String {
+    let Certificate { name, role, expires, .. } = certificate;
+    let day = &humantime::format_rfc3339(*expires).to_string()[.."YYYY-MM-DD".len()];
+    let state = match (revocations.contains(certificate), certificate.time_left().is_zero()) {
+        (true, _) => "revoked".to_owned(),
+        (_, true) => format!("expired on {day}"),
+        _ => format!("good until {day}"),
+    };
+    format!("{name:24} {role:11} {state}")
+}

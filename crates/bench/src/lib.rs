@@ -21,6 +21,7 @@ use rand::prelude::*;
 
 pub use args::Args;
 use check::Ledger;
+pub use phases::Progress;
 use report::Cpu;
 pub use report::Report;
 pub use site::Kind;

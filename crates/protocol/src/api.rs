@@ -1,5 +1,7 @@
 //! What a client can ask of the ring. Every request is a [`Transaction`], and strictly serializable.
 
+use std::time::Duration;
+
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::time::Timestamp;
 
@@ -9,6 +11,8 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 pub const MAX_OPERATIONS: usize = 1024;
 /// A request that would have to hold more than this in memory is refused, never cut short.
 pub const MAX_ANSWER_BYTES: usize = 256 << 20;
+/// How long a timestamp stays readable after the last [`Node::hold`](crate::Node::hold) on it.
+pub const HOLD_LASTS: Duration = Duration::from_secs(300);
 
 /// Runs `then` if every condition holds, and `otherwise` if not.
 ///

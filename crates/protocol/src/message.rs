@@ -12,7 +12,7 @@ use crate::keys::{Key, KeyRange};
 use crate::replica::{Account, FenceId, FenceToken, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::report::Report;
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
-use crate::runtime::{Ballot, CallId, Health};
+use crate::runtime::{Ballot, CallId, Health, Holds};
 use crate::segment::{SegmentRef, Standing, View};
 use crate::time::Timestamp;
 use crate::upkeep::{Chunk, Invitation, LedgerCursor, LedgerPage, PullCursor, Survey, ViewPromise};
@@ -27,6 +27,7 @@ pub struct Packet {
     pub(crate) to: Option<NodeId>,
     pub(crate) clock: Timestamp,
     pub(crate) health: Health,
+    pub(crate) holds: Holds,
     pub(crate) messages: Vec<Message>,
 }
 

@@ -41,6 +41,10 @@ impl Caller {
         Ok(serde_json::from_slice(&soon(self.0.get(node, "/node")).await?)?)
     }
 
+    pub async fn hold(&self, node: &str, revision: i64) -> Result<()> {
+        soon(self.0.post(node, &format!("/hold/{revision}"), "text/plain", Vec::new())).await.map(drop)
+    }
+
     pub async fn declare(&self, node: SocketAddr, loss: &Loss) -> Result<()> {
         soon(self.0.post(node, "/recover", "application/json", serde_json::to_vec(loss)?)).await.map(drop)
     }

@@ -2,6 +2,7 @@
 
 mod authority;
 mod caller;
+mod copy;
 mod flags;
 mod node;
 mod recover;
@@ -30,6 +31,12 @@ enum Command {
     Recover(recover::Args),
     /// Invite machines, certify clients, and revoke either
     Authority(authority::Args),
+    /// Write every key of a running ring to a file, as of one instant
+    Backup(copy::backup::Args),
+    /// Check a backup, and load it into a ring
+    Restore(copy::restore::Args),
+    /// Copy the keys of a running etcd into a ring
+    Import(copy::import::Args),
     /// Offer the Tallgrass workload to a ring, or to etcd, and check its answers
     Bench(torc_bench::Args),
     /// Run a ring under load and faults, and check every answer against the promises
@@ -50,6 +57,9 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(args) => block_on(status::run(args))?,
         Command::Recover(args) => block_on(recover::run(args))?,
         Command::Authority(args) => block_on(authority::run(args))?,
+        Command::Backup(args) => block_on(copy::backup::run(args))?,
+        Command::Restore(args) => block_on(copy::restore::run(args))?,
+        Command::Import(args) => block_on(copy::import::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
         Command::Drill(args) => return torc_drill::run(args),
     }

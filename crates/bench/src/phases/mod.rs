@@ -19,7 +19,7 @@ use crate::Args;
 use crate::client::Pool;
 pub use audit::audit;
 pub use load::load;
-use progress::Progress;
+pub use progress::Progress;
 pub use traffic::traffic;
 
 const BULK_THREADS: usize = 4;

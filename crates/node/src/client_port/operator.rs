@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -14,6 +14,7 @@ use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read};
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
 
 use super::metrics;
 use crate::driver::Handle;
@@ -32,6 +33,7 @@ pub fn routes(node: Handle) -> Router {
         .route("/health", get(health))
         .route("/metrics", get(metrics))
         .route("/node", get(report))
+        .route("/hold/{revision}", post(hold))
         .route("/recover", post(recover))
         .with_state(node)
 }
@@ -55,6 +57,11 @@ async fn metrics(State(node): State<Handle>) -> impl IntoResponse {
 
 async fn report(State(node): State<Handle>) -> impl IntoResponse {
     node.inspect().await.map(|snapshot| Json(snapshot.report)).ok_or(STOPPING)
+}
+
+/// Keeps a revision readable throughout the ring for a while longer, as a backup needs.
+async fn hold(State(node): State<Handle>, Path(revision): Path<u64>) -> impl IntoResponse {
+    node.hold(Timestamp(revision)).await.ok_or(STOPPING)
 }
 
 async fn recover(State(node): State<Handle>, Json(Loss { lost }): Json<Loss>) -> impl IntoResponse {

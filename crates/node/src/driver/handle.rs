@@ -12,6 +12,7 @@ use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::report::Report;
+use torc_protocol::time::Timestamp;
 use torc_tls::Role;
 
 use crate::transport::Traffic;
@@ -23,6 +24,7 @@ pub enum Command {
     Synced(SyncTicket),
     Leave,
     DeclareLost(Vec<NodeId>),
+    Hold(Timestamp),
     Inspect(oneshot::Sender<Snapshot>),
     Enquire(SocketAddr, oneshot::Sender<Report>),
 }
@@ -57,9 +59,13 @@ impl Handle {
         self.command(Command::Leave).await;
     }
 
-    /// This and [`Handle::inspect`] give `None` once the node has stopped.
+    /// This and the next two give `None` once the node has stopped.
     pub async fn declare_lost(&self, lost: Vec<NodeId>) -> Option<()> {
         self.command(Command::DeclareLost(lost)).await
+    }
+
+    pub async fn hold(&self, at: Timestamp) -> Option<()> {
+        self.command(Command::Hold(at)).await
     }
 
     pub async fn inspect(&self) -> Option<Snapshot> {

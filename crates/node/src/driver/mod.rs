@@ -123,6 +123,7 @@ impl Driver {
             }
             Command::Synced(ticket) => self.node.synced(now, ticket),
             Command::Leave => self.node.leave(now),
+            Command::Hold(at) => self.node.hold(now, at),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
             Command::Inspect(reply) => drop(reply.send(self.snapshot())),
             Command::Enquire(peer, reply) => {

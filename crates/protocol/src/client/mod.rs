@@ -267,7 +267,7 @@ fn read_past(cx: &mut Context, at: Timestamp, needs: impl Iterator<Item = Need>)
     let now = cx.timestamp();
     if at > now + FURTHEST_AHEAD {
         Err(Refusal::Future)
-    } else if at < now - cx.tuning.history {
+    } else if at < cx.oldest_kept() {
         Err(Refusal::Collected)
     } else if at > now {
         // Marking it now would let any client push the ring's clock ahead.

@@ -15,7 +15,7 @@ use membership::Identity;
 use tasks::{Span, Task, Tasks};
 use watchdog::Watchdog;
 
-use crate::api::{Answer, Refusal, Transaction};
+use crate::api::{Answer, HOLD_LASTS, Refusal, Transaction};
 use crate::client::Operation;
 use crate::commit::Finisher;
 use crate::config::Config;
@@ -25,7 +25,9 @@ use crate::local::Local;
 use crate::message::{Packet, Reply};
 use crate::replica::TxnId;
 use crate::ring::{Card, Ring};
-use crate::runtime::{CallId, Context, Disk, Outbox, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
+use crate::runtime::{
+    CallId, Context, Disk, Hold, Outbox, Output, RequestId, Stop, SyncTicket, TaskId, Turn,
+};
 use crate::store::Store;
 use crate::time::{Clock, Instant, Timestamp};
 use crate::upkeep::Upkeep;
@@ -75,6 +77,7 @@ impl Node {
             tuning,
             rng,
             clock: Clock::new(now, wall),
+            holds: Default::default(),
             outbox: Outbox::new(identity.id),
             pressure: Default::default(),
             detector: Default::default(),
@@ -130,6 +133,7 @@ impl Node {
             && self.is_welcome(&packet)
         {
             self.cx.clock.hear(now, packet.clock);
+            self.cx.holds.hear(packet.holds);
             self.cx.detector.note_packet(now, packet.from, packet.clock, packet.health);
             self.upkeep.lost.remove(&packet.from.peer.id);
             for message in packet.messages {
@@ -179,6 +183,13 @@ impl Node {
         self.upkeep.lost.extend(lost.into_iter().filter(|&node| node != self.identity.id));
     }
 
+    /// Asks the whole ring to keep `at` readable for another [`HOLD_LASTS`].
+    pub fn hold(&mut self, now: Instant, at: Timestamp) {
+        self.cx.now = now;
+        let until = self.cx.timestamp() + HOLD_LASTS;
+        self.cx.holds.add(Hold { at, until });
+    }
+
     /// Runs whatever is due, and appends what the driver must do.
     pub fn take_outputs(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         self.cx.now = now;
@@ -199,12 +210,14 @@ impl Node {
                 .for_each(|charter| self.ring.look_up(cx, key.clone(), charter.replicas));
         }
         outputs.extend(cx.disk.take_sync_request(now).map(Output::Sync));
+        let clock = cx.timestamp();
         let blank = Packet {
             charter: self.identity.charter,
             from: cx.me,
             to: None,
-            clock: cx.timestamp(),
+            clock,
             health: cx.health(),
+            holds: cx.holds.in_force(clock).clone(),
             messages: Vec::new(),
         };
         cx.outbox.flush(now, &blank, outputs);

@@ -5,6 +5,7 @@
 
 mod call;
 mod disk;
+mod holds;
 mod outbox;
 mod pressure;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub(crate) use call::Call;
 pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
+pub(crate) use holds::{Hold, Holds};
 use outbox::Haste;
 pub(crate) use outbox::Outbox;
 pub(crate) use pressure::{Health, Pressure, Shed};
@@ -101,6 +103,7 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub rng: fastrand::Rng,
     pub clock: Clock,
+    pub holds: Holds,
     pub disk: Disk,
     pub outbox: Outbox,
     pub pressure: Pressure,
@@ -115,6 +118,12 @@ pub(crate) struct Context {
 impl Context {
     pub fn timestamp(&mut self) -> Timestamp {
         self.clock.read(self.now)
+    }
+
+    /// How far back the past is to be kept readable.
+    pub fn oldest_kept(&mut self) -> Timestamp {
+        let now = self.timestamp();
+        (now - self.tuning.history).min(self.holds.in_force(now).oldest())
     }
 
     pub fn health(&self) -> Health {

@@ -98,7 +98,9 @@ impl Upkeep {
             if holding.latest > progress.forgotten {
                 local.manager.raise_floor(cx, whole_buckets(now - cx.tuning.max_lateness));
             }
-            let forgotten = sweep::raise_floors(cx, holding, desk.everyone(&view));
+            // A member that is cut off cannot know of holds, and gets no writes that would pile up.
+            let horizon = if is_deserted { progress.horizon } else { cx.oldest_kept() };
+            let forgotten = sweep::raise_floors(cx, holding, horizon, desk.everyone(&view));
             local.raise_forgotten(cx, key, forgotten);
         }
     }

@@ -21,13 +21,13 @@ const ROWS_PER_STEP: usize = 128;
 pub(super) fn raise_floors(
     cx: &mut Context,
     holding: &mut Holding,
+    horizon: Timestamp,
     everyone: Option<Vec<&Standing>>,
 ) -> Timestamp {
     let before = holding.progress;
     let raise = |floor: Timestamp, to: Timestamp| {
         if floor < holding.latest { floor.max(whole_buckets(to)) } else { floor }
     };
-    let horizon = cx.timestamp() - cx.tuning.history;
     let (mut swept, mut forgotten) = (before.swept, before.forgotten);
     // Segments that are about to join hold still, so that each can be checked against the other's floors.
     if let Some(everyone) = everyone.filter(|_| holding.view.joining == Joining::No) {

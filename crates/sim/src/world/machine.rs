@@ -5,6 +5,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use torc_checker::Revision;
 use torc_protocol::Node;
 use torc_protocol::config::Config;
 use torc_protocol::identity::{Location, NodeId};
@@ -190,6 +191,11 @@ impl World {
         for id in self.running() {
             self.feed(id, Input::DeclareLost(lost.clone()));
         }
+    }
+
+    /// Asks the ring, through one node, to keep a revision readable.
+    pub fn hold(&mut self, via: MachineId, revision: Revision) {
+        self.feed(via, Input::Hold(Timestamp(revision.cast_unsigned())));
     }
 
     /// Whether none of the seeds that the node was started with could let it in.

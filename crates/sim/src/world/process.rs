@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torc_protocol::api::Transaction;
 use torc_protocol::identity::NodeId;
-use torc_protocol::time::Instant;
+use torc_protocol::time::{Instant, Timestamp};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop, SyncTicket};
 
 use super::agenda::Slot;
@@ -32,6 +32,7 @@ pub(super) enum Input {
     Synced(SyncTicket),
     Leave,
     DeclareLost(Vec<NodeId>),
+    Hold(Timestamp),
 }
 
 pub(super) struct Process {
@@ -86,6 +87,7 @@ impl Process {
                 Input::Packet { packet, .. } => self.node.receive(now, packet),
                 Input::Synced(ticket) => self.node.synced(now, ticket),
                 Input::DeclareLost(lost) => self.node.declare_lost(now, lost),
+                Input::Hold(at) => self.node.hold(now, at),
                 Input::Leave => self.node.leave(now),
                 Input::Request { call, transaction, timeout } => {
                     self.owed.insert(call, now + timeout);

@@ -30,6 +30,8 @@ pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) 
 
 pub struct Fleet {
     pub nodes: Vec<Node>,
+    /// Given to every node.
+    options: Vec<String>,
     /// Dropped after `nodes`.
     folder: TempDir,
 }
@@ -37,7 +39,12 @@ pub struct Fleet {
 impl Fleet {
     /// Returns once the ring is whole.
     pub async fn found(nodes: usize) -> Self {
-        let mut fleet = Self { nodes: Vec::new(), folder: TempDir::new().unwrap() };
+        Self::found_with(nodes, &[]).await
+    }
+
+    pub async fn found_with(nodes: usize, options: &[&str]) -> Self {
+        let options = options.iter().map(ToString::to_string).collect();
+        let mut fleet = Self { nodes: Vec::new(), options, folder: TempDir::new().unwrap() };
         (0..nodes).for_each(|_| fleet.add());
         fleet.await_whole().await;
         fleet
@@ -63,7 +70,8 @@ impl Fleet {
     pub fn start(&mut self, number: usize) {
         let others = self.nodes.iter().filter(|node| node.number != number);
         let joins: Vec<_> = others.map(|node| format!("--join={}", node.peer)).collect();
-        self[number].start(&if joins.is_empty() { vec!["--found".to_owned()] } else { joins });
+        let entry = if joins.is_empty() { vec!["--found".to_owned()] } else { joins };
+        self.nodes[number].start(&[entry, self.options.clone()].concat());
     }
 
     /// `kill -9`, of all at once.

@@ -52,12 +52,19 @@ pub struct Etcd {
 impl Etcd {
     /// Returns once it serves.
     pub fn start() -> Self {
+        Self::start_with(None, &[])
+    }
+
+    /// It also serves a second client URL, if given one.
+    pub fn start_with(also_at: Option<&str>, options: &[&str]) -> Self {
         let port = free_ports(2);
         let endpoint = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         let url = format!("http://{endpoint}");
         let mut server = Server::spawn(
             Command::new("etcd")
-                .args(["--listen-client-urls", &url, "--advertise-client-urls", &url])
+                .args(["--listen-client-urls", &also_at.map_or(url.clone(), |also| format!("{url},{also}"))])
+                .args(["--advertise-client-urls", &url])
+                .args(options)
                 .args(["--listen-peer-urls", &format!("http://127.0.0.1:{}", port + 1)]),
         );
         server.wait_for(|| {
@@ -121,7 +128,7 @@ impl Drop for Server {
 }
 
 /// The first of `count` free ports in a row, below those that the kernel gives to outgoing connections.
-fn free_ports(count: u16) -> u16 {
+pub fn free_ports(count: u16) -> u16 {
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     std::iter::repeat_with(|| rand::random_range(10_000..32_000 - count))
         .take(1000)

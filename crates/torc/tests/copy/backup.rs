@@ -1,0 +1,50 @@
+use std::fs;
+use std::path::Path;
+
+use tokio::task::JoinSet;
+
+use crate::support::fleet::{Fleet, eventually};
+use crate::{bank, contents, run};
+
+async fn await_bytes_in(folder: &Path, bytes: u64) {
+    let size = |file: fs::DirEntry| file.metadata().map_or(0, |it| it.len());
+    let written = || fs::read_dir(folder).unwrap().flatten().map(size).sum::<u64>();
+    eventually(async || (written() >= bytes).then_some(()).ok_or("the backup does not grow".into())).await;
+}
+
+/// Ten megabytes at one a second take more than three history windows.
+#[tokio::test]
+async fn a_slow_backup_is_one_instant_while_money_moves_and_nodes_die() {
+    let mut source = Fleet::found_with(7, &["--history-secs=3", "--segment-kib=1024"]).await;
+    bank::open(source.endpoint()).await;
+    let _tellers = JoinSet::from_iter(source.running().map(|node| bank::keep_transferring(node.client)));
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("bank").display().to_string();
+
+    let arguments = ["backup", &file, "--mib-per-second=1", "--parallel=2"];
+    let (said, ()) = tokio::join!(run(source[0].client, &arguments), async {
+        await_bytes_in(folder.path(), 1 << 20).await;
+        source.kill([0]).await;
+        source.add();
+        await_bytes_in(folder.path(), 6 << 20).await;
+        source.await_whole().await;
+        source.kill([1]).await;
+        source.start(1);
+    });
+    let revision = said.unwrap().trim_end_matches(".\n").rsplit(' ').next().unwrap().parse().unwrap();
+    let then = contents(source.endpoint(), revision).await;
+    assert!(then != contents(source.endpoint(), 0).await, "no money has moved");
+    drop(source);
+
+    // The restore loses a node too, with transactions in flight.
+    let mut target = Fleet::found(5).await;
+    let (arguments, watched) = (["restore", &file, "--parallel=4"], target[1].client);
+    let (said, ()) = tokio::join!(run(target[0].client, &arguments), async {
+        while contents(watched, 0).await.is_empty() {}
+        target.kill([0]).await;
+    });
+    assert!(!said.unwrap().contains("other values"));
+    let restored = contents(target.endpoint(), 0).await;
+    bank::assert_balanced(&restored);
+    assert!(restored == then, "the copy is not the ring as of its revision");
+}

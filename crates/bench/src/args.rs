@@ -4,12 +4,15 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::value_parser;
+use anyhow::{Context, Result, ensure};
+use clap::{ValueEnum, value_parser};
 
 use crate::client::{Address, Endpoints};
+use crate::site::{Habits, Shape, Share};
 
 /// What one thread offers with plenty of time to spare.
-const RATE_PER_THREAD: u32 = 8_000;
+const RATE_PER_THREAD: u32 = 25_000;
+const LEAST_IN_FLIGHT: usize = 20_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -19,60 +22,144 @@ pub struct Args {
     /// A file of client addresses, one a line, which is read again every second
     #[arg(long, value_name = "FILE", conflicts_with = "endpoints")]
     pub endpoints_file: Option<PathBuf>,
-    /// Operations offered a second, of all kinds together (peak is 85000)
+    /// Operations offered a second, of all kinds and by all shares together (peak is 85000)
     #[arg(long, default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Changes of the rate, counted from the end of the warm-up, as in 20=255000,40=85000
+    #[arg(long, value_name = "TIME=RATE,...", value_delimiter = ',', value_parser = parse_change)]
+    pub rate_from: Vec<(Duration, u32)>,
     /// How long to measure: seconds, or with a unit as in 5m
     #[arg(long, default_value = "30", value_parser = parse_span)]
     pub duration: Duration,
     /// Traffic before the measurement, checked but not timed
     #[arg(long, default_value = "0", value_parser = parse_duration)]
     pub warm_up: Duration,
-    /// Articles to load (at least 200000 for a figure worth reporting)
-    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(1..))]
-    pub articles: u32,
     /// Decides the data and the traffic [default: a random one]
     #[arg(long)]
     pub seed: Option<u64>,
     /// How long to wait for the answer to one request
     #[arg(long, default_value = "10", value_parser = parse_span)]
     pub timeout: Duration,
-    /// Operations that may be in flight; what arrives beyond them is shed, and missed
-    #[arg(long, default_value = "20000")]
-    pub max_in_flight: NonZero<usize>,
-    /// Client threads, each with its own connections [default: enough for the rate]
+    /// Operations that may be in flight; more are shed, and missed [default: a second's worth, or 20000]
+    #[arg(long)]
+    pub max_in_flight: Option<NonZero<usize>>,
+    /// Client threads, each with its own part of the nodes [default: enough for the rate]
     #[arg(long)]
     pub threads: Option<NonZero<usize>>,
-    /// Also write the report to FILE as JSON, with a timeline
-    #[arg(long, value_name = "FILE")]
-    pub json: Option<PathBuf>,
+    /// Requests in flight while loading and auditing [default: two for each endpoint, or 32]
+    #[arg(long)]
+    pub bulk_requests: Option<NonZero<usize>>,
+    #[command(flatten, next_help_heading = "Data")]
+    pub shape: Shape,
+    #[command(flatten, next_help_heading = "Traffic")]
+    pub habits: Habits,
+    #[command(flatten, next_help_heading = "Several runs or processes on one data set")]
+    pub sharing: Sharing,
+    #[command(flatten, next_help_heading = "Reports")]
+    pub output: Output,
     #[command(flatten)]
     pub certificates: torc_tls::Flags,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct Sharing {
+    /// Keep the keys under NAME/. All who use it must give the same seed and data flags [default: a new name]
+    #[arg(long, value_name = "NAME", requires = "seed")]
+    pub data_set: Option<String>,
+    /// Be one of N processes: load, edit and audit an Nth of the articles, read all, offer an Nth of the rate
+    #[arg(long, value_name = "I/N", default_value = "1/1", requires = "data_set")]
+    pub share: Share,
+    /// Without `load`, carry on from what earlier runs have left
+    #[arg(long, value_delimiter = ',', default_value = "load,traffic,audit")]
+    pub phases: Vec<Phase>,
+    /// When to begin the warm-up, in seconds since 1970, so that the shares' timelines agree [default: at once]
+    #[arg(long, value_name = "UNIX_TIME")]
+    pub start_at: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Phase {
+    Load,
+    Traffic,
+    Audit,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Output {
+    /// Also write the report to FILE as JSON, with a timeline
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Write the counts of every second, endpoint and operation to FILE
+    #[arg(long, value_name = "FILE")]
+    pub csv: Option<PathBuf>,
+    /// A file, read when the traffic ends, of the endpoints that were killed or paused; they are counted apart
+    #[arg(long, value_name = "FILE")]
+    pub set_apart: Option<PathBuf>,
+    /// Send nothing, and add up the JSON reports of a run's shares
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["csv", "set_apart"])]
+    pub merge: Vec<PathBuf>,
+}
+
 impl Args {
+    /// What no single flag's parser can see.
+    pub(crate) fn check(&self) -> Result<()> {
+        let Sharing { data_set, share, .. } = &self.sharing;
+        ensure!(self.shape.articles >= share.count(), "there are more shares than articles");
+        ensure!(self.has(Phase::Load) || data_set.is_some(), "without the load phase, give --data-set");
+        ensure!(
+            share.count() == 1 || !(self.has(Phase::Load) && self.has(Phase::Traffic)),
+            "every share must be loaded before any traffic: run all with --phases load, then with --phases traffic,audit"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn has(&self, phase: Phase) -> bool {
+        self.sharing.phases.contains(&phase)
+    }
+
     pub(crate) fn endpoints(&self) -> Endpoints {
         self.endpoints_file.clone().map_or_else(|| Endpoints::Fixed(self.endpoints.clone()), Endpoints::File)
     }
 
+    /// What this process offers a second, `elapsed` after the warm-up or else during it.
+    pub(crate) fn own_rate(&self, elapsed: Option<Duration>) -> f64 {
+        let change = self.rate_from.iter().filter(|&&(from, _)| Some(from) <= elapsed).max();
+        f64::from(change.map_or(self.rate, |&(_, rate)| rate)) / f64::from(self.sharing.share.count())
+    }
+
     pub(crate) fn threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        self.threads.map_or(cores.min(self.rate.div_ceil(RATE_PER_THREAD) as usize), NonZero::get)
+        self.threads
+            .map_or(cores.min(self.highest_own_rate().div_ceil(RATE_PER_THREAD) as usize), NonZero::get)
+    }
+
+    pub(crate) fn max_in_flight(&self) -> usize {
+        self.max_in_flight.map_or(LEAST_IN_FLIGHT.max(self.highest_own_rate() as usize), NonZero::get)
+    }
+
+    fn highest_own_rate(&self) -> u32 {
+        let highest = self.rate_from.iter().map(|&(_, rate)| rate).fold(self.rate, u32::max);
+        highest.div_ceil(self.sharing.share.count())
     }
 }
 
-fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+fn parse_change(text: &str) -> Result<(Duration, u32)> {
+    let (from, rate) = text.split_once('=').context("it must be TIME=RATE")?;
+    Ok((parse_duration(from)?, rate.parse::<NonZero<u32>>()?.get()))
+}
+
+fn parse_duration(text: &str) -> Result<Duration> {
     const WEEK: Duration = Duration::from_hours(7 * 24);
     let duration = match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
         Err(_) => humantime::parse_duration(text)?,
     };
-    anyhow::ensure!(duration <= WEEK, "it must be at most a week");
+    ensure!(duration <= WEEK, "it must be at most a week");
     Ok(duration)
 }
 
-fn parse_span(text: &str) -> anyhow::Result<Duration> {
+fn parse_span(text: &str) -> Result<Duration> {
     let duration = parse_duration(text)?;
-    anyhow::ensure!(!duration.is_zero(), "it must be more than zero");
+    ensure!(!duration.is_zero(), "it must be more than zero");
     Ok(duration)
 }

@@ -11,7 +11,8 @@ mod report;
 mod site;
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{BufWriter, Write};
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
@@ -20,50 +21,74 @@ use anyhow::{Context, Result};
 use rand::prelude::*;
 
 pub use args::Args;
+use args::Phase;
 use check::Ledger;
 pub use phases::Progress;
-use report::Cpu;
-pub use report::Report;
-pub use site::Kind;
-use site::Site;
+use report::Report;
+use site::{Mix, Site};
 
 /// Runs the benchmark and reports on it. The exit code is a failure unless the run was correct.
 pub fn run(args: Args) -> Result<ExitCode> {
+    args.check()?;
     // Opened first, so that a bad path does not cost a whole run.
-    let create = |path| File::create(path).context("cannot create the file for --json");
-    let json = args.json.as_ref().map(create).transpose()?;
-    let report = measure(&args)?;
+    let json = args.output.json.as_deref().map(create).transpose()?;
+    let csv = args.output.csv.as_deref().map(create).transpose()?;
+    let report = match &args.output.merge[..] {
+        [] => measure(&args, csv)?,
+        [first, others @ ..] => {
+            others.iter().try_fold(Report::read(first)?, |sum, other| sum.merged(Report::read(other)?))?
+        }
+    };
     if let Some(mut file) = json {
-        writeln!(file, "{}", serde_json::to_string_pretty(&report)?)
-            .context("cannot write the JSON report")?;
+        serde_json::to_writer(&mut file, &report)?;
+        file.flush().context("cannot write the JSON report")?;
     }
     write!(std::io::stdout(), "\n{report}")?;
     Ok(if report.is_correct() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Loads a fresh site, offers it traffic and audits it. It blocks, and starts runtimes of its own.
-pub fn measure(args: &Args) -> Result<Report> {
+/// Loads a site, offers it traffic and audits it. It blocks, and starts runtimes of its own.
+fn measure(args: &Args, csv: Option<impl Write>) -> Result<Report> {
     client::raise_open_file_limit();
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let rng = &mut SmallRng::seed_from_u64(seed);
-    // Runs keep out of each other's way, even with the same seed on the same store.
-    let key_prefix = format!("tallgrass-{:08x}/", rand::random::<u32>());
-    let ledger = Arc::new(Ledger::new(Site::new(key_prefix.clone(), rng.random(), args.articles)));
+    // Unless they name one data set, runs keep out of each other's way, even with the same seed.
+    let name =
+        args.sharing.data_set.clone().unwrap_or_else(|| format!("tallgrass-{:08x}", rand::random::<u32>()));
+    let key_prefix = format!("{name}/");
+    let share = args.sharing.share;
+    let ledger = Arc::new(Ledger::new(Site::new(key_prefix.clone(), rng.random(), args.shape), share));
+    let mix = Mix::new(&ledger.site, args.habits, share, rng);
+    // Up to here, all shares have drawn the same.
+    let rng = &mut SmallRng::seed_from_u64(rng.random::<u64>() ^ u64::from(share.index()));
 
     let started = Instant::now();
-    phases::load(args, &ledger, rng)?;
+    phases::expect_a_store(args)?;
+    if args.has(Phase::Load) { phases::load(args, &ledger, rng) } else { phases::recall(args, &ledger) }?;
     let load_seconds = started.elapsed().as_secs_f64();
-    let (tally, cpu_time) = phases::traffic(args, &ledger, rng)?;
-    let traffic = tally.traffic();
+
+    let mut traffic = None;
+    if args.has(Phase::Traffic) {
+        let (tally, cpu) = phases::traffic(args, &ledger, &mix, rng)?;
+        csv.map(|file| tally.write_csv(file)).transpose().context("cannot write the CSV file")?;
+        // No file means that no node was disturbed.
+        let set_apart =
+            args.output.set_apart.as_deref().filter(|path| path.exists()).map(client::read_addresses);
+        traffic = Some(tally.traffic(&set_apart.transpose()?.unwrap_or_default(), cpu));
+    }
     Ok(Report {
         seed,
         key_prefix,
-        articles: args.articles,
+        articles: args.shape.articles,
+        shares: vec![share.to_string()],
         rate: args.rate,
         duration_seconds: args.duration.as_secs_f64(),
         load_seconds,
-        cpu: Cpu::new(cpu_time, traffic.total),
-        audit: phases::audit(args, &ledger),
+        audit: args.has(Phase::Audit).then(|| phases::audit(args, &ledger)),
         traffic,
     })
+}
+
+fn create(path: &Path) -> Result<BufWriter<File>> {
+    File::create(path).map(BufWriter::new).with_context(|| format!("cannot create {}", path.display()))
 }

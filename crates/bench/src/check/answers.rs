@@ -44,7 +44,9 @@ impl Ledger {
         let records = self.check_order(page, &answer.kvs, snapshot)?;
         let shown = records.iter().map(|record| record.position());
         let remaining = match page.listing {
-            Listing::Articles => self.check_against(page, answer, shown, page.positions.clone())?,
+            Listing::Articles | Listing::Links(_) => {
+                self.check_against(page, answer, shown, page.positions.clone())?
+            }
             Listing::Category(category) => {
                 let members = self.site.members(category);
                 let before = members.partition_point(|&member| u64::from(member) < page.positions.start);
@@ -133,19 +135,24 @@ impl Ledger {
     fn check_entry(&self, listing: Listing, entry: &KeyValue, snapshot: Snapshot) -> Result<Record, Anomaly> {
         let check = || {
             let record = self.site.recognize(listing, &entry.key, &entry.value).ok_or(Flaw::Corrupt)?;
-            let mut versions = self.versions(record.stamp.article);
-            self.written(&mut versions, record.stamp, entry.mod_revision)?;
+            let (stamp, ours) = (record.stamp, self.owns(record.stamp));
+            let mut versions = (!stamp.is_appended()).then(|| self.versions(stamp.article));
+            match &mut versions {
+                Some(versions) => self.written(versions, stamp, entry.mod_revision, ours)?,
+                None => self.appended(stamp, entry.mod_revision, ours)?,
+            }
             if entry.version != self.writes(record) {
                 return Err(Flaw::WrongMetadata);
             }
             if entry.mod_revision > snapshot.revision {
                 return Err(Flaw::OutsideSnapshot);
             }
-            if let Some(commit) = versions.commit(record.stamp.version) {
+            let Some(versions) = &mut versions else { return Ok(record) };
+            if let Some(commit) = versions.commit(stamp.version) {
                 commit.may_be_present_in(snapshot)?;
             }
             if listing.is_rewritten() {
-                versions.current(record.stamp.version, snapshot)?;
+                versions.current(stamp.version, snapshot)?;
             }
             Ok(record)
         };
@@ -154,8 +161,12 @@ impl Ledger {
 
     /// How often the record's key had been written when it held this record: etcd's `version`.
     pub(super) fn writes(&self, Record { listing, stamp }: Record) -> i64 {
-        let edits = i64::from(stamp.version) - i64::from(self.site.article(stamp.article).loaded_version);
-        if listing.is_rewritten() { 1 + edits } else { 1 }
+        let edits = || i64::from(stamp.version) - i64::from(self.site.article(stamp.article).loaded_version);
+        match listing {
+            Listing::Articles | Listing::Category(_) => 1 + edits(),
+            Listing::Links(_) => edits(),
+            Listing::History(_) | Listing::Recent => 1,
+        }
     }
 
     fn at_position(&self, page: &Page, position: u64, flaw: Flaw) -> Anomaly {

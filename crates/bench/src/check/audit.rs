@@ -7,26 +7,33 @@ use itertools::{EitherOrBoth, Itertools};
 use torc_etcd_api::pb::KeyValue;
 
 use super::{Anomaly, Flaw, Ledger};
-use crate::site::Record;
+use crate::site::{Listing, Record};
 
 const STRETCH_ENTRIES: usize = 1_000;
 const STRETCH_BYTES: usize = 2 << 20;
 
-/// A range of keys, and all that it must hold.
+/// A range of keys, and all that it must hold of this process's articles.
 pub struct Stretch {
     pub keys: Range<Vec<u8>>,
     pub records: Vec<Record>,
 }
 
 impl Ledger {
-    /// Stretches that cover the site's key range without a gap, so that a stray key falls in one.
+    /// Stretches that cover the site's key range without a gap, so that a stray key falls in one, except for
+    /// those that lie wholly among other processes' keys.
     pub fn stretches(&self) -> Vec<Stretch> {
-        let batches = self.batches(STRETCH_ENTRIES, STRETCH_BYTES);
-        let Range { start, end } = self.site.key_range();
-        let inner_borders = batches.iter().skip(1).map(|batch| self.site.key(batch[0]));
-        let borders: Vec<_> = [start].into_iter().chain(inner_borders).chain([end]).collect();
-        let ranges = borders.into_iter().tuple_windows().map(|(start, end)| start..end);
-        ranges.zip(batches).map(|(keys, records)| Stretch { keys, records }).collect()
+        let records = self.records();
+        let batches = self.site.batches(&records, STRETCH_ENTRIES, STRETCH_BYTES);
+        let Range { mut start, end } = self.site.key_range();
+        let stretch = |(index, batch): (usize, &&[Record])| {
+            let next = batches.get(index + 1).map(|next| next[0]);
+            let end = next.map_or_else(|| end.clone(), |next| self.site.key(next));
+            let keys = std::mem::replace(&mut start, end.clone())..end;
+            let records: Vec<_> = batch.iter().copied().filter(|record| self.owns(record.stamp)).collect();
+            (!records.is_empty() || next.is_none_or(|next| self.owns(next.stamp)))
+                .then_some(Stretch { keys, records })
+        };
+        batches.iter().enumerate().filter_map(stretch).collect()
     }
 
     /// Every difference between what a stretch must hold and what a scan of it `found`.
@@ -36,12 +43,21 @@ impl Ledger {
         pairs
             .filter_map(|pair| match pair {
                 EitherOrBoth::Left((key, _)) => Some(Flaw::Missing.at(&key)),
-                EitherOrBoth::Right(entry) => Some(Flaw::Phantom.at(&entry.key)),
+                EitherOrBoth::Right(entry) => (!self.may_exist(entry)).then(|| Flaw::Phantom.at(&entry.key)),
                 EitherOrBoth::Both((key, record), entry) => {
                     self.difference(record, entry).map(|flaw| flaw.at(&key))
                 }
             })
             .collect()
+    }
+
+    /// Whether an entry is for another process to judge, or is an append that was never answered.
+    fn may_exist(&self, entry: &KeyValue) -> bool {
+        let is_whole = || self.site.recognize(Listing::Recent, &entry.key, &entry.value).is_some();
+        let stamp = self.site.stamp_of(&entry.value);
+        stamp.is_some_and(|stamp| {
+            !self.owns(stamp) || (self.open_appends.lock().contains_key(&stamp) && is_whole())
+        })
     }
 
     fn difference(&self, expected: Record, entry: &KeyValue) -> Option<Flaw> {
@@ -52,7 +68,11 @@ impl Ledger {
         if stamp != expected.stamp {
             return Some(if stamp.version < expected.stamp.version { Flaw::Stale } else { Flaw::Phantom });
         }
-        let written = self.versions(stamp.article).written(stamp, entry.mod_revision);
+        let written = if stamp.is_appended() {
+            self.appended(stamp, entry.mod_revision, true)
+        } else {
+            self.written(&mut self.versions(stamp.article), stamp, entry.mod_revision, true)
+        };
         written.err().or((entry.version != self.writes(expected)).then_some(Flaw::WrongMetadata))
     }
 }

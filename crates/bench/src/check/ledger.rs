@@ -1,39 +1,72 @@
 //! Everything that the clients know of the store, shared by all their threads.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::time::{Instant, UNIX_EPOCH};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use torc_etcd_api::pb::KeyValue;
 
 use super::versions::{Commit, Versions};
 use super::{Anomaly, Flaw};
-use crate::site::{Listing, Record, Site, Stamp};
+use crate::site::{Listing, Record, Share, Site, Stamp};
 
 pub struct Ledger {
     pub site: Site,
+    share: Share,
+    /// The articles that no other process writes.
+    own: Range<u32>,
     articles: Vec<Mutex<Versions>>,
     /// Every known commit by its edit's number: what recent changes must hold.
     pub(super) commits: RwLock<BTreeMap<u64, Commit>>,
-    next_edit: AtomicU64,
+    /// Appends that may have been written, or may yet, and when each was sent.
+    pub(super) open_appends: Mutex<HashMap<Stamp, Instant>>,
+    /// In microseconds since 1970.
+    last_edit: Mutex<u64>,
 }
 
 impl Ledger {
-    pub fn new(site: Site) -> Self {
+    pub fn new(site: Site, share: Share) -> Self {
         let loaded = |article| Stamp::loaded(article, site.article(article).loaded_version);
         let articles = site.articles().map(|article| Mutex::new(Versions::new(loaded(article)))).collect();
-        Self { site, articles, commits: RwLock::default(), next_edit: AtomicU64::new(1) }
+        let (commits, open_appends, last_edit) = Default::default();
+        Self { own: share.of(site.articles()), site, share, articles, commits, open_appends, last_edit }
+    }
+
+    pub fn owns(&self, stamp: Stamp) -> bool {
+        self.own.contains(&stamp.article)
+    }
+
+    /// Takes in an entry of recent changes that an earlier run has left.
+    pub fn recall(&self, entry: &KeyValue) -> Result<(), Anomaly> {
+        let recall = || {
+            let Record { stamp, .. } =
+                self.site.recognize(Listing::Recent, &entry.key, &entry.value).ok_or(Flaw::Corrupt)?;
+            if stamp.is_appended() {
+                return self.appended(stamp, entry.mod_revision, false);
+            }
+            self.written(&mut self.versions(stamp.article), stamp, entry.mod_revision, false)
+        };
+        recall().map_err(|flaw| flaw.at(&entry.key))
     }
 
     /// Stamps an edit of the version `read`. Its outcome is in doubt until evidence settles it.
     pub fn begin_edit(&self, read: Stamp) -> Stamp {
-        let edit = self.next_edit.fetch_add(1, Ordering::Relaxed);
-        let stamp = Stamp { article: read.article, version: read.version + 1, edit };
+        let stamp = Stamp { article: read.article, version: read.version + 1, edit: self.next_edit() };
         self.versions(stamp.article).sent(stamp);
         stamp
     }
 
+    /// A number that no other process uses, and that puts the edit at the end of recent changes.
+    pub(super) fn next_edit(&self) -> u64 {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let mut last = self.last_edit.lock();
+        *last = now.max(*last + 1);
+        *last * u64::from(Share::MOST) + u64::from(self.share.index())
+    }
+
     pub fn edit_won(&self, stamp: Stamp, revision: i64) -> Result<(), Anomaly> {
-        let written = self.written(&mut self.versions(stamp.article), stamp, revision);
+        let written = self.written(&mut self.versions(stamp.article), stamp, revision, true);
         written.map_err(|flaw| self.at_article(stamp.article, flaw))
     }
 
@@ -46,51 +79,46 @@ impl Ledger {
         self.versions(article).is_in_doubt()
     }
 
-    /// What the store holds once no article is in doubt, in key order.
-    pub fn records(&self) -> impl Iterator<Item = Record> {
+    /// What the store holds once no article is in doubt, in key order. Of other processes' articles, it is
+    /// only what is known.
+    pub fn records(&self) -> Vec<Record> {
         let site = &self.site;
         let latest = |listing, article| Record { listing, stamp: self.versions(article).latest() };
-        let articles = site.articles().map(move |article| latest(Listing::Articles, article));
-        let categories = site.categories().flat_map(move |category| {
+        let articles = site.articles().map(|article| latest(Listing::Articles, article));
+        let categories = site.categories().flat_map(|category| {
             site.members(category).iter().map(move |&article| latest(Listing::Category(category), article))
         });
         let histories = site.articles().flat_map(|article| {
             let stamps = self.versions(article).history();
             stamps.into_iter().map(move |stamp| Record { listing: Listing::History(article), stamp })
         });
-        let recent: Vec<_> = self
-            .commits
-            .read()
-            .values()
-            .map(|commit| Record { listing: Listing::Recent, stamp: commit.stamp })
-            .collect();
-        articles.chain(categories).chain(histories).chain(recent)
-    }
-
-    /// [`Self::records`] in runs of at most `entries` records and `bytes` of values.
-    pub fn batches(&self, entries: usize, bytes: usize) -> Vec<Vec<Record>> {
-        let mut batches: Vec<Vec<Record>> = Vec::new();
-        let mut filled = 0;
-        for record in self.records() {
-            let size = self.site.value_bytes(record);
-            filled += size;
-            match batches.last_mut() {
-                Some(batch) if batch.len() < entries && filled <= bytes => batch.push(record),
-                _ => {
-                    batches.push(vec![record]);
-                    filled = size;
-                }
-            }
-        }
-        batches
+        let links = site.link_slots().flat_map(|slot| {
+            let links = site.articles().map(move |article| latest(Listing::Links(slot), article));
+            links.filter(|&link| self.writes(link) > 0)
+        });
+        let mut records: Vec<_> = articles.chain(categories).chain(histories).chain(links).collect();
+        records.extend(
+            self.commits
+                .read()
+                .values()
+                .map(|commit| Record { listing: Listing::Recent, stamp: commit.stamp }),
+        );
+        records.sort_unstable_by_key(|record| site.place(record.listing, record.position()));
+        records
     }
 
     pub(super) fn versions(&self, article: u32) -> MutexGuard<'_, Versions> {
         self.articles[article as usize].lock()
     }
 
-    pub(super) fn written(&self, versions: &mut Versions, stamp: Stamp, revision: i64) -> Result<(), Flaw> {
-        if let Some(commit) = versions.written(stamp, revision)? {
+    pub(super) fn written(
+        &self,
+        versions: &mut Versions,
+        stamp: Stamp,
+        revision: i64,
+        ours: bool,
+    ) -> Result<(), Flaw> {
+        if let Some(commit) = versions.written(stamp, revision, ours)? {
             self.commits.write().insert(stamp.edit, commit);
         }
         Ok(())

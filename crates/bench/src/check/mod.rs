@@ -2,8 +2,12 @@
 //!
 //! An answer is called wrong only if no strictly serializable store could have given it. Revisions are
 //! compared only between a write and a read or write that touches the same key.
+//!
+//! Where several processes share a data set, each knows every write of its own articles. Of the others'
+//! writes it knows what it has read, and holds every later answer to that.
 
 mod answers;
+mod appends;
 mod audit;
 mod ledger;
 #[cfg(test)]
@@ -12,7 +16,6 @@ mod versions;
 
 use std::time::Instant;
 
-pub use audit::Stretch;
 pub use ledger::Ledger;
 
 /// What is known of the one instant that a read shows.

@@ -1,5 +1,6 @@
 //! What the clients know of one article. Each edit replaces exactly the version that it read, so the
 //! versions form a chain, and only the link after the last known one can be in doubt.
+//! Of an article that another process edits, only some links are known.
 
 use std::time::Instant;
 
@@ -11,12 +12,17 @@ use crate::site::Stamp;
 pub struct Commit {
     pub stamp: Stamp,
     pub revision: i64,
-    sent: Instant,
+    /// Unknown if another process sent it.
+    sent: Option<Instant>,
     /// When it was first acknowledged or read.
     known: Instant,
 }
 
 impl Commit {
+    pub fn known_now(stamp: Stamp, revision: i64, sent: Option<Instant>) -> Self {
+        Self { stamp, revision, sent, known: Instant::now() }
+    }
+
     /// Fails if a read as of `snapshot` had to show this commit.
     pub fn may_be_absent_from(&self, snapshot: Snapshot) -> Result<(), Flaw> {
         if self.known < snapshot.sent {
@@ -30,12 +36,13 @@ impl Commit {
 
     /// Fails if this commit was sent too late for a read as of `snapshot`.
     pub fn may_be_present_in(&self, snapshot: Snapshot) -> Result<(), Flaw> {
-        if self.sent <= snapshot.answered { Ok(()) } else { Err(Flaw::OutsideSnapshot) }
+        if self.sent <= Some(snapshot.answered) { Ok(()) } else { Err(Flaw::OutsideSnapshot) }
     }
 }
 
 pub struct Versions {
     loaded: Stamp,
+    /// By version.
     commits: Vec<Commit>,
     /// The edits of the latest version whose outcome is open, and when each was sent.
     contenders: Vec<(Stamp, Instant)>,
@@ -65,7 +72,11 @@ impl Versions {
     }
 
     pub fn commit(&self, version: u32) -> Option<&Commit> {
-        self.commits.get(version.checked_sub(self.loaded.version + 1)? as usize)
+        self.commits.get(self.commits_before(version)).filter(|commit| commit.stamp.version == version)
+    }
+
+    fn commits_before(&self, version: u32) -> usize {
+        self.commits.partition_point(|commit| commit.stamp.version < version)
     }
 
     pub fn sent(&mut self, stamp: Stamp) {
@@ -74,8 +85,9 @@ impl Versions {
         }
     }
 
-    /// Takes evidence that `stamp` was written at `revision`. Returns the commit if that is news.
-    pub fn written(&mut self, stamp: Stamp, revision: i64) -> Result<Option<Commit>, Flaw> {
+    /// Takes evidence that `stamp` was written at `revision`. If it is `ours`, we must have sent it.
+    /// Returns the commit if that is news.
+    pub fn written(&mut self, stamp: Stamp, revision: i64, ours: bool) -> Result<Option<Commit>, Flaw> {
         if stamp.edit == self.loaded.edit && (1..=self.loaded.version).contains(&stamp.version) {
             return Ok(None);
         }
@@ -85,14 +97,23 @@ impl Versions {
             Some(_) => return Ok(None),
             None => {}
         }
-        let &(_, sent) = self.contenders.iter().find(|(other, _)| *other == stamp).ok_or(Flaw::Phantom)?;
-        if revision <= self.current_at {
-            return Err(Flaw::OutsideSnapshot);
+        let sent = self.contenders.iter().find(|(other, _)| *other == stamp).map(|&(_, sent)| sent);
+        if (ours && sent.is_none()) || stamp.edit == self.loaded.edit || stamp.version <= self.loaded.version
+        {
+            return Err(Flaw::Phantom);
         }
-        let commit = Commit { stamp, revision, sent, known: Instant::now() };
-        self.commits.push(commit);
+        let place = self.commits_before(stamp.version);
+        let (earlier, later) = self.commits.split_at(place);
+        let follows = earlier.last().is_none_or(|earlier| earlier.revision < revision);
+        match later.first() {
+            None if revision <= self.current_at => return Err(Flaw::OutsideSnapshot),
+            Some(later) if !follows || later.revision <= revision => return Err(Flaw::WrongMetadata),
+            _ => {}
+        }
+        let commit = Commit::known_now(stamp, revision, sent);
+        self.commits.insert(place, commit);
         self.contenders.clear();
-        self.current_at = revision;
+        self.current_at = self.current_at.max(revision);
         self.superseded = None;
         Ok(Some(commit))
     }
@@ -113,7 +134,7 @@ impl Versions {
 
     /// Takes evidence that a known `version` was the article's newest as of `snapshot`.
     pub fn current(&mut self, version: u32, snapshot: Snapshot) -> Result<(), Flaw> {
-        if let Some(next) = self.commit(version + 1) {
+        if let Some(next) = self.commits.get(self.commits_before(version.saturating_add(1))) {
             return next.may_be_absent_from(snapshot);
         }
         if version < self.loaded.version || self.superseded.is_some_and(|since| since < snapshot.sent) {

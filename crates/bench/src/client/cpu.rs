@@ -3,7 +3,7 @@
 //! Nodes are sampled throughout a run, so one that dies counts up to its last sample, one that restarts
 //! counts again from zero, and one that joins counts from its first sample.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -19,29 +19,28 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct CpuMeter {
     endpoints: Endpoints,
     connector: Connector,
-    last_readings: HashMap<Address, f64>,
-    seconds: f64,
+    nodes: HashMap<Address, Readings>,
+}
+
+struct Readings {
+    last: f64,
+    spent: f64,
 }
 
 impl CpuMeter {
     pub fn new(endpoints: Endpoints, connector: Connector) -> Self {
-        Self { endpoints, connector, last_readings: HashMap::new(), seconds: 0.0 }
+        Self { endpoints, connector, nodes: HashMap::new() }
     }
 
-    /// The nodes that have answered at least once.
-    pub fn nodes(&self) -> usize {
-        self.last_readings.len()
-    }
-
-    /// What they have spent since they were first sampled.
-    pub fn seconds(&self) -> f64 {
-        self.seconds
+    /// What each node that has ever answered has spent since it was first sampled.
+    pub fn seconds(&self) -> BTreeMap<String, f64> {
+        self.nodes.iter().map(|(address, readings)| (address.to_string(), readings.spent)).collect()
     }
 
     pub async fn sample(&mut self) {
         // A node that has left the list may still be at work, handing over its data.
         let listed = self.endpoints.list().unwrap_or_default();
-        let addresses: Vec<_> = self.last_readings.keys().cloned().chain(listed).unique().collect();
+        let addresses: Vec<_> = self.nodes.keys().cloned().chain(listed).unique().collect();
         let readings =
             join_all(addresses.iter().map(|address| timeout(SCRAPE_TIMEOUT, self.scrape(address)))).await;
         for (address, reading) in addresses.into_iter().zip(readings) {
@@ -52,17 +51,16 @@ impl CpuMeter {
     }
 
     async fn scrape(&self, address: &Address) -> Option<f64> {
-        let body = self.connector.get(address.uri().authority()?, "/metrics").await.ok()?;
+        let body = self.connector.get(address, "/metrics").await.ok()?;
         let mut lines = str::from_utf8(&body).ok()?.lines();
         lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total ")?.parse().ok())
     }
 
     fn record(&mut self, address: Address, reading: f64) {
-        self.seconds += match self.last_readings.insert(address, reading) {
-            None => 0.0,
-            Some(last) if reading < last => reading,
-            Some(last) => reading - last,
-        };
+        let Readings { last, spent } =
+            self.nodes.entry(address).or_insert(Readings { last: reading, spent: 0.0 });
+        *spent += if reading < *last { reading } else { reading - *last };
+        *last = reading;
     }
 }
 
@@ -80,6 +78,6 @@ mod tests {
         for (node, reading) in [("a:1", 100.0), ("a:1", 103.0), ("b:1", 50.0), ("a:1", 1.0), ("b:1", 52.0)] {
             meter.record(node.parse().unwrap(), reading);
         }
-        assert_eq!((meter.nodes(), meter.seconds()), (2, 6.0));
+        assert_eq!(meter.seconds(), [("a:1".into(), 4.0), ("b:1".into(), 2.0)].into());
     }
 }

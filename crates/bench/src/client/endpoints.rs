@@ -1,31 +1,31 @@
 //! Where the store's nodes are.
 
-use std::path::PathBuf;
+use std::fmt::{self, Display};
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use tonic::transport::Uri;
+use anyhow::{Context, Result, ensure};
+use http::uri::Authority;
 
 /// A node's client port: `HOST:PORT`, with or without `http://` or `https://`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Address(Uri);
-
-impl Address {
-    pub(super) fn uri(&self) -> Uri {
-        self.0.clone()
-    }
-}
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Address(Arc<str>);
 
 impl FromStr for Address {
     type Err = anyhow::Error;
 
-    fn from_str(text: &str) -> anyhow::Result<Self> {
-        let authority = text.trim_start_matches("http://").trim_start_matches("https://");
-        let uri = Uri::builder().scheme("http").authority(authority).path_and_query("/").build();
-        uri.ok()
-            .filter(|uri| uri.port().is_some())
-            .map(Self)
-            .with_context(|| format!("{text:?} is not HOST:PORT"))
+    fn from_str(text: &str) -> Result<Self> {
+        let address = text.trim_start_matches("http://").trim_start_matches("https://");
+        let has_a_port = address.parse::<Authority>().is_ok_and(|authority| authority.port().is_some());
+        ensure!(has_a_port, "{text:?} is not HOST:PORT");
+        Ok(Self(address.into()))
+    }
+}
+
+impl Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
     }
 }
 
@@ -36,15 +36,19 @@ pub enum Endpoints {
 
 impl Endpoints {
     /// The addresses as they are now; never none.
-    pub fn list(&self) -> anyhow::Result<Vec<Address>> {
+    pub fn list(&self) -> Result<Vec<Address>> {
         let addresses = match self {
             Self::Fixed(addresses) => addresses.clone(),
-            Self::File(path) => std::fs::read_to_string(path)
-                .map_err(anyhow::Error::from)
-                .and_then(|text| text.split_whitespace().map(str::parse).collect())
-                .with_context(|| format!("cannot read endpoints from {}", path.display()))?,
+            Self::File(path) => read_addresses(path)?,
         };
         ensure!(!addresses.is_empty(), "there are no endpoints");
         Ok(addresses)
     }
+}
+
+pub fn read_addresses(path: &Path) -> Result<Vec<Address>> {
+    std::fs::read_to_string(path)
+        .map_err(anyhow::Error::from)
+        .and_then(|text| text.split_whitespace().map(str::parse).collect())
+        .with_context(|| format!("cannot read endpoints from {}", path.display()))
 }

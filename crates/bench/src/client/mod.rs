@@ -1,12 +1,16 @@
 //! The way to the store: finding its nodes, calling them, and reading their CPU time.
 
+mod connection;
 mod cpu;
 mod endpoints;
+mod node;
 mod pool;
 
+pub use connection::Failure;
 pub use cpu::{CpuMeter, own_cpu_time};
-pub use endpoints::{Address, Endpoints};
-pub use pool::{Failure, Pool};
+pub use endpoints::{Address, Endpoints, read_addresses};
+pub use node::Node;
+pub use pool::Pool;
 
 /// Allows a connection from every thread to each of a thousand nodes, if the system does.
 pub fn raise_open_file_limit() {

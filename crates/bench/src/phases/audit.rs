@@ -5,16 +5,13 @@
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use torc_etcd_api::pb::{KeyValue, RangeRequest};
 
-use super::in_bulk;
 use super::visitor::Visitor;
+use super::{in_bulk, scan};
 use crate::Args;
-use crate::check::{Anomaly, Ledger, Stretch};
-use crate::client::{Failure, Pool};
+use crate::check::{Anomaly, Ledger};
+use crate::client::Failure;
 use crate::report::{Audit, Miss};
-
-const PAGE_ENTRIES: i64 = 256;
 
 pub fn audit(args: &Args, ledger: &Ledger) -> Audit {
     let audit = Mutex::new(Audit::default());
@@ -26,7 +23,7 @@ fn settle_all(args: &Args, ledger: &Ledger, audit: &Mutex<Audit>) -> Result<()> 
     let in_doubt: Vec<_> = ledger.site.articles().filter(|&article| ledger.is_in_doubt(article)).collect();
     audit.lock().articles_in_doubt = in_doubt.len();
     in_bulk(args, "settle", &in_doubt, async |pool, &article| {
-        let anomaly = pool.persist(async |pool| settle(Visitor { pool, ledger }, article).await).await;
+        let anomaly = pool.persist(async |node| settle(Visitor { node, ledger }, article).await).await;
         audit.lock().anomalies.extend(anomaly.context("cannot settle an unanswered edit")?);
         Ok(())
     })
@@ -45,32 +42,11 @@ async fn settle(visitor: Visitor<'_>, article: u32) -> Result<Option<Anomaly>, F
 
 fn compare_all(args: &Args, ledger: &Ledger, audit: &Mutex<Audit>) -> Result<()> {
     in_bulk(args, "audit", &ledger.stretches(), async |pool, stretch| {
-        let found = scan(pool, stretch).await.context("cannot read the data back")?;
+        let found = scan(pool, &stretch.keys).await.context("cannot read the data back")?;
         let anomalies = ledger.audit(stretch, &found);
         let mut audit = audit.lock();
-        audit.keys += found.len();
+        audit.keys += stretch.records.len();
         audit.anomalies.extend(anomalies);
         Ok(())
     })
-}
-
-async fn scan(pool: &Pool, stretch: &Stretch) -> Result<Vec<KeyValue>, Failure> {
-    let mut request = RangeRequest {
-        key: stretch.keys.start.clone().into(),
-        range_end: stretch.keys.end.clone().into(),
-        limit: PAGE_ENTRIES,
-        ..Default::default()
-    };
-    let mut found = Vec::new();
-    // One entry too many fails the audit already, so a store that never stops paging is not followed.
-    while found.len() <= stretch.records.len() {
-        let page = pool.persist(async |pool| pool.range(request.clone()).await).await?;
-        let next = page.kvs.last().filter(|_| page.more).map(|last| [&last.key[..], &[0]].concat());
-        found.extend(page.kvs);
-        match next {
-            Some(key) => request.key = key.into(),
-            None => break,
-        }
-    }
-    Ok(found)
 }

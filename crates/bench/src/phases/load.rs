@@ -1,10 +1,10 @@
-//! Writes the site's first state. A batch applies at most once, however often and however late it is
+//! Writes this share of the site's first state. A batch applies at most once, however often and however late it is
 //! retried, so it can never overwrite an edit.
 
 use anyhow::{Context, Result};
 use rand::prelude::*;
 
-use super::{block_on, connect, in_bulk};
+use super::in_bulk;
 use crate::Args;
 use crate::check::Ledger;
 
@@ -13,15 +13,15 @@ const BATCH_ENTRIES: usize = 128;
 const BATCH_BYTES: usize = 1 << 20;
 
 pub fn load(args: &Args, ledger: &Ledger, rng: &mut impl Rng) -> Result<()> {
-    block_on(async { connect(args).await?.expect_an_answer().await })?;
-
-    let mut batches = ledger.batches(BATCH_ENTRIES, BATCH_BYTES);
+    let mut records = ledger.records();
+    records.retain(|record| ledger.owns(record.stamp));
+    let mut batches = ledger.site.batches(&records, BATCH_ENTRIES, BATCH_BYTES);
     // In key order, every batch in flight would land on the same few nodes.
     batches.shuffle(rng);
     in_bulk(args, "load", &batches, async |pool, batch| {
         // A false compare means that an earlier attempt got through.
         let request = ledger.site.write_request(batch, 0);
-        pool.persist(async |pool| pool.txn(request.clone()).await).await.context("cannot load the site")?;
+        pool.persist(async |node| node.call(&request).await).await.context("cannot load the site")?;
         Ok(())
     })
 }

@@ -1,12 +1,16 @@
-//! The three phases of a run: load, traffic and audit. Each runs on several single-threaded runtimes
+//! The phases of a run: load or recall, traffic and audit. Each runs on several single-threaded runtimes
 //! with connections of their own, which share nothing but the ledger and the tally.
 
 mod audit;
 mod load;
+mod observer;
 mod progress;
+mod recall;
 mod traffic;
 mod visitor;
 
+use std::num::NonZero;
+use std::ops::Range;
 use std::rc::Rc;
 use std::thread;
 
@@ -14,16 +18,23 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::task::LocalSet;
+use torc_etcd_api::pb::{KeyValue, RangeRequest};
 
 use crate::Args;
-use crate::client::Pool;
+use crate::client::{Failure, Pool};
 pub use audit::audit;
 pub use load::load;
 pub use progress::Progress;
+pub use recall::recall;
 pub use traffic::traffic;
 
 const BULK_THREADS: usize = 4;
-const BULK_REQUESTS_PER_THREAD: usize = 8;
+const LEAST_BULK_REQUESTS: usize = 32;
+const SCAN_PAGE_ENTRIES: i64 = 512;
+
+pub fn expect_a_store(args: &Args) -> Result<()> {
+    block_on(async { connect(args, 0, 1).await?.expect_an_answer().await })
+}
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -41,8 +52,15 @@ fn on_threads(threads: usize, work: impl AsyncFn(usize) -> Result<()> + Sync) ->
     })
 }
 
-async fn connect(args: &Args) -> Result<Rc<Pool>> {
-    Pool::connect(args.endpoints(), args.certificates.connector()?, args.timeout).await
+async fn connect(args: &Args, thread: usize, threads: usize) -> Result<Rc<Pool>> {
+    let border = |thread| thread as f64 / threads as f64;
+    Pool::connect(
+        args.endpoints(),
+        border(thread)..border(thread + 1),
+        args.certificates.connector()?,
+        args.timeout,
+    )
+    .await
 }
 
 /// Does `work` for every item, a bounded number at a time, and stops at the first error.
@@ -58,8 +76,11 @@ fn in_bulk<T: Sync>(
     let progress = Progress::new(label, items.len() as u64);
     let queue = Mutex::new(items.iter());
     let next = || queue.lock().next();
-    on_threads(BULK_THREADS, async |_| {
-        let pool = connect(args).await?;
+    let requests =
+        args.bulk_requests.map_or(LEAST_BULK_REQUESTS.max(2 * args.endpoints().list()?.len()), NonZero::get);
+    let threads = BULK_THREADS.min(requests);
+    on_threads(threads, async |thread| {
+        let pool = connect(args, thread, threads).await?;
         let lane = async |_| {
             while let Some(item) = next() {
                 work(&pool, item).await.inspect_err(|_| *queue.lock() = [].iter())?;
@@ -67,6 +88,24 @@ fn in_bulk<T: Sync>(
             }
             Ok(())
         };
-        try_join_all((0..BULK_REQUESTS_PER_THREAD).map(lane)).await.map(drop)
+        try_join_all((0..requests.div_ceil(threads)).map(lane)).await.map(drop)
     })
+}
+
+/// Every entry among `keys`, page by page.
+async fn scan(pool: &Pool, keys: &Range<Vec<u8>>) -> Result<Vec<KeyValue>, Failure> {
+    let (key, range_end) = (keys.start.clone().into(), keys.end.clone().into());
+    let mut request = RangeRequest { key, range_end, limit: SCAN_PAGE_ENTRIES, ..Default::default() };
+    let mut found = Vec::new();
+    loop {
+        let page = pool.persist(async |node| node.call(&request).await).await?;
+        // A store that pages in circles is not followed; the entry that it repeats fails the audit.
+        let last = page.kvs.last().filter(|last| page.more && last.key >= request.key);
+        let next = last.map(|last| [&last.key[..], &[0]].concat());
+        found.extend(page.kvs);
+        match next {
+            Some(key) => request.key = key.into(),
+            None => return Ok(found),
+        }
+    }
 }

@@ -1,51 +1,64 @@
 //! Offers the site's traffic, open-loop: operations arrive as a Poisson process that takes no notice of
 //! how the store is doing, and each is timed from when it should have been sent.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::prelude::*;
-use rand_distr::Exp;
+use rand_distr::Exp1;
 use tokio::sync::{Barrier, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
+use super::observer::observe;
 use super::visitor::{Bookmark, Visitor};
-use super::{Progress, block_on, connect, on_threads};
+use super::{block_on, connect, on_threads};
 use crate::Args;
 use crate::check::Ledger;
-use crate::client::{CpuMeter, Pool, own_cpu_time};
-use crate::report::{Answer, CpuTime, Miss, Tally};
+use crate::client::{Node, Pool};
+use crate::report::{Answer, Attempt, Cpu, Miss, Tally};
 use crate::site::{Mix, Operation, Page};
 
 const BOOKMARKS_PER_THREAD: usize = 64;
 /// Well within the history that a store keeps.
 const BOOKMARK_LIFE: Duration = Duration::from_secs(30);
-const SAMPLE_CPU_EVERY: Duration = Duration::from_secs(2);
-const SHOW_PROGRESS_EVERY: Duration = Duration::from_millis(250);
+const FOLLOW_UPS_PER_THREAD: usize = 32;
+const FOLLOW_UP_EVERY: Duration = Duration::from_millis(50);
 
-pub fn traffic(args: &Args, ledger: &Arc<Ledger>, rng: &mut impl Rng) -> Result<(Arc<Tally>, CpuTime)> {
-    let mix = Mix::new(&ledger.site, rng);
+pub fn traffic(
+    args: &Args,
+    ledger: &Arc<Ledger>,
+    mix: &Mix,
+    rng: &mut impl Rng,
+) -> Result<(Arc<Tally>, Cpu)> {
     let seeds: Vec<u64> = (0..args.threads()).map(|_| rng.random()).collect();
     let connected = Barrier::new(seeds.len());
+    let appointed = args.sharing.start_at.map(instant_of).transpose()?;
     let tally = OnceLock::new();
-    let start_clock =
-        || tally.get_or_init(|| Arc::new(Tally::new(Instant::now() + args.warm_up, args.duration)));
+    let start_clock = || {
+        let start = || appointed.unwrap_or_else(Instant::now) + args.warm_up;
+        tally.get_or_init(|| Arc::new(Tally::new(start(), args.duration)))
+    };
     let (finished, on_finished) = oneshot::channel::<()>();
 
     thread::scope(|scope| {
         let observer = scope.spawn(|| block_on(observe(args, tally.wait(), on_finished)));
         let offered = on_threads(seeds.len(), async |thread| {
-            let pool = connect(args).await;
+            let pool = connect(args, thread, seeds.len()).await;
             connected.wait().await;
-            let tally = start_clock().clone();
-            let worker = Worker { pool: pool?, ledger: ledger.clone(), tally, bookmarks: RefCell::default() };
-            Rc::new(worker).offer(args, &mix, SmallRng::seed_from_u64(seeds[thread])).await;
+            let worker = Worker {
+                tally: start_clock().clone(),
+                pool: pool?,
+                ledger: ledger.clone(),
+                bookmarks: RefCell::default(),
+                follow_ups: Cell::new(0),
+            };
+            Rc::new(worker).offer(args, mix, SmallRng::seed_from_u64(seeds[thread])).await;
             Ok(())
         });
         // Releases the observer even if no thread got as far as starting the clock.
@@ -56,23 +69,29 @@ pub fn traffic(args: &Args, ledger: &Arc<Ledger>, rng: &mut impl Rng) -> Result<
     })
 }
 
+fn instant_of(unix_time: u32) -> Result<Instant> {
+    let wait = Duration::from_secs(unix_time.into()).checked_sub(UNIX_EPOCH.elapsed()?);
+    Ok(Instant::now() + wait.context("--start-at had passed before the traffic was ready to start")?)
+}
+
 /// One thread's part of the traffic.
 struct Worker {
     pool: Rc<Pool>,
     ledger: Arc<Ledger>,
     tally: Arc<Tally>,
     bookmarks: RefCell<VecDeque<Bookmark>>,
+    follow_ups: Cell<usize>,
 }
 
 impl Worker {
     async fn offer(self: Rc<Self>, args: &Args, mix: &Mix, mut rng: SmallRng) {
         let threads = args.threads();
-        let gaps = Exp::new(f64::from(args.rate) / threads as f64).expect("a positive rate");
-        let max_in_flight = args.max_in_flight.get().div_ceil(threads);
+        let max_in_flight = args.max_in_flight().div_ceil(threads);
         let mut in_flight = JoinSet::new();
         let mut due = self.tally.start - args.warm_up;
         loop {
-            due += Duration::from_secs_f64(gaps.sample(&mut rng));
+            let rate = args.own_rate(due.checked_duration_since(self.tally.start)) / threads as f64;
+            due += Duration::from_secs_f64(rng.sample::<f64, _>(Exp1) / rate);
             if due >= self.tally.end {
                 break;
             }
@@ -85,33 +104,53 @@ impl Worker {
             while let Some(done) = in_flight.try_join_next() {
                 done.expect("an operation does not panic");
             }
-            let operation = mix.draw(&self.ledger.site, &mut rng);
-            let kind = operation.kind();
-            self.tally.arrived(kind, due);
+            let (operation, node) = (mix.draw(&self.ledger.site, &mut rng), self.pool.choose());
+            let attempt = Attempt { kind: operation.kind(), node: &node.address, due };
+            self.tally.arrived(attempt);
             if in_flight.len() >= max_in_flight {
-                self.tally.shed(kind, due);
-                continue;
+                self.tally.shed(attempt);
+            } else {
+                in_flight.spawn_local(self.clone().attempt(operation, node, due));
             }
-            let worker = self.clone();
-            in_flight.spawn_local(async move {
-                let lag = due.elapsed();
-                let outcome = worker.perform(operation).await;
-                worker.tally.record(kind, due, lag, outcome);
-            });
         }
         in_flight.join_all().await;
     }
 
-    async fn perform(&self, operation: Operation) -> Result<Answer, Miss> {
-        let visitor = Visitor { pool: &self.pool, ledger: &self.ledger };
+    async fn attempt(self: Rc<Self>, operation: Operation, node: Rc<Node>, due: Instant) {
+        let attempt = Attempt { kind: operation.kind(), node: &node.address, due };
+        let lag = due.elapsed();
+        let outcome = self.perform(&operation, &node).await;
+        self.tally.record(attempt, lag, &outcome);
+        if matches!(outcome, Err(Miss::Failed(_))) && self.follow_ups.get() < FOLLOW_UPS_PER_THREAD {
+            self.follow_ups.update(|running| running + 1);
+            Box::pin(self.follow_up(&operation, attempt)).await;
+            self.follow_ups.update(|running| running - 1);
+        }
+    }
+
+    /// Repeats an operation that has failed, and stays a miss, only to learn how long its keys are stalled.
+    async fn follow_up(&self, operation: &Operation, attempt: Attempt<'_>) {
+        while Instant::now() < self.tally.end {
+            sleep(FOLLOW_UP_EVERY).await;
+            let outcome = self.perform(operation, &self.pool.choose()).await;
+            self.tally.followed_up(attempt, &outcome);
+            if !matches!(outcome, Err(Miss::Failed(_))) {
+                return;
+            }
+        }
+    }
+
+    async fn perform(&self, operation: &Operation, node: &Node) -> Result<Answer, Miss> {
+        let visitor = Visitor { node, ledger: &self.ledger };
         let (page, snapshot) = match operation {
-            Operation::Read { article } => return visitor.read(article).await.map(|_| Answer::Served),
-            Operation::Edit { article } => return visitor.edit(article).await,
+            Operation::Read { article } => return visitor.read(*article).await.map(|_| Answer::Served),
+            Operation::Edit { article } => return visitor.edit(*article).await,
+            Operation::Append { article } => return visitor.append(*article).await,
             Operation::Recent => (Page::RECENT, None),
-            Operation::FirstPage(page) => (page, None),
+            Operation::FirstPage(page) => (page.clone(), None),
             Operation::LaterPage { otherwise } => match self.take_bookmark() {
                 Some(Bookmark { page, snapshot }) => (page, Some(snapshot)),
-                None => (otherwise, None),
+                None => (otherwise.clone(), None),
             },
         };
         if let Some(bookmark) = visitor.page(&page, snapshot).await? {
@@ -132,33 +171,4 @@ impl Worker {
         std::iter::from_fn(|| bookmarks.pop_back())
             .find(|bookmark| bookmark.snapshot.sent.elapsed() < BOOKMARK_LIFE)
     }
-}
-
-/// Shows progress and measures CPU time, from the end of the warm-up until the traffic has `finished`.
-async fn observe(args: &Args, tally: &Tally, finished: oneshot::Receiver<()>) -> Result<CpuTime> {
-    let progress = Progress::new("traffic", (args.warm_up + args.duration).as_millis() as u64);
-    let show = || progress.show((tally.start - args.warm_up).elapsed().as_millis() as u64, tally.status());
-    let mut servers = CpuMeter::new(args.endpoints(), args.certificates.connector()?);
-    let mut client_at_start = own_cpu_time();
-    tokio::select! {
-        _ = finished => {}
-        () = async {
-            loop {
-                show();
-                sleep(SHOW_PROGRESS_EVERY).await;
-            }
-        } => {}
-        () = async {
-            sleep_until(tally.start.into()).await;
-            client_at_start = own_cpu_time();
-            loop {
-                servers.sample().await;
-                sleep(SAMPLE_CPU_EVERY).await;
-            }
-        } => {}
-    }
-    show();
-    let client_seconds = (own_cpu_time() - client_at_start).as_secs_f64();
-    servers.sample().await;
-    Ok(CpuTime { nodes: servers.nodes(), server_seconds: servers.seconds(), client_seconds })
 }

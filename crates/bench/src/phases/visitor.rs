@@ -1,11 +1,11 @@
-//! Performs the site's operations, and has every answer checked. Nothing is retried.
+//! Performs the site's operations through one node, and has every answer checked. Nothing is retried.
 
 use std::time::Instant;
 
 use torc_etcd_api::pb::{RangeRequest, RangeResponse, ResponseHeader};
 
 use crate::check::{Ledger, Snapshot};
-use crate::client::{Failure, Pool};
+use crate::client::{Failure, Node};
 use crate::report::{Answer, Miss};
 use crate::site::{Page, Stamp};
 
@@ -16,7 +16,7 @@ pub struct Bookmark {
 }
 
 pub struct Visitor<'a> {
-    pub pool: &'a Pool,
+    pub node: &'a Node,
     pub ledger: &'a Ledger,
 }
 
@@ -39,7 +39,7 @@ impl Visitor<'_> {
         let site = &self.ledger.site;
         let (read, mod_revision) = self.read(article).await?;
         let stamp = self.ledger.begin_edit(read);
-        let answer = self.pool.txn(site.write_request(&site.edit(stamp), mod_revision)).await?;
+        let answer = self.node.call(&site.write_request(&site.edit(stamp), mod_revision)).await?;
         if answer.succeeded {
             self.ledger.edit_won(stamp, revision(answer.header))?;
             Ok(Answer::Served)
@@ -49,9 +49,16 @@ impl Visitor<'_> {
         }
     }
 
+    pub async fn append(&self, article: u32) -> Result<Answer, Miss> {
+        let record = self.ledger.begin_append(article);
+        let answer = self.node.call(&self.ledger.site.put_request(record)).await?;
+        self.ledger.append_done(record, revision(answer.header))?;
+        Ok(Answer::Served)
+    }
+
     async fn range(&self, request: RangeRequest) -> Result<(RangeResponse, Snapshot), Failure> {
         let sent = Instant::now();
-        let answer = self.pool.range(request).await?;
+        let answer = self.node.call(&request).await?;
         let snapshot = Snapshot { sent, answered: Instant::now(), revision: revision(answer.header) };
         Ok((answer, snapshot))
     }

@@ -2,77 +2,91 @@
 
 mod table;
 mod tally;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::iter::Sum;
-use std::ops::AddAssign;
+use std::path::Path;
 
-use serde::Serialize;
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 
 use crate::check::Anomaly;
-use crate::site::Kind;
-pub use tally::{Answer, Miss, Tally};
+pub use tally::{Answer, Attempt, Miss, Tally};
+pub use traffic::Cpu;
+use traffic::Traffic;
 
 const EXAMPLES: usize = 10;
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub seed: u64,
     pub key_prefix: String,
     pub articles: u32,
+    /// The processes whose figures these are.
+    pub shares: Vec<String>,
     pub rate: u32,
     pub duration_seconds: f64,
     pub load_seconds: f64,
-    pub cpu: Cpu,
-    pub audit: Audit,
+    /// This and `traffic` are absent if their phase was left out.
+    pub audit: Option<Audit>,
     #[serde(flatten)]
-    pub traffic: Traffic,
+    pub traffic: Option<Traffic>,
 }
 
 impl Report {
-    /// Whether the run counts: no wrong answer, and a clean audit.
+    /// Whether nothing was found wrong, in an answer or by the audit.
     pub fn is_correct(&self) -> bool {
-        self.traffic.wrong_answers.count == 0 && self.audit.clean
+        self.traffic.as_ref().is_none_or(|traffic| traffic.wrong_answers.count == 0)
+            && self.audit.as_ref().is_none_or(|audit| audit.clean)
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        read().with_context(|| format!("cannot read a report from {}", path.display()))
+    }
+
+    /// Adds the report of another share of the same run.
+    pub fn merged(mut self, other: Self) -> Result<Self> {
+        let run = |report: &Self| {
+            (
+                report.key_prefix.clone(),
+                report.duration_seconds,
+                report.traffic.is_some(),
+                report.audit.is_some(),
+            )
+        };
+        ensure!(run(&self) == run(&other), "the reports differ in data set, duration or phases");
+        ensure!(other.shares.iter().all(|share| !self.shares.contains(share)), "a share is there twice");
+        self.shares.extend(other.shares);
+        self.load_seconds = self.load_seconds.max(other.load_seconds);
+        self.audit.absorb(other.audit);
+        self.traffic.absorb(other.traffic);
+        Ok(Self { traffic: self.traffic.map(Traffic::concluded), ..self })
     }
 }
 
-#[derive(Debug, Serialize)]
-pub struct Traffic {
-    pub on_time_share: Option<f64>,
-    /// Of the edits offered, those that lost to another edit.
-    pub conflict_share: Option<f64>,
-    pub total: Counts,
-    pub operations: BTreeMap<Kind, OperationReport>,
-    pub errors: BTreeMap<String, Errors>,
-    pub wrong_answers: Anomalies,
-    /// How far behind its schedule the generator sent. It is part of every latency.
-    pub send_lag_p99_ms: f64,
-    pub timeline: Vec<Second>,
+/// Takes in the figures of other operations.
+trait Absorb {
+    fn absorb(&mut self, other: Self);
 }
 
-#[derive(Debug, Serialize)]
-pub struct OperationReport {
-    #[serde(flatten)]
-    pub counts: Counts,
-    pub on_time_within_ms: u64,
-    pub on_time_share: Option<f64>,
-    /// A percentile that falls among operations that were never served has no value.
-    pub p50_ms: Option<f64>,
-    pub p99_ms: Option<f64>,
-    pub p999_ms: Option<f64>,
-    /// The longest that operations of this kind were due and none was answered.
-    pub longest_stall_ms: f64,
+impl<T: Absorb> Absorb for Option<T> {
+    fn absorb(&mut self, other: Self) {
+        if let (Some(this), Some(other)) = (self, other) {
+            this.absorb(other);
+        }
+    }
 }
 
-#[derive(Debug, Serialize)]
-pub struct Second {
-    pub second: usize,
-    #[serde(flatten)]
-    pub operations: BTreeMap<Kind, Counts>,
+impl<K: Ord, V: Absorb + Default> Absorb for BTreeMap<K, V> {
+    fn absorb(&mut self, other: Self) {
+        other.into_iter().for_each(|(key, value)| self.entry(key).or_default().absorb(value));
+    }
 }
 
 /// Each operation offered is counted in exactly one other field.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     pub offered: u64,
     pub on_time: u64,
@@ -93,8 +107,8 @@ impl Counts {
     }
 }
 
-impl AddAssign for Counts {
-    fn add_assign(&mut self, other: Self) {
+impl Absorb for Counts {
+    fn absorb(&mut self, other: Self) {
         self.offered += other.offered;
         self.on_time += other.on_time;
         self.late += other.late;
@@ -108,35 +122,34 @@ impl AddAssign for Counts {
 impl Sum for Counts {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         let mut total = Self::default();
-        parts.for_each(|part| total += part);
+        parts.for_each(|part| total.absorb(part));
         total
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
-pub struct Errors {
-    pub count: u64,
-    pub example: String,
-}
-
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Anomalies {
     pub count: u64,
     pub examples: Vec<String>,
 }
 
+impl Absorb for Anomalies {
+    fn absorb(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples);
+        self.examples.truncate(EXAMPLES);
+    }
+}
+
 impl Extend<Anomaly> for Anomalies {
     fn extend<I: IntoIterator<Item = Anomaly>>(&mut self, anomalies: I) {
         for anomaly in anomalies {
-            self.count += 1;
-            if self.examples.len() < EXAMPLES {
-                self.examples.push(anomaly.to_string());
-            }
+            self.absorb(Self { count: 1, examples: vec![anomaly.to_string()] });
         }
     }
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Audit {
     pub clean: bool,
     pub keys: usize,
@@ -148,37 +161,19 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub(crate) fn concluded(self, outcome: anyhow::Result<()>) -> Self {
+    pub fn concluded(self, outcome: Result<()>) -> Self {
         let error = outcome.err().map(|error| format!("{error:#}"));
         Self { clean: error.is_none() && self.anomalies.count == 0, error, ..self }
     }
 }
 
-#[derive(Debug, Serialize)]
-pub struct CpuTime {
-    /// The nodes whose metrics could be read.
-    pub nodes: usize,
-    pub server_seconds: f64,
-    pub client_seconds: f64,
-}
-
-/// CPU time by operation answered rightly, on time or not.
-#[derive(Debug, Serialize)]
-pub struct Cpu {
-    pub server_us_per_operation: Option<f64>,
-    pub client_us_per_operation: Option<f64>,
-    #[serde(flatten)]
-    pub time: CpuTime,
-}
-
-impl Cpu {
-    pub(crate) fn new(time: CpuTime, counts: Counts) -> Self {
-        let per_operation = |seconds| ratio(seconds * 1e6, counts.on_time + counts.late + counts.conflicts);
-        Self {
-            server_us_per_operation: per_operation(time.server_seconds).filter(|_| time.nodes > 0),
-            client_us_per_operation: per_operation(time.client_seconds),
-            time,
-        }
+impl Absorb for Audit {
+    fn absorb(&mut self, other: Self) {
+        self.clean &= other.clean;
+        self.keys += other.keys;
+        self.articles_in_doubt += other.articles_in_doubt;
+        self.anomalies.absorb(other.anomalies);
+        self.error = self.error.take().or(other.error);
     }
 }
 

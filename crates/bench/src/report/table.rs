@@ -2,70 +2,85 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Anomalies, Counts, Report};
+use super::{Anomalies, Audit, Counts, Report, Traffic};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        let Self { articles, rate, duration_seconds, seed, .. } = self;
-        writeln!(
-            f,
-            "Tallgrass: {rate} operations a second for {duration_seconds} s, {articles} articles, seed {seed}\n"
-        )?;
-        self.write_operations(f)?;
-        writeln!(f)?;
-        self.write_summary(f)?;
-        self.write_verdict(f)
+        let Self { articles, rate, duration_seconds, load_seconds, seed, shares, .. } = self;
+        write!(f, "Tallgrass: {articles} articles, seed {seed}")?;
+        if shares != &["1/1"] {
+            write!(f, ", share {}", shares.join(" and "))?;
+        }
+        writeln!(f, ", ready in {load_seconds:.1} s")?;
+        if let Some(traffic) = &self.traffic {
+            writeln!(f, "{rate} operations a second for {duration_seconds} s\n")?;
+            traffic.write_operations(f)?;
+            writeln!(f)?;
+            traffic.write_summary(f)?;
+        }
+        match &self.audit {
+            Some(audit) => audit.fmt(f),
+            None => writeln!(f, "audit          left out"),
+        }
     }
 }
 
-impl Report {
+impl Traffic {
     fn write_operations(&self, f: &mut Formatter<'_>) -> Result {
-        let headings =
-            ["offered", "on time", "late", "errors", "shed", "p50 ms", "p99 ms", "p99.9 ms", "stall ms"];
-        write_row(f, "", headings)?;
-        for (kind, operation) in &self.traffic.operations {
-            let times =
-                [operation.p50_ms, operation.p99_ms, operation.p999_ms, Some(operation.longest_stall_ms)];
+        let counts = ["offered", "on time", "late", "errors", "shed"];
+        write_row(
+            f,
+            "",
+            counts.into_iter().chain(["p50 ms", "p99 ms", "p99.9 ms", "stall ms", "key stall"]),
+        )?;
+        for (kind, operation) in &self.operations {
+            let stalls = [operation.longest_stall_ms, operation.longest_key_stall_ms].map(Some);
+            let times = [operation.p50_ms, operation.p99_ms, operation.p999_ms].into_iter().chain(stalls);
             let cells =
                 count_cells(operation.counts).into_iter().chain(times.map(|time| figure(time, 1, "")));
-            write_row(f, &format!("{kind:?}").to_lowercase(), cells)?;
+            write_row(f, &kind.to_string(), cells)?;
         }
-        write_row(f, "all", count_cells(self.traffic.total))
+        write_row(f, "all", count_cells(self.total))
     }
 
     fn write_summary(&self, f: &mut Formatter<'_>) -> Result {
-        let Self { traffic, cpu, .. } = self;
-        writeln!(f, "on time        {}", percent(traffic.on_time_share))?;
-        writeln!(
-            f,
-            "conflicts      {}, {} of edits",
-            traffic.total.conflicts,
-            percent(traffic.conflict_share)
-        )?;
-        for (kind, errors) in &traffic.errors {
+        writeln!(f, "on time        {}", percent(self.on_time_share))?;
+        if let Some(worst) = &self.worst_second {
+            let apart: Counts =
+                self.timeline.iter().flat_map(|second| second.set_apart.values().copied()).sum();
+            write!(f, "worst second   {} in second {}", percent(Some(worst.on_time_share)), worst.second)?;
+            if apart.offered > 0 {
+                write!(f, ", without {} operations for the nodes set apart", apart.offered)?;
+            }
+            writeln!(f)?;
+        }
+        writeln!(f, "conflicts      {}, {} of edits", self.total.conflicts, percent(self.conflict_share))?;
+        for (kind, errors) in &self.errors {
             writeln!(f, "errors         {} of kind {kind} ({})", errors.count, errors.example)?;
         }
+        let cpu = &self.cpu;
         let [server, client] =
             [cpu.server_us_per_operation, cpu.client_us_per_operation].map(|us| figure(us, 0, " µs"));
-        writeln!(f, "server CPU     {server} an operation, over {} nodes", cpu.time.nodes)?;
-        writeln!(f, "generator      {client} an operation, 99% sent within {:.1} ms", traffic.send_lag_p99_ms)
+        writeln!(f, "server CPU     {server} an operation, over {} nodes", cpu.seconds_by_node.len())?;
+        writeln!(f, "generator      {client} an operation, 99% sent within {:.1} ms", self.send_lag_p99_ms)?;
+        writeln!(f, "wrong answers  {}", self.wrong_answers.count)?;
+        write_examples(f, &self.wrong_answers)
     }
+}
 
-    fn write_verdict(&self, f: &mut Formatter<'_>) -> Result {
-        let Self { traffic, audit, .. } = self;
-        writeln!(f, "wrong answers  {}", traffic.wrong_answers.count)?;
-        write_examples(f, &traffic.wrong_answers)?;
-        let verdict = match &audit.error {
+impl Display for Audit {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { keys, articles_in_doubt, anomalies, .. } = self;
+        let verdict = match &self.error {
             Some(error) => format!("FAILED, {error}"),
-            None if audit.clean => "clean".into(),
-            None => format!("FAILED, {} anomalies", audit.anomalies.count),
+            None if self.clean => "clean".into(),
+            None => format!("FAILED, {} anomalies", anomalies.count),
         };
         writeln!(
             f,
-            "audit          {verdict}: {} keys read, {} articles were in doubt",
-            audit.keys, audit.articles_in_doubt
+            "audit          {verdict}: {keys} keys compared, {articles_in_doubt} articles were in doubt"
         )?;
-        write_examples(f, &audit.anomalies)
+        write_examples(f, anomalies)
     }
 }
 

@@ -1,15 +1,26 @@
-//! Counts operations as they end. Each counts in the second in which it was due, whenever it ends.
+//! Counts operations as they end. Each counts in the second in which it was due, whenever it ends, and
+//! under the node that it was meant for.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, Write};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hdrhistogram::Histogram;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::{Anomalies, Counts, Errors, OperationReport, Second, Traffic};
+use super::traffic::{Cpu, Errors, OperationReport, Second, Traffic};
+use super::{Absorb, Anomalies, Counts};
 use crate::check::Anomaly;
-use crate::client::Failure;
+use crate::client::{Address, Failure};
 use crate::site::Kind;
+
+#[derive(Clone, Copy)]
+pub struct Attempt<'a> {
+    pub kind: Kind,
+    pub node: &'a Address,
+    pub due: Instant,
+}
 
 /// A right answer.
 pub enum Answer {
@@ -30,7 +41,7 @@ pub enum Miss {
 /// The figures of one kind of operation.
 struct Series {
     counts: Counts,
-    timeline: Vec<Counts>,
+    nodes: HashMap<Address, AtNode>,
     latency_us: Histogram<u64>,
     lag_us: Histogram<u64>,
     /// When an operation was last answered.
@@ -40,10 +51,20 @@ struct Series {
     longest_stall: Duration,
 }
 
+#[derive(Default)]
+struct AtNode {
+    timeline: Vec<Counts>,
+    longest_wait: Duration,
+}
+
 impl Series {
-    fn count(&mut self, offset: Duration, counts: Counts) {
-        self.counts += counts;
-        self.timeline[offset.as_secs() as usize] += counts;
+    fn count(&mut self, node: &Address, offset: Duration, counts: Counts, waited: Duration) {
+        self.counts.absorb(counts);
+        let AtNode { timeline, longest_wait } = self.nodes.entry(node.clone()).or_default();
+        let second = offset.as_secs() as usize;
+        timeline.resize(timeline.len().max(second + 1), Counts::default());
+        timeline[second].absorb(counts);
+        *longest_wait = waited.max(*longest_wait);
     }
 
     /// A stall lasts from when an operation is due until any of its kind is answered.
@@ -53,25 +74,32 @@ impl Series {
         self.last_answer = self.last_answer.max(now);
     }
 
-    fn report(&mut self, kind: Kind, end: Instant) -> OperationReport {
+    fn report(&mut self, end: Instant, set_apart: &[Address]) -> OperationReport {
         if self.waiting_since.is_some() {
             self.end_stall(end, end);
         }
-        // An operation that was never served is slower than any that was.
-        let (served, judged) = (self.latency_us.len() as f64, self.counts.judged() as f64);
-        let quantile = |quantile: f64| {
-            let among_served = quantile * judged / served;
-            (among_served <= 1.0).then(|| self.latency_us.value_at_quantile(among_served) as f64 / 1e3)
-        };
+        let others = self.nodes.iter().filter(|(node, _)| !set_apart.contains(node));
+        let milliseconds = |span: Duration| span.as_micros() as f64 / 1e3;
         OperationReport {
             counts: self.counts,
-            on_time_within_ms: kind.on_time_within().as_millis() as u64,
-            on_time_share: self.counts.on_time_share(),
-            p50_ms: quantile(0.5),
-            p99_ms: quantile(0.99),
-            p999_ms: quantile(0.999),
-            longest_stall_ms: self.longest_stall.as_micros() as f64 / 1e3,
+            longest_stall_ms: milliseconds(self.longest_stall),
+            longest_key_stall_ms: others.map(|(_, node)| node.longest_wait).max().map_or(0.0, milliseconds),
+            latencies: self
+                .latency_us
+                .iter_recorded()
+                .map(|bin| (bin.value_iterated_to(), bin.count_at_value()))
+                .collect(),
+            ..OperationReport::default()
         }
+    }
+
+    /// Every second in which something was meant for a node, by node.
+    fn rows(&self) -> impl Iterator<Item = (&Address, usize, Counts)> {
+        let nodes = self.nodes.iter().sorted_by_key(|&(address, _)| address);
+        let rows = nodes.flat_map(|(address, node)| {
+            (0..).zip(&node.timeline).map(move |(second, &counts)| (address, second, counts))
+        });
+        rows.filter(|(_, _, counts)| counts.offered > 0)
     }
 }
 
@@ -90,7 +118,7 @@ impl Tally {
         let series = Kind::ALL.map(|_| {
             Mutex::new(Series {
                 counts: Counts::default(),
-                timeline: vec![Counts::default(); duration.as_secs_f64().ceil() as usize],
+                nodes: HashMap::new(),
                 latency_us: histogram(),
                 lag_us: histogram(),
                 last_answer: start,
@@ -108,50 +136,64 @@ impl Tally {
     }
 
     /// Notes that an operation is due, so that a stall is seen even if the operation is never answered.
-    pub fn arrived(&self, kind: Kind, due: Instant) {
-        if due >= self.start {
-            self.series[kind as usize].lock().waiting_since.get_or_insert(due);
-        }
+    pub fn arrived(&self, attempt: Attempt) {
+        self.update(attempt, |series, _| _ = series.waiting_since.get_or_insert(attempt.due));
     }
 
     /// Counts an operation that was not sent, because too many were in flight.
-    pub fn shed(&self, kind: Kind, due: Instant) {
-        if let Some(offset) = due.checked_duration_since(self.start) {
-            self.series[kind as usize]
-                .lock()
-                .count(offset, Counts { offered: 1, shed: 1, ..Counts::default() });
-        }
+    pub fn shed(&self, attempt: Attempt) {
+        let counts = Counts { offered: 1, shed: 1, ..Counts::default() };
+        self.update(attempt, |series, offset| series.count(attempt.node, offset, counts, Duration::ZERO));
     }
 
-    /// Counts an operation that ends now. It was sent `lag` after it was `due`.
-    pub fn record(&self, kind: Kind, due: Instant, lag: Duration, outcome: Result<Answer, Miss>) {
+    /// Counts an operation that ends now. It was sent `lag` after it was due.
+    pub fn record(&self, attempt: Attempt, lag: Duration, outcome: &Result<Answer, Miss>) {
         let now = Instant::now();
-        if let Err(Miss::Wrong(anomaly)) = &outcome {
-            self.wrong_answers.lock().extend([anomaly.clone()]);
-        }
-        let Some(offset) = due.checked_duration_since(self.start) else { return };
-        if let Err(Miss::Failed(failure)) = &outcome {
-            let first = || Errors { count: 0, example: failure.to_string() };
-            self.errors.lock().entry(failure.kind()).or_insert_with(first).count += 1;
-        }
-
-        let latency = now - due;
+        let latency = now - attempt.due;
         let mut counts = Counts { offered: 1, ..Counts::default() };
         match outcome {
-            Ok(Answer::Served) if latency <= kind.on_time_within() => counts.on_time = 1,
+            Ok(Answer::Served) if latency <= attempt.kind.on_time_within() => counts.on_time = 1,
             Ok(Answer::Served) => counts.late = 1,
             Ok(Answer::Conflict) => counts.conflicts = 1,
             Err(Miss::Failed(_)) => counts.errors = 1,
             Err(Miss::Wrong(_)) => counts.wrong = 1,
         }
-        let series = &mut *self.series[kind as usize].lock();
-        series.count(offset, counts);
-        series.lag_us += lag.as_micros() as u64;
-        if matches!(outcome, Ok(Answer::Served)) {
-            series.latency_us += latency.as_micros() as u64;
+        self.note_if_wrong(outcome);
+        self.update(attempt, |series, offset| {
+            series.count(attempt.node, offset, counts, latency);
+            series.lag_us += lag.as_micros() as u64;
+            if let Ok(Answer::Served) = outcome {
+                series.latency_us += latency.as_micros() as u64;
+            }
+            match outcome {
+                Ok(_) => series.end_stall(attempt.due, now),
+                Err(Miss::Failed(failure)) => {
+                    let first = || Errors { count: 0, example: failure.to_string() };
+                    self.errors.lock().entry(failure.kind()).or_insert_with(first).count += 1;
+                }
+                Err(Miss::Wrong(_)) => {}
+            }
+        });
+    }
+
+    /// Notes that the keys of an operation that had failed were stalled until now, at least.
+    pub fn followed_up(&self, attempt: Attempt, outcome: &Result<Answer, Miss>) {
+        self.note_if_wrong(outcome);
+        self.update(attempt, |series, offset| {
+            series.count(attempt.node, offset, Counts::default(), attempt.due.elapsed())
+        });
+    }
+
+    fn note_if_wrong(&self, outcome: &Result<Answer, Miss>) {
+        if let Err(Miss::Wrong(anomaly)) = outcome {
+            self.wrong_answers.lock().extend([anomaly.clone()]);
         }
-        if outcome.is_ok() {
-            series.end_stall(due, now);
+    }
+
+    /// Gives `change` the attempt's series and its time since the warm-up, unless it is part of that.
+    fn update(&self, attempt: Attempt, change: impl FnOnce(&mut Series, Duration)) {
+        if let Some(offset) = attempt.due.checked_duration_since(self.start) {
+            change(&mut self.series[attempt.kind as usize].lock(), offset);
         }
     }
 
@@ -167,27 +209,50 @@ impl Tally {
         }
     }
 
-    pub fn traffic(&self) -> Traffic {
-        let mut series = Kind::ALL.map(|kind| (kind, self.series[kind as usize].lock()));
-        let total: Counts = series.iter().map(|(_, series)| series.counts).sum();
-        let lag_us: Histogram<u64> = series.iter().map(|(_, series)| series.lag_us.clone()).sum();
-        let second = |second| Second {
-            second,
-            operations: series.iter().map(|(kind, series)| (*kind, series.timeline[second])).collect(),
-        };
-        let timeline = (0..series[0].1.timeline.len()).map(second).collect();
-        let operations: BTreeMap<_, _> =
-            series.iter_mut().map(|(kind, series)| (*kind, series.report(*kind, self.end))).collect();
-        Traffic {
-            on_time_share: total.on_time_share(),
-            conflict_share: super::ratio(total.conflicts as f64, operations[&Kind::Edit].counts.offered),
-            total,
-            operations,
+    pub fn traffic(&self, set_apart: &[Address], cpu: Cpu) -> Traffic {
+        let seconds = (self.end - self.start).as_secs_f64().ceil() as usize;
+        let mut traffic = Traffic {
+            started_at: UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default()
+                .saturating_sub(self.start.elapsed())
+                .as_secs_f64(),
             errors: self.errors.lock().clone(),
             wrong_answers: self.wrong_answers.lock().clone(),
-            send_lag_p99_ms: lag_us.value_at_quantile(0.99) as f64 / 1e3,
-            timeline,
+            cpu,
+            timeline: (0..seconds).map(|second| Second { second, ..Second::default() }).collect(),
+            ..Traffic::default()
+        };
+        let lag_us: Histogram<u64> = self.series.iter().map(|series| series.lock().lag_us.clone()).sum();
+        traffic.send_lag_p99_ms = lag_us.value_at_quantile(0.99) as f64 / 1e3;
+        for kind in Kind::ALL {
+            let mut series = self.series[kind as usize].lock();
+            if series.counts.offered > 0 {
+                traffic.operations.insert(kind, series.report(self.end, set_apart));
+            }
+            for (node, second, counts) in series.rows() {
+                let second = &mut traffic.timeline[second];
+                second.operations.entry(kind).or_default().absorb(counts);
+                if set_apart.contains(node) {
+                    second.set_apart.entry(kind).or_default().absorb(counts);
+                }
+            }
         }
+        traffic.concluded()
+    }
+
+    pub fn write_csv(&self, mut file: impl Write) -> io::Result<()> {
+        writeln!(file, "second,endpoint,operation,offered,on_time,late,conflicts,errors,shed,wrong")?;
+        for kind in Kind::ALL {
+            for (node, second, counts) in self.series[kind as usize].lock().rows() {
+                let Counts { offered, on_time, late, conflicts, errors, shed, wrong } = counts;
+                writeln!(
+                    file,
+                    "{second},{node},{kind},{offered},{on_time},{late},{conflicts},{errors},{shed},{wrong}"
+                )?;
+            }
+        }
+        file.flush()
     }
 }
 
@@ -195,28 +260,56 @@ impl Tally {
 mod tests {
     use super::*;
 
-    #[test]
-    fn whatever_is_not_served_on_time_is_a_miss_except_a_conflict() {
+    /// One node fails an edit and sheds one. The other serves one late and one on time, and one loses there.
+    fn six_edits(set_apart: &[Address]) -> Traffic {
         let start = Instant::now() - Duration::from_secs(5);
         let tally = Tally::new(start, Duration::from_secs(3_600));
-        let record = |due, outcome| {
-            tally.arrived(Kind::Edit, due);
-            tally.record(Kind::Edit, due, Duration::ZERO, outcome);
+        let [sick, sound] = ["sick:1", "sound:1"].map(|address| address.parse().unwrap());
+        let record = |node, due, outcome| {
+            let attempt = Attempt { kind: Kind::Edit, node, due };
+            tally.arrived(attempt);
+            tally.record(attempt, Duration::ZERO, &outcome);
         };
         let not_yet_late = start + Duration::from_secs(3_000);
-        record(start - Duration::from_secs(1), Ok(Answer::Served));
-        record(start, Err(Failure::Timeout.into()));
-        tally.shed(Kind::Edit, start + Duration::from_secs(1));
-        record(start + Duration::from_secs(2), Ok(Answer::Served));
-        record(not_yet_late, Ok(Answer::Served));
-        record(not_yet_late, Ok(Answer::Conflict));
+        record(&sound, start - Duration::from_secs(1), Ok(Answer::Served));
+        record(&sick, start, Err(Failure::Timeout.into()));
+        tally.shed(Attempt { kind: Kind::Edit, node: &sick, due: start + Duration::from_secs(1) });
+        record(&sound, start + Duration::from_secs(2), Ok(Answer::Served));
+        record(&sound, not_yet_late, Ok(Answer::Served));
+        record(&sound, not_yet_late, Ok(Answer::Conflict));
+        tally.traffic(set_apart, Cpu::default())
+    }
 
-        let traffic = tally.traffic();
+    #[test]
+    fn whatever_is_not_served_on_time_is_a_miss_except_a_conflict() {
+        let traffic = six_edits(&[]);
         assert_eq!((traffic.on_time_share, traffic.conflict_share), (Some(0.25), Some(0.2)));
         let edits = &traffic.operations[&Kind::Edit];
         assert!(edits.p50_ms.is_some_and(|latency| latency >= 3_000.0));
         assert_eq!(edits.p99_ms, None);
-        assert!(edits.longest_stall_ms >= 5_000.0);
+        assert!(edits.longest_stall_ms >= 5_000.0 && edits.longest_key_stall_ms >= 5_000.0);
         assert_eq!(traffic.timeline[1].operations[&Kind::Edit].shed, 1);
+        assert_eq!(traffic.worst_second.unwrap().second, 0);
+    }
+
+    #[test]
+    fn a_node_that_is_set_apart_still_counts_but_not_for_the_worst_second_or_key() {
+        let traffic = six_edits(&["sick:1".parse().unwrap()]);
+        assert_eq!(traffic.on_time_share, Some(0.25));
+        let edits = &traffic.operations[&Kind::Edit];
+        assert!(edits.longest_key_stall_ms < edits.longest_stall_ms);
+        assert_eq!(traffic.worst_second.unwrap().second, 2);
+    }
+
+    #[test]
+    fn reports_add_up_after_a_trip_through_json() {
+        let json = serde_json::to_string(&six_edits(&["sick:1".parse().unwrap()])).unwrap();
+        let mut traffic = six_edits(&[]);
+        traffic.absorb(serde_json::from_str(&json).unwrap());
+        let traffic = traffic.concluded();
+        assert_eq!((traffic.total.offered, traffic.on_time_share), (10, Some(0.25)));
+        assert!(traffic.operations[&Kind::Edit].p50_ms.is_some_and(|latency| latency >= 3_000.0));
+        let second = &traffic.timeline[1];
+        assert_eq!((second.operations[&Kind::Edit].shed, second.set_apart[&Kind::Edit].shed), (2, 1));
     }
 }

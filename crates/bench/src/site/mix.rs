@@ -1,44 +1,81 @@
 //! The site's traffic: which operations arrive, in what shares, and by when each is due.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use super::{Listing, Page, Popularity, Site};
+use super::{Listing, Page, Popularity, Share, Site};
 
+const PEAK: &str = "read=72000,page=6000,recent=2000,edit=5000";
 const READ_SKEW: f64 = 0.9;
 const EDIT_SKEW: f64 = 0.4;
 pub const PAGE_ENTRIES: RangeInclusive<usize> = 50..=200;
 const LATER_PAGE_SHARE: f64 = 0.3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Habits {
+    /// The operations' proportions; `append` is a bare put at the end of recent changes
+    #[arg(long, value_name = "KIND=WEIGHT,...", default_value = PEAK, value_parser = parse_weights)]
+    pub mix: Weights,
+    /// The share of reads that go to one article
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_share)]
+    pub hot_reads: f64,
+    /// The share of edits that fight over that article
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_share)]
+    pub hot_edits: f64,
+}
+
+type Weights = [u32; Kind::ALL.len()];
+
+fn parse_weights(text: &str) -> Result<Weights> {
+    let mut weights = Weights::default();
+    for part in text.split(',') {
+        let (kind, weight) = part.split_once('=').context("each part must be KIND=WEIGHT")?;
+        let kind: Kind = kind.parse().ok().context("the kinds are read, page, recent, edit and append")?;
+        weights[kind as usize] = weight.parse()?;
+    }
+    ensure!(weights != Weights::default(), "some weight must be more than zero");
+    Ok(weights)
+}
+
+fn parse_share(text: &str) -> Result<f64> {
+    Some(text.parse()?).filter(|share| (0.0..=1.0).contains(share)).context("it must be from 0 to 1")
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Kind {
     Read,
     Page,
     Recent,
     Edit,
+    Append,
 }
 
 impl Kind {
-    pub const ALL: [Self; 4] = [Self::Read, Self::Page, Self::Recent, Self::Edit];
-
-    fn rate_at_peak(self) -> u32 {
-        match self {
-            Self::Read => 72_000,
-            Self::Page => 6_000,
-            Self::Recent => 2_000,
-            Self::Edit => 5_000,
-        }
-    }
+    pub const ALL: [Self; 5] = [Self::Read, Self::Page, Self::Recent, Self::Edit, Self::Append];
 
     pub fn on_time_within(self) -> Duration {
         Duration::from_millis(match self {
             Self::Read => 90,
             Self::Page | Self::Recent => 200,
-            Self::Edit => 350,
+            Self::Edit | Self::Append => 350,
         })
     }
 }
@@ -56,6 +93,9 @@ pub enum Operation {
     Edit {
         article: u32,
     },
+    Append {
+        article: u32,
+    },
 }
 
 impl Operation {
@@ -65,37 +105,65 @@ impl Operation {
             Self::FirstPage(_) | Self::LaterPage { .. } => Kind::Page,
             Self::Recent => Kind::Recent,
             Self::Edit { .. } => Kind::Edit,
+            Self::Append { .. } => Kind::Append,
         }
     }
 }
 
 pub struct Mix {
+    habits: Habits,
+    /// The articles that this process edits.
+    own: Range<u32>,
+    hot: u32,
+    /// The same article, for the process that may edit it; the others each have one of their own.
+    own_hot: u32,
     reads: Popularity,
     edits: Popularity,
     histories: Popularity,
 }
 
 impl Mix {
-    pub fn new(site: &Site, rng: &mut impl Rng) -> Self {
+    pub fn new(site: &Site, habits: Habits, share: Share, rng: &mut impl Rng) -> Self {
         let fills_a_page =
             |&article: &u32| site.article(article).loaded_version as usize >= *PAGE_ENTRIES.end();
+        let own = share.of(site.articles());
+        let reads = Popularity::new(site.articles().collect(), READ_SKEW, rng);
+        let least_read = |among: Range<u32>| {
+            reads.least_first().find(|article| among.contains(article)).expect("an article")
+        };
         Self {
-            reads: Popularity::new(site.articles().collect(), READ_SKEW, rng),
+            habits,
+            hot: least_read(site.articles()),
+            own_hot: least_read(own.clone()),
+            own,
+            reads,
             edits: Popularity::new(site.articles().collect(), EDIT_SKEW, rng),
             histories: Popularity::new(site.articles().filter(fills_a_page).collect(), READ_SKEW, rng),
         }
     }
 
     pub fn draw(&self, site: &Site, rng: &mut impl Rng) -> Operation {
-        match Kind::ALL.choose_weighted(rng, |kind| kind.rate_at_peak()).expect("positive rates") {
+        match Kind::ALL
+            .choose_weighted(rng, |&kind| u64::from(self.habits.mix[kind as usize]))
+            .expect("a positive weight")
+        {
+            Kind::Read if rng.random_bool(self.habits.hot_reads) => Operation::Read { article: self.hot },
             Kind::Read => Operation::Read { article: self.reads.draw(rng) },
             Kind::Page if rng.random_bool(LATER_PAGE_SHARE) => {
                 Operation::LaterPage { otherwise: self.first_page(site, rng) }
             }
             Kind::Page => Operation::FirstPage(self.first_page(site, rng)),
             Kind::Recent => Operation::Recent,
-            Kind::Edit => Operation::Edit { article: self.edits.draw(rng) },
+            Kind::Edit if rng.random_bool(self.habits.hot_edits) => Operation::Edit { article: self.own_hot },
+            Kind::Edit => Operation::Edit { article: self.own_article(rng) },
+            Kind::Append => Operation::Append { article: self.own.start },
         }
+    }
+
+    fn own_article(&self, rng: &mut impl Rng) -> u32 {
+        std::iter::repeat_with(|| self.edits.draw(rng))
+            .find(|article| self.own.contains(article))
+            .expect("it never ends")
     }
 
     fn first_page(&self, site: &Site, rng: &mut impl Rng) -> Page {
@@ -119,12 +187,14 @@ impl Mix {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::site::Shape;
 
     #[test]
     fn operations_come_in_the_shares_of_peak() {
-        let site = Site::new("t/".into(), 1, 1_000);
+        let site = Site::new("t/".into(), 1, Shape::plain(1_000));
         let rng = &mut SmallRng::seed_from_u64(1);
-        let mix = Mix::new(&site, rng);
+        let habits = Habits { mix: parse_weights(PEAK).unwrap(), hot_reads: 0.0, hot_edits: 0.0 };
+        let mix = Mix::new(&site, habits, "1/1".parse().unwrap(), rng);
         let mut drawn = [0u32; 4];
         (0..85_000).for_each(|_| drawn[mix.draw(&site, rng).kind() as usize] += 1);
         for (drawn, expected) in drawn.into_iter().zip([72_000, 6_000, 2_000, 5_000]) {

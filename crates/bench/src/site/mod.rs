@@ -1,25 +1,52 @@
-//! The Tallgrass site: its data, its traffic and its requests, all a pure function of a seed and a size.
+//! The Tallgrass site: its data, its traffic and its requests, all a pure function of a seed and a shape.
 
+mod hex;
+mod layout;
 mod mix;
 mod record;
 mod request;
+mod share;
 mod text;
 
+use std::ops::Range;
+
+use clap::value_parser;
 use rand::prelude::*;
 use rand_distr::{LogNormal, Zipf};
 
-pub use mix::{Kind, Mix, Operation, PAGE_ENTRIES};
+pub use layout::Layout;
+pub use mix::{Habits, Kind, Mix, Operation, PAGE_ENTRIES};
 pub use record::{Listing, Record, Stamp};
 pub use request::Page;
+pub use share::Share;
 use text::Corpus;
 
-const MEDIAN_ARTICLE_BYTES: f64 = 1_500.0;
 const ARTICLE_BYTES_SIGMA: f64 = 1.2;
-const ARTICLE_BYTES: std::ops::RangeInclusive<f64> = 64.0..=300_000.0;
+const SHORTEST_ARTICLE_BYTES: u32 = 64;
+/// The longest article is this many times the median, unless that is more than a value may be.
+const LONGEST_ARTICLE: u32 = 200;
+const MAX_VALUE_BYTES: u32 = 4 << 20;
+const PLAIN_EDIT_KEYS: u32 = 5;
 /// With sizes that follow Zipf's law, this leaves about a page of entries in the smallest category.
 const ARTICLES_PER_CATEGORY: u32 = 200;
 const ARTICLES_PER_LONG_HISTORY: u32 = 200;
 const LONG_HISTORY: std::ops::RangeInclusive<u32> = 200..=600;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Shape {
+    /// Articles to load, at about 6 keys each (at least 200000 for a figure worth reporting)
+    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(1..))]
+    pub articles: u32,
+    /// The median size of an article; the largest are 200 times that, up to 4 MiB
+    #[arg(long, default_value_t = 1_500, value_parser = value_parser!(u32).range(64..=1 << 20))]
+    pub article_bytes: u32,
+    /// Keys that an edit writes; those beyond five are small, and lie far apart
+    #[arg(long, default_value_t = PLAIN_EDIT_KEYS, value_parser = value_parser!(u32).range(5..=1_000))]
+    pub edit_keys: u32,
+    /// How the keys are arranged
+    #[arg(long, value_enum, default_value_t = Layout::ByKind)]
+    pub layout: Layout,
+}
 
 /// What no edit changes about an article.
 pub struct Article {
@@ -31,6 +58,7 @@ pub struct Article {
 
 pub struct Site {
     prefix: String,
+    shape: Shape,
     corpus: Corpus,
     articles: Vec<Article>,
     /// The articles of each category, in key order.
@@ -39,14 +67,16 @@ pub struct Site {
 
 impl Site {
     /// A site whose keys all start with `prefix`.
-    pub fn new(prefix: String, seed: u64, articles: u32) -> Self {
+    pub fn new(prefix: String, seed: u64, shape: Shape) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let categories = (articles / ARTICLES_PER_CATEGORY).max(2);
+        let categories = (shape.articles / ARTICLES_PER_CATEGORY).max(2);
         let category_by_size = Popularity::new((0..categories).collect(), 1.0, rng);
-        let bytes = LogNormal::new(MEDIAN_ARTICLE_BYTES.ln(), ARTICLE_BYTES_SIGMA).expect("a finite sigma");
+        let longest = MAX_VALUE_BYTES.min(LONGEST_ARTICLE * shape.article_bytes);
+        let bytes =
+            LogNormal::new(f64::from(shape.article_bytes).ln(), ARTICLE_BYTES_SIGMA).expect("a finite sigma");
 
         let mut members = vec![Vec::new(); categories as usize];
-        let articles = (0..articles)
+        let articles = (0..shape.articles)
             .map(|article| {
                 let mut categories = [category_by_size.draw(rng); 2];
                 while categories[1] == categories[0] {
@@ -55,16 +85,16 @@ impl Site {
                 categories.iter().for_each(|&category| members[category as usize].push(article));
                 let has_long_history = article % ARTICLES_PER_LONG_HISTORY == 0;
                 Article {
-                    bytes: bytes.sample(rng).clamp(*ARTICLE_BYTES.start(), *ARTICLE_BYTES.end()) as u32,
+                    bytes: (bytes.sample(rng) as u32).clamp(SHORTEST_ARTICLE_BYTES, longest),
                     categories,
                     loaded_version: if has_long_history { rng.random_range(LONG_HISTORY) } else { 1 },
                 }
             })
             .collect();
-        Self { prefix, corpus: Corpus::new(rng), articles, members }
+        Self { prefix, shape, corpus: Corpus::new(rng), articles, members }
     }
 
-    pub fn articles(&self) -> std::ops::Range<u32> {
+    pub fn articles(&self) -> Range<u32> {
         0..self.articles.len() as u32
     }
 
@@ -72,7 +102,7 @@ impl Site {
         &self.articles[article as usize]
     }
 
-    pub fn categories(&self) -> std::ops::Range<u32> {
+    pub fn categories(&self) -> Range<u32> {
         0..self.members.len() as u32
     }
 
@@ -80,11 +110,18 @@ impl Site {
         &self.members[category as usize]
     }
 
-    /// The five records that an edit writes.
-    pub fn edit(&self, stamp: Stamp) -> [Record; 5] {
+    pub fn link_slots(&self) -> Range<u32> {
+        0..self.shape.edit_keys - PLAIN_EDIT_KEYS
+    }
+
+    /// The records that an edit writes.
+    pub fn edit(&self, stamp: Stamp) -> Vec<Record> {
         let [first, second] = self.article(stamp.article).categories.map(Listing::Category);
         [Listing::Articles, Listing::History(stamp.article), first, second, Listing::Recent]
+            .into_iter()
+            .chain(self.link_slots().map(Listing::Links))
             .map(|listing| Record { listing, stamp })
+            .collect()
     }
 }
 
@@ -103,6 +140,18 @@ impl Popularity {
     pub fn draw(&self, rng: &mut impl Rng) -> u32 {
         self.ranked[(self.ranks.sample(rng) as usize).min(self.ranked.len()) - 1]
     }
+
+    pub fn least_first(&self) -> impl Iterator<Item = u32> {
+        self.ranked.iter().rev().copied()
+    }
+}
+
+#[cfg(test)]
+impl Shape {
+    /// What the flags give by default.
+    pub fn plain(articles: u32) -> Self {
+        Self { articles, article_bytes: 1_500, edit_keys: PLAIN_EDIT_KEYS, layout: Layout::ByKind }
+    }
 }
 
 #[cfg(test)]
@@ -111,7 +160,7 @@ mod tests {
 
     #[test]
     fn sizes_have_the_promised_shape() {
-        let site = Site::new("t/".into(), 1, 200_000);
+        let site = Site::new("t/".into(), 1, Shape::plain(200_000));
         let mut bytes: Vec<u32> = site.articles.iter().map(|article| article.bytes).collect();
         bytes.sort_unstable();
         assert!((1_450..1_550).contains(&bytes[bytes.len() / 2]));
@@ -126,7 +175,7 @@ mod tests {
     fn the_seed_decides_the_data() {
         let value = |seed| {
             let stamp = Stamp::loaded(7, 1);
-            Site::new("t/".into(), seed, 10).value(Record { listing: Listing::Articles, stamp })
+            Site::new("t/".into(), seed, Shape::plain(10)).value(Record { listing: Listing::Articles, stamp })
         };
         assert_eq!(value(1), value(1));
         assert_ne!(value(1), value(2));

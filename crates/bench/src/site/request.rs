@@ -50,6 +50,10 @@ impl Site {
         }
     }
 
+    pub fn put_request(&self, record: Record) -> PutRequest {
+        PutRequest { key: self.key(record).into(), value: self.value(record).into(), ..Default::default() }
+    }
+
     /// Writes `records` if the first one's key was last written at `mod_revision`, 0 meaning never.
     pub fn write_request(&self, records: &[Record], mod_revision: i64) -> TxnRequest {
         let unchanged = Compare {
@@ -59,10 +63,8 @@ impl Site {
             target_union: Some(TargetUnion::ModRevision(mod_revision)),
             ..Default::default()
         };
-        let put = |&record: &Record| {
-            let (key, value) = (self.key(record).into(), self.value(record).into());
-            RequestOp { request: Some(Request::RequestPut(PutRequest { key, value, ..Default::default() })) }
-        };
+        let put =
+            |&record: &Record| RequestOp { request: Some(Request::RequestPut(self.put_request(record))) };
         TxnRequest {
             compare: vec![unchanged],
             success: records.iter().map(put).collect(),

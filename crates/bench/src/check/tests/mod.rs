@@ -1,12 +1,15 @@
 //! Each test plays a store that breaks one promise, and expects to be caught.
 
+mod variations;
+
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use torc_etcd_api::pb::{KeyValue, RangeResponse};
 
+use super::audit::Stretch;
 use super::{Anomaly, Flaw, Ledger, Snapshot};
-use crate::site::{Listing, Page, Record, Site, Stamp};
+use crate::site::{Listing, Page, Record, Shape, Site, Stamp};
 
 /// It has a long history.
 const ARTICLE: u32 = 0;
@@ -29,8 +32,12 @@ struct World {
 impl World {
     /// 200 articles, all of them in both of two categories.
     fn new() -> Self {
-        let ledger = Ledger::new(Site::new("t/".into(), 1, 200));
-        let records: Vec<_> = ledger.records().collect();
+        Self::shaped(Shape::plain(200))
+    }
+
+    fn shaped(shape: Shape) -> Self {
+        let ledger = ledger(shape, "1/1");
+        let records = ledger.records();
         let mut world = Self { ledger, store: Store { entries: BTreeMap::new(), revision: 0 } };
         world.write(&records);
         world
@@ -95,13 +102,17 @@ impl World {
     }
 
     fn audit(&self) -> Vec<Flaw> {
-        let audit = |stretch: super::Stretch| {
+        let audit = |stretch: Stretch| {
             let found: Vec<_> =
                 self.store.entries.range(stretch.keys.clone()).map(|(_, entry)| entry.clone()).collect();
             self.ledger.audit(&stretch, &found)
         };
         self.ledger.stretches().into_iter().flat_map(audit).map(|anomaly| anomaly.flaw).collect()
     }
+}
+
+fn ledger(shape: Shape, share: &str) -> Ledger {
+    Ledger::new(Site::new("t/".into(), 1, shape), share.parse().unwrap())
 }
 
 fn flaw<T>(outcome: Result<T, Anomaly>) -> Option<Flaw> {
@@ -258,7 +269,7 @@ fn the_audit_misses_no_part_of_an_acknowledged_edit() {
     {
         let mut world = World::new();
         let stamp = world.send_edit(ARTICLE);
-        let mut records = world.ledger.site.edit(stamp).to_vec();
+        let mut records = world.ledger.site.edit(stamp);
         records.remove(part);
         world.write(&records);
         world.ledger.edit_won(stamp, world.store.revision).unwrap();

@@ -1,0 +1,87 @@
+//! Other shapes of the site, bare appends, and data sets that several processes or runs share.
+
+use super::*;
+use crate::site::Layout;
+
+impl World {
+    /// The same store, as a process sees it that has not been there before.
+    fn seen_by(&self, share: &str) -> Self {
+        Self { ledger: ledger(Shape::plain(200), share), store: self.store.clone() }
+    }
+
+    fn append(&mut self) -> Record {
+        let record = self.ledger.begin_append(ARTICLE);
+        self.write(&[record]);
+        record
+    }
+}
+
+#[test]
+fn wide_edits_are_checked_in_every_layout() {
+    for layout in [Layout::ByKind, Layout::ByArticle, Layout::Hashed] {
+        let mut world = World::shaped(Shape { layout, edit_keys: 100, ..Shape::plain(200) });
+        (0..30).for_each(|n| _ = world.edit(n % 7));
+        for page in [CATEGORY, HISTORY, Page::RECENT] {
+            assert_eq!(world.check(&world.store, &page, world.now()), None);
+        }
+        assert_eq!(world.audit(), []);
+        world.store.entries.remove(&world.ledger.site.key_at(Listing::Links(94), 3));
+        assert_eq!(world.audit(), [Flaw::Missing]);
+    }
+}
+
+#[test]
+fn an_append_must_be_there_once_it_is_acknowledged_and_may_be_before() {
+    let mut world = World::new();
+    let before = world.store.clone();
+    let record = world.append();
+    assert_eq!(world.audit(), []);
+    world.ledger.append_done(record, world.store.revision).unwrap();
+    assert_eq!(world.check(&world.store, &Page::RECENT, world.now()), None);
+    assert_eq!(world.check(&before, &Page::RECENT, world.now()), Some(Flaw::Stale));
+    assert_eq!(world.seen_by("1/1").audit(), [Flaw::Phantom]);
+    world.store = before;
+    assert_eq!(world.audit(), [Flaw::Missing]);
+}
+
+#[test]
+fn another_process_s_edit_must_stay_once_it_has_been_read() {
+    for witness in ALL_PAGES {
+        let mut writer = World::new().seen_by("1/2");
+        writer.edit(ARTICLE);
+        let before = writer.store.clone();
+        writer.edit(ARTICLE);
+        writer.edit(ARTICLE);
+        let reader = writer.seen_by("2/2");
+        assert_eq!(reader.check(&reader.store, &witness, reader.now()), None);
+        for page in ALL_PAGES {
+            assert_eq!(reader.check(&before, &page, reader.now()), Some(Flaw::Stale));
+        }
+    }
+}
+
+#[test]
+fn each_share_audits_its_own_articles() {
+    let mut first = World::new().seen_by("1/2");
+    let stamp = first.edit(ARTICLE);
+    first.store.entries.remove(&first.ledger.site.key(first.ledger.site.edit(stamp)[1]));
+    let mut second = first.seen_by("2/2");
+    second.edit(199);
+    first.store = second.store.clone();
+    assert_eq!((first.audit(), second.audit()), (vec![Flaw::Missing], vec![]));
+}
+
+#[test]
+fn recent_changes_tell_a_later_run_all_that_the_store_must_hold() {
+    let mut earlier = World::new();
+    (0..30).for_each(|n| _ = earlier.edit(n % 7));
+    earlier.append();
+    let mut later = earlier.seen_by("1/1");
+    later
+        .answer(&later.store, &Page::RECENT)
+        .kvs
+        .iter()
+        .for_each(|entry| later.ledger.recall(entry).unwrap());
+    later.edit(ARTICLE);
+    assert_eq!(later.audit(), []);
+}

@@ -1,0 +1,160 @@
+//! The figures of a run's traffic. Those that are counted add up across processes; `concluded` derives the rest.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Absorb, Anomalies, Counts, ratio};
+use crate::site::Kind;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// When the warm-up ended, in seconds since 1970.
+    pub started_at: f64,
+    pub on_time_share: Option<f64>,
+    /// Of the edits offered, those that lost to another edit.
+    pub conflict_share: Option<f64>,
+    /// Among the requests to nodes that were not set apart.
+    pub worst_second: Option<WorstSecond>,
+    pub total: Counts,
+    pub operations: BTreeMap<Kind, OperationReport>,
+    pub errors: BTreeMap<String, Errors>,
+    pub wrong_answers: Anomalies,
+    /// How far behind its schedule the generator sent. It is part of every latency.
+    pub send_lag_p99_ms: f64,
+    pub cpu: Cpu,
+    pub timeline: Vec<Second>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct OperationReport {
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub on_time_within_ms: u64,
+    pub on_time_share: Option<f64>,
+    /// A percentile that falls among operations that were never served has no value.
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    /// The longest that operations of this kind were due and none was answered.
+    pub longest_stall_ms: f64,
+    /// The longest that one operation's keys went unserved, of those sent to nodes that were not set apart.
+    pub longest_key_stall_ms: f64,
+    /// Microseconds, and how many operations were served in that time.
+    pub latencies: Vec<(u64, u64)>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub second: usize,
+    #[serde(flatten)]
+    pub operations: BTreeMap<Kind, Counts>,
+    /// The part of `operations` that was sent to nodes that were set apart.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub set_apart: BTreeMap<Kind, Counts>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WorstSecond {
+    pub second: usize,
+    pub on_time_share: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Errors {
+    pub count: u64,
+    pub example: String,
+}
+
+/// CPU time, in all and by operation answered rightly, on time or not.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Cpu {
+    pub server_us_per_operation: Option<f64>,
+    pub client_us_per_operation: Option<f64>,
+    pub client_seconds: f64,
+    /// Of the nodes whose metrics could be read.
+    pub seconds_by_node: BTreeMap<String, f64>,
+}
+
+impl Traffic {
+    pub(super) fn concluded(mut self) -> Self {
+        self.operations.iter_mut().for_each(|(&kind, operation)| operation.conclude(kind));
+        self.total = self.operations.values().map(|operation| operation.counts).sum();
+        self.on_time_share = self.total.on_time_share();
+        let edits = self.operations.get(&Kind::Edit).map_or(0, |edits| edits.counts.offered);
+        self.conflict_share = ratio(self.total.conflicts as f64, edits);
+        let seconds = self.timeline.iter().filter_map(Second::among_the_others);
+        self.worst_second = seconds.min_by(|a, b| a.on_time_share.total_cmp(&b.on_time_share));
+
+        let Counts { on_time, late, conflicts, .. } = self.total;
+        let per_operation = |seconds: f64| ratio(seconds * 1e6, on_time + late + conflicts);
+        let cpu = &mut self.cpu;
+        cpu.server_us_per_operation =
+            cpu.seconds_by_node.values().copied().reduce(|a, b| a + b).and_then(per_operation);
+        cpu.client_us_per_operation = per_operation(cpu.client_seconds);
+        self
+    }
+}
+
+impl OperationReport {
+    fn conclude(&mut self, kind: Kind) {
+        self.latencies.sort_unstable();
+        self.on_time_within_ms = kind.on_time_within().as_millis() as u64;
+        self.on_time_share = self.counts.on_time_share();
+        [self.p50_ms, self.p99_ms, self.p999_ms] =
+            [0.5, 0.99, 0.999].map(|quantile| self.latency_ms(quantile));
+    }
+
+    /// An operation that was never served is slower than any that was.
+    fn latency_ms(&self, quantile: f64) -> Option<f64> {
+        let (rank, mut faster) = (quantile * self.counts.judged() as f64, 0);
+        self.latencies.iter().find_map(|&(us, count)| {
+            faster += count;
+            (faster as f64 >= rank).then_some(us as f64 / 1e3)
+        })
+    }
+}
+
+impl Second {
+    fn among_the_others(&self) -> Option<WorstSecond> {
+        let [all, apart] =
+            [&self.operations, &self.set_apart].map(|kinds| kinds.values().copied().sum::<Counts>());
+        let on_time_share = ratio((all.on_time - apart.on_time) as f64, all.judged() - apart.judged())?;
+        Some(WorstSecond { second: self.second, on_time_share })
+    }
+}
+
+impl Absorb for Traffic {
+    fn absorb(&mut self, other: Self) {
+        self.operations.absorb(other.operations);
+        self.errors.absorb(other.errors);
+        self.wrong_answers.absorb(other.wrong_answers);
+        self.send_lag_p99_ms = self.send_lag_p99_ms.max(other.send_lag_p99_ms);
+        self.cpu.client_seconds += other.cpu.client_seconds;
+        for (node, seconds) in other.cpu.seconds_by_node {
+            // Processes that watched the same node saw the same work.
+            let known = self.cpu.seconds_by_node.entry(node).or_default();
+            *known = known.max(seconds);
+        }
+        for (second, other) in self.timeline.iter_mut().zip(other.timeline) {
+            second.operations.absorb(other.operations);
+            second.set_apart.absorb(other.set_apart);
+        }
+    }
+}
+
+impl Absorb for OperationReport {
+    fn absorb(&mut self, other: Self) {
+        self.counts.absorb(other.counts);
+        self.longest_stall_ms = self.longest_stall_ms.max(other.longest_stall_ms);
+        self.longest_key_stall_ms = self.longest_key_stall_ms.max(other.longest_key_stall_ms);
+        self.latencies.extend(other.latencies);
+    }
+}
+
+impl Absorb for Errors {
+    fn absorb(&mut self, other: Self) {
+        self.count += other.count;
+        self.example = other.example;
+    }
+}

@@ -75,6 +75,6 @@ finish_bench() {
 # Each of torc's counters, summed over the nodes that answer.
 counters() {
     { sed 's|$|/metrics|' "$endpoints" | xargs "${curl[@]}" --max-time 5 || true; } |
-        sed -nE 's/^torc_events_total\{event="(.*)"\}/\1/p; s/^torc_(.*)_total /\1 /p' |
+        sed -nE 's/^torc_events_total\{event="(.*)"\}/\1/p; s/^torc_(.*)_total /\1 /p; s/^torc_(disk_sync)_seconds_count/\1s/p' |
         awk '{ sum[$1] += $2 } END { for (name in sum) printf "%s %.0f\n", name, sum[name] }' | sort
 }

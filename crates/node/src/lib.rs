@@ -7,6 +7,8 @@ mod client_port;
 mod door;
 mod driver;
 mod listener;
+mod lookout;
+mod meters;
 mod pace;
 mod run;
 mod settings;

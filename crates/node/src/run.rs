@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -14,7 +15,8 @@ use torc_storage::{DiskStore, Folder, OpenError};
 use crate::door::{Door, Port, Trust};
 use crate::driver::Driver;
 use crate::listener::Listener;
-use crate::{Settings, client_port, pace};
+use crate::meters::Meters;
+use crate::{Settings, client_port, lookout, pace};
 
 /// Lets the last answers and farewells reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
@@ -88,9 +90,11 @@ async fn serve(mut settings: Settings) -> Result<Ending, Error> {
 
     let store = open_store(&settings)?;
     let syncer = store.syncer();
-    let (driver, node) = Driver::start(settings.config.clone(), settings.wall_clock(), store, peers)?;
+    let meters = Arc::new(Meters::new(settings.data.clone()));
+    let (driver, node) = Driver::start(settings.config.clone(), settings.wall_clock(), store, peers, meters)?;
     tracing::info!(peers = %settings.config.address, clients = %settings.config.client_address, "listening");
     tokio::spawn(client_port::serve(clients, node.clone()));
+    tokio::spawn(lookout::keep_watch(node.clone()));
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
     }

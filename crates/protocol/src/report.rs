@@ -70,6 +70,16 @@ pub struct SeatReport {
     pub ops_per_second: u64,
 }
 
+impl SeatReport {
+    pub fn is_short(&self) -> bool {
+        self.healthy < self.members.len()
+    }
+
+    pub fn lacks_majority(&self) -> bool {
+        self.healthy <= self.members.len() / 2
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyReport {
     /// The segment's first key.

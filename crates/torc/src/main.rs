@@ -2,17 +2,22 @@
 
 mod authority;
 mod caller;
+mod config_file;
 mod copy;
 mod flags;
+mod logging;
 mod node;
 mod recover;
 mod status;
 mod up;
 
+use std::env;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, Parser};
+use clap_complete::Shell;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,10 +46,13 @@ enum Command {
     Bench(torc_bench::Args),
     /// Run a ring under load and faults, and check every answer against the promises
     Drill(torc_drill::Args),
+    /// Print the script with which a shell completes these commands
+    Completions { shell: Shell },
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
+    let line = config_file::complete(Command::command(), env::args_os().collect());
+    line.and_then(|line| run(Command::parse_from(line))).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
@@ -62,8 +70,16 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Import(args) => block_on(copy::import::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
         Command::Drill(args) => return torc_drill::run(args),
+        Command::Completions { shell } => print_completions(shell)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_completions(shell: Shell) -> io::Result<()> {
+    // The generator panics if it cannot write.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "torc", &mut script);
+    io::stdout().write_all(&script)
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

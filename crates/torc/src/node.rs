@@ -14,7 +14,7 @@ use torc_protocol::config::{Config, Tuning};
 use torc_protocol::identity::Location;
 use torc_tls::Invitation;
 
-use crate::flags;
+use crate::{flags, logging};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -27,6 +27,9 @@ const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
     after_help = "SIGTERM hands this node's ranges over and exits. SIGINT exits at once and keeps its place."
 )]
 pub struct Args {
+    /// A TOML file with any of these flags as settings, such as `site = "north"`
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// The folder for this node's data
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -72,6 +75,8 @@ pub struct Args {
     /// The most data that this node takes on, before compression and without old revisions [default: no limit]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1_000_000))]
     max_data_gib: Option<u64>,
+    #[command(flatten)]
+    logging: logging::Flags,
     /// Declare a live peer dead on this share of probes
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = flags::share)]
     #[arg(help_heading = "Fault drills")]
@@ -94,11 +99,7 @@ pub fn run(args: Args) -> Result<()> {
         set_pdeathsig(Signal::SIGKILL)?;
         ensure!(getppid().as_raw() == parent, "the process that started this node has already ended");
     }
-    tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .with_target(false)
-        .log_internal_errors(false)
-        .init();
+    args.logging.start();
     match torc_node::run(args.into_settings()?)? {
         Ending::Interrupted => tracing::info!("stopped; this node keeps its place in the ring"),
         Ending::HandedOver => tracing::info!("left the ring; others hold all that this node held"),

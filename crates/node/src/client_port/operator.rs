@@ -51,8 +51,7 @@ async fn health(State(node): State<Handle>) -> impl IntoResponse {
 }
 
 async fn metrics(State(node): State<Handle>) -> impl IntoResponse {
-    let snapshot = node.inspect().await.ok_or(STOPPING);
-    snapshot.map(|snapshot| ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(snapshot)))
+    metrics::render(node).await.map(|text| ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text)).ok_or(STOPPING)
 }
 
 async fn report(State(node): State<Handle>) -> impl IntoResponse {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use torc_protocol::SyncTicket;
 
 pub struct Disk<Ticket = SyncTicket> {
-    desk: Arc<Mutex<Desk<Ticket>>>,
+    newest: Arc<Mutex<Option<Ticket>>>,
     /// Dropping it ends the thread, so it must come first.
     bell: SyncSender<()>,
     _thread: Joined,
@@ -25,36 +25,21 @@ impl Drop for Joined {
     }
 }
 
-struct Desk<Ticket> {
-    newest: Option<Ticket>,
-    syncs: u64,
-}
-
-impl<Ticket> Desk<Ticket> {
-    fn begin_sync(&mut self) -> Option<Ticket> {
-        self.newest.take().inspect(|_| self.syncs += 1)
-    }
-}
-
 impl<Ticket: Send + 'static> Disk<Ticket> {
     /// `sync` is given the newest ticket that was requested before the call.
     pub fn start(mut sync: impl FnMut(Ticket) + Send + 'static) -> io::Result<Self> {
         let (bell, rings) = sync_channel(1);
-        let desk = Arc::new(Mutex::new(Desk { newest: None, syncs: 0 }));
-        let shared = desk.clone();
-        let work = move || rings.iter().filter_map(|()| shared.lock().begin_sync()).for_each(&mut sync);
+        let newest = Arc::new(Mutex::new(None));
+        let shared = newest.clone();
+        let work = move || rings.iter().filter_map(|()| shared.lock().take()).for_each(&mut sync);
         let thread = thread::Builder::new().name("disk".into()).spawn(work)?;
-        Ok(Self { desk, bell, _thread: Joined(Some(thread)) })
+        Ok(Self { newest, bell, _thread: Joined(Some(thread)) })
     }
 
     pub fn request(&self, ticket: Ticket) {
-        self.desk.lock().newest = Some(ticket);
+        *self.newest.lock() = Some(ticket);
         // If the bell is still ringing, the thread will find this ticket when it answers.
         let _ = self.bell.try_send(());
-    }
-
-    pub fn syncs(&self) -> u64 {
-        self.desk.lock().syncs
     }
 }
 
@@ -78,6 +63,7 @@ mod tests {
         finish.send(()).unwrap();
         assert_eq!(begun.recv(), Ok(5));
         finish.send(()).unwrap();
-        assert_eq!(disk.syncs(), 2);
+        drop(disk);
+        assert!(begun.recv().is_err());
     }
 }

@@ -15,6 +15,7 @@ use torc_protocol::report::Report;
 use torc_protocol::time::Timestamp;
 use torc_tls::Role;
 
+use crate::meters::Meters;
 use crate::transport::Traffic;
 
 pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
@@ -33,7 +34,6 @@ pub struct Snapshot {
     pub report: Report,
     pub events: Events,
     pub traffic: Traffic,
-    pub syncs: u64,
     pub requests_in_progress: usize,
 }
 
@@ -44,11 +44,12 @@ pub struct Handle {
     identity: Arc<OnceLock<Identity>>,
     /// That of the client on whose behalf it is used, if the client has a certificate.
     role: Option<Role>,
+    pub meters: Arc<Meters>,
 }
 
 impl Handle {
-    pub(super) fn new(commands: mpsc::Sender<Command>, identity: Arc<OnceLock<Identity>>) -> Self {
-        Self { commands, identity, role: None }
+    pub(super) fn new(commands: mpsc::Sender<Command>, identity: Arc<OnceLock<Identity>>, meters: Arc<Meters>) -> Self {
+        Self { commands, identity, role: None, meters }
     }
 
     pub fn on_behalf_of(&self, role: Option<Role>) -> Self {
@@ -88,9 +89,12 @@ impl Handle {
 
 impl Backend for Handle {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
+        let stopwatch = self.meters.time_request(&transaction);
         let (reply, answer) = oneshot::channel();
         self.command(Command::Submit { transaction, timeout, reply }).await.ok_or(Refusal::Unavailable)?;
-        answer.await.unwrap_or(Err(Refusal::OutcomeUnknown))
+        let result = answer.await.unwrap_or(Err(Refusal::OutcomeUnknown));
+        stopwatch.stop(&result);
+        result
     }
 
     fn may_write(&self) -> bool {

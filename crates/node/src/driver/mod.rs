@@ -23,6 +23,7 @@ use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::DiskStore;
 
 use crate::door::Door;
+use crate::meters::Meters;
 use crate::transport::{Route, Transport};
 use disk::Disk;
 use enquiries::Enquiries;
@@ -55,11 +56,12 @@ impl Driver {
         wall: Timestamp,
         store: DiskStore,
         peers: Door,
+        meters: Arc<Meters>,
     ) -> io::Result<(Self, Handle)> {
         let (sender, commands) = mpsc::channel(WAITING_COMMANDS);
-        let (syncer, synced) = (store.syncer(), sender.clone());
+        let (syncer, synced, disk_meters) = (store.syncer(), sender.clone(), meters.clone());
         let disk = Disk::start(move |ticket| {
-            syncer.sync();
+            disk_meters.time_sync(|| syncer.sync());
             // Nobody is listening only while the process exits.
             let _ = synced.blocking_send(Command::Synced(ticket));
         })?;
@@ -79,7 +81,7 @@ impl Driver {
             enquiries,
             identity,
         };
-        let handle = Handle::new(sender, driver.identity.clone());
+        let handle = Handle::new(sender, driver.identity.clone(), meters);
         Ok((driver, handle))
     }
 
@@ -167,7 +169,6 @@ impl Driver {
             report: self.node.report(),
             events: self.node.events().clone(),
             traffic: self.transport.traffic.clone(),
-            syncs: self.disk.syncs(),
             requests_in_progress: self.replies.len(),
         }
     }

@@ -1,0 +1,132 @@
+//! A node's figures for Prometheus. They are gathered only when somebody asks.
+
+use std::fs;
+use std::time::Duration;
+
+use nix::time::ClockId;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use strum::VariantArray;
+use tokio::task::spawn_blocking;
+use torc_protocol::report::{Purpose, Report, SeatReport};
+
+use crate::driver::{Handle, Snapshot};
+use crate::meters::{Labels, Meters, Space};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// `None` once the node has stopped.
+pub async fn render(node: Handle) -> Option<String> {
+    let snapshot = node.inspect().await?;
+    let render = move || {
+        let mut registry = Registry::default();
+        describe_process(&mut registry);
+        let own = registry.sub_registry_with_prefix("torc");
+        describe_meters(own, &node.meters);
+        describe_node(own, snapshot);
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("a string takes any text");
+        text
+    };
+    spawn_blocking(render).await.ok()
+}
+
+fn describe_process(registry: &mut Registry) {
+    if let Ok(cpu) = ClockId::CLOCK_PROCESS_CPUTIME_ID.now() {
+        let seconds = ConstCounter::new(Duration::from(cpu).as_secs_f64());
+        registry.register("process_cpu_seconds", "User and system CPU time", seconds);
+    }
+    if let Some(bytes) = resident_bytes() {
+        registry.register("process_resident_memory_bytes", "Resident memory", ConstGauge::new(bytes));
+    }
+}
+
+fn resident_bytes() -> Option<i64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.split_whitespace().next()?.parse::<i64>().ok()? * 1024)
+}
+
+fn describe_meters(registry: &mut Registry, meters: &Meters) {
+    registry.register("requests", "Client requests that have ended", meters.requests.clone());
+    registry.register("request_seconds", "How long they took here", meters.request_seconds.clone());
+    registry.register("disk_sync_seconds", "How long syncs of the log took", meters.sync_seconds.clone());
+    gauge(registry, "disk_used_bytes", "The size of the data folder", meters.folder_bytes());
+    if let Ok(Space { free, total }) = meters.space() {
+        gauge(registry, "disk_free_bytes", "The room left on its file system", free);
+        gauge(registry, "disk_size_bytes", "The size of its file system", total);
+    }
+}
+
+fn describe_node(registry: &mut Registry, snapshot: Snapshot) {
+    let Snapshot { report, events, traffic, requests_in_progress } = snapshot;
+
+    let by_event = Family::<Labels<1>, Counter>::default();
+    for (event, count) in events.iter() {
+        by_event.get_or_create(&[("event", event.into())]).inc_by(count);
+    }
+    registry.register("events", "What the protocol has done", by_event);
+
+    for (name, help, count) in [
+        ("peer_packets_sent", "Packets queued for peers", traffic.packets_sent.get()),
+        ("peer_packets_received", "Packets from peers", traffic.packets_received.get()),
+        ("peer_packets_dropped", "Packets for unreachable or slow peers", traffic.packets_dropped.get()),
+        ("peer_bytes_sent", "Bytes written to peers", traffic.bytes_sent.get()),
+        ("peer_bytes_received", "Bytes read from peers", traffic.bytes_received.get()),
+        ("peer_connections_opened", "Connections dialled or accepted", traffic.connections_opened.get()),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+    gauge(registry, "requests_in_progress", "Client requests not yet answered", requests_in_progress);
+    describe_place(registry, &report);
+}
+
+fn describe_place(registry: &mut Registry, report: &Report) {
+    let Report { peer, location, .. } = report;
+    let labels = [
+        ("id", format!("{:?}", peer.id)),
+        ("site", escape(&location.site)),
+        ("host", escape(&location.host)),
+        ("version", env!("CARGO_PKG_VERSION").to_owned()),
+    ];
+    registry.register("node", "Who this node is", Info::new(labels));
+
+    let seats = |test: fn(&SeatReport) -> bool| report.seats.iter().filter(|seat| test(seat)).count();
+    let suspected = report.contacts.iter().filter(|contact| contact.suspected).count();
+    for (name, help, level) in [
+        ("segments", "Segments that name this node", report.seats.len()),
+        ("segments_voting", "Those in which this node has caught up", seats(|seat| seat.voting)),
+        ("segments_short", "Those in which some member does not vote", seats(SeatReport::is_short)),
+        ("segments_without_majority", "Those that cannot serve", seats(SeatReport::lacks_majority)),
+        ("contacts", "Peers that this node keeps track of", report.contacts.len()),
+        ("contacts_suspected", "Contacts that seem dead", suspected),
+        ("intents", "Transactions that hold locks here", report.intents),
+        ("open_dockets", "Unfinished transactions managed here", report.open_dockets),
+    ] {
+        gauge(registry, name, help, level);
+    }
+    gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
+    if let Some(gift) = report.max_bytes {
+        gauge(registry, "gift_bytes", "The most that this node stores", gift);
+    }
+
+    let copies = Family::<Labels<1>, Gauge>::default();
+    for purpose in Purpose::VARIANTS {
+        let count = report.copies.iter().filter(|copy| copy.purpose == *purpose).count();
+        copies.get_or_create(&[("purpose", purpose.into())]).set(count as i64);
+    }
+    registry.register("copies_in_progress", "Segments that this node is taking over", copies);
+}
+
+fn gauge(registry: &mut Registry, name: &str, help: &str, level: impl TryInto<i64>) {
+    registry.register(name, help, ConstGauge::new(level.try_into().unwrap_or(i64::MAX)));
+}
+
+/// The encoder leaves this to its callers.
+fn escape(label: &str) -> String {
+    label.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
+}

@@ -1,0 +1,103 @@
+//! Keeps the log quiet while all is well, and not otherwise: one line when a trouble has outlasted what
+//! churn explains, and one when it is over.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use torc_protocol::report::Report;
+
+use crate::driver::Handle;
+use crate::meters::Space;
+
+const ROUND: Duration = Duration::from_secs(10);
+
+struct Signs {
+    report: Report,
+    space: Option<Space>,
+}
+
+struct Trouble {
+    name: &'static str,
+    warning: &'static str,
+    patience: Duration,
+    is_present: fn(&Signs) -> bool,
+}
+
+const TROUBLES: [Trouble; 4] = [
+    Trouble {
+        name: "alone",
+        warning: "no other node answers; check --join, the firewall and the invitation",
+        patience: Duration::from_secs(20),
+        is_present: |signs| signs.report.contacts.iter().all(|contact| contact.suspected),
+    },
+    Trouble {
+        name: "no_majority",
+        warning: "some segments held here have no majority; `torc status` says what to do",
+        patience: Duration::from_secs(20),
+        is_present: |signs| signs.report.seats.iter().any(|seat| seat.lacks_majority()),
+    },
+    Trouble {
+        name: "short_of_replicas",
+        warning: "some segments held here have long been short of replicas; `torc status` says why",
+        patience: Duration::from_secs(30 * 60),
+        is_present: |signs| signs.report.seats.iter().any(|seat| seat.is_short()),
+    },
+    Trouble {
+        name: "disk_nearly_full",
+        warning: "less than a twentieth of the disk is free, and a full disk stops this node",
+        patience: Duration::ZERO,
+        is_present: |signs| signs.space.as_ref().is_some_and(|space| space.free < space.total / 20),
+    },
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    Absent,
+    Since(Instant),
+    Logged,
+}
+
+pub async fn keep_watch(node: Handle) {
+    let mut states = [State::Absent; TROUBLES.len()];
+    while let Some(snapshot) = node.inspect().await {
+        let signs = Signs { report: snapshot.report, space: node.meters.space().ok() };
+        for (trouble, state) in TROUBLES.iter().zip(&mut states) {
+            *state = trouble.follow(*state, (trouble.is_present)(&signs), Instant::now());
+        }
+        drop(signs);
+        sleep(ROUND).await;
+    }
+}
+
+impl Trouble {
+    fn follow(&self, state: State, is_present: bool, now: Instant) -> State {
+        match (state, is_present) {
+            (State::Absent, true) => State::Since(now),
+            (State::Since(start), true) if now - start >= self.patience => {
+                tracing::warn!(trouble = self.name, "{}", self.warning);
+                State::Logged
+            }
+            (_, true) => state,
+            (State::Logged, false) => {
+                tracing::info!(trouble = self.name, "the trouble is over");
+                State::Absent
+            }
+            (_, false) => State::Absent,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unbroken_spell_of_trouble_is_logged() {
+        let (start, mut state) = (Instant::now(), State::Absent);
+        let logged = (0..).zip("xx.xxxx.".chars()).map(|(round, sign)| {
+            state = TROUBLES[0].follow(state, sign == 'x', start + ROUND * round);
+            if state == State::Logged { '!' } else { '.' }
+        });
+        assert_eq!(String::from_iter(logged), ".....!!.");
+    }
+}

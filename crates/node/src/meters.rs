@@ -1,0 +1,171 @@
+//! What a node measures as it works. A request costs two looks at the clock, a count and a bucket.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use nix::sys::statvfs::statvfs;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::Histogram;
+use strum::{EnumCount, IntoStaticStr, VariantArray};
+use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
+
+/// In seconds, for requests and for syncs.
+const BUCKETS: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.35, 0.5, 1.0, 2.5, 10.0];
+
+pub type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
+
+pub struct Meters {
+    pub requests: Family<Labels<2>, Counter>,
+    pub request_seconds: Family<Labels<1>, Histogram>,
+    pub sync_seconds: Histogram,
+    /// The members of those families by [`Kind`], which spares each request the search.
+    by_kind: [KindMeters; Kind::COUNT],
+    data: PathBuf,
+}
+
+struct KindMeters {
+    outcomes: [Counter; Outcome::COUNT],
+    seconds: Histogram,
+}
+
+/// From the lightest to the heaviest. A transaction counts as its heaviest operation, in either branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+enum Kind {
+    Read,
+    Scan,
+    Write,
+}
+
+#[derive(Clone, Copy, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+enum Outcome {
+    Answered,
+    /// The request itself was at fault, as with a revision that is no longer kept.
+    Invalid,
+    Overloaded,
+    Unavailable,
+    Unknown,
+    /// The client gave up first.
+    Abandoned,
+}
+
+/// A request in progress. It is counted when this is dropped.
+pub struct Stopwatch<'a> {
+    meters: &'a KindMeters,
+    started: Instant,
+    outcome: Outcome,
+}
+
+/// Of the file system that holds the data folder, in bytes.
+pub struct Space {
+    pub free: u64,
+    pub total: u64,
+}
+
+impl Meters {
+    pub fn new(data: PathBuf) -> Self {
+        let histogram: fn() -> Histogram = || Histogram::new(BUCKETS);
+        let requests = Family::<Labels<2>, Counter>::default();
+        let request_seconds = Family::new_with_constructor(histogram);
+        let by_kind = std::array::from_fn(|kind| {
+            let kind = ("kind", Kind::VARIANTS[kind].into());
+            let counter =
+                |outcome: Outcome| requests.get_or_create_owned(&[kind, ("outcome", outcome.into())]);
+            KindMeters {
+                outcomes: std::array::from_fn(|outcome| counter(Outcome::VARIANTS[outcome])),
+                seconds: request_seconds.get_or_create_owned(&[kind]),
+            }
+        });
+        Self { requests, request_seconds, sync_seconds: histogram(), by_kind, data }
+    }
+
+    pub fn time_request(&self, transaction: &Transaction) -> Stopwatch<'_> {
+        let meters = &self.by_kind[Kind::of(transaction) as usize];
+        Stopwatch { meters, started: Instant::now(), outcome: Outcome::Abandoned }
+    }
+
+    pub fn time_sync(&self, sync: impl FnOnce()) {
+        let started = Instant::now();
+        sync();
+        self.sync_seconds.observe(started.elapsed().as_secs_f64());
+    }
+
+    pub fn space(&self) -> io::Result<Space> {
+        let system = statvfs(&self.data)?;
+        let block = system.fragment_size();
+        Ok(Space { free: system.blocks_available() * block, total: system.blocks() * block })
+    }
+
+    /// Looks at every file, so it belongs on another thread.
+    pub fn folder_bytes(&self) -> u64 {
+        bytes_under(&self.data)
+    }
+}
+
+/// Files come and go meanwhile, so those that cannot be read count as nothing.
+fn bytes_under(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { bytes_under(&entry.path()) } else { metadata.len() })
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(size).sum()
+}
+
+impl Kind {
+    fn of(transaction: &Transaction) -> Self {
+        let kinds = transaction.then.iter().chain(&transaction.otherwise).map(|operation| match operation {
+            Operation::Read(read) if read.range.only_key().is_some() => Kind::Read,
+            Operation::Read(_) => Kind::Scan,
+            Operation::Nested(inner) => Kind::of(inner),
+            Operation::Put { .. } | Operation::Touch { .. } | Operation::Delete { .. } => Kind::Write,
+        });
+        kinds.max().unwrap_or(Kind::Read)
+    }
+}
+
+impl Stopwatch<'_> {
+    pub fn stop(mut self, result: &Result<Answer, Refusal>) {
+        self.outcome = match result {
+            Ok(_) => Outcome::Answered,
+            Err(Refusal::Overloaded) => Outcome::Overloaded,
+            Err(Refusal::Unavailable) => Outcome::Unavailable,
+            Err(Refusal::OutcomeUnknown) => Outcome::Unknown,
+            Err(_) => Outcome::Invalid,
+        };
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        self.meters.outcomes[self.outcome as usize].inc();
+        self.meters.seconds.observe(self.started.elapsed().as_secs_f64());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::api::Read;
+    use torc_protocol::keys::KeyRange;
+
+    use super::*;
+
+    #[test]
+    fn counts_each_request_once_by_its_heaviest_operation() {
+        let meters = Meters::new(PathBuf::new());
+        let read = |range| Operation::Read(Read::of(range));
+        let delete = Operation::Nested(Operation::Delete { range: KeyRange::ALL }.into());
+        let edit = Transaction { otherwise: vec![delete], ..read(KeyRange::ALL).into() };
+        meters.time_request(&read(KeyRange::single(b"k")).into()).stop(&Err(Refusal::Collected));
+        meters.time_request(&edit).stop(&Err(Refusal::OutcomeUnknown));
+        drop(meters.time_request(&read(KeyRange::ALL).into()));
+
+        for (kind, outcome) in [("read", "invalid"), ("write", "unknown"), ("scan", "abandoned")] {
+            assert_eq!(meters.requests.get_or_create(&[("kind", kind), ("outcome", outcome)]).get(), 1);
+        }
+        assert_eq!(meters.by_kind.iter().flat_map(|kind| &kind.outcomes).map(Counter::get).sum::<u64>(), 3);
+    }
+}

@@ -1,0 +1,94 @@
+//! `torc node --config FILE`: a TOML file whose settings are the command's flags, without the dashes.
+//!
+//! They join the command line before it is parsed, so that every flag is a setting, checked the same way.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Command};
+use toml::{Table, Value};
+
+/// The command line, with the file's settings for those flags that it does not have.
+pub fn complete(torc: Command, mut line: Vec<OsString>) -> Result<Vec<OsString>> {
+    let Ok(matches) = torc.clone().ignore_errors(true).try_get_matches_from(&line) else { return Ok(line) };
+    if let (Some(node), Some(given)) = (torc.find_subcommand("node"), matches.subcommand_matches("node"))
+        && let Some(file) = given.get_one::<PathBuf>("config")
+    {
+        let flags = fs::read_to_string(file).map_err(Into::into).and_then(|text| flags(&text, node, given));
+        line.extend(flags.with_context(|| format!("cannot use the settings in {}", file.display()))?);
+    }
+    Ok(line)
+}
+
+fn flags(text: &str, node: &Command, given: &ArgMatches) -> Result<Vec<OsString>> {
+    let mut flags = Vec::new();
+    for (name, setting) in text.parse::<Table>()? {
+        let flag = node.get_arguments().find(|flag| flag.get_long() == Some(&name) && name != "config");
+        let flag = flag.with_context(|| format!("`{name}` is no setting; `torc node --help` lists them"))?;
+        if given.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine) {
+            continue;
+        }
+        let is_switch = !flag.get_action().takes_values();
+        for value in setting.as_array().map_or(std::slice::from_ref(&setting), Vec::as_slice) {
+            flags.extend(match (value, is_switch) {
+                (Value::Boolean(is_on), true) => is_on.then(|| format!("--{name}")),
+                (_, true) => bail!("`{name}` must be true or false"),
+                (Value::String(text), false) => Some(format!("--{name}={text}")),
+                (Value::Integer(number), false) => Some(format!("--{name}={number}")),
+                (Value::Float(number), false) => Some(format!("--{name}={number}")),
+                (_, false) => bail!("`{name}` must be a string or a number"),
+            });
+        }
+    }
+    Ok(flags.into_iter().map(Into::into).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{CommandFactory, Parser};
+
+    use super::*;
+
+    /// What a file adds to `torc node` with these flags.
+    fn added(settings: &str, flags: &str) -> Result<String> {
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, settings)?;
+        let line = format!("torc node --config {} {flags}", file.path().display());
+        let line = Vec::from_iter(line.split_whitespace().map(OsString::from));
+        let whole = complete(crate::Command::command(), line.clone())?;
+        Ok(whole[line.len()..].join(" ".as_ref()).into_string().unwrap())
+    }
+
+    #[test]
+    fn the_command_line_wins() {
+        let settings = "join = ['a', 'b']\nsite = 'north'\nreplicas = 7\ninsecure = true\nfound = false";
+        assert_eq!(added(settings, "").unwrap(), "--insecure --join=a --join=b --replicas=7 --site=north");
+        assert_eq!(added(settings, "--join 127.0.0.1:1 --site east").unwrap(), "--insecure --replicas=7");
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (settings, complaint) in [
+            ("sight = 'north'", "`sight` is no setting"),
+            ("config = 'other'", "`config` is no setting"),
+            ("found = 'yes'", "true or false"),
+            ("site = true", "a string or a number"),
+            ("site = north", "line 1"),
+        ] {
+            let error = format!("{:#}", added(settings, "").unwrap_err());
+            assert!(error.contains(complaint), "{error}");
+        }
+    }
+
+    #[test]
+    fn the_example_is_valid_even_with_every_setting_switched_on() {
+        let example =
+            include_str!("../../../deploy/torc.toml").lines().filter(|line| !line.starts_with("# "));
+        let settings = Vec::from_iter(example.map(|line| line.trim_start_matches('#'))).join("\n");
+        let flags = added(&settings, "").unwrap();
+        crate::Command::try_parse_from(["torc", "node"].into_iter().chain(flags.split(' '))).unwrap();
+    }
+}

@@ -1,0 +1,29 @@
+# Two nodes are well for ten minutes, and from then on everything goes wrong with one of them.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="torc", instance="a"}', values: 1x60 }
+      - { series: 'up{job="torc", instance="b"}', values: 1x10 0x50 }
+      - { series: 'torc_segments_without_majority{instance="a"}', values: 0x10 1x50 }
+      - { series: 'torc_segments_short{instance="a"}', values: 1x60 }
+      - { series: 'torc_requests_total{outcome="answered"}', values: 0+1000x60 }
+      - { series: 'torc_requests_total{outcome="invalid"}', values: 0+1000x60 }
+      - { series: 'torc_requests_total{outcome="unavailable"}', values: 0x10 0+50x50 }
+      - { series: 'torc_request_seconds_count{kind="read"}', values: 0+1000x60 }
+      - { series: 'torc_request_seconds_bucket{kind="read", le="0.1"}', values: 0+1000x10 10900+900x50 }
+      - { series: 'torc_disk_sync_seconds_bucket{instance="a", le="0.1"}', values: 0+100x10 1000x50 }
+      - { series: 'torc_disk_sync_seconds_bucket{instance="a", le="0.2"}', values: 0+100x60 }
+      - { series: 'torc_disk_sync_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x60 }
+      - { series: 'torc_disk_free_bytes{instance="a"}', values: 50x10 5x50 }
+      - { series: 'torc_disk_size_bytes{instance="a"}', values: 100x60 }
+      - { series: 'torc_stored_bytes{instance="a"}', values: 50x10 90x50 }
+      - { series: 'torc_gift_bytes{instance="a"}', values: 100x60 }
+      - { series: 'torc_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210800x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{ labels: "{}", value: 9 }]

@@ -1,0 +1,67 @@
+# Prometheus rules for the nodes of one ring, scraped as the job "torc". docs/operating.md says what to
+# do about each. One machine coming or going raises none of them: the ring sees to that by itself.
+#
+# After a change: promtool test rules deploy/alerts.test.yml
+groups:
+  - name: torc
+    rules:
+      - alert: TorcNoMajority
+        expr: max(torc_segments_without_majority) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: Some keys cannot be read or written. }
+
+      - alert: TorcRequestsFailing
+        expr: |
+          sum(rate(torc_requests_total{outcome!~"answered|invalid"}[5m]))
+            / sum(rate(torc_requests_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value | humanizePercentage }} of requests get no answer." }
+
+      - alert: TorcManyNodesDown
+        expr: avg(up{job="torc"}) < 0.75 or absent(up{job="torc"})
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: More than a quarter of the nodes do not answer. }
+
+      # By node, because a large ring always has some repair under way.
+      - alert: TorcShortOfReplicas
+        expr: torc_segments_short > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Segments on {{ $labels.instance }} have lacked a replica for half an hour." }
+
+      - alert: TorcSlowReads
+        expr: |
+          1 - sum(rate(torc_request_seconds_bucket{kind="read", le="0.1"}[5m]))
+            / sum(rate(torc_request_seconds_count{kind="read"}[5m])) > 0.01
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value | humanizePercentage }} of reads take over 100 ms." }
+
+      - alert: TorcSlowDisk
+        expr: histogram_quantile(0.9, rate(torc_disk_sync_seconds_bucket[5m])) > 0.1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "One sync in ten on {{ $labels.instance }} takes over 100 ms." }
+
+      - alert: TorcDiskNearlyFull
+        expr: torc_disk_free_bytes / torc_disk_size_bytes < 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Less than a tenth of the disk of {{ $labels.instance }} is free." }
+
+      # A node without a limit has no torc_gift_bytes, and then the ring has none either.
+      - alert: TorcRingNearlyFull
+        expr: |
+          sum(torc_stored_bytes) / sum(torc_gift_bytes) > 0.85
+            and count(torc_gift_bytes) == count(torc_stored_bytes)
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the donated space is used." }
+
+      - alert: TorcCertificateExpiring
+        expr: torc_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} ends within two weeks." }

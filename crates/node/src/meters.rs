@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 
 use nix::sys::statvfs::statvfs;
@@ -11,6 +12,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
+
+use crate::door::Trust;
 
 /// In seconds, for requests and for syncs.
 const BUCKETS: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.35, 0.5, 1.0, 2.5, 10.0];
@@ -21,6 +24,7 @@ pub struct Meters {
     pub requests: Family<Labels<2>, Counter>,
     pub request_seconds: Family<Labels<1>, Histogram>,
     pub sync_seconds: Histogram,
+    pub trust: Option<Arc<Trust>>,
     /// The members of those families by [`Kind`], which spares each request the search.
     by_kind: [KindMeters; Kind::COUNT],
     data: PathBuf,
@@ -67,7 +71,7 @@ pub struct Space {
 }
 
 impl Meters {
-    pub fn new(data: PathBuf) -> Self {
+    pub fn new(data: PathBuf, trust: Option<Arc<Trust>>) -> Self {
         let histogram: fn() -> Histogram = || Histogram::new(BUCKETS);
         let requests = Family::<Labels<2>, Counter>::default();
         let request_seconds = Family::new_with_constructor(histogram);
@@ -80,7 +84,7 @@ impl Meters {
                 seconds: request_seconds.get_or_create_owned(&[kind]),
             }
         });
-        Self { requests, request_seconds, sync_seconds: histogram(), by_kind, data }
+        Self { requests, request_seconds, sync_seconds: histogram(), trust, by_kind, data }
     }
 
     pub fn time_request(&self, transaction: &Transaction) -> Stopwatch<'_> {
@@ -155,7 +159,7 @@ mod tests {
 
     #[test]
     fn counts_each_request_once_by_its_heaviest_operation() {
-        let meters = Meters::new(PathBuf::new());
+        let meters = Meters::new(PathBuf::new(), None);
         let read = |range| Operation::Read(Read::of(range));
         let delete = Operation::Nested(Operation::Delete { range: KeyRange::ALL }.into());
         let edit = Transaction { otherwise: vec![delete], ..read(KeyRange::ALL).into() };

@@ -90,7 +90,7 @@ async fn serve(mut settings: Settings) -> Result<Ending, Error> {
 
     let store = open_store(&settings)?;
     let syncer = store.syncer();
-    let meters = Arc::new(Meters::new(settings.data.clone()));
+    let meters = Arc::new(Meters::new(settings.data.clone(), trust.clone()));
     let (driver, node) = Driver::start(settings.config.clone(), settings.wall_clock(), store, peers, meters)?;
     tracing::info!(peers = %settings.config.address, clients = %settings.config.client_address, "listening");
     tokio::spawn(client_port::serve(clients, node.clone()));

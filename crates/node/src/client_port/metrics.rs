@@ -1,7 +1,7 @@
 //! A node's figures for Prometheus. They are gathered only when somebody asks.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nix::time::ClockId;
 use prometheus_client::encoding::text::encode;
@@ -59,6 +59,11 @@ fn describe_meters(registry: &mut Registry, meters: &Meters) {
     if let Ok(Space { free, total }) = meters.space() {
         gauge(registry, "disk_free_bytes", "The room left on its file system", free);
         gauge(registry, "disk_size_bytes", "The size of its file system", total);
+    }
+    if let Some(trust) = &meters.trust {
+        let expiry = trust.papers().certificate.expires.duration_since(UNIX_EPOCH).unwrap_or_default();
+        gauge(registry, "certificate_expiry_timestamp_seconds", "When its invitation ends", expiry.as_secs());
+        registry.register("handshakes_refused", "Callers without a good certificate", trust.refusals.clone());
     }
 }
 

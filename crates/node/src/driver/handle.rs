@@ -48,7 +48,11 @@ pub struct Handle {
 }
 
 impl Handle {
-    pub(super) fn new(commands: mpsc::Sender<Command>, identity: Arc<OnceLock<Identity>>, meters: Arc<Meters>) -> Self {
+    pub(super) fn new(
+        commands: mpsc::Sender<Command>,
+        identity: Arc<OnceLock<Identity>>,
+        meters: Arc<Meters>,
+    ) -> Self {
         Self { commands, identity, role: None, meters }
     }
 

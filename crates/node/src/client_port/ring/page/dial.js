@@ -5,17 +5,21 @@
 import { flaw, shortId, show, svg } from "./common.js";
 
 const TURN = 2 * Math.PI;
-const OPENING = 0.26;
+// The opening widens with the spares, between these angles.
+const OPENING = [0.26, 1.5];
+const OPENING_PER_SPARE = 0.008;
 const ARC_GAP = 0.045;
 // Radii, from the centre outwards.
-const CHORDS = 338;
-const HEAT = [346, 404];
+const CHORDS = 352;
+const HEAT = [360, 404];
 const BAND = [410, 446];
-const FLAWS = [451, 462];
-const LABELS = 480;
+const FLAWS = [450, 458];
+const FOUND = [461, 467];
+const LABELS = 484;
 // Traffic below this never fills the scale, so that an idle ring looks idle.
 const LEAST_PEAK_OPS = 100;
 const NAME_WIDTH = 44;
+const SPARE_PITCH = 12;
 const MOVES_DRAWN = 200;
 
 const xy = (angle, radius) => [radius * Math.sin(angle), -radius * Math.cos(angle)];
@@ -50,6 +54,9 @@ function inset([from, to]) {
   return [from + margin, to - margin];
 }
 
+// At least a few pixels wide, so that one seat among thousands still shows.
+const flag = ([from, to], radii) => sector(inset([from, Math.max(to, from + 0.008)]), radii);
+
 const middle = ([from, to]) => (from + to) / 2;
 
 function pathsByKind(items, kindOf, shapeOf) {
@@ -60,18 +67,19 @@ export class Dial {
   constructor(ring) {
     this.ring = ring;
     this.arcs = [...Array(ring.replicas ?? 0).keys()];
-    this.arcWidth = (TURN - OPENING + ARC_GAP) / this.arcs.length;
+    const spares = ring.nodes.filter(node => !node.place && !node.unreachable);
+    this.opening = Math.min(OPENING[1], OPENING[0] + OPENING_PER_SPARE * spares.length);
+    this.arcWidth = (TURN - this.opening + ARC_GAP) / this.arcs.length;
     this.seats = this.arcs.flatMap(arc =>
       ring.segments.map((segment, index) => {
         return { ...segment.seats[arc], segment, arc, index, span: this.span(arc, index) };
       }));
     this.runs = this.findRuns();
 
-    const spares = ring.nodes.filter(node => !node.place && !node.unreachable);
-    this.spareWidth = Math.min(0.05, (OPENING - ARC_GAP) / spares.length);
+    this.spareWidth = Math.min(0.05, (this.opening - 2 * ARC_GAP) / spares.length);
     this.spares = spares.map((node, index) => {
       const from = (index - spares.length / 2) * this.spareWidth;
-      return { node, span: [from, from + this.spareWidth] };
+      return { node, index, span: [from, from + this.spareWidth] };
     });
     const homes = this.runs.filter(({ node: { place }, arc, first, last }) =>
       place?.[0] === arc && first <= place[1] && place[1] <= last);
@@ -81,7 +89,7 @@ export class Dial {
   }
 
   span(arc, first = 0, count = 1) {
-    const start = OPENING / 2 + arc * this.arcWidth;
+    const start = this.opening / 2 + arc * this.arcWidth;
     const width = (this.arcWidth - ARC_GAP) / Math.max(1, this.ring.segments.length);
     return [start + first * width, start + (first + count) * width];
   }
@@ -112,7 +120,7 @@ export class Dial {
     const bar = ({ span, ops }) => sector(inset(span), [outer - (outer - inner) * Math.sqrt(ops / peak), outer]);
     const shades = Map.groupBy(this.seats.filter(seat => seat.ops), seat => Math.ceil(5 * Math.sqrt(seat.ops / peak)));
     return [...shades].map(([shade, seats]) =>
-      svg("path", { class: "heat", opacity: 0.15 + 0.17 * shade, d: seats.map(bar).join("") }));
+      svg("path", { class: "heat", opacity: 0.04 + 0.03 * shade ** 2, d: seats.map(bar).join("") }));
   }
 
   drawNodes() {
@@ -123,23 +131,23 @@ export class Dial {
     ];
   }
 
-  // They stand in up to four rows when there are too many for one.
+  // They stand in several rows when there are too many for one.
   drawSpares() {
     if (!this.spares.length) return [];
     const room = this.spareWidth * BAND[0];
-    const rows = Math.min(4, Math.ceil(8 / room));
-    const size = Math.max(1.5, Math.min(8, 0.42 * room * rows));
-    const radius = spare => middle(BAND) + 10 * ((this.spares.indexOf(spare) % rows) - (rows - 1) / 2);
+    const rows = Math.ceil(Math.min(SPARE_PITCH / room, Math.sqrt((BAND[1] - HEAT[0]) / room)));
+    const pitch = Math.min(room * rows, (BAND[1] - HEAT[0]) / rows);
+    const top = rows > 1 ? BAND[1] - pitch / 2 : middle(BAND);
+    const shape = ({ index, span }) => dot(middle(span), top - pitch * (index % rows), 0.38 * pitch);
     return [
-      ...pathsByKind(this.spares, spare => spare.node.colour, spare => dot(middle(spare.span), radius(spare), size)),
+      ...pathsByKind(this.spares, spare => spare.node.colour, shape),
       label("arc", "SPARES", 0, LABELS),
     ];
   }
 
-  // At least a few pixels wide, so that one bad seat among thousands still shows.
   drawFlaws() {
-    const flag = ({ span: [from, to] }) => sector(inset([from, Math.max(to, from + 0.008)]), FLAWS);
-    return pathsByKind(this.seats.filter(seat => flaw(seat.standing)), seat => flaw(seat.standing), flag);
+    const flawed = this.seats.filter(seat => flaw(seat.standing));
+    return pathsByKind(flawed, seat => flaw(seat.standing), seat => flag(seat.span, FLAWS));
   }
 
   drawMoves() {
@@ -162,7 +170,7 @@ export class Dial {
         path("hop", stops.slice(1).map((stop, before) => chord(stops[before], stop))),
         path("hop aside", toStandIn.map(angle => chord(stops.at(-1), angle))),
         path("", stops.map((stop, hop) => dot(stop, CHORDS, hop ? 4 : 8))),
-        path("outline", [sector(seat, [HEAT[0], BAND[1] + 2])]),
+        path("", [flag(seat, FOUND)]),
       ];
     });
     show("routes", routes);

@@ -4,7 +4,7 @@ import { counted, flaw, html, number, shortId, show, size, sum } from "./common.
 
 const ROWS = 5;
 
-const key = segment => html("span", { class: "key", title: segment.start }, segment.start);
+const key = segment => html("bdi", { class: "key", title: segment.start }, segment.start);
 const note = text => html("p", { class: "note" }, text);
 const badge = node =>
   html("span", { class: `node ${node.colour}`, title: `${node.host} at ${node.address}` }, shortId(node.id));

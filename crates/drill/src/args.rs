@@ -56,7 +56,7 @@ pub struct Args {
     #[arg(long, default_value_t = 24, value_parser = between(1, 1000))]
     pub clients: usize,
 
-    /// The most operations a second, from all clients together. All are kept in memory until the end
+    /// The most operations a second, from these clients together. All are kept in memory until the end
     #[arg(long, default_value_t = 500, value_parser = between(1, 1_000_000))]
     pub rate: usize,
 

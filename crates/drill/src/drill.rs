@@ -17,7 +17,7 @@ use crate::coordinator::Trial;
 use crate::fault::Fault;
 use crate::firewall::Firewall;
 use crate::load::{self, Load};
-use crate::ring::{Ring, SITES};
+use crate::ring::{Id, Ring, SITES};
 
 /// All that a drill saw.
 pub struct Record {
@@ -142,11 +142,17 @@ impl Drill<'_> {
         self.note(blow.clone());
         self.struck.entry(fault).or_default().push(victims.len());
 
-        self.inject(fault, &victims).await.with_context(|| format!("during {blow}"))?;
+        let (load, at_stake) = (self.load.clone(), self.ring.segments_on(&victims));
+        load.aim_at(&at_stake, self.endure(fault, &victims, &blow)).await?;
+        Ok(victims.len())
+    }
+
+    async fn endure(&mut self, fault: Fault, victims: &[Id], blow: &str) -> Result<()> {
+        self.inject(fault, victims).await.with_context(|| format!("during {blow}"))?;
         let ended = Instant::now();
         self.recover().await.with_context(|| format!("after {blow}"))?;
         self.note(format!("  whole and serving {:.1?} after it ended", ended.elapsed()));
-        Ok(victims.len())
+        Ok(())
     }
 
     /// On the clock of the history.

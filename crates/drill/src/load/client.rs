@@ -15,6 +15,8 @@ use super::{Load, wire};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A client stays with a node for about this many calls, so that a paused one does not soon hold them all.
+const STAY: u32 = 50;
 
 pub struct Client {
     pub id: usize,
@@ -27,7 +29,7 @@ impl Client {
         Self { id, load, connection: None }
     }
 
-    pub fn is_connected(&self) -> bool {
+    fn is_connected(&self) -> bool {
         self.connection.is_some()
     }
 
@@ -39,8 +41,15 @@ impl Client {
         self.connection = connect.await.ok().map(KvClient::new);
     }
 
+    /// Roams now and then, and whenever it has no connection.
+    pub async fn wander(&mut self) {
+        if !self.is_connected() || rand::random_ratio(1, STAY) {
+            self.roam().await;
+        }
+    }
+
     /// Moves to any node that has a process, be it paused, cut off or just restarted.
-    pub async fn roam(&mut self) {
+    async fn roam(&mut self) {
         let node = self.load.endpoints.lock().choose(&mut rand::rng()).copied();
         if let Some(node) = node {
             self.connect_to(node).await;

@@ -1,5 +1,6 @@
 //! The clients, and the record of all that they sent and got back.
 
+mod aim;
 mod client;
 mod wire;
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
 use torc_checker::{Answer, Key, Kind, Operation, Read, Request, Step, Time, Workload};
 use torc_tls::Connector;
 
@@ -20,8 +21,6 @@ use crate::ring::Endpoints;
 pub use client::Client;
 use wire::Wire;
 
-/// A client stays with a node for about this many calls, so that a paused one does not soon hold them all.
-const STAY: u32 = 50;
 const FINAL_PAGE: usize = 500;
 
 #[derive(Default)]
@@ -84,11 +83,7 @@ impl Load {
     }
 
     pub fn put(&self, key: &Key) -> Step {
-        Step::Put {
-            key: key.clone(),
-            value: format!("x{}", self.serial.fetch_add(1, Relaxed)),
-            previous: false,
-        }
+        Step::Put { key: key.clone(), value: self.fresh_value(), previous: false }
     }
 
     /// Runs the workload until the result is dropped.
@@ -136,16 +131,17 @@ impl Load {
         std::mem::take(&mut self.record.lock())
     }
 
+    fn fresh_value(&self) -> String {
+        format!("x{}", self.serial.fetch_add(1, Relaxed))
+    }
+
     async fn work(self: Arc<Self>, pace: Duration) {
         let mut client = self.client();
         // Clients that start together overlap the most.
-        let mut ticks = interval(pace);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = metronome(pace);
         loop {
             ticks.tick().await;
-            if !client.is_connected() || rand::random_ratio(1, STAY) {
-                client.roam().await;
-            }
+            client.wander().await;
             let (kind, request) = self.workload.lock().next(client.id);
             let Some(operation) = client.call(request).await else { continue };
             self.workload.lock().learn(&operation);
@@ -171,4 +167,11 @@ impl Load {
     fn record_error(&self, error: String) {
         *self.record.lock().errors.entry(error).or_default() += 1;
     }
+}
+
+/// Never makes up for the ticks that a slow call has missed.
+fn metronome(pace: Duration) -> Interval {
+    let mut ticks = interval(pace);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
 }

@@ -1,5 +1,6 @@
 //! Sends the checker's requests through etcd's gRPC API, and reports exactly what came back.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -141,11 +142,16 @@ impl Wire {
         (self.key(&span.start), if span.single_key().is_some() { Bytes::new() } else { self.key(&span.end) })
     }
 
-    fn key(&self, key: &str) -> Bytes {
+    pub fn key(&self, key: &str) -> Bytes {
         let rank = self.fences.partition_point(|fence| fence.as_str() <= key);
         [self.prefix.as_bytes(), &[(rank * 255 / (self.fences.len() + 1)) as u8], key.as_bytes()]
             .concat()
             .into()
+    }
+
+    /// The checker's name for a key that came from [`key`](Self::key).
+    pub fn name<'a>(&self, key: &'a [u8]) -> Cow<'a, str> {
+        String::from_utf8_lossy(key.get(self.prefix.len() + 1..).unwrap_or_default())
     }
 
     fn value(&self, key: &str, value: &str) -> Bytes {
@@ -171,7 +177,7 @@ impl Wire {
     }
 
     fn entry(&self, kv: pb::KeyValue) -> Entry {
-        let name = String::from_utf8_lossy(kv.key.get(self.prefix.len() + 1..).unwrap_or_default());
+        let name = self.name(&kv.key);
         let padded = String::from_utf8_lossy(&kv.value);
         let value = padded.trim_end();
         Entry {

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::args::Args;
 pub use node::Node;
+pub use status::Borders;
 use status::{Browser, Status};
 
 pub const SITES: usize = 3;
@@ -42,6 +43,8 @@ pub struct Ring<'a> {
     browser: Browser,
     pub nodes: Vec<Node>,
     pub endpoints: Endpoints,
+    /// As of when the ring was last seen whole.
+    status: Status,
     /// The last counters seen of each run of each node.
     events: BTreeMap<(u16, usize), Vec<(String, u64)>>,
 }
@@ -56,12 +59,18 @@ impl<'a> Ring<'a> {
             browser,
             nodes: Vec::new(),
             endpoints: Endpoints::default(),
+            status: Status::default(),
             events: BTreeMap::new(),
         })
     }
 
     pub fn running(&self) -> Vec<Id> {
         (0..self.nodes.len()).filter(|id| self.nodes[*id].is_running()).collect()
+    }
+
+    /// The segments in which any of these nodes had a seat when the ring was last whole.
+    pub fn segments_on(&self, ids: &[Id]) -> Vec<Borders> {
+        self.status.segments_on(&ids.iter().map(|id| self.nodes[*id].client).collect())
     }
 
     /// Starts a new node with an empty disk. The first one founds the ring.
@@ -190,11 +199,14 @@ impl<'a> Ring<'a> {
         Ok(sums)
     }
 
-    async fn ensure_whole(&self) -> Result<()> {
+    async fn ensure_whole(&mut self) -> Result<()> {
         let running: BTreeSet<_> = self.endpoints.lock().iter().copied().collect();
         try_join_all(running.iter().map(|node| self.browser.ensure_healthy(*node))).await?;
         let witness = *running.iter().choose(&mut rand::rng()).context("no node is running")?;
-        Status::ask(witness).await?.ensure_whole(&running, self.args.replicas)
+        let status = Status::ask(witness).await?;
+        status.ensure_whole(&running, self.args.replicas)?;
+        self.status = status;
+        Ok(())
     }
 
     fn publish_endpoints(&self) {

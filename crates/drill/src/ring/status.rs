@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Deserializer, de};
 use tokio::process::Command;
 use tokio::time::timeout;
 use torc_tls::{Connector, Flags};
@@ -13,7 +14,7 @@ use torc_tls::{Connector, Flags};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Status {
     nodes: Vec<Listed>,
     segments: Vec<Segment>,
@@ -26,9 +27,28 @@ struct Listed {
 
 #[derive(Deserialize)]
 struct Segment {
-    start: String,
-    end: String,
+    #[serde(flatten)]
+    borders: Borders,
     members: BTreeSet<SocketAddr>,
+}
+
+/// The last segment's open end is empty, like the first one's start.
+#[derive(Clone, Deserialize)]
+pub struct Borders {
+    #[serde(deserialize_with = "from_base64")]
+    pub start: Vec<u8>,
+    #[serde(deserialize_with = "from_base64")]
+    end: Vec<u8>,
+}
+
+impl Borders {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && (self.end.is_empty() || *key < *self.end)
+    }
+}
+
+fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(de::Error::custom)
 }
 
 impl Status {
@@ -47,20 +67,25 @@ impl Status {
         serde_json::from_slice(&output.stdout).context("torc status printed no status")
     }
 
+    pub fn segments_on(&self, nodes: &BTreeSet<SocketAddr>) -> Vec<Borders> {
+        let held = self.segments.iter().filter(|segment| !segment.members.is_disjoint(nodes));
+        held.map(|segment| segment.borders.clone()).collect()
+    }
+
     /// Fails unless the `running` nodes are one ring, in which each segment has all its members caught up.
     pub fn ensure_whole(&self, running: &BTreeSet<SocketAddr>, replicas: usize) -> Result<()> {
         let listed = self.nodes.iter().map(|node| node.client).collect();
         let missing: Vec<_> = running.difference(&listed).collect();
         ensure!(missing.is_empty(), "the ring lacks {missing:?}");
-        // The last one's open end is written like the first one's start.
         let successors = self.segments.iter().cycle().skip(1);
-        let adjoin = self.segments.iter().zip(successors).all(|(segment, next)| segment.end == next.start);
+        let adjoin = self.segments.iter().zip(successors).all(|(segment, next)| segment.borders.end == next.borders.start);
         ensure!(adjoin && !self.segments.is_empty(), "the segments leave a gap");
-        for Segment { start, members, .. } in &self.segments {
+        for Segment { borders, members } in &self.segments {
+            let start = borders.start.escape_ascii();
             let caught_up = members.intersection(running).count();
             ensure!(
                 caught_up >= replicas,
-                "the segment from {start:?} has {caught_up} of {replicas} members"
+                "the segment from \"{start}\" has {caught_up} of {replicas} members"
             );
         }
         Ok(())

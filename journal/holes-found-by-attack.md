@@ -63,6 +63,15 @@ always right, but it found two faults. The drill and the simulator are blind to 
 15. **One recovery was not enough.** `torc recover` did not name the dead predecessor of a dead member.
     [The simulator](simulator.md) found this at the same time.
 
+## Known, and closed later
+
+16. **Two rings under one id.** The id was drawn at `--found`. A founder rolled back to before the first view, and cut off with enough
+    nodes that had never seen that view, drew a second one of the same epoch. Once the link healed, each ring counted the other's
+    answers. Drawing a new id at each start would strand those who had joined a founder that merely restarted. *Now they share only
+    a gathering, and the ring's id is written together with its first view.* That also replaced a flag, spread by gossip, which
+    had made the second founding unlikely. The second ring still comes about, since nothing tells that founder from one that was
+    restarted, but the two refuse each other. The scripts are in `holes/founding.rs`.
+
 ## Suspicions that did not hold up
 
 These are arguments, except where a model is named.
@@ -94,8 +103,6 @@ These are arguments, except where a model is named.
 
 ## Left open
 
-- A founder rolled back to before the first view, and cut off with enough new nodes, founds a second ring under the same
-  id. Old members that it can hear prevent this.
 - A roll call cannot tell if more than a minority of the disks are old, and then may answer wrongly.
 
 ## The models

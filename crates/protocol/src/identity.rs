@@ -22,7 +22,11 @@ macro_rules! random_id {
 }
 
 random_id! {
-    /// Drawn by the founder.
+    /// Names the nodes that a founder has called together, before they are a ring.
+    Gathering
+}
+random_id! {
+    /// Names the run of the founder that drew the first view.
     RingId
 }
 random_id! {
@@ -69,7 +73,17 @@ pub struct Location {
 /// What a ring's founder fixed for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
-    pub ring: RingId,
+    pub gathering: Gathering,
+    /// Unknown until there is a first view. A founder that forgets it and draws another has made another ring.
+    pub ring: Option<RingId>,
     /// The number of arcs, and so of replicas of each key: 3, 5 or 7.
     pub replicas: u8,
+}
+
+impl Charter {
+    /// Whether both are of one ring, or may yet turn out to be.
+    pub fn agrees_with(self, other: Charter) -> bool {
+        Charter { ring: self.ring.or(other.ring), ..self }
+            == Charter { ring: other.ring.or(self.ring), ..other }
+    }
 }

@@ -31,11 +31,19 @@ impl Layout {
     }
 }
 
-/// A [`World`] with a founded ring. Its methods panic when the ring lets the script down.
+/// A [`World`] for a script. Its methods panic when the ring lets the script down.
 pub struct Scenario(World);
 
 impl Scenario {
     pub fn calm(seed: u64, layout: Layout, tuning: Tuning) -> Self {
+        let mut ring = Self::deserted(seed, layout, tuning);
+        add_machines(&mut ring);
+        await_founding(&mut ring).unwrap_or_else(|complaint| panic!("{complaint}"));
+        ring
+    }
+
+    /// Without any machine yet. The first that the script adds is the founder.
+    pub fn deserted(seed: u64, layout: Layout, tuning: Tuning) -> Self {
         let Layout { nodes, replicas, sites, nodes_per_host, clock_lag } = layout;
         let blueprint = Blueprint {
             replicas,
@@ -49,10 +57,7 @@ impl Scenario {
             batching: 0.0,
             tuning,
         };
-        let mut world = World::new(blueprint, Dice::new(seed), Trace::Silent);
-        add_machines(&mut world);
-        await_founding(&mut world).unwrap_or_else(|complaint| panic!("{complaint}"));
-        Self(world)
+        Self(World::new(blueprint, Dice::new(seed), Trace::Silent))
     }
 
     /// Runs until every group is fully replicated and none has changed for a few seconds.

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use crate::mark::SyncMark;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
 const FORMAT_PREFIX: &str = "torc data format ";

@@ -45,6 +45,8 @@ impl Survey {
         Asking: Future<Output = Option<Report>> + Send + 'static,
     {
         let charter = first.charter;
+        let is_of_the_ring =
+            |report: &Report| report.charter.zip(charter).is_some_and(|(its, ours)| its.agrees_with(ours));
         let mut known = HashSet::from([first.peer.address]);
         let mut newcomers = |report: &Report| -> Vec<_> {
             report.contacts.iter().filter(|contact| known.insert(contact.peer.address)).cloned().collect()
@@ -63,7 +65,7 @@ impl Survey {
             match call.expect("asking does not panic") {
                 // An old address may have passed to another node, even of another ring.
                 (asked, Some(report))
-                    if report.charter == charter && report.peer.address == asked.peer.address =>
+                    if is_of_the_ring(&report) && report.peer.address == asked.peer.address =>
                 {
                     waiting.extend(newcomers(&report));
                     nodes.push(report);

@@ -78,7 +78,11 @@ impl Status {
         let missing: Vec<_> = running.difference(&listed).collect();
         ensure!(missing.is_empty(), "the ring lacks {missing:?}");
         let successors = self.segments.iter().cycle().skip(1);
-        let adjoin = self.segments.iter().zip(successors).all(|(segment, next)| segment.borders.end == next.borders.start);
+        let adjoin = self
+            .segments
+            .iter()
+            .zip(successors)
+            .all(|(segment, next)| segment.borders.end == next.borders.start);
         ensure!(adjoin && !self.segments.is_empty(), "the segments leave a gap");
         for Segment { borders, members } in &self.segments {
             let start = borders.start.escape_ascii();

@@ -158,9 +158,9 @@ impl Driver {
             return;
         }
         let report = self.node.report();
-        if let Some(charter) = report.charter {
-            tracing::info!(ring = ?charter.ring, node = ?report.peer.id, "belongs to a ring");
-            self.identity.get_or_init(|| Identity { ring: charter.ring.0, node: report.peer.id.0 });
+        if let Some(ring) = report.charter.and_then(|charter| charter.ring) {
+            tracing::info!(?ring, node = ?report.peer.id, "belongs to a ring");
+            self.identity.get_or_init(|| Identity { ring: ring.0, node: report.peer.id.0 });
         }
     }
 

@@ -16,7 +16,7 @@ use super::notices::Notice;
 
 const MAGIC: [u8; 4] = *b"torc";
 /// Rises whenever the encoding of a packet changes.
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const HELLO_BYTES: usize = 9;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const NOTICE_BIT: u32 = 1 << 31;

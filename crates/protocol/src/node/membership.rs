@@ -1,4 +1,7 @@
 //! Which node this disk is, and which ring it belongs to.
+//!
+//! A ring gets its id in the same write as its first view, and no two runs give the same id. So nodes of one ring hold only
+//! views that descend from one first view, even if the founder's disk is rolled back.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -6,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use crate::identity::{Charter, NodeId, RingId};
+use crate::identity::{Charter, Gathering, NodeId, RingId};
 use crate::message::{Message, Packet};
 use crate::runtime::{Disk, Stop, SyncTicket};
 use crate::segment::View;
@@ -28,11 +31,12 @@ pub(super) struct Identity {
     pub id: NodeId,
     pub charter: Option<Charter>,
     founding: Founding,
-    /// Passed on by gossip, to keep a founder with a rolled-back disk from founding again.
-    pub is_founded: bool,
     /// The write that gave it its charter.
     #[serde(skip)]
     enrolled: SyncTicket,
+    /// The write with which it founded the ring.
+    #[serde(skip)]
+    proclaimed: SyncTicket,
 }
 
 impl Identity {
@@ -41,21 +45,22 @@ impl Identity {
             id: NodeId(rng.u64(..)),
             charter: None,
             founding: Founding::NotByUs,
-            is_founded: false,
             enrolled: SyncTicket::default(),
+            proclaimed: SyncTicket::default(),
         };
         let mut identity = disk.load(Table::Meta, KEY).unwrap_or(fresh);
         if let (None, Some(replicas)) = (identity.charter, found_with_replicas) {
-            (identity.charter, identity.founding) =
-                (Some(Charter { ring: RingId(rng.u64(..)), replicas }), Founding::Gathering);
+            identity.charter = Some(Charter { gathering: Gathering(rng.u64(..)), ring: None, replicas });
+            identity.founding = Founding::Gathering;
             identity.save(disk);
         }
         identity
     }
 
-    /// Whether the ring has no first view yet, and only this disk can give it one.
-    pub fn owes_founding(&self) -> bool {
-        !self.is_founded && !matches!(self.founding, Founding::NotByUs)
+    /// Keeps back a ring's id that a crash could still undo: whoever took it would wait for its first view for ever.
+    pub fn public_charter(&self, disk: &Disk) -> Option<Charter> {
+        let is_lasting = disk.is_synced(self.proclaimed);
+        self.charter.map(|charter| Charter { ring: charter.ring.filter(|_| is_lasting), ..charter })
     }
 
     pub fn is_enrolled(&self, disk: &Disk) -> bool {
@@ -68,8 +73,8 @@ impl Identity {
 }
 
 impl Node {
-    /// Whether a packet is for this node and from its ring. A new node takes its ring from the
-    /// first that answers its knock.
+    /// Whether a packet is for this node and from its ring. A new node takes its charter from the
+    /// first that answers its knock, and the ring's id from the first of that gathering who knows one.
     pub(super) fn is_welcome(&mut self, packet: &Packet) -> bool {
         let cx = &mut self.cx;
         if packet.to.is_some_and(|to| to != cx.me.peer.id) || packet.from.peer.id == cx.me.peer.id {
@@ -78,10 +83,15 @@ impl Node {
         let address: SocketAddr = packet.from.peer.address;
         let only_probes = packet.messages.iter().all(|message| matches!(message, Message::Probe(_)));
         match (self.identity.charter, packet.charter) {
-            (Some(ours), Some(theirs)) if ours == theirs => {
+            (Some(ours), Some(theirs)) if ours.agrees_with(theirs) => {
                 if self.unconfirmed_seeds.contains(&address) {
                     self.unconfirmed_seeds.clear();
                 }
+                if ours.ring.is_none() && theirs.ring.is_some() {
+                    (self.identity.charter, self.identity.founding) = (Some(theirs), Founding::NotByUs);
+                    self.identity.save(&mut cx.disk);
+                }
+                // A sender that knows no ring's id has no view to speak of.
                 true
             }
             (Some(_), Some(_)) => {
@@ -104,25 +114,25 @@ impl Node {
         }
     }
 
+    /// Whether the ring has no first view yet, and only this disk can give it one.
+    pub(super) fn owes_founding(&self) -> bool {
+        !matches!(self.identity.founding, Founding::NotByUs) && self.local.holdings.iter().next().is_none()
+    }
+
     pub(super) fn tend_founding(&mut self) {
-        let Self { cx, identity, ring, .. } = self;
-        let has_view = self.local.holdings.iter().next().is_some();
-        if !identity.is_founded && (has_view || ring.contacts.all().any(|card| card.is_founded)) {
-            identity.is_founded = true;
-            identity.save(&mut cx.disk);
-            ring.update_card(cx, |card| card.is_founded = true);
+        if !self.owes_founding() {
+            return;
         }
-        if let (Founding::Gathering, false, Some(charter)) =
-            (&identity.founding, identity.is_founded, identity.charter)
+        let Self { cx, identity, ring, .. } = self;
+        if let (Founding::Gathering, Some(charter)) = (&identity.founding, &mut identity.charter)
             && let Some(view) = first_view(cx, ring, charter.replicas.into())
         {
+            charter.ring = Some(RingId(cx.me.incarnation.0));
             identity.founding = Founding::Proclaimed(Arc::new(view));
-            identity.save(&mut cx.disk);
+            identity.proclaimed = identity.save(&mut cx.disk);
         }
         // Not even this node may act on the view before it is on disk, or a crash could lead to two.
-        if let Founding::Proclaimed(view) = &identity.founding
-            && !has_view
-        {
+        if let Founding::Proclaimed(view) = &identity.founding {
             view.peers().for_each(|peer| cx.send_synced(peer, Message::Views(vec![view.clone()])));
         }
     }

@@ -100,7 +100,6 @@ impl Node {
             load: Default::default(),
             terms: Default::default(),
             leaving: false,
-            is_founded: identity.is_founded,
             is_enrolled: false,
             issued: wall,
         };
@@ -212,7 +211,7 @@ impl Node {
         outputs.extend(cx.disk.take_sync_request(now).map(Output::Sync));
         let clock = cx.timestamp();
         let blank = Packet {
-            charter: self.identity.charter,
+            charter: self.identity.public_charter(&cx.disk),
             from: cx.me,
             to: None,
             clock,
@@ -255,7 +254,7 @@ impl Node {
             let is_done = self.requests == 0 && self.finishing.is_empty();
             // One more beat lets the last probes tell everyone, and a seat that was just won turn up.
             if self.farewell_beats > if is_done { 1 } else { FAREWELL_BEATS } {
-                self.stop = Some(if self.identity.owes_founding() { Stop::NobodyToTakeOver } else { stop });
+                self.stop = Some(if self.owes_founding() { Stop::NobodyToTakeOver } else { stop });
             }
         }
     }

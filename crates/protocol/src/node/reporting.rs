@@ -45,7 +45,7 @@ impl Node {
             peer: card.peer,
             client_address: card.client_address,
             location: card.location.clone(),
-            charter: self.identity.charter,
+            charter: self.identity.public_charter(&cx.disk),
             position: card.position.clone().map(|position| (position.arc, position.key)),
             leaving: card.leaving,
             bytes: card.load.bytes,

@@ -41,8 +41,6 @@ pub(crate) struct Card {
     pub load: Load,
     pub terms: Terms,
     pub leaving: bool,
-    /// Whether it knows that the ring has been founded.
-    pub is_founded: bool,
     /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so
     /// nobody may count on it.
     pub is_enrolled: bool,

@@ -3,6 +3,7 @@
 
 mod collection;
 mod commit;
+mod founding;
 mod recovery;
 mod stage;
 mod views;

@@ -1,7 +1,7 @@
 //! A picture of a whole ring, pieced together from its nodes, since none of them has one.
 //!
 //! The ring page, `torc status` and `torc recover` all judge by it, and differ only in how they reach a
-//! node. The nodes answer at slightly different times, so a change in progress can show as a flaw.
+//! node. The nodes answer at slightly different times, so whatever looks like a flaw gets a second look.
 
 pub mod abridge;
 mod concerns;
@@ -9,6 +9,7 @@ mod concerns;
 pub mod fixtures;
 mod moves;
 mod route;
+mod second_look;
 mod segments;
 
 use std::collections::HashSet;
@@ -36,6 +37,8 @@ pub struct Survey {
     pub segments: Vec<Segment>,
     /// Key ranges that none of the nodes holds.
     pub uncovered: Vec<KeyRange>,
+    /// How many reports it took.
+    pub reports: usize,
 }
 
 impl Survey {
@@ -73,8 +76,7 @@ impl Survey {
                 (asked, _) => silent.push(asked.client_address),
             }
         }
-        // A large ring takes milliseconds, which a node's own thread cannot spare.
-        spawn_blocking(|| Self::of(nodes, silent)).await.expect("piecing together does not panic")
+        aside(|| Self::of(nodes, silent)).await.look_again(ask).await
     }
 
     fn of(mut nodes: Vec<Report>, mut silent: Vec<SocketAddr>) -> Self {
@@ -82,7 +84,7 @@ impl Survey {
         nodes.sort_by_key(|node| node.client_address);
         silent.sort();
         let (segments, uncovered) = segments::piece_together(&nodes);
-        Self { entrance, nodes, silent, segments, uncovered }
+        Self { entrance, reports: nodes.len(), nodes, silent, segments, uncovered }
     }
 
     /// The index of the segment that holds `key`.
@@ -90,6 +92,11 @@ impl Survey {
         let index = self.segments.partition_point(|segment| !segment.range.end.is_above(key));
         self.segments.get(index)?.range.contains(key).then_some(index)
     }
+}
+
+/// Piecing a large ring together takes milliseconds, which a node's own thread cannot spare.
+async fn aside(work: impl FnOnce() -> Survey + Send + 'static) -> Survey {
+    spawn_blocking(work).await.expect("piecing together does not panic")
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use super::picture;
 use crate::driver::Handle;
 
 const SHORTEST_REST: Duration = Duration::from_secs(2);
-const REST_PER_NODE: Duration = Duration::from_millis(10);
+const REST_PER_REPORT: Duration = Duration::from_millis(10);
 /// A packet may be lost, so a node is asked twice before it counts as silent.
 const ATTEMPTS: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -56,7 +56,7 @@ async fn survey_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Sen
         wanted.notified().await;
         let Some(own) = node.inspect().await else { return };
         let survey = Survey::take(own.report, |contact| ask(node.clone(), contact.clone())).await;
-        let rest = SHORTEST_REST.max(REST_PER_NODE * survey.nodes.len() as u32);
+        let rest = SHORTEST_REST.max(REST_PER_REPORT * survey.reports as u32);
         let draw = move || Sighting { picture: picture::of(&survey, rest).to_string().into(), survey };
         let Ok(sighting) = spawn_blocking(draw).await else { return };
         publish.send_replace(Some(Arc::new(sighting)));

@@ -50,9 +50,12 @@ impl Survey {
         let charter = first.charter;
         let is_of_the_ring =
             |report: &Report| report.charter.zip(charter).is_some_and(|(its, ours)| its.agrees_with(ours));
-        let mut known = HashSet::from([first.peer.address]);
+        // A node that comes back empty may have kept one of its addresses and not the other.
+        let mut known = HashSet::from([(first.peer.address, first.client_address)]);
         let mut newcomers = |report: &Report| -> Vec<_> {
-            report.contacts.iter().filter(|contact| known.insert(contact.peer.address)).cloned().collect()
+            let is_new =
+                |contact: &&ContactReport| known.insert((contact.peer.address, contact.client_address));
+            report.contacts.iter().filter(is_new).cloned().collect()
         };
 
         let mut waiting = newcomers(&first);
@@ -82,7 +85,9 @@ impl Survey {
     fn of(mut nodes: Vec<Report>, mut silent: Vec<SocketAddr>) -> Self {
         let entrance = nodes[0].peer.id;
         nodes.sort_by_key(|node| node.client_address);
+        nodes.dedup_by_key(|node| node.peer);
         silent.sort();
+        silent.dedup();
         let (segments, uncovered) = segments::piece_together(&nodes);
         Self { entrance, reports: nodes.len(), nodes, silent, segments, uncovered }
     }
@@ -116,5 +121,22 @@ mod tests {
         let answer = |port| (port <= 300).then(|| report(port));
         let survey = Survey::take(report(1), |asked| ready(answer(asked.peer.address.port()))).await;
         assert_eq!((survey.nodes.len(), survey.silent), (300, vec![contact(301).client_address]));
+    }
+
+    #[tokio::test]
+    async fn finds_a_node_once_although_its_peer_address_had_another_client_port_before() {
+        let Report { peer, client_address, .. } = node(2, []);
+        let contacts = [node(9, []).client_address, client_address].map(|client_address| ContactReport {
+            peer,
+            client_address,
+            suspected: false,
+        });
+        for is_asked_as_a_peer in [false, true] {
+            let answers =
+                |asked: &ContactReport| is_asked_as_a_peer || asked.client_address == client_address;
+            let first = Report { contacts: contacts.to_vec(), ..node(1, []) };
+            let survey = Survey::take(first, |asked| ready(answers(asked).then(|| node(2, [])))).await;
+            assert_eq!(survey.nodes.len(), 2);
+        }
     }
 }

@@ -6,6 +6,8 @@
 
 use std::ops::ControlFlow;
 
+use bytes::Bytes;
+use postcard::experimental::serialized_size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -33,10 +35,10 @@ pub enum Table {
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
 pub trait Store: Send {
-    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>>;
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes>;
 
     /// Visits the rows from `start` up to but not including `end`, until told to break.
-    /// The visitor may itself read the store. `end` may lie at or below `start`.
+    /// The visitor may itself get rows, and scan other tables. `end` may lie at or below `start`.
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor);
 
     /// Applies the changes in order, all or none.
@@ -45,15 +47,23 @@ pub trait Store: Send {
 
 #[derive(Clone, Debug)]
 pub enum Change {
-    Put { table: Table, key: Vec<u8>, value: Vec<u8> },
+    Put { table: Table, key: Vec<u8>, value: Bytes },
     Delete { table: Table, key: Vec<u8> },
     DeleteRange { table: Table, start: Vec<u8>, end: Option<Vec<u8>> },
 }
 
 impl Change {
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Change::Put { key, value, .. } => key.len() + value.len(),
+            Change::Delete { key, .. } | Change::DeleteRange { start: key, .. } => key.len(),
+        }
+    }
+
     pub(crate) fn put(table: Table, key: impl Into<Vec<u8>>, record: &impl Serialize) -> Self {
-        let value = postcard::to_stdvec(record).expect("records are plain data");
-        Change::Put { table, key: key.into(), value }
+        let size = serialized_size(record).expect("records are plain data");
+        let value = postcard::to_io(record, Vec::with_capacity(size)).expect("records are plain data");
+        Change::Put { table, key: key.into(), value: value.into() }
     }
 }
 

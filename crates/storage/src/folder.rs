@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! FORMAT       the version of everything below
-//! store/       the engine's files
+//! store/       the engine's files, and the log's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
 //! store/SYNCED how far the log is known to have been synced
 //! damaged-N/   a former store/, kept for a person to look at
@@ -34,6 +34,21 @@ pub enum OpenError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Engine(#[from] rocksdb::Error),
+    #[error("{0}")]
+    Damaged(String),
+}
+
+impl OpenError {
+    /// A full or failing disk is not damage: the data may be whole once the cause is gone.
+    pub(crate) fn is_damage(&self) -> bool {
+        match self {
+            Self::Engine(error) => {
+                error.kind() == rocksdb::ErrorKind::Corruption
+                    || error.as_ref().contains("No such file or directory")
+            }
+            other => matches!(other, Self::Damaged(_)),
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-/// Holds one of the engine's sequence numbers.
+/// Holds a position in the log.
 pub struct SyncMark(File);
 
 impl SyncMark {

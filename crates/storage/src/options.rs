@@ -1,32 +1,45 @@
-//! How RocksDB is tuned. Every size here is a ceiling that is reached only under load, because a
-//! thousand nearly empty nodes may share one machine.
+//! How much memory the store takes, and how RocksDB is tuned. Every size here is a ceiling that is
+//! reached only under load, because a thousand nearly empty nodes may share one machine.
 
-use rocksdb::{
-    BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, DBRecoveryMode, LogLevel, Options,
-};
+use rocksdb::{BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, LogLevel, Options};
 use strum::VariantArray;
 use torc_protocol::store::Table;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-const BLOCK_CACHE: usize = 192 * MIB;
-const ALL_WRITE_BUFFERS: usize = 96 * MIB;
-/// Bounds the time that a restart spends replaying.
-const ALL_LOGS: u64 = 192 * MIB as u64;
+const BLOCK_CACHE: usize = 48 * MIB;
 
-pub fn database(recovery: DBRecoveryMode) -> Result<Options, rocksdb::Error> {
-    // Otherwise each log file reserves a whole write buffer's worth of disk at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// For the newest versions of keys that are in use.
+    pub cache: usize,
+    /// A file of the log ends once its changes take this much memory. A restart folds two at most.
+    pub log_file: usize,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { cache: 320 * MIB, log_file: 96 * MIB }
+    }
+}
+
+impl Sizes {
+    pub(crate) fn cache_of(&self, table: Table) -> usize {
+        match table {
+            Table::Current => self.cache,
+            Table::Dockets | Table::Journal | Table::Sample => self.cache / 32,
+            Table::History | Table::Intents | Table::Meta => self.cache / 256,
+        }
+    }
+}
+
+pub fn database() -> Result<Options, rocksdb::Error> {
     let mut options = Options::default().get_options_from_string("allow_fallocate=false")?;
     options.create_if_missing(true);
     options.create_missing_column_families(true);
+    options.set_arena_block_size(64 * KIB);
 
-    options.set_wal_recovery_mode(recovery);
-    options.set_track_and_verify_wals_in_manifest(true);
-    options.set_manual_wal_flush(true);
-    options.set_max_total_wal_size(ALL_LOGS);
-
-    options.set_db_write_buffer_size(ALL_WRITE_BUFFERS);
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
     // Trickles table files out, so that a sync of the log does not queue behind a whole one.
@@ -43,39 +56,27 @@ pub fn database(recovery: DBRecoveryMode) -> Result<Options, rocksdb::Error> {
     Ok(options)
 }
 
-pub fn column_families() -> Result<Vec<ColumnFamilyDescriptor>, rocksdb::Error> {
+pub fn column_families() -> Vec<ColumnFamilyDescriptor> {
     let cache = Cache::new_lru_cache(BLOCK_CACHE);
-    let describe = |&table| Ok(ColumnFamilyDescriptor::new(<&str>::from(table), for_table(table, &cache)?));
+    let describe = |&table| ColumnFamilyDescriptor::new(<&str>::from(table), for_table(table, &cache));
     Table::VARIANTS.iter().map(describe).collect()
 }
 
-fn for_table(table: Table, cache: &Cache) -> Result<Options, rocksdb::Error> {
-    // The first read after a range deletion sorts all those in the write buffer, so keep them few.
-    let mut options = Options::default().get_options_from_string("memtable_max_range_deletions=256")?;
-    let mut blocks = BlockBasedOptions::default();
+fn for_table(table: Table, cache: &Cache) -> Options {
+    let (mut options, mut blocks) = (Options::default(), BlockBasedOptions::default());
     blocks.set_block_cache(cache);
-
-    let (write_buffer, compression) = match table {
-        Table::Current => (32 * MIB, DBCompressionType::Lz4),
-        Table::History => (16 * MIB, DBCompressionType::Lz4),
-        // Nearly all of these rows are deleted before the buffer is full, and never reach a file.
-        Table::Intents | Table::Dockets => (8 * MIB, DBCompressionType::None),
-        Table::Journal => (4 * MIB, DBCompressionType::None),
-        Table::Meta | Table::Sample => (MIB, DBCompressionType::None),
-    };
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
-        // Most keys that are asked for have not been written lately, and need no search of the write buffer.
-        options.set_memtable_whole_key_filtering(true);
-        options.set_memtable_prefix_bloom_ratio(0.01);
+        // Each fold spans all the keys, so merging more of them at once rewrites the rest less often.
+        options.set_level_zero_file_num_compaction_trigger(8);
     } else {
         // The other tables delete as much as they write, and scans must not wade through the remains.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
     }
-    options.set_write_buffer_size(write_buffer);
-    options.set_max_write_buffer_number(4);
+    let is_text = matches!(table, Table::Current | Table::History);
+    options.set_compression_type(if is_text { DBCompressionType::Lz4 } else { DBCompressionType::None });
+    options.set_write_buffer_size(32 * MIB);
     options.set_arena_block_size(64 * KIB);
-    options.set_compression_type(compression);
     options.set_block_based_table_factory(&blocks);
-    Ok(options)
+    options
 }

@@ -17,7 +17,7 @@ fn open(path: &Path) -> DiskStore {
 fn put_rows(store: &mut DiskStore, rows: Range<u32>) {
     for row in rows {
         let key = row.to_be_bytes().to_vec();
-        store.write(vec![Change::Put { table: Table::Meta, key, value: vec![7; 200] }]);
+        store.write(vec![Change::Put { table: Table::Meta, key, value: vec![7; 200].into() }]);
     }
 }
 

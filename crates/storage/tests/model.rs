@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, Store, Table};
-use torc_storage::{DiskStore, Folder};
+use torc_storage::{DiskStore, Folder, Sizes};
 
-type Model = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
+type Model = BTreeMap<(Table, Vec<u8>), Bytes>;
 
 /// Short keys from the edges of the byte range, so that they collide and are each other's prefixes.
 fn key(rng: &mut Rng) -> Vec<u8> {
@@ -29,7 +30,7 @@ fn change(rng: &mut Rng) -> Change {
     match rng.u8(..20) {
         0 => Change::DeleteRange { table, start: key(rng), end: end(rng) },
         1..5 => Change::Delete { table, key: key(rng) },
-        _ => Change::Put { table, key: key(rng), value: vec![rng.u8(..); rng.usize(..100)] },
+        _ => Change::Put { table, key: key(rng), value: vec![rng.u8(..); rng.usize(..100)].into() },
     }
 }
 
@@ -60,7 +61,7 @@ fn compare(store: &DiskStore, model: &Model, rng: &mut Rng) {
         let mut seen = Vec::new();
         store.scan(table, &start, end.as_deref(), direction, &mut |key, value| {
             assert_eq!(store.get(table, key).as_deref(), Some(value));
-            seen.push((key.to_vec(), value.to_vec()));
+            seen.push((key.to_vec(), Bytes::copy_from_slice(value)));
             if seen.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
         assert_eq!(seen, expected[..limit.min(expected.len())], "{start:?}..{end:?} {direction:?}");
@@ -81,5 +82,26 @@ fn agrees_with_ordered_maps_across_restarts() {
             batch.into_iter().for_each(|change| apply(&mut model, change));
         }
         store.syncer().sync();
+    }
+}
+
+/// Rows are evicted, fetched and folded all the time, and most of them live long enough to reach the engine.
+#[test]
+fn agrees_with_ordered_maps_when_little_fits_in_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut rng, mut model) = (Rng::with_seed(2), Model::new());
+    for cache in [0, 8 << 10, 32 << 10, 1 << 20] {
+        let sizes = Sizes { cache, log_file: 48 << 10 };
+        let mut store = DiskStore::open_with(Folder::claim(dir.path()).unwrap(), sizes).unwrap();
+        for _ in 0..1000 {
+            (0..rng.usize(..30)).for_each(|_| compare(&store, &model, &mut rng));
+            let mut batch: Vec<_> = (0..rng.usize(..24)).map(|_| change(&mut rng)).collect();
+            batch.retain(|change| !matches!(change, Change::DeleteRange { .. }) || rng.u8(..8) == 0);
+            store.write(batch.clone());
+            batch.into_iter().for_each(|change| apply(&mut model, change));
+            if rng.u8(..8) == 0 {
+                store.syncer().sync();
+            }
+        }
     }
 }

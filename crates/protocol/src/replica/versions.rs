@@ -132,7 +132,7 @@ pub(crate) enum JournalEntry {
 pub(super) enum Place {
     /// It takes the place of this stored version, if there is one.
     Newest {
-        after: Option<Vec<u8>>,
+        after: Option<Value>,
     },
     Superseded,
 }
@@ -159,9 +159,9 @@ pub(super) fn store(
     batch: &mut Vec<Change>,
 ) {
     let Row { key, version, value } = row;
-    let mut record = postcard::to_extend(version, Vec::with_capacity(value.len() + 24)).expect("plain data");
-    record.extend_from_slice(value);
-    let retire = |record: Vec<u8>| Change::Put {
+    let record =
+        Value::from([postcard::to_slice(version, &mut [0; 32]).expect("three numbers"), &value[..]].concat());
+    let retire = |record: Value| Change::Put {
         table: Table::History,
         key: history_key(key, parse(&record).0.at),
         value: record,

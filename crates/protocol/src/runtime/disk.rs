@@ -10,6 +10,9 @@ use crate::time::Instant;
 /// How long a write that nobody waits for may go without asking for a sync of its own.
 const LAZY_SYNC: Duration = Duration::from_millis(40);
 
+/// Writes pile up in memory until they are synced, so this many bytes ask for a sync themselves.
+const MOST_UNREQUESTED: usize = 1 << 20;
+
 const SLOW_SYNC: Duration = Duration::from_millis(250);
 
 /// Stands for every write so far. Tickets rise, and a later one covers all earlier ones.
@@ -22,6 +25,7 @@ pub(crate) struct Disk {
     requested: SyncTicket,
     synced: SyncTicket,
     sync_due: Instant,
+    unrequested_bytes: usize,
     /// Since when a sync has been awaited, and how long the last wait was.
     waiting_since: Option<Instant>,
     last_wait: Duration,
@@ -38,6 +42,7 @@ impl Disk {
             requested: none,
             synced: none,
             sync_due: Instant::NEVER,
+            unrequested_bytes: 0,
             waiting_since: None,
             last_wait: Duration::ZERO,
         }
@@ -53,8 +58,12 @@ impl Disk {
 
     pub fn write(&mut self, batch: Vec<Change>) -> SyncTicket {
         if !batch.is_empty() {
+            self.unrequested_bytes += batch.iter().map(Change::weight).sum::<usize>();
             self.store.write(batch);
             self.written.0 += 1;
+            if self.unrequested_bytes > MOST_UNREQUESTED {
+                self.sync_due = Instant(0);
+            }
         }
         self.written
     }
@@ -83,7 +92,7 @@ impl Disk {
 
     pub fn take_sync_request(&mut self, now: Instant) -> Option<SyncTicket> {
         (self.sync_due <= now).then(|| {
-            self.sync_due = Instant::NEVER;
+            (self.sync_due, self.unrequested_bytes) = (Instant::NEVER, 0);
             self.waiting_since.get_or_insert(now);
             self.requested = self.written;
             self.requested

@@ -6,14 +6,14 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use strum::VariantArray;
-use torc_protocol::keys::Direction;
+use torc_protocol::keys::{Direction, Value};
 use torc_protocol::store::{Change, Store, Table, Visitor};
 
 use crate::dice::Dice;
 
 /// The contents of a disk at one moment.
 #[derive(Clone, Default)]
-pub struct Image([BTreeMap<Vec<u8>, Vec<u8>>; Table::VARIANTS.len()]);
+pub struct Image([BTreeMap<Vec<u8>, Value>; Table::VARIANTS.len()]);
 
 impl Image {
     fn rows<'a>(
@@ -21,7 +21,7 @@ impl Image {
         table: Table,
         start: &[u8],
         end: Option<&[u8]>,
-    ) -> impl DoubleEndedIterator<Item = (&'a Vec<u8>, &'a Vec<u8>)> + use<'a> {
+    ) -> impl DoubleEndedIterator<Item = (&'a Vec<u8>, &'a Value)> + use<'a> {
         let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start)));
         self.0[table as usize].range::<[u8], _>((Bound::Included(start), end))
     }
@@ -98,7 +98,7 @@ struct Mounted {
 }
 
 impl Store for Mounted {
-    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
         self.visible.0[table as usize].get(key).cloned()
     }
 
@@ -134,7 +134,7 @@ mod tests {
     fn write_four(disk: &Disk) -> Box<dyn Store> {
         let mut store = disk.mount();
         for key in 0..4 {
-            store.write(vec![Change::Put { table: Table::Current, key: vec![key], value: vec![] }]);
+            store.write(vec![Change::Put { table: Table::Current, key: vec![key], value: Value::new() }]);
         }
         store
     }

@@ -1,0 +1,323 @@
+//! The part of one table that is in memory: every row changed since the last fold, and rows read lately.
+//!
+//! It also knows where there are no rows, so it can answer scans and misses. Wherever it knows
+//! nothing, nothing has changed since the last fold, and the engine has the truth.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use torc_protocol::keys::Direction;
+use torc_protocol::store::Visitor;
+
+use crate::log::Position;
+
+const LEAF_SLOTS: usize = 32;
+/// What a row costs besides its key and its value.
+pub const SLOT_BYTES: usize = size_of::<Slot>() * 3 / 2;
+
+/// Most keys lie in their slot, so that a search follows no pointers.
+pub type Key = SmallVec<[u8; 56]>;
+
+/// The keys from `start` up to but not including `end`.
+#[derive(Clone, Debug)]
+pub struct Span {
+    pub start: Key,
+    pub end: Option<Key>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Row {
+    /// The slot only marks the end of a known gap.
+    Unknown,
+    Absent,
+    Present(Bytes),
+}
+
+#[derive(Debug)]
+struct Slot {
+    key: Key,
+    row: Row,
+    /// Whether it is known that no row lies between this slot and the next.
+    is_gap_known: bool,
+    /// The engine may be wrong about the row and the gap until it has folded the log up to here.
+    changed_at: Position,
+    was_read: Cell<bool>,
+}
+
+pub struct Cache {
+    /// Runs of slots, by the key of the first. The very first has the empty key.
+    leaves: BTreeMap<Key, Vec<Slot>>,
+    bytes: usize,
+    allowance: usize,
+    /// The leaf at which eviction goes on.
+    hand: Key,
+    /// How often the hand has gone round since a row last became evictable.
+    rounds: u8,
+    folded: Position,
+}
+
+impl Span {
+    pub fn new(start: &[u8], end: Option<&[u8]>) -> Self {
+        Self { start: Key::from_slice(start), end: end.map(Key::from_slice) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.reaches(&self.start)
+    }
+
+    pub fn reaches(&self, key: &[u8]) -> bool {
+        self.end.as_ref().is_none_or(|end| key < &end[..])
+    }
+}
+
+pub fn successor(key: &[u8]) -> Key {
+    let mut next = Key::from_slice(key);
+    next.push(0);
+    next
+}
+
+impl Slot {
+    fn bytes(&self) -> usize {
+        let value = if let Row::Present(value) = &self.row { value.len() } else { 0 };
+        SLOT_BYTES + self.key.len() + value
+    }
+
+    /// A slot for a key in this one's gap, which says what the gap says.
+    fn followed_by(&self, key: &[u8]) -> Slot {
+        let (row, changed_at) =
+            if self.is_gap_known { (Row::Absent, self.changed_at) } else { (Row::Unknown, 0) };
+        Slot { key: Key::from_slice(key), row, changed_at, was_read: false.into(), ..*self }
+    }
+
+    fn is_known_empty(&self) -> bool {
+        self.is_gap_known && matches!(self.row, Row::Absent)
+    }
+
+    /// Breaks with whether the row is known.
+    fn offer(&self, visit: Visitor) -> ControlFlow<bool> {
+        match &self.row {
+            Row::Unknown => ControlFlow::Break(false),
+            Row::Absent => ControlFlow::Continue(()),
+            Row::Present(value) => {
+                self.was_read.set(true);
+                visit(&self.key, value).map_break(|()| true)
+            }
+        }
+    }
+}
+
+impl Cache {
+    pub fn new(allowance: usize) -> Self {
+        let first = Slot {
+            key: Key::new(),
+            row: Row::Unknown,
+            is_gap_known: false,
+            changed_at: 0,
+            was_read: false.into(),
+        };
+        let (bytes, leaves) = (first.bytes(), [(Key::new(), vec![first])].into());
+        Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, folded: 0 }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Row {
+        let leaf = self.leaf(key);
+        let slot = &leaf[floor(leaf, key)];
+        if slot.key[..] == *key {
+            slot.was_read.set(true);
+            slot.row.clone()
+        } else if slot.is_gap_known {
+            Row::Absent
+        } else {
+            Row::Unknown
+        }
+    }
+
+    /// Visits rows for as long as they are known. Gives the rest of `span` if that was not far enough.
+    pub fn scan(&self, span: &Span, direction: Direction, visit: Visitor) -> Option<Span> {
+        match direction {
+            Direction::Ascending => {
+                self.ascend(span, visit).map(|start| Span { start, end: span.end.clone() })
+            }
+            Direction::Descending => {
+                self.descend(span, visit).map(|end| Span { start: span.start.clone(), end })
+            }
+        }
+    }
+
+    fn ascend(&self, span: &Span, visit: Visitor) -> Option<Key> {
+        let leaf = self.leaf(&span.start);
+        let later =
+            std::iter::once_with(|| self.leaves.range::<[u8], _>((Excluded(&leaf[0].key[..]), Unbounded)));
+        let slots = leaf[floor(leaf, &span.start)..].iter().chain(later.flatten().flat_map(|(_, leaf)| leaf));
+        for (index, slot) in slots.take_while(|slot| span.reaches(&slot.key)).enumerate() {
+            if (index > 0 || slot.key == span.start)
+                && let ControlFlow::Break(is_known) = slot.offer(visit)
+            {
+                return (!is_known).then(|| slot.key.clone());
+            }
+            if !slot.is_gap_known {
+                return Some(successor(&slot.key).max(span.start.clone()));
+            }
+        }
+        None
+    }
+
+    fn descend(&self, span: &Span, visit: Visitor) -> Option<Option<Key>> {
+        let top = span.end.as_deref().map_or(Unbounded, Excluded);
+        let slots =
+            self.leaves.range::<[u8], _>((Unbounded, top)).rev().flat_map(|(_, leaf)| leaf.iter().rev());
+        let mut above = span.end.as_ref();
+        for slot in slots.skip_while(|slot| !span.reaches(&slot.key)) {
+            if !slot.is_gap_known && above != Some(&successor(&slot.key)) {
+                return Some(above.cloned());
+            }
+            if slot.key < span.start {
+                break;
+            }
+            if let ControlFlow::Break(is_known) = slot.offer(visit) {
+                return (!is_known).then(|| Some(successor(&slot.key)));
+            }
+            above = Some(&slot.key);
+        }
+        None
+    }
+
+    /// Takes the engine's word for one key, unless it knows better.
+    pub fn learn(&mut self, key: &[u8], value: Option<Bytes>) {
+        self.rounds = 0;
+        self.edit(key, |slot| {
+            if matches!(slot.row, Row::Unknown) {
+                slot.row = value.map_or(Row::Absent, Row::Present);
+            }
+        });
+    }
+
+    /// Notes that it has learned of every row that the engine has in `span`.
+    pub fn learn_gaps(&mut self, span: &Span) {
+        self.cover(span, |slot| {
+            if matches!(slot.row, Row::Unknown) {
+                slot.row = Row::Absent;
+            }
+        });
+    }
+
+    /// Returns whether the key was known to be absent.
+    pub fn put(&mut self, key: &[u8], value: Bytes, at: Position) -> bool {
+        self.edit(key, |slot| {
+            slot.changed_at = at;
+            matches!(std::mem::replace(&mut slot.row, Row::Present(value)), Row::Absent)
+        })
+    }
+
+    pub fn delete(&mut self, key: &[u8], at: Position) {
+        let leaf = leaf_mut(&mut self.leaves, key);
+        let index = floor(leaf, key);
+        if let [.., before, slot] = &mut leaf[..=index]
+            && slot.key[..] == *key
+            && before.is_gap_known
+            && slot.is_gap_known
+        {
+            before.changed_at = at;
+            self.bytes -= leaf.remove(index).bytes();
+        } else {
+            self.edit(key, |slot| (slot.row, slot.changed_at) = (Row::Absent, at));
+        }
+    }
+
+    pub fn delete_span(&mut self, span: &Span, at: Position) {
+        self.cover(span, |slot| (slot.row, slot.changed_at) = (Row::Absent, at));
+    }
+
+    /// If it is too large, gives up what is folded and was not read lately, in one leaf.
+    pub fn trim(&mut self, folded: Position) {
+        if folded > self.folded {
+            (self.folded, self.rounds) = (folded, 0);
+        }
+        // The first round may only have found every row to be in use.
+        if self.bytes <= self.allowance || self.rounds > 2 {
+            return;
+        }
+        let Some((_, leaf)) = self.leaves.range_mut::<Key, _>(&self.hand..).next() else {
+            (self.hand, self.rounds) = (Key::new(), self.rounds + 1);
+            return;
+        };
+        leaf.dedup_by(|slot, before| {
+            let is_needless = before.is_gap_known && slot.is_known_empty();
+            if is_needless {
+                before.changed_at = before.changed_at.max(slot.changed_at);
+            } else if slot.was_read.take()
+                || slot.changed_at > folded
+                || before.is_gap_known && before.changed_at > folded
+            {
+                return false;
+            }
+            before.is_gap_known = is_needless;
+            self.bytes -= slot.bytes();
+            true
+        });
+        leaf.shrink_to(leaf.len() + LEAF_SLOTS / 4);
+        let first = leaf[0].key.clone();
+        self.hand = successor(&first);
+        // Only by joining the one before can a leaf give up its first slot.
+        let mut backwards = self.leaves.range_mut::<Key, _>(..=&first).rev().map(|(_, leaf)| leaf);
+        if let (Some(leaf), Some(before)) = (backwards.next(), backwards.next())
+            && before.len() + leaf.len() <= LEAF_SLOTS / 2
+        {
+            before.append(leaf);
+            self.leaves.remove(&first);
+        }
+    }
+
+    /// Makes every gap in `span` known, and has `change` settle every slot.
+    fn cover(&mut self, span: &Span, change: impl Fn(&mut Slot)) {
+        [&span.start].into_iter().chain(&span.end).for_each(|border| self.edit(border, |_| ()));
+        let first = self.leaf(&span.start)[0].key.clone();
+        let slots = self.leaves.range_mut(first..).flat_map(|(_, leaf)| leaf);
+        for slot in slots.skip_while(|slot| slot.key < span.start).take_while(|slot| span.reaches(&slot.key))
+        {
+            self.bytes -= slot.bytes();
+            change(slot);
+            slot.is_gap_known = true;
+            self.bytes += slot.bytes();
+        }
+    }
+
+    /// Changes the slot of `key`, which is made if need be.
+    fn edit<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Slot) -> T) -> T {
+        let leaf = leaf_mut(&mut self.leaves, key);
+        let mut index = floor(leaf, key);
+        if leaf[index].key[..] == *key {
+            self.bytes -= leaf[index].bytes();
+        } else {
+            index += 1;
+            leaf.insert(index, leaf[index - 1].followed_by(key));
+        }
+        let outcome = change(&mut leaf[index]);
+        self.bytes += leaf[index].bytes();
+        if leaf.len() >= LEAF_SLOTS {
+            // Keys that come in order leave full leaves behind.
+            let upper = leaf.split_off(index.max(LEAF_SLOTS / 2));
+            self.leaves.insert(upper[0].key.clone(), upper);
+        }
+        outcome
+    }
+
+    fn leaf(&self, key: &[u8]) -> &[Slot] {
+        self.leaves.range::<[u8], _>((Unbounded, Included(key))).next_back().expect(HAS_FIRST).1
+    }
+}
+
+const HAS_FIRST: &str = "the first leaf begins at the empty key";
+
+fn leaf_mut<'a>(leaves: &'a mut BTreeMap<Key, Vec<Slot>>, key: &[u8]) -> &'a mut Vec<Slot> {
+    leaves.range_mut::<[u8], _>((Unbounded, Included(key))).next_back().expect(HAS_FIRST).1
+}
+
+/// The last slot at or below `key`.
+fn floor(leaf: &[Slot], key: &[u8]) -> usize {
+    leaf.partition_point(|slot| slot.key[..] <= *key) - 1
+}

@@ -26,6 +26,8 @@ pub enum Event {
     SnapshotFenced,
     FenceDropped,
     PrepareDeferred,
+    /// A read was answered from another's round.
+    ReadShared,
     ValueRefetched,
     Hedged,
     LookupAnswered,

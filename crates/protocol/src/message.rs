@@ -9,7 +9,7 @@ use strum::IntoStaticStr;
 use crate::commit::{Decision, Prepare, Votes};
 use crate::identity::{Charter, NodeId, Sender};
 use crate::keys::{Key, KeyRange};
-use crate::replica::{Account, FenceId, FenceToken, Prepared, Query, Readout, Row, TxnId, Write};
+use crate::replica::{Account, FenceId, FenceToken, Newest, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::report::Report;
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
 use crate::runtime::{Ballot, CallId, Health, Holds};
@@ -98,6 +98,12 @@ pub(crate) enum Request {
         since: Timestamp,
         with_values: bool,
     },
+    /// Reads the newest version of the key that names the segment, and marks `at`.
+    #[strum(serialize = "Read")]
+    Fetch {
+        at: Timestamp,
+        with_value: bool,
+    },
     /// Raises the frontier of a view that stamps.
     Mark {
         at: Timestamp,
@@ -172,6 +178,9 @@ pub(crate) enum Reply {
     /// The member is in that epoch, but cannot vouch for an answer.
     NotServing,
 
+    Newest(Newest),
+    /// Whatever was written to the key under a lock held here committed at or below this.
+    NothingAbove(Timestamp),
     Readout(Readout),
     /// The range was written to since the read began. If `busy`, more writers are at it.
     Disturbed {
@@ -229,9 +238,10 @@ impl Message {
             Message::Request { request: Request::Read { query, .. }, .. } => {
                 query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum()
             }
+            Message::Reply { reply: Reply::Newest(newest), .. } => newest.value.len(),
             Message::Reply { reply: Reply::Readout(readout), .. } => {
                 let weigh = |account: &Account| {
-                    if let Account::Page(page) = account { Row::weigh(&page.rows) } else { 0 }
+                    if let Account::Page(page) = account { page.weight() } else { 0 }
                 };
                 readout.pages.iter().map(weigh).sum()
             }

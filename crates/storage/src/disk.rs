@@ -120,7 +120,7 @@ impl Disk {
 
         let is_old = scribe.begun.elapsed() > PATIENCE_WITH_A_FILE;
         if scribe.weight >= self.sizes.log_file / if is_old { A_LITTLE_FULL } else { 1 } {
-            self.or_stop("write", self.begin_next_file(scribe));
+            self.or_stop("write", self.begin_next_file(scribe, !is_old));
         }
     }
 
@@ -133,14 +133,14 @@ impl Disk {
     }
 
     /// Waits for the last fold. That holds syncs back, and so the writers, when the engine cannot keep up.
-    fn begin_next_file(&self, scribe: &mut Scribe) -> io::Result<()> {
+    fn begin_next_file(&self, scribe: &mut Scribe, is_busy: bool) -> io::Result<()> {
         scribe.await_fold();
         let Appender { start, end, .. } = scribe.appender;
         scribe.appender = Appender::create(&self.folder().store(), end)?;
         // Replicas take the same writes, and should not all fold at the same moment.
         (scribe.weight, scribe.begun) = (fastrand::usize(..=self.sizes.log_file / 4), Instant::now());
         let tables = self.tables.clone();
-        let fold = move || tables.or_stop("write", tables.fold(start, end));
+        let fold = move || tables.or_stop("write", tables.fold(start, end, is_busy));
         scribe.folding = Some(thread::Builder::new().name("fold".into()).spawn(fold)?);
         Ok(())
     }
@@ -161,14 +161,15 @@ impl Scribe {
 }
 
 impl Tables {
-    fn fold(&self, start: Position, end: Position) -> Result<(), OpenError> {
+    fn fold(&self, start: Position, end: Position, is_busy: bool) -> Result<(), OpenError> {
         let volume = Volume::read(&self.folder.store(), start)?;
         if volume.end != end {
             return Err(OpenError::Damaged(format!("its log cannot be read beyond position {}", volume.end)));
         }
         self.engine.fold(&volume)?;
         self.folded.store(end, Ordering::Release);
-        Ok(fs::remove_file(log::path(&self.folder.store(), start))?)
+        let store = self.folder.store();
+        Ok(if is_busy { log::recycle(&store, start) } else { fs::remove_file(log::path(&store, start)) }?)
     }
 
     fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {

@@ -18,6 +18,7 @@ use strum::{FromRepr, VariantArray};
 use torc_protocol::store::Table;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+const SPARE: &str = "changes.spare";
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: usize = CHECKSUM_BYTES + size_of::<u32>();
 
@@ -82,7 +83,10 @@ pub struct Appender {
 
 impl Appender {
     pub fn create(folder: &Path, start: Position) -> io::Result<Self> {
-        let file = File::create(path(folder, start))?;
+        // Writing over an old file spares each sync the file system's own records.
+        let is_recycled = fs::rename(folder.join(SPARE), path(folder, start)).is_ok();
+        let file =
+            File::options().write(true).create(true).truncate(!is_recycled).open(path(folder, start))?;
         file.sync_all()?;
         File::open(folder)?.sync_all()?;
         Ok(Self { file, start, end: start })
@@ -143,6 +147,11 @@ impl Volume {
 
 pub fn path(folder: &Path, start: Position) -> PathBuf {
     folder.join(format!("changes-{start:016x}.log"))
+}
+
+/// Keeps a folded file to be written over. Its frames fit no later position.
+pub fn recycle(folder: &Path, start: Position) -> io::Result<()> {
+    fs::rename(path(folder, start), folder.join(SPARE))
 }
 
 /// Where each file begins, in order.

@@ -156,7 +156,7 @@ impl Transaction {
     }
 
     /// Roughly what it touches.
-    pub(super) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
+    pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let operations = self.then.iter().filter_map(|operation| match operation {
             Operation::Read(Read { range, .. }) | Operation::Delete { range } => Some(range.clone()),
             Operation::Put { key, .. } | Operation::Touch { key } => Some(KeyRange::single(key)),

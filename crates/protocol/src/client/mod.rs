@@ -7,6 +7,7 @@
 
 mod cut;
 mod evaluate;
+mod fetch;
 mod pages;
 mod reading;
 mod scan;
@@ -17,6 +18,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use evaluate::{Evaluation, Facts, Need, evaluate};
+pub(crate) use fetch::Fetch;
 use reading::{Consistency, Reading};
 pub(crate) use snapshot::SharedSnapshots;
 

@@ -14,15 +14,21 @@ pub(super) struct Witness {
     level: Timestamp,
 }
 
-struct Testimony {
-    page: Page,
+/// What is true of a slice, up to and including the key at which it is cut.
+pub(super) struct Rows {
+    pub rows: Vec<Row>,
+    pub cut: Option<Key>,
+}
+
+struct Testimony<P> {
+    page: P,
     with_values: bool,
     swept: Timestamp,
 }
 
 pub(super) enum Merged {
     /// With the highest timestamp up to which any of the replicas has swept.
-    Page(Page, Timestamp),
+    Page(Rows, Timestamp),
     /// The replica that sent the values lags behind another.
     ValuesMissing,
     /// A reply ran out of room, and leaves its last slices for the next round.
@@ -54,7 +60,18 @@ pub(super) fn merge_next(cx: &Context, slice: &Slice, witnesses: &mut [Witness])
 
 /// The newest version of each key, as far as every page is complete.
 /// Gives nothing if a value is wanted and its newest version came without it.
-fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option<Page> {
+fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony<Page>>) -> Option<Rows> {
+    testimonies.sort_by_key(|testimony| !testimony.with_values);
+    let unpack = |Testimony { page, with_values, swept }: &Testimony<Page>| {
+        let page = Rows { rows: page.unpack(*with_values)?, cut: page.cut.clone() };
+        Some(Testimony { page, with_values: *with_values, swept: *swept })
+    };
+    let (first, others) = testimonies.split_first()?;
+    if first.with_values && others.iter().all(|other| other.page.agrees_with(&first.page)) {
+        return unpack(first).map(|testimony| testimony.page);
+    }
+
+    let mut testimonies: Vec<_> = testimonies.iter().map(unpack).collect::<Option<_>>()?;
     let order = |a: &Key, b: &Key| slice.direction.order(a, b);
     let cuts = testimonies.iter().filter_map(|testimony| testimony.page.cut.clone());
     let cut = if cx.planted(Bug::PageWithoutCut) { cuts.max_by(order) } else { cuts.min_by(order) };
@@ -64,17 +81,6 @@ fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option
             rows.partition_point(|row| cut.as_ref().is_none_or(|cut| order(&row.key, cut).is_le())),
         );
     }
-    testimonies.sort_by_key(|testimony| !testimony.with_values);
-    let (first, others) = testimonies.split_first_mut()?;
-    let same = |a: &Row, b: &Row| a.version == b.version && a.key == b.key;
-    let agrees = |other: &Testimony| {
-        other.page.rows.len() == first.page.rows.len()
-            && other.page.rows.iter().zip(&first.page.rows).all(|(a, b)| same(a, b))
-    };
-    if first.with_values && others.iter().all(agrees) {
-        return Some(Page { rows: std::mem::take(&mut first.page.rows), cut });
-    }
-
     let mut rows: Vec<(&Row, bool)> = testimonies
         .iter()
         .flat_map(|testimony| testimony.page.rows.iter().map(|row| (row, testimony.with_values)))
@@ -84,14 +90,15 @@ fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option
     // One reply may come from before a deletion reached that replica, and another from after the
     // tombstone was swept. The tombstone itself stays: whoever still has it will validate against it.
     rows.retain(|(row, _)| {
-        let lacks_it = |testimony: &Testimony| {
+        let lacks_it = |testimony: &Testimony<Rows>| {
             testimony.page.rows.binary_search_by(|other| order(&other.key, &row.key)).is_err()
         };
-        let is_swept_by = |testimony: &Testimony| row.version.at <= testimony.swept && lacks_it(testimony);
+        let is_swept_by =
+            |testimony: &Testimony<Rows>| row.version.at <= testimony.swept && lacks_it(testimony);
         !row.version.is_live() || !testimonies.iter().any(is_swept_by)
     });
     let usable = |&(row, with_value): &(&Row, bool)| {
         (with_value || !slice.values || !row.version.is_live()).then(|| row.clone())
     };
-    Some(Page { rows: rows.iter().map(usable).collect::<Option<_>>()?, cut })
+    Some(Rows { rows: rows.iter().map(usable).collect::<Option<_>>()?, cut })
 }

@@ -1,9 +1,10 @@
 //! The progress of reading one range, page by page.
 
 use super::evaluate::{Need, Seen};
+use super::pages::Rows;
 use crate::api::Detail;
 use crate::keys::{Direction, End, Key, KeyRange};
-use crate::replica::{Page, Slice};
+use crate::replica::Slice;
 use crate::time::Timestamp;
 
 const WIDEST: usize = 32;
@@ -34,7 +35,7 @@ impl Scan {
     }
 
     /// Takes in a slice's page, if that is what comes next. Returns the bytes that it now holds in addition.
-    pub fn extend(&mut self, slice: &Slice, Page { mut rows, mut cut }: Page, swept: Timestamp) -> usize {
+    pub fn extend(&mut self, slice: &Slice, Rows { mut rows, mut cut }: Rows, swept: Timestamp) -> usize {
         let is_next = match slice.direction {
             Direction::Ascending => slice.range.start == self.unread.start,
             Direction::Descending => slice.range.end == self.unread.end,

@@ -68,7 +68,7 @@ impl Node {
                 let report = Box::new(self.report());
                 self.cx.send(from.peer, Message::Report(report));
             }
-            Message::Report(report) => self.answers.push(Output::Report(report)),
+            Message::Report(report) => self.reports.push(Output::Report(report)),
         }
     }
 
@@ -123,8 +123,13 @@ impl Node {
             Err(reply) => return cx.reply(caller, reply),
         };
         let promise = match request {
-            Request::Read { .. } | Request::Prepare(_) if cx.pressure.is_hopeless() => {
+            Request::Fetch { .. } | Request::Read { .. } | Request::Prepare(_)
+                if cx.pressure.is_hopeless() =>
+            {
                 return cx.reply(caller, Reply::NotServing);
+            }
+            Request::Fetch { at, with_value } => {
+                return replica.on_fetch(cx, holding, caller, (segment.key.clone(), at), with_value);
             }
             Request::Read { query, since, with_values } => {
                 return replica.on_read(cx, holding, caller, query, since, with_values);

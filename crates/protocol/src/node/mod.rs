@@ -16,7 +16,7 @@ use tasks::{Span, Task, Tasks};
 use watchdog::Watchdog;
 
 use crate::api::{Answer, HOLD_LASTS, Refusal, Transaction};
-use crate::client::Operation;
+use crate::client::{Fetch, Operation};
 use crate::commit::Finisher;
 use crate::config::Config;
 use crate::events::{Event, Events};
@@ -48,8 +48,12 @@ pub struct Node {
     upkeep_task: TaskId,
     snapshots: BTreeMap<Span, TaskId>,
     finishing: BTreeSet<TxnId>,
+    /// Taken in, and not yet handed back to the driver.
     requests: usize,
-    answers: Vec<Output>,
+    /// Reads of one key that have come in this turn, and begin together at its end.
+    fetches: Vec<Fetch>,
+    answers: Vec<(RequestId, Result<Answer, Refusal>)>,
+    reports: Vec<Output>,
 
     /// Nothing is sent until this has been synced, so that nobody relies on an identity that a crash undoes.
     started: SyncTicket,
@@ -115,7 +119,9 @@ impl Node {
             snapshots: BTreeMap::new(),
             finishing: BTreeSet::new(),
             requests: 0,
+            fetches: Vec::new(),
             answers: Vec::new(),
+            reports: Vec::new(),
             next_beat: Instant::NEVER,
             watchdog: Watchdog::default(),
             unconfirmed_seeds: seeds,
@@ -144,13 +150,19 @@ impl Node {
     pub fn submit(&mut self, now: Instant, request: RequestId, transaction: Transaction, timeout: Duration) {
         self.cx.now = now;
         self.cx.pressure.note_input(now);
-        if self.requests >= self.cx.tuning.max_requests {
-            self.answer(request, Err(Refusal::Overloaded));
+        let open = self.requests - self.answers.len();
+        self.requests += 1;
+        if open >= self.cx.tuning.max_requests {
+            self.answers.push((request, Err(Refusal::Overloaded)));
         } else if self.farewell_beats > 0 {
-            self.answer(request, Err(Refusal::Unavailable));
+            self.answers.push((request, Err(Refusal::Unavailable)));
+        } else if let Some(fetch) = Fetch::of(request, &transaction, now + timeout) {
+            match open > 0 && self.cx.sheds(transaction.ranges()) {
+                true => self.answers.push((request, Err(Refusal::Overloaded))),
+                false => self.fetches.push(fetch),
+            }
         } else {
-            let operation = Operation::new(request, transaction, now + timeout, self.requests == 0);
-            self.requests += 1;
+            let operation = Operation::new(request, transaction, now + timeout, open == 0);
             self.tasks.spawn(Task::Operation(Box::new(operation)));
             self.run_until_idle();
         }
@@ -197,6 +209,8 @@ impl Node {
             self.beat();
         }
         self.local.replica.drop_expired_fences(&mut self.cx);
+        Fetch::share(&mut self.cx, &mut self.fetches);
+        self.fetches.drain(..).for_each(|fetch| _ = self.tasks.spawn(Task::Fetch(fetch)));
         self.run_until_idle();
         self.watch_commits();
         self.run_until_idle();
@@ -220,7 +234,16 @@ impl Node {
             messages: Vec::new(),
         };
         cx.outbox.flush(now, &blank, outputs);
-        outputs.append(&mut self.answers);
+        self.requests -= self.answers.len();
+        for (request, result) in self.answers.drain(..) {
+            cx.count(match result {
+                Ok(_) => Event::RequestAnswered,
+                Err(Refusal::Overloaded) => Event::RequestShed,
+                Err(_) => Event::RequestRefused,
+            });
+            outputs.push(Output::Answer { request, result });
+        }
+        outputs.append(&mut self.reports);
         outputs.extend(self.stop.take().map(Output::Stop));
     }
 
@@ -279,13 +302,10 @@ impl Node {
         cx.turn = Turn { task: id, delivery, wake: Instant::NEVER };
         let mut finishers = Vec::new();
         let polled = match task {
-            Task::Operation(operation) => {
-                let request = operation.request;
-                operation.advance(cx, &mut finishers).map(|result| {
-                    self.requests -= 1;
-                    self.answer(request, result);
-                })
-            }
+            Task::Fetch(fetch) => fetch.advance(cx, |request, result| self.answers.push((request, result))),
+            Task::Operation(operation) => operation
+                .advance(cx, &mut finishers)
+                .map(|result| self.answers.push((operation.request, result))),
             Task::Finisher(finisher) => {
                 finisher.advance(cx, local).map(|()| _ = self.finishing.remove(&finisher.id))
             }
@@ -310,14 +330,5 @@ impl Node {
     fn spawn_finisher(&mut self, finisher: Finisher) {
         self.finishing.insert(finisher.id);
         self.tasks.spawn(Task::Finisher(finisher));
-    }
-
-    fn answer(&mut self, request: RequestId, result: Result<Answer, Refusal>) {
-        self.cx.count(match result {
-            Ok(_) => Event::RequestAnswered,
-            Err(Refusal::Overloaded) => Event::RequestShed,
-            Err(_) => Event::RequestRefused,
-        });
-        self.answers.push(Output::Answer { request, result });
     }
 }

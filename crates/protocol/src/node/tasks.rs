@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::client::{Operation, SharedSnapshots};
+use crate::client::{Fetch, Operation, SharedSnapshots};
 use crate::commit::Finisher;
 use crate::keys::Key;
 use crate::runtime::TaskId;
@@ -13,6 +13,7 @@ pub(super) type Span = (Key, Key);
 
 #[derive(Debug)]
 pub(super) enum Task {
+    Fetch(Fetch),
     Operation(Box<Operation>),
     Finisher(Finisher),
     Snapshots(Span, SharedSnapshots),

@@ -3,12 +3,15 @@
 //! Only writes that held their locks here are noted. That is enough, since every write held them at
 //! some replica of any majority that a reader asks.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::watermarks::Watermarks;
 use crate::keys::{Key, KeyRange};
 use crate::segment::SegmentRef;
 use crate::time::{Instant, Timestamp};
 
 const MAX_STAMPERS: usize = 4;
+const HASH_SLOTS: usize = 1 << 15;
 
 /// The view that stamps a transaction, named by the start of its range. Unstamped ones have none.
 pub(crate) type Stamper = Option<SegmentRef>;
@@ -17,10 +20,16 @@ pub(crate) type Stamper = Option<SegmentRef>;
 pub(super) struct Activity {
     unstamped: Watermarks,
     stamped: Vec<(SegmentRef, Watermarks)>,
+    /// The same by the hash of each key, which is quicker to ask about one. Empty until the first write.
+    by_hash: Vec<Timestamp>,
+    /// When a whole range was last taken to be written.
+    unknown: Timestamp,
 }
 
 impl Activity {
     pub fn note_write(&mut self, now: Instant, key: &Key, stamper: &Stamper, clock: Timestamp) {
+        self.by_hash.resize(HASH_SLOTS, Timestamp::ZERO);
+        self.by_hash[slot_of(key)] = clock;
         let Some(stamper) = stamper else { return self.unstamped.raise_key(now, key, clock) };
         let index = self.stamped.iter().position(|(known, _)| known == stamper).unwrap_or_else(|| {
             if self.stamped.len() == MAX_STAMPERS {
@@ -38,6 +47,11 @@ impl Activity {
 
     pub fn note_unknown_writes(&mut self, now: Instant, range: &KeyRange, clock: Timestamp) {
         self.unstamped.raise(now, range, clock);
+        self.unknown = clock;
+    }
+
+    pub fn may_have_written(&self, key: &Key, since: Timestamp) -> bool {
+        self.unknown > since || self.by_hash.get(slot_of(key)).is_some_and(|&written| written > since)
     }
 
     /// The stampers of all that may have been written in `range` after `since`.
@@ -51,4 +65,8 @@ impl Activity {
             .chain(self.stamped.iter().map(|(stamper, written)| (Some(stamper), written)));
         all.filter(move |(_, written)| written.is_after(range, since)).map(|(stamper, _)| stamper)
     }
+}
+
+fn slot_of(key: &Key) -> usize {
+    xxh3_64(key) as usize % HASH_SLOTS
 }

@@ -1,10 +1,11 @@
 //! Prepared transactions and the locks that they hold. An intent is on disk before its vote leaves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, btree_map};
 use std::fmt;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::versions::size_of_row;
 use super::{Row, Stamper};
@@ -109,12 +110,29 @@ pub(crate) struct Intent {
 /// A node holds one intent for each of its segments that a transaction touches.
 pub(crate) type IntentKey = (TxnId, Key);
 
+/// The holders of each key's lock.
+type Locks = BTreeMap<Key, SmallVec<[TxnId; 1]>>;
+
+fn take_lock(locks: &mut Locks, key: &Key, id: TxnId) {
+    let holders = locks.entry(key.clone()).or_default();
+    holders.extend((!holders.contains(&id)).then_some(id));
+}
+
+fn release_lock(locks: &mut Locks, key: &Key, id: TxnId) {
+    if let btree_map::Entry::Occupied(mut holders) = locks.entry(key.clone()) {
+        holders.get_mut().retain(|holder| *holder != id);
+        if holders.get().is_empty() {
+            holders.remove();
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Intents {
     intents: BTreeMap<IntentKey, Intent>,
     /// Inherited intents may conflict with each other, so even a write lock can have several holders.
-    write_locks: BTreeSet<(Key, TxnId)>,
-    key_read_locks: BTreeSet<(Key, TxnId)>,
+    write_locks: Locks,
+    key_read_locks: Locks,
     range_read_locks: Vec<(KeyRange, TxnId)>,
 }
 
@@ -156,17 +174,21 @@ impl Intents {
 
     /// The intent behind each write lock in `range`.
     pub fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Intent> {
-        let onward = self.write_locks.range((range.start.clone(), TxnId::default())..);
-        let locks = onward.take_while(|(key, _)| range.end.is_above(key));
-        locks.filter_map(|(key, id)| self.of(*id).find(|intent| intent.share.scope.contains(key)))
+        let locks = self.write_locks.range::<Key, _>(range.bounds());
+        locks.flat_map(|(key, holders)| self.behind(key, holders))
+    }
+
+    pub fn writers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Intent> {
+        self.behind(key, self.write_locks.get(key).map_or(&[], |holders| holders))
+    }
+
+    fn behind<'a>(&'a self, key: &'a Key, holders: &'a [TxnId]) -> impl Iterator<Item = &'a Intent> {
+        holders.iter().filter_map(|id| self.of(*id).find(|intent| intent.share.scope.contains(key)))
     }
 
     /// Whether `share` conflicts with the locks of a transaction other than `id`.
     pub fn blocks(&self, id: TxnId, share: &Share) -> bool {
-        let is_in = |locks: &BTreeSet<(Key, TxnId)>, key: &Key| {
-            let onward = locks.range((key.clone(), TxnId::default())..);
-            onward.take_while(|(locked, _)| locked == key).any(|&(_, holder)| holder != id)
-        };
+        let is_in = |locks: &Locks, key: &Key| locks.get(key).is_some_and(|holders| holders[..] != [id]);
         let is_locked = |key: &Key| {
             is_in(&self.write_locks, key)
                 || is_in(&self.key_read_locks, key)
@@ -210,11 +232,11 @@ impl Intents {
 
     fn index(&mut self, intent: Intent) {
         let id = intent.id;
-        self.write_locks.extend(intent.share.writes.iter().map(|row| (row.key.clone(), id)));
+        intent.share.writes.iter().for_each(|write| take_lock(&mut self.write_locks, &write.key, id));
         for Observation { range, .. } in &intent.share.reads {
-            match range.only_key().map(|key| (key.clone(), id)) {
-                Some(lock) if self.write_locks.contains(&lock) => {}
-                Some(lock) => self.key_read_locks.extend([lock]),
+            match range.only_key() {
+                Some(key) if self.write_locks.get(key).is_some_and(|holders| holders.contains(&id)) => {}
+                Some(key) => take_lock(&mut self.key_read_locks, key, id),
                 None => self.range_read_locks.push((range.clone(), id)),
             }
         }
@@ -224,10 +246,10 @@ impl Intents {
     fn unindex(&mut self, intent: &Intent) {
         let Intent { id, share, .. } = intent;
         for row in &share.writes {
-            self.write_locks.remove(&(row.key.clone(), *id));
+            release_lock(&mut self.write_locks, &row.key, *id);
         }
         for key in share.reads.iter().filter_map(|read| read.range.only_key()) {
-            self.key_read_locks.remove(&(key.clone(), *id));
+            release_lock(&mut self.key_read_locks, key, *id);
         }
         self.range_read_locks.retain(|(range, reader)| reader != id || !share.scope.covers(range));
     }

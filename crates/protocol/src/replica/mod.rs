@@ -6,9 +6,11 @@
 
 mod activity;
 mod fences;
+mod fetch;
 mod heads;
 mod intents;
 pub(crate) mod layout;
+mod page;
 mod prepare;
 mod read;
 pub(crate) mod versions;
@@ -20,12 +22,14 @@ use activity::Activity;
 pub(crate) use activity::Stamper;
 use fences::Fences;
 pub(crate) use fences::{FenceId, FenceToken};
+pub(crate) use fetch::Newest;
 pub(crate) use heads::Heads;
 use intents::Intents;
 pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId, Write};
+pub(crate) use page::Page;
 pub(crate) use prepare::Prepared;
 use read::Parked;
-pub(crate) use read::{Account, Moment, Page, Query, Readout, Slice};
+pub(crate) use read::{Account, Moment, Query, Readout, Slice};
 use versions::Place;
 pub(crate) use versions::{Row, Version};
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::page::Packer;
 use super::versions::{newest_in_history, parse, scan_current, size_of_row};
-use super::{Intent, Replica, Row, Stamper, TxnId};
+use super::{Intent, Page, Replica, Stamper, TxnId};
 use crate::config::Bug;
-use crate::keys::{Direction, Key, KeyRange, Value};
+use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::runtime::{Caller, Context};
 use crate::segment::{Holding, Holdings, SegmentRef};
@@ -65,16 +66,9 @@ pub(crate) enum Account {
     NothingAbove(Timestamp),
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Page {
-    /// Tombstones too: another replica may still hold what they delete.
-    pub rows: Vec<Row>,
-    /// The page says nothing of keys beyond this one.
-    pub cut: Option<Key>,
-}
-
 #[derive(Debug)]
 pub(super) enum Owed {
+    Fetch { key: Key, at: Timestamp, with_value: bool },
     Read { query: Arc<Query>, with_values: bool },
     Disturbed { query: Arc<Query> },
     Settled,
@@ -183,6 +177,10 @@ impl Replica {
 
     fn answer(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, owed: Owed) {
         match owed {
+            Owed::Fetch { key, at, with_value } => {
+                let reply = self.fetch(cx, holding, &key, with_value);
+                self.reply_marked(cx, caller, at, reply);
+            }
             Owed::Settled => {
                 let clock = cx.timestamp();
                 cx.reply(caller, Reply::Settled { clock });
@@ -223,15 +221,14 @@ impl Replica {
             let only_version = slice.range.only_key().filter(|_| !(with_values && slice.values));
             let page = match only_version.map(|key| (key, self.heads.newest(cx, key))) {
                 Some((key, newest)) if newest.is_none_or(|version| version.at <= at) => {
+                    let mut packer = Packer::new(1, false);
+                    newest.into_iter().for_each(|version| packer.push(key, version, &[], room.bytes));
                     room.take(key, &[]);
-                    let rows = newest.map(|version| Row { key: key.clone(), version, value: Value::new() });
-                    Page { rows: rows.into_iter().collect(), cut: None }
+                    holding.traffic.note_read(key, 1);
+                    packer.finish(None)
                 }
-                _ => read_page(cx, slice, at, with_values, &mut room),
+                _ => read_page(cx, holding, slice, at, with_values, &mut room),
             };
-            holding
-                .traffic
-                .note_read(page.rows.first().map_or(&slice.range.start, |row| &row.key), page.rows.len());
             pages.push(Account::Page(page));
         }
         Readout {
@@ -268,28 +265,36 @@ impl Room {
     }
 }
 
-fn read_page(cx: &Context, slice: &Slice, at: Timestamp, with_values: bool, room: &mut Room) -> Page {
-    let store = cx.disk.store();
-    let (mut page, mut live) = (Page::default(), 0);
+fn read_page(
+    cx: &Context,
+    holding: &mut Holding,
+    slice: &Slice,
+    at: Timestamp,
+    with_values: bool,
+    room: &mut Room,
+) -> Page {
+    let (store, is_one_key) = (cx.disk.store(), slice.range.only_key().is_some());
+    let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, with_values);
+    let (mut first, mut cut, mut rows, mut live) = (None, None, 0, 0);
     scan_current(store, &slice.range, slice.direction, |key, newest| {
-        let (version, _) = parse(newest);
-        let older = if version.at <= at { None } else { newest_in_history(store, key, at) };
-        match (version.at <= at).then_some(newest).or(older.as_deref()).map(parse) {
+        first.get_or_insert_with(|| Key::copy_from_slice(key));
+        let older = if parse(newest).0.at <= at { None } else { Some(newest_in_history(store, key, at)) };
+        match older.as_ref().map_or(Some(newest), Option::as_deref).map(parse) {
             Some((version, value)) if version.is_live() || !cx.planted(Bug::PageWithoutTombstones) => {
                 // Values count even where another replica sends them, so that all cut at the same key.
                 let value = if slice.values { value } else { &[] };
+                packer.push(key, version, value, room.bytes);
                 room.take(key, value);
-                live += usize::from(version.is_live());
-                let value = if with_values { Value::copy_from_slice(value) } else { Value::new() };
-                page.rows.push(Row { key: Key::copy_from_slice(key), version, value });
+                (rows, live) = (rows + 1, live + usize::from(version.is_live()));
             }
             _ => room.take(key, &[]),
         }
-        if (live < slice.limit && !room.is_used_up()) || slice.range.only_key().is_some() {
+        if (live < slice.limit && !room.is_used_up()) || is_one_key {
             return ControlFlow::Continue(());
         }
-        page.cut = Some(Key::copy_from_slice(key));
+        cut = Some(Key::copy_from_slice(key));
         ControlFlow::Break(())
     });
-    page
+    holding.traffic.note_read(first.as_ref().unwrap_or(&slice.range.start), rows);
+    packer.finish(cut)
 }

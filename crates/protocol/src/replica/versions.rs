@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
+use bytes::Buf;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,6 +30,24 @@ pub(crate) struct Version {
 }
 
 impl Version {
+    pub const BYTES: usize = 24;
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let numbers = [self.at.0, self.created.0, self.generation].map(u64::to_le_bytes);
+        *numbers.as_flattened().first_chunk().expect("three numbers")
+    }
+
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        let number = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+        Self { at: Timestamp(number(0)), created: Timestamp(number(1)), generation: number(2) }
+    }
+
+    /// The value in a stored version.
+    pub fn strip(mut record: Value) -> Value {
+        record.advance(Self::BYTES);
+        record
+    }
+
     pub fn tombstone(at: Timestamp) -> Self {
         Self { at, created: Timestamp::ZERO, generation: 0 }
     }
@@ -65,7 +84,8 @@ pub(crate) fn size_of_row(key: &[u8], value: &[u8]) -> usize {
 
 /// A stored version is its encoded [`Version`], followed by its value.
 pub(crate) fn parse(record: &[u8]) -> (Version, &[u8]) {
-    postcard::take_from_bytes(record).expect("a stored version is not in the format that this version writes")
+    let (version, value) = record.split_first_chunk().expect("a stored version is never this short");
+    (Version::from_bytes(version), value)
 }
 
 pub(crate) fn row_of(key: Key, record: &[u8]) -> Row {
@@ -159,8 +179,7 @@ pub(super) fn store(
     batch: &mut Vec<Change>,
 ) {
     let Row { key, version, value } = row;
-    let record =
-        Value::from([postcard::to_slice(version, &mut [0; 32]).expect("three numbers"), &value[..]].concat());
+    let record = Value::from([&version.to_bytes()[..], value].concat());
     let retire = |record: Value| Change::Put {
         table: Table::History,
         key: history_key(key, parse(&record).0.at),

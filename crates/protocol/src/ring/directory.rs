@@ -148,7 +148,10 @@ impl Context {
     }
 
     pub fn view_of(&mut self, key: &Key) -> Poll<Arc<View>> {
-        self.tile(&KeyRange::single(key)).map(|mut tiles| tiles.swap_remove(0).view)
+        match self.directory.view_at(key) {
+            Some(view) => Poll::Ready(view.clone()),
+            None => self.tile(&KeyRange::single(key)).map(|mut tiles| tiles.swap_remove(0).view),
+        }
     }
 }
 

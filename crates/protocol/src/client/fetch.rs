@@ -1,0 +1,123 @@
+//! The newest version of one key: the commonest request, so it has a short way of its own.
+//!
+//! The nearest replica sends the value. The rest of a majority only say how late the key may have been
+//! written, and whoever knows of something later is asked for the value too. Readers of one key who
+//! arrive in the same turn share all this, which begins after the last of them has come.
+
+use std::task::{Poll, ready};
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::api::{Answer, Detail, Effect, Entry, Operation, Outcome, Page, Read, Refusal, Transaction};
+use crate::events::Event;
+use crate::keys::Key;
+use crate::message::{Reply, Request};
+use crate::replica::Newest;
+use crate::runtime::{Call, Context, RequestId};
+use crate::time::{Instant, Timestamp};
+
+#[derive(Debug)]
+pub(crate) struct Fetch {
+    /// Each with its deadline, the earliest last.
+    readers: SmallVec<[(Instant, RequestId); 1]>,
+    key: Key,
+    /// With the timestamp that it marks.
+    call: Option<(Call, Timestamp)>,
+}
+
+impl Fetch {
+    /// Gives nothing if the transaction does more than read one key's present value.
+    pub fn of(request: RequestId, transaction: &Transaction, deadline: Instant) -> Option<Self> {
+        let ([], [Operation::Read(read)]) = (&transaction.conditions[..], &transaction.then[..]) else {
+            return None;
+        };
+        let Read { range, detail: Detail::Values, at: None, limit: None | Some(1..), .. } = read else {
+            return None;
+        };
+        Some(Self { readers: smallvec![(deadline, request)], key: range.only_key()?.clone(), call: None })
+    }
+
+    /// None of them may have begun.
+    pub fn share(cx: &mut Context, fetches: &mut Vec<Fetch>) {
+        let arrived = fetches.len();
+        fetches.sort_unstable_by(|a, b| (&b.key, &b.readers).cmp(&(&a.key, &a.readers)));
+        fetches.dedup_by(|next, first| {
+            let is_shared = next.key == first.key;
+            first.readers.extend(is_shared.then_some(next.readers[0]));
+            is_shared
+        });
+        cx.events.add(Event::ReadShared, (arrived - fetches.len()) as u64);
+    }
+
+    /// Ready once it has given every reader to `answer`.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        mut answer: impl FnMut(RequestId, Result<Answer, Refusal>),
+    ) -> Poll<()> {
+        while let Some(&(_, request)) = self.readers.last().filter(|(deadline, _)| cx.reached(*deadline)) {
+            self.readers.pop();
+            answer(request, Err(Refusal::Unavailable));
+        }
+        if !self.readers.is_empty() {
+            let copies = std::iter::repeat_n(ready!(self.read(cx)), self.readers.len());
+            self.readers.iter().zip(copies).for_each(|(&(_, request), copy)| answer(request, Ok(copy)));
+        }
+        Poll::Ready(())
+    }
+
+    fn read(&mut self, cx: &mut Context) -> Poll<Answer> {
+        loop {
+            let Some((call, at)) = &mut self.call else {
+                self.call = Some(ready!(self.ask(cx)));
+                continue;
+            };
+            if ready!(call.poll_majority(cx)).is_err() {
+                self.call = None;
+                continue;
+            }
+            let told = call.replies().filter_map(|reply| match reply {
+                Reply::Newest(newest) => Some(newest),
+                _ => None,
+            });
+            let best = told.max_by_key(|newest| newest.reach());
+            let reach = best.map(Newest::reach);
+            let knows_more = |reply: &Reply| match reply {
+                Reply::Newest(_) => false,
+                Reply::NothingAbove(written) => Some(*written) > reach,
+                _ => true,
+            };
+            if let Some(best) = best.filter(|_| !call.replies().any(knows_more)) {
+                return Poll::Ready(answer_from(best, &self.key, *at));
+            }
+            cx.count(Event::ValueRefetched);
+            call.ask_again(cx, knows_more, || Request::Fetch { at: *at, with_value: true });
+        }
+    }
+
+    fn ask(&self, cx: &mut Context) -> Poll<(Call, Timestamp)> {
+        let view = ready!(cx.view_of(&self.key));
+        let (at, turn, majority) = (cx.timestamp(), cx.rng.usize(..1 << 16), view.majority());
+        // A reserve sends the value too, since it may stand in for the nearest.
+        let request = |rank| Request::Fetch { at, with_value: rank == 0 || rank >= majority };
+        let members = cx.nearest_first(&view, turn).into_iter().enumerate();
+        let targets = members.map(|(rank, member)| (member.peer, request(rank)));
+        Poll::Ready((Call::hedged(cx, &view, &self.key, targets, majority), at))
+    }
+}
+
+fn answer_from(Newest { version, value, swept, .. }: &Newest, key: &Key, marked: Timestamp) -> Answer {
+    let entries = Vec::from_iter(version.filter(|version| version.is_live()).map(|version| Entry {
+        key: key.clone(),
+        value: value.clone(),
+        created: version.created,
+        modified: version.at,
+        generation: version.generation,
+    }));
+    let page = Page { count: entries.len() as u64, entries, more: false };
+    Answer {
+        // A key that is missing may have been deleted as late as `swept`, after the read's mark.
+        timestamp: marked.max(version.map_or(*swept, |version| version.at)),
+        outcome: Outcome { conditions_held: true, effects: vec![Effect::Read(page)] },
+    }
+}

@@ -4,6 +4,8 @@
 use tonic::Status;
 use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Refusal};
 
+use crate::memory::Full;
+
 /// The text of the one error after which a write may or may not take effect.
 pub const OUTCOME_UNKNOWN: &str = "etcdserver: request timed out";
 
@@ -59,6 +61,22 @@ pub fn refused(refusal: Refusal) -> Status {
         // as its own deadline lasts. On Unavailable it repeats only reads.
         Refusal::OutcomeUnknown => Status::unavailable(OUTCOME_UNKNOWN),
     }
+}
+
+impl From<Full> for Status {
+    fn from(_: Full) -> Self {
+        refused(Refusal::Overloaded)
+    }
+}
+
+/// The call has run, and there is no room for its answer.
+pub fn answer_withheld(path: &str) -> Status {
+    let only_read = ["/Range", "/range"].iter().any(|method| path.ends_with(method));
+    refused(if only_read { Refusal::Overloaded } else { Refusal::OutcomeUnknown })
+}
+
+pub fn too_slow() -> Status {
+    Status::aborted("torc: the request took too long to arrive")
 }
 
 pub fn permission_denied() -> Status {

@@ -3,20 +3,25 @@
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use tonic::{Code, Status};
 use torc_protocol::api::MAX_REQUEST_BYTES;
 
 use crate::backend::Backend;
+use crate::census::is_crowded_json;
 use crate::deadline;
-use crate::error::{Invalid, unimplemented};
+use crate::error::{Invalid, answer_withheld, too_slow, unimplemented};
+use crate::memory::{BODY_PATIENCE, Charge, Tab};
 use crate::service::{ETCD_VERSION, Reply, Service};
 
 /// Room for the largest request in base64, with its field names.
@@ -57,6 +62,43 @@ pub fn routes<B: Backend>(backend: B) -> Router {
         .with_state(backend)
 }
 
+/// Has `route` answer any request that is not gRPC, with both bodies on the connection's `tab`.
+pub async fn serve<Answer: Future<Output = Response>>(
+    tab: &Tab,
+    request: Request,
+    route: impl FnOnce(Request) -> Answer,
+) -> Response<Bytes> {
+    let answer = async {
+        let (head, body) = request.into_parts();
+        let (mut charge, target) = (tab.begin_call(&head)?, head.uri.clone());
+        let body = timeout(BODY_PATIENCE, receive(body, &mut charge)).await.map_err(|_| too_slow())??;
+        let (head, body) = whole(route(Request::from_parts(head, body.into())).await).await.into_parts();
+        let body = charge.until_sent(body).map_err(|_| answer_withheld(target.path()))?;
+        Ok(Response::from_parts(head, body))
+    };
+    match answer.await {
+        Ok(response) => response,
+        Err(status) => whole(failure(&status)).await,
+    }
+}
+
+async fn receive(body: Body, charge: &mut Charge) -> Reply<Vec<u8>> {
+    let (mut chunks, mut received) = (body.into_data_stream(), Vec::new());
+    while let Some(chunk) = chunks.try_next().await.map_err(|error| Status::aborted(error.to_string()))? {
+        if received.len() + chunk.len() > MAX_BODY_BYTES {
+            return Err(Invalid::RequestTooLarge.into());
+        }
+        charge.add(chunk.len())?;
+        received.extend_from_slice(&chunk);
+    }
+    Ok(received)
+}
+
+async fn whole(response: Response) -> Response<Bytes> {
+    let (head, body) = response.into_parts();
+    Response::from_parts(head, to_bytes(body, usize::MAX).await.expect("every answer is made in memory"))
+}
+
 fn endpoint<B, In, Out, Pending>(
     method: impl Fn(B, In, Duration) -> Pending + Copy + Send + Sync + 'static,
 ) -> MethodRouter<B>
@@ -69,6 +111,9 @@ where
     post(move |State(backend), headers: HeaderMap, body: Body| async move {
         let reply = async {
             let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
+            if is_crowded_json(&body) {
+                return Err(Invalid::TooManyOperations.into());
+            }
             let call = parse(&body).map_err(|error| Status::invalid_argument(error.to_string()))?;
             method(backend, call, deadline::timeout(&headers)).await
         };
@@ -79,7 +124,7 @@ where
     })
 }
 
-fn parse<In: DeserializeOwned + Default>(body: &[u8]) -> serde_json::Result<In> {
+pub(crate) fn parse<In: DeserializeOwned + Default>(body: &[u8]) -> serde_json::Result<In> {
     if body.trim_ascii().is_empty() {
         return Ok(In::default());
     }
@@ -108,6 +153,7 @@ fn failure(status: &Status) -> Response {
         Code::InvalidArgument | Code::OutOfRange => StatusCode::BAD_REQUEST,
         Code::PermissionDenied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,
+        Code::Aborted => StatusCode::REQUEST_TIMEOUT,
         Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
         Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
         Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,

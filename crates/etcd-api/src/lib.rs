@@ -5,13 +5,18 @@
 //! that is malformed or over a limit never reaches the backend.
 
 mod backend;
+mod census;
 mod deadline;
 mod error;
+#[cfg(test)]
+mod fuzz;
 pub mod grpc;
 pub mod json;
+mod memory;
 pub mod pb;
 mod service;
 mod translate;
 
 pub use backend::{Backend, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;
+pub use memory::{Budget, Tab};

@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -14,6 +14,8 @@ use tokio_rustls::TlsStream;
 /// The most that one system call moves under TLS.
 const READ_BYTES: usize = 64 << 10;
 const WRITE_BYTES: usize = 256 << 10;
+/// Several times what an honest one needs, and too little for a chain that takes long to check.
+const HANDSHAKE_BYTES: usize = 8 << 10;
 
 pub struct Stream(Kind);
 
@@ -31,6 +33,7 @@ impl Stream {
     }
 
     pub(crate) fn tls(mut tls: TlsStream<ReadAhead>) -> Self {
+        tls.get_mut().0.handshake_bytes = None;
         match &mut tls {
             TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES)),
             TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES)),
@@ -64,11 +67,13 @@ impl AsyncRead for Stream {
 pub(crate) struct ReadAhead {
     socket: TcpStream,
     unread: Bytes,
+    /// How much the handshake has read, while it lasts.
+    handshake_bytes: Option<usize>,
 }
 
 impl ReadAhead {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, unread: Bytes::new() }
+        Self { socket, unread: Bytes::new(), handshake_bytes: Some(0) }
     }
 
     fn inner(&mut self) -> Pin<&mut TcpStream> {
@@ -78,17 +83,22 @@ impl ReadAhead {
 
 impl AsyncRead for ReadAhead {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.handshake_bytes > Some(HANDSHAKE_BYTES) {
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, "its handshake is too long")));
+        }
+        let room = into.remaining();
         if self.unread.is_empty() {
             let mut space = [const { MaybeUninit::uninit() }; READ_BYTES];
             let mut read = ReadBuf::uninit(&mut space);
             ready!(self.inner().poll_read(cx, &mut read))?;
-            let (now, later) = read.filled().split_at(read.filled().len().min(into.remaining()));
+            let (now, later) = read.filled().split_at(read.filled().len().min(room));
             into.put_slice(now);
             self.unread = Bytes::copy_from_slice(later);
         } else {
-            let count = self.unread.remaining().min(into.remaining());
+            let count = self.unread.len().min(room);
             into.put_slice(&self.unread.split_to(count));
         }
+        self.handshake_bytes = self.handshake_bytes.map(|bytes| bytes + room - into.remaining());
         Poll::Ready(Ok(()))
     }
 }

@@ -5,6 +5,8 @@ use h2::RecvStream;
 use prost::Message;
 use tonic::Status;
 
+use crate::memory::Full;
+
 const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
@@ -13,6 +15,8 @@ pub enum Unreadable {
     Stream(#[from] h2::Error),
     #[error("the message is larger than {0} bytes")]
     TooLarge(usize),
+    #[error(transparent)]
+    NoRoom(#[from] Full),
     #[error("compressed messages are not served")]
     Compressed,
     #[error("the body is not exactly one message")]
@@ -26,6 +30,7 @@ impl From<Unreadable> for Status {
         let text = format!("torc: {unreadable}");
         match unreadable {
             Unreadable::TooLarge(_) => Status::out_of_range(text),
+            Unreadable::NoRoom(full) => full.into(),
             Unreadable::Compressed => Status::unimplemented(text),
             _ => Status::internal(text),
         }
@@ -43,10 +48,19 @@ pub fn encode(message: &impl Message) -> Bytes {
 
 /// Reads a body to its end. If it came in one frame, the message's keys and values are not copied.
 pub async fn receive<M: Message + Default>(stream: &mut RecvStream, limit: usize) -> Result<M, Unreadable> {
-    let mut body = next_chunk(stream).await?.unwrap_or_default();
-    if let Some(second) = next_chunk(stream).await? {
+    Ok(M::decode(receive_bytes(stream, limit, |_| Ok(())).await?)?)
+}
+
+/// Gives the message as it is encoded. `make_room` is told the size of each piece that arrives.
+pub(super) async fn receive_bytes(
+    stream: &mut RecvStream,
+    limit: usize,
+    mut make_room: impl FnMut(usize) -> Result<(), Full>,
+) -> Result<Bytes, Unreadable> {
+    let mut body = next_chunk(stream, &mut make_room).await?.unwrap_or_default();
+    if let Some(second) = next_chunk(stream, &mut make_room).await? {
         let mut joined = [body, second].concat();
-        while let Some(chunk) = next_chunk(stream).await? {
+        while let Some(chunk) = next_chunk(stream, &mut make_room).await? {
             if joined.len() + chunk.len() > PREFIX_BYTES + limit {
                 return Err(Unreadable::TooLarge(limit));
             }
@@ -54,18 +68,22 @@ pub async fn receive<M: Message + Default>(stream: &mut RecvStream, limit: usize
         }
         body = joined.into();
     }
-    decode(body)
+    unframe(body)
 }
 
-async fn next_chunk(stream: &mut RecvStream) -> Result<Option<Bytes>, h2::Error> {
+async fn next_chunk(
+    stream: &mut RecvStream,
+    make_room: impl FnOnce(usize) -> Result<(), Full>,
+) -> Result<Option<Bytes>, Unreadable> {
     let Some(chunk) = stream.data().await.transpose()? else { return Ok(None) };
+    make_room(chunk.len())?;
     stream.flow_control().release_capacity(chunk.len())?;
     Ok(Some(chunk))
 }
 
-fn decode<M: Message + Default>(mut body: Bytes) -> Result<M, Unreadable> {
+fn unframe(mut body: Bytes) -> Result<Bytes, Unreadable> {
     match (body.try_get_u8(), body.try_get_u32()) {
-        (Ok(0), Ok(length)) if length as usize == body.len() => Ok(M::decode(body)?),
+        (Ok(0), Ok(length)) if length as usize == body.len() => Ok(body),
         (Ok(1), Ok(_)) => Err(Unreadable::Compressed),
         _ => Err(Unreadable::Misframed),
     }
@@ -80,8 +98,8 @@ mod tests {
     fn a_body_is_exactly_one_plain_message() {
         let message = RangeRequest { key: "key".into(), ..Default::default() };
         let body = encode(&message);
-        let read = |bytes: &[u8]| decode::<RangeRequest>(Bytes::copy_from_slice(bytes));
-        assert_eq!(read(&body).unwrap(), message);
+        let read = |bytes: &[u8]| unframe(Bytes::copy_from_slice(bytes));
+        assert_eq!(read(&body).unwrap(), message.encode_to_vec());
         for cut in 0..body.len() {
             assert!(matches!(read(&body[..cut]), Err(Unreadable::Misframed)));
         }

@@ -6,20 +6,26 @@
 mod cork;
 pub mod message;
 
+use std::time::Duration;
+
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue, Request, Response};
 use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use prost::Message;
+use tokio::time::timeout;
 use tonic::Status;
 use torc_protocol::api::MAX_REQUEST_BYTES;
 
 use crate::backend::Backend;
+use crate::census::is_crowded_txn;
 use crate::deadline;
-use crate::error::unimplemented;
+use crate::error::{Invalid, answer_withheld, too_slow, unimplemented};
+use crate::memory::{BODY_PATIENCE, Tab};
 use crate::service::Service;
 pub use cork::{Cork, Corked};
+use message::Unreadable;
 
 pub const MEDIA_TYPE: &str = "application/grpc";
 
@@ -36,11 +42,11 @@ pub fn is_call<T>(request: &Request<T>) -> bool {
 /// Answers one call. It fails only if the client has gone away.
 pub async fn serve(
     backend: &impl Backend,
+    tab: &Tab,
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
-    let (head, mut body) = request.into_parts();
-    let answer = match dispatch(Service(backend), head.uri.path(), &head.headers, &mut body).await {
+    let answer = match answer(backend, tab, request).await {
         Ok(answer) => answer,
         Err(status) => return respond.send_response(status.into_http(), true).map(drop),
     };
@@ -54,30 +60,63 @@ pub async fn serve(
     stream.send_trailers(trailers)
 }
 
+async fn answer(backend: &impl Backend, tab: &Tab, request: Request<RecvStream>) -> Result<Bytes, Status> {
+    let (head, mut stream) = request.into_parts();
+    // What is not served may be a stream that never ends, so that is said before the body is read.
+    let method = head.uri.path().strip_prefix("/etcdserverpb.").and_then(|name| name.parse().ok());
+    let method = method.ok_or_else(unimplemented)?;
+    let mut charge = tab.begin_call(&head)?;
+    let body = message::receive_bytes(&mut stream, MAX_MESSAGE_BYTES, |bytes| charge.add(bytes));
+    let body = timeout(BODY_PATIENCE, body).await.map_err(|_| too_slow())??;
+    let answer = dispatch(Service(backend), method, deadline::timeout(&head.headers), body).await?;
+    charge.until_sent(answer).map_err(|_| answer_withheld(head.uri.path()))
+}
+
+#[derive(strum::EnumString)]
+enum Method {
+    #[strum(serialize = "KV/Range")]
+    Range,
+    #[strum(serialize = "KV/Put")]
+    Put,
+    #[strum(serialize = "KV/DeleteRange")]
+    DeleteRange,
+    #[strum(serialize = "KV/Txn")]
+    Txn,
+    #[strum(serialize = "KV/Compact")]
+    Compact,
+    #[strum(serialize = "Maintenance/Alarm")]
+    Alarm,
+    #[strum(serialize = "Maintenance/Status")]
+    Status,
+    #[strum(serialize = "Cluster/MemberList")]
+    MemberList,
+}
+
 async fn dispatch(
     api: Service<'_, impl Backend>,
-    path: &str,
-    headers: &HeaderMap,
-    body: &mut RecvStream,
+    method: Method,
+    timeout: Duration,
+    body: Bytes,
 ) -> Result<Bytes, Status> {
-    let timeout = deadline::timeout(headers);
-    match path.strip_prefix("/etcdserverpb.").unwrap_or_default() {
-        "KV/Range" => unary(body, |call| api.range(call, timeout)).await,
-        "KV/Put" => unary(body, |call| api.put(call, timeout)).await,
-        "KV/DeleteRange" => unary(body, |call| api.delete_range(call, timeout)).await,
-        "KV/Txn" => unary(body, |call| api.txn(call, timeout)).await,
-        "KV/Compact" => unary(body, |call| api.compact(call, timeout)).await,
-        "Maintenance/Alarm" => unary(body, async |call| api.alarm(call)).await,
-        "Maintenance/Status" => unary(body, |call| api.status(call, timeout)).await,
-        "Cluster/MemberList" => unary(body, |call| api.member_list(call)).await,
-        _ => Err(unimplemented()),
+    match method {
+        Method::Range => unary(body, |call| api.range(call, timeout)).await,
+        Method::Put => unary(body, |call| api.put(call, timeout)).await,
+        Method::DeleteRange => unary(body, |call| api.delete_range(call, timeout)).await,
+        Method::Txn if is_crowded_txn(&body).map_err(Unreadable::from)? => {
+            Err(Invalid::TooManyOperations.into())
+        }
+        Method::Txn => unary(body, |call| api.txn(call, timeout)).await,
+        Method::Compact => unary(body, |call| api.compact(call, timeout)).await,
+        Method::Alarm => unary(body, async |call| api.alarm(call)).await,
+        Method::Status => unary(body, |call| api.status(call, timeout)).await,
+        Method::MemberList => unary(body, |call| api.member_list(call)).await,
     }
 }
 
 async fn unary<In: Message + Default, Out: Message, Pending: Future<Output = Result<Out, Status>>>(
-    body: &mut RecvStream,
+    body: Bytes,
     method: impl FnOnce(In) -> Pending,
 ) -> Result<Bytes, Status> {
-    let call = message::receive(body, MAX_MESSAGE_BYTES).await?;
+    let call = In::decode(body).map_err(Unreadable::from)?;
     Ok(message::encode(&method(call).await?))
 }

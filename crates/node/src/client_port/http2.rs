@@ -4,18 +4,17 @@
 use std::future::poll_fn;
 use std::task::Poll;
 
+use axum::BoxError;
 use axum::body::Body;
 use axum::http::{Request, Response};
-use axum::{BoxError, Router};
 use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
+use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
-use h2::{RecvStream, SendStream};
-use hyper::service::Service;
-use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
-use torc_etcd_api::Backend;
 use torc_etcd_api::grpc::{self, Cork};
+
+use super::Client;
 
 /// Wide enough that a large value crosses a slow link in a few round trips.
 const STREAM_WINDOW: u32 = 2 << 20;
@@ -23,20 +22,12 @@ const CONNECTION_WINDOW: u32 = 16 << 20;
 const STREAMS_PER_CONNECTION: usize = 8192;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
-pub async fn serve(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    node: &impl Backend,
-    routes: &Router,
-) -> Result<(), BoxError> {
+pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, client: &Client) -> Result<(), BoxError> {
     let (cork, stream) = Cork::new(stream);
-    Ok(cork.around(take_calls(stream, node, routes)).await??)
+    Ok(cork.around(take_calls(stream, client)).await??)
 }
 
-async fn take_calls(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    node: &impl Backend,
-    routes: &Router,
-) -> Result<(), h2::Error> {
+async fn take_calls(stream: impl AsyncRead + AsyncWrite + Unpin, client: &Client) -> Result<(), h2::Error> {
     let mut connection = Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
@@ -57,9 +48,7 @@ async fn take_calls(
             }
             while calls.len() < STREAMS_PER_CONNECTION {
                 match connection.poll_accept(context)? {
-                    Poll::Ready(Some((request, respond))) => {
-                        calls.push(answer(node, routes, request, respond))
-                    }
+                    Poll::Ready(Some((request, respond))) => calls.push(answer(client, request, respond)),
                     Poll::Ready(None) => return Poll::Ready(Ok(())),
                     Poll::Pending if calls.len() == running => return Poll::Pending,
                     Poll::Pending => break,
@@ -70,32 +59,23 @@ async fn take_calls(
     .await
 }
 
-async fn answer(
-    node: &impl Backend,
-    routes: &Router,
-    request: Request<RecvStream>,
-    respond: SendResponse<Bytes>,
-) {
+async fn answer(client: &Client, request: Request<RecvStream>, respond: SendResponse<Bytes>) {
     // Failing to answer means that the client has gone away, and there is nobody to tell.
     if grpc::is_call(&request) {
-        let _ = grpc::serve(node, request, respond).await;
+        client.seat.mark_used();
+        let _ = grpc::serve(&client.node, &client.tab, request, respond).await;
     } else {
-        let _ = Box::pin(route(routes.clone(), request, respond)).await;
+        let _ = Box::pin(route(client, request, respond)).await;
     }
 }
 
 async fn route(
-    routes: Router,
+    client: &Client,
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
-) -> Result<(), BoxError> {
-    let (head, body) = TowerToHyperService::new(routes).call(request.map(body_of)).await?.into_parts();
-    let mut stream = respond.send_response(Response::from_parts(head, ()), false)?;
-    let mut chunks = body.into_data_stream();
-    while let Some(chunk) = chunks.next().await {
-        send_when_welcome(&mut stream, chunk?).await?;
-    }
-    Ok(stream.send_data(Bytes::new(), true)?)
+) -> Result<(), h2::Error> {
+    let (head, body) = client.route(request.map(body_of)).await.into_parts();
+    respond.send_response(Response::from_parts(head, ()), false)?.send_data(body, true)
 }
 
 fn body_of(mut stream: RecvStream) -> Body {
@@ -105,13 +85,4 @@ fn body_of(mut stream: RecvStream) -> Body {
             Some(chunk.and_then(|chunk| stream.flow_control().release_capacity(chunk.len()).map(|()| chunk)))
         })
     }))
-}
-
-/// Waits until the client has room for more, so that a long body is never held whole.
-async fn send_when_welcome(stream: &mut SendStream<Bytes>, chunk: Bytes) -> Result<(), BoxError> {
-    stream.reserve_capacity(1);
-    while stream.capacity() == 0 {
-        poll_fn(|context| stream.poll_capacity(context)).await.ok_or("the stream has closed")??;
-    }
-    Ok(stream.send_data(chunk, false)?)
 }

@@ -8,56 +8,93 @@ mod ring;
 
 use std::collections::HashMap;
 use std::io::{self, Cursor};
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
+use axum::http::{Request, Response};
+use axum::response::IntoResponse;
 use axum::{BoxError, Router};
-use futures_util::TryFutureExt;
+use bytes::Bytes;
+use futures_util::FutureExt;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
+use torc_etcd_api::{Budget, Tab, json};
+use torc_tls::Stream;
 
-use crate::door::{Door, Guest};
+use crate::door::{Door, Guest, Seat};
 use crate::driver::Handle;
 pub use operator::Loss;
 
 /// How HTTP/2's preface starts, and no HTTP/1 request.
 const HTTP2_OPENING: [u8; 4] = *b"PRI ";
 const OPENING_PATIENCE: Duration = Duration::from_secs(30);
+const HTTP1_BUFFER_BYTES: usize = 64 << 10;
+/// Longer than any call may take, with time to spare for the largest answer on a slow link.
+const LONGEST_STALL: Duration = Duration::from_secs(600);
+/// After this long without a sign of life from the client's machine, the connection is broken.
+const LONGEST_SILENCE_MS: u32 = 60_000;
 
 pub async fn serve(door: Door, node: Handle) {
     let pages = operator::routes(node.clone())
         .merge(ring::routes(node.clone()))
         .merge(door.trust.clone().map(access::revocations).unwrap_or_default());
-    let by_role = Mutex::new(HashMap::new());
-    let host = move |guest: Guest| {
-        let node = node.on_behalf_of(guest.role);
-        let build =
-            || access::guard(torc_etcd_api::json::routes(node.clone()).merge(pages.clone()), guest.role);
-        let routes = by_role.lock().entry(guest.role).or_insert_with(build).clone();
-        converse(guest, node, routes).map_err(io::Error::other)
+    let (by_role, budget) = (Mutex::new(HashMap::new()), Budget::default());
+    let host = move |Guest { stream, role, seat, .. }| {
+        let node = node.on_behalf_of(role);
+        let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), role);
+        let routes = by_role.lock().entry(role).or_insert_with(build).clone();
+        Client { node, routes, seat, tab: budget.open_tab() }.attend(stream)
     };
     door.serve(host).await;
 }
 
-async fn converse(
-    Guest { mut stream, seat, .. }: Guest,
+/// One connection, with the node and the routes as its role sees them.
+struct Client {
     node: Handle,
     routes: Router,
-) -> Result<(), BoxError> {
-    let mut opening = [0; HTTP2_OPENING.len()];
-    timeout(OPENING_PATIENCE, stream.read_exact(&mut opening)).await??;
-    seat.mark_used();
-    let (reader, writer) = tokio::io::split(stream);
-    let stream = tokio::io::join(Cursor::new(opening).chain(reader), writer);
-    if opening == HTTP2_OPENING {
-        return http2::serve(stream, &node, &routes).await;
+    seat: Arc<Seat>,
+    tab: Tab,
+}
+
+impl Client {
+    async fn attend(self, stream: Stream) -> io::Result<()> {
+        setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
+        setsockopt(stream.socket(), sockopt::TcpKeepIdle, &(LONGEST_SILENCE_MS / 1000))?;
+        setsockopt(stream.socket(), sockopt::TcpUserTimeout, &LONGEST_SILENCE_MS)?;
+        tokio::select! {
+            biased;
+            outcome = self.converse(stream) => outcome.map_err(io::Error::other),
+            () = self.tab.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
+        }
     }
-    let mut http = http1::Builder::new();
-    let connection = http
-        .timer(TokioTimer::new())
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
-    Ok(connection.await?)
+
+    async fn converse(&self, mut stream: Stream) -> Result<(), BoxError> {
+        let mut opening = [0; HTTP2_OPENING.len()];
+        timeout(OPENING_PATIENCE, stream.read_exact(&mut opening)).await??;
+        let (reader, writer) = tokio::io::split(stream);
+        let stream = tokio::io::join(Cursor::new(opening).chain(reader), writer);
+        if opening == HTTP2_OPENING {
+            return http2::serve(stream, self).await;
+        }
+        let service = service_fn(|request: Request<_>| {
+            self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).max_buf_size(HTTP1_BUFFER_BYTES);
+        Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+    }
+
+    /// Answers anything but gRPC.
+    async fn route(&self, request: Request<Body>) -> Response<Bytes> {
+        self.seat.mark_used();
+        let routes = TowerToHyperService::new(self.routes.clone());
+        json::serve(&self.tab, request, |request| routes.call(request).map(IntoResponse::into_response)).await
+    }
 }

@@ -5,6 +5,8 @@
 //! connections, the door makes them TLS on a ring that has it, and `connection` works on either.
 
 mod connection;
+#[cfg(test)]
+mod fuzz;
 mod notices;
 mod outbox;
 mod socket;

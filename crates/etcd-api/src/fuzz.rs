@@ -1,0 +1,145 @@
+//! Damaged requests, through the decoders and the translation. None may panic, and the census must agree
+//! with the decoders. `PROPTEST_CASES` makes a run longer.
+
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use prost::Message;
+use serde::de::DeserializeOwned;
+use torc_protocol::api::MAX_OPERATIONS;
+
+use crate::census::{is_crowded_json, is_crowded_txn};
+use crate::pb::compare::TargetUnion;
+use crate::pb::request_op::Request;
+use crate::translate::Call;
+use crate::{json, pb};
+
+fn key() -> impl Strategy<Value = Bytes> {
+    vec(0..3u8, 0..3).prop_map(Bytes::from)
+}
+
+fn number() -> impl Strategy<Value = i64> {
+    prop_oneof![-1..3i64, Just(i64::MIN), Just(i64::MAX)]
+}
+
+fn compare() -> impl Strategy<Value = pb::Compare> {
+    let operand = prop_oneof![number().prop_map(TargetUnion::Version), key().prop_map(TargetUnion::Value)];
+    (0..4, 0..5, key(), key(), operand).prop_map(|(result, target, key, range_end, operand)| pb::Compare {
+        result,
+        target,
+        key,
+        range_end,
+        target_union: Some(operand),
+    })
+}
+
+fn range() -> impl Strategy<Value = pb::RangeRequest> {
+    (key(), key(), [number(), number(), number()], 0..3, 0..5, any::<[bool; 2]>()).prop_map(
+        |(key, range_end, [limit, revision, bound], sort_order, sort_target, [keys_only, count_only])| {
+            pb::RangeRequest {
+                key,
+                range_end,
+                limit,
+                revision,
+                sort_order,
+                sort_target,
+                serializable: true,
+                keys_only,
+                count_only,
+                min_mod_revision: bound,
+                max_mod_revision: bound,
+                min_create_revision: bound,
+                max_create_revision: bound,
+            }
+        },
+    )
+}
+
+fn simple_request() -> impl Strategy<Value = Request> {
+    let put = (key(), key(), any::<[bool; 2]>()).prop_map(|(key, value, [prev_kv, ignore_value])| {
+        Request::RequestPut(pb::PutRequest { key, value, prev_kv, ignore_value, ..Default::default() })
+    });
+    let delete = (key(), key(), any::<bool>()).prop_map(|(key, range_end, prev_kv)| {
+        Request::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv })
+    });
+    prop_oneof![range().prop_map(Request::RequestRange), put, delete]
+}
+
+fn txn_of(request: BoxedStrategy<Request>) -> impl Strategy<Value = pb::TxnRequest> {
+    let branch = || vec(request.clone().prop_map(|request| pb::RequestOp { request: Some(request) }), 0..3);
+    (vec(compare(), 0..2), branch(), branch()).prop_map(|(compare, success, failure)| pb::TxnRequest {
+        compare,
+        success,
+        failure,
+    })
+}
+
+fn txn() -> impl Strategy<Value = pb::TxnRequest> {
+    txn_of(
+        simple_request()
+            .prop_recursive(4, 16, 4, |inner| txn_of(inner).prop_map(Request::RequestTxn))
+            .boxed(),
+    )
+}
+
+/// Each takes out a few bytes somewhere, and puts a few in.
+type Wounds = Vec<(Index, usize, Vec<u8>)>;
+
+fn wounds() -> impl Strategy<Value = Wounds> {
+    let byte = prop_oneof![any::<u8>(), 0..40u8, proptest::sample::select(&br#"{}[],:"-0e\"#[..])];
+    vec((any::<Index>(), 0..3usize, vec(byte, 0..3)), 0..3)
+}
+
+fn damage(mut bytes: Vec<u8>, wounds: Wounds) -> Vec<u8> {
+    for (at, cut, patch) in wounds {
+        let at = at.index(bytes.len() + 1);
+        bytes.splice(at..bytes.len().min(at + cut), patch);
+    }
+    bytes
+}
+
+fn try_as<C: Call + Message + DeserializeOwned + Default>(bytes: &[u8]) {
+    for call in C::decode(bytes).into_iter().chain(json::parse(bytes)) {
+        drop(call.transaction());
+    }
+}
+
+fn parts_of(txn: &pb::TxnRequest) -> usize {
+    let operations = txn.success.iter().chain(&txn.failure).map(|operation| match &operation.request {
+        Some(Request::RequestTxn(nested)) => 1 + parts_of(nested),
+        _ => 1,
+    });
+    txn.compare.len() + operations.sum::<usize>()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_request_panics(inputs in vec((txn(), range(), wounds()), 16)) {
+        for (txn, range, wounds) in inputs {
+            let json = [serde_json::to_vec(&txn)?, serde_json::to_vec(&range)?];
+            for bytes in [txn.encode_to_vec(), range.encode_to_vec()].into_iter().chain(json) {
+                let bytes = damage(bytes, wounds.clone());
+                try_as::<pb::TxnRequest>(&bytes);
+                try_as::<pb::RangeRequest>(&bytes);
+                try_as::<pb::PutRequest>(&bytes);
+                try_as::<pb::DeleteRangeRequest>(&bytes);
+            }
+        }
+    }
+
+    /// Encodings that follow one another are decoded as one message, with the parts of all.
+    #[test]
+    fn the_census_turns_away_just_what_is_too_large(txn in txn(), copies in 1..2000usize, wounds in wounds()) {
+        let is_intact = wounds.is_empty();
+        let bytes = damage(txn.encode_to_vec(), wounds).repeat(copies);
+        let crowded = is_crowded_txn(&bytes);
+        if let Ok(decoded) = pb::TxnRequest::decode(&bytes[..]) {
+            let too_large = parts_of(&decoded) > 3 * MAX_OPERATIONS;
+            prop_assert!(crowded? == too_large || !too_large && !is_intact);
+            prop_assert!(too_large || !is_intact || !is_crowded_json(&serde_json::to_vec(&decoded)?));
+        }
+    }
+}

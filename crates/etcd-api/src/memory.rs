@@ -1,0 +1,149 @@
+//! Bounds the memory that clients can tie up in requests that are under way and answers that are unread.
+//!
+//! A connection may take more only while it holds less than is still free. So one can have half of the
+//! budget, and however many try, they leave a newcomer as much as each of them has.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::http::request::Parts;
+use bytes::Bytes;
+
+const BUDGET_BYTES: usize = 512 << 20;
+/// A connection that holds less than this is never refused.
+const ASSURED_BYTES: usize = 32 << 10;
+/// What a call takes without its headers and bodies. An answer of this size is paid for already.
+const CALL_BYTES: usize = 2 << 10;
+/// For the whole of a request's body to arrive.
+pub const BODY_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the node holds too much for this connection")]
+pub struct Full;
+
+/// A node's.
+#[derive(Default)]
+pub struct Budget {
+    held: Arc<AtomicUsize>,
+}
+
+impl Budget {
+    pub fn open_tab(&self) -> Tab {
+        Tab(Arc::new(Sums { by_all: self.held.clone(), held: 0.into(), settled: 0.into() }))
+    }
+}
+
+/// A connection's.
+#[derive(Clone)]
+pub struct Tab(Arc<Sums>);
+
+struct Sums {
+    by_all: Arc<AtomicUsize>,
+    held: AtomicUsize,
+    settled: AtomicUsize,
+}
+
+impl Tab {
+    pub fn begin_call(&self, head: &Parts) -> Result<Charge, Full> {
+        let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+        let mut charge = Charge { tab: self.clone(), bytes: 0 };
+        charge.add(CALL_BYTES + target + headers.sum::<usize>()).map(|()| charge)
+    }
+
+    /// Returns once the connection has held memory for all of `patience` without finishing a call.
+    pub async fn stalls_for(&self, patience: Duration) {
+        loop {
+            let (held, settled) = (self.0.held.load(Relaxed), self.0.settled.load(Relaxed));
+            tokio::time::sleep(patience).await;
+            if held > 0 && self.0.settled.load(Relaxed) == settled {
+                return;
+            }
+        }
+    }
+}
+
+/// A call's. It is settled when it is dropped.
+pub struct Charge {
+    tab: Tab,
+    bytes: usize,
+}
+
+impl Charge {
+    /// Size alone is no reason to refuse, so even the largest answer can be given.
+    pub fn add(&mut self, bytes: usize) -> Result<(), Full> {
+        let Sums { by_all, held, .. } = &*self.tab.0;
+        if held.load(Relaxed) >= ASSURED_BYTES.max(BUDGET_BYTES.saturating_sub(by_all.load(Relaxed))) {
+            return Err(Full);
+        }
+        by_all.fetch_add(bytes, Relaxed);
+        held.fetch_add(bytes, Relaxed);
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    /// Ties the charge to `answer`, so that it stands until the last byte has been written.
+    pub fn until_sent(mut self, answer: impl AsRef<[u8]> + Send + 'static) -> Result<Bytes, Full> {
+        struct Unsent<A>(A, #[expect(dead_code, reason = "kept until it is dropped")] Charge);
+        impl<A: AsRef<[u8]>> AsRef<[u8]> for Unsent<A> {
+            fn as_ref(&self) -> &[u8] {
+                self.0.as_ref()
+            }
+        }
+        if answer.as_ref().len() > CALL_BYTES {
+            self.add(answer.as_ref().len())?;
+        }
+        Ok(Bytes::from_owner(Unsent(answer, self)))
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let Sums { by_all, held, settled } = &*self.tab.0;
+        by_all.fetch_sub(self.bytes, Relaxed);
+        held.fetch_sub(self.bytes, Relaxed);
+        settled.fetch_add(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::Request;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    fn call(tab: &Tab) -> Result<Charge, Full> {
+        tab.begin_call(&Request::new(()).into_parts().0)
+    }
+
+    fn hoard(tab: &Tab) -> Charge {
+        let mut charge = call(tab).unwrap();
+        while charge.add(16 << 10).is_ok() {}
+        charge
+    }
+
+    #[test]
+    fn hoarders_leave_room_for_others_and_give_all_back() {
+        let budget = Budget::default();
+        let hoards: Vec<_> = (0..100).map(|_| hoard(&budget.open_tab())).collect();
+        assert_eq!(hoards[0].bytes >> 20, BUDGET_BYTES >> 21);
+        assert!(budget.held.load(Relaxed) < BUDGET_BYTES + 100 * 2 * ASSURED_BYTES);
+
+        let answer = call(&budget.open_tab()).unwrap().until_sent(vec![0; 1 << 20]).unwrap();
+        drop(hoards);
+        assert!(budget.held.load(Relaxed) > answer.len());
+        drop(answer);
+        assert_eq!(budget.held.load(Relaxed), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_connection_that_holds_memory_can_stall() {
+        let tab = Budget::default().open_tab();
+        let stalls = async || timeout(10 * BODY_PATIENCE, tab.stalls_for(BODY_PATIENCE)).await.is_ok();
+        assert!(!stalls().await);
+        let _held = call(&tab);
+        assert!(stalls().await);
+    }
+}

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::{Index, IndexMut};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
@@ -44,10 +44,36 @@ impl Fleet {
 
     pub async fn found_with(nodes: usize, options: &[&str]) -> Self {
         let options = options.iter().map(ToString::to_string).collect();
-        let mut fleet = Self { nodes: Vec::new(), options, folder: TempDir::new().unwrap() };
-        (0..nodes).for_each(|_| fleet.add());
-        fleet.await_whole().await;
-        fleet
+        Self { nodes: Vec::new(), options, folder: TempDir::new().unwrap() }.grow_to(nodes).await
+    }
+
+    /// The nodes are invited as `node0`, `node1` ... and join with nothing but that file.
+    pub async fn found_with_tls(nodes: usize) -> Self {
+        let fleet = Self { nodes: Vec::new(), options: Vec::new(), folder: TempDir::new().unwrap() };
+        fleet.authority("create");
+        fleet.grow_to(nodes).await
+    }
+
+    async fn grow_to(mut self, nodes: usize) -> Self {
+        (0..nodes).for_each(|_| self.add());
+        self.await_whole().await;
+        self
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// Runs `torc authority` in the fleet's folder, and gives what it printed.
+    pub fn authority(&self, line: &str) -> String {
+        let output =
+            torc().current_dir(self.folder()).arg("authority").args(line.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn has_tls(&self) -> bool {
+        self.folder().join("torc-authority").exists()
     }
 
     /// Starts a node with an empty disk. The first one founds the ring.
@@ -61,16 +87,26 @@ impl Fleet {
             peer: (ip, port).into(),
             client: (ip, port + 1).into(),
             data: self.folder.path().join(format!("node{number}")),
+            invitation: self.folder.path().join(format!("node{number}.invitation")),
             preload: None,
             process: None,
         });
+        if self.has_tls() {
+            self.authority(&format!("invite node{number} --join {}", self[0].peer));
+        }
         self.start(number);
     }
 
     pub fn start(&mut self, number: usize) {
         let others = self.nodes.iter().filter(|node| node.number != number);
         let joins: Vec<_> = others.map(|node| format!("--join={}", node.peer)).collect();
-        let entry = if joins.is_empty() { vec!["--found".to_owned()] } else { joins };
+        let invitation =
+            self.has_tls().then(|| format!("--invitation={}", self[number].invitation.display()));
+        let entry = match invitation {
+            _ if joins.is_empty() => invitation.into_iter().chain(["--found".to_owned()]).collect(),
+            Some(invitation) => vec![invitation],
+            None => joins,
+        };
         self.nodes[number].start(&[entry, self.options.clone()].concat());
     }
 
@@ -93,8 +129,10 @@ impl Fleet {
 
     /// What `torc status --json` says, or null.
     pub fn status(&self) -> Value {
-        let output = torc().args(["status", "--json", &format!("--endpoint={}", self.endpoint())]).output();
-        serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+        let mut status = torc();
+        status.args(["status", "--json", &format!("--endpoint={}", self.endpoint())]);
+        status.args(self.has_tls().then(|| format!("--cert={}", self[0].invitation.display())));
+        serde_json::from_slice(&status.output().unwrap().stdout).unwrap_or_default()
     }
 
     /// The nodes that vote on the first segment.
@@ -139,6 +177,8 @@ pub struct Node {
     pub peer: SocketAddr,
     pub client: SocketAddr,
     pub data: PathBuf,
+    /// Exists only in a fleet with TLS.
+    pub invitation: PathBuf,
     /// A library that its next runs load first.
     pub preload: Option<PathBuf>,
     process: Option<Child>,
@@ -177,6 +217,15 @@ impl Node {
     pub async fn stop(&mut self, signal: Signal) -> ExitStatus {
         self.signal(signal);
         self.ended().await
+    }
+
+    /// Waits until it has printed `text`, in capitals or not.
+    pub async fn await_log(&self, text: &str) {
+        let has_said = || self.log().to_lowercase().contains(text);
+        eventually(async || {
+            has_said().then_some(()).ok_or(format!("node{} never said {text:?}", self.number))
+        })
+        .await
     }
 
     /// All that it has printed, in all its runs.

@@ -1,0 +1,129 @@
+//! Certificates come and go while the ring runs.
+
+use std::fs;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
+use tonic::transport::Endpoint;
+use torc_etcd_api::pb::PutRequest;
+use torc_etcd_api::pb::kv_client::KvClient;
+use torc_tls::Flags;
+
+use crate::caller::{Caller, Reception, Route, await_hang_up};
+use crate::support::fleet::{Fleet, Node, eventually};
+use crate::support::torc;
+
+async fn reception(caller: &Caller, node: &Node) -> Reception {
+    caller.visit(node.client, &Route::Http("GET /version", String::new())).await
+}
+
+async fn await_reception(caller: &Caller, node: &Node, expected: Reception) {
+    eventually(async || (reception(caller, node).await == expected).then_some(()).ok_or(node.log())).await
+}
+
+/// An HTTP/2 connection that the node has answered on, and would keep for ever.
+async fn settle_in(caller: &Caller, node: &Node) -> impl AsyncReadExt + Unpin + use<> {
+    let mut stream = caller.connect(node.client, "h2").await.unwrap();
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+    stream.read_u8().await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn a_revocation_reaches_every_node_cuts_connections_and_lasts() {
+    let mut fleet = Fleet::found_with_tls(7).await;
+    fleet.authority("certify thief honest --role read-write");
+    let (thief, honest) = (Caller::client(&fleet, "thief"), Caller::client(&fleet, "honest"));
+    let stay = settle_in(&thief, &fleet[3]).await;
+    let old_list = fs::read_to_string(fleet.folder().join("torc-authority/revoked.crl")).unwrap();
+    fleet[4].stop(Signal::SIGINT).await;
+
+    fleet.authority(&format!("revoke thief --endpoint {}", fleet[1].client));
+    await_hang_up(stay).await;
+    // An authority that is restored from an old copy must not undo a revocation.
+    fs::write(fleet.folder().join("torc-authority/revoked.crl"), &old_list).unwrap();
+    fleet.authority(&format!("revoke node6 --endpoint {}", fleet[1].client));
+    fleet.start(4);
+    for node in &fleet.nodes[..6] {
+        await_reception(&honest, node, Reception::Served).await;
+        await_reception(&Caller::node(&fleet, &fleet[6].invitation), node, Reception::ShutOut).await;
+        assert_eq!(reception(&thief, node).await, Reception::ShutOut);
+    }
+    fleet[6].await_log("revoked").await;
+    let health = Route::Http("GET /health", String::new());
+    let is_cut_off = async || matches!(honest.visit(fleet[6].client, &health).await, Reception::Failed(_));
+    eventually(async || is_cut_off().await.then_some(()).ok_or("a revoked node serves".into())).await;
+
+    // Neither an old list nor another authority's changes anything.
+    fleet.authority("create --dir elsewhere");
+    fleet.authority("revoke --dir elsewhere");
+    let foreign_list = fs::read_to_string(fleet.folder().join("elsewhere/revoked.crl")).unwrap();
+    for (list, is_signed) in [(old_list, true), (foreign_list, false)] {
+        let posted = honest.visit(fleet[2].client, &Route::Http("POST /revocations", list)).await;
+        assert_eq!(posted == Reception::Served, is_signed);
+        assert_eq!(reception(&thief, &fleet[2]).await, Reception::ShutOut);
+    }
+
+    // With nobody to remind it, a node still knows.
+    let stored = fleet[2].data.join("revoked.crl");
+    eventually(async || stored.metadata().map_err(|error| error.to_string())).await;
+    fleet.kill(0..7).await;
+    fleet.start(2);
+    await_reception(&honest, &fleet[2], Reception::Served).await;
+    assert_eq!(reception(&thief, &fleet[2]).await, Reception::ShutOut);
+}
+
+#[tokio::test]
+async fn every_node_is_renewed_without_a_failed_write() {
+    let fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("certify writer --role read-write");
+    let file = |name| Some(fleet.folder().join(name));
+    let flags = Flags { cacert: file("ca.crt"), cert: file("writer.crt"), key: file("writer.key") };
+    let endpoint = Endpoint::from_shared(format!("http://{}", fleet[0].client)).unwrap();
+    let mut kv = KvClient::new(flags.connector().unwrap().channel(&endpoint));
+    let (stop, mut stopped) = oneshot::channel();
+    let writer = tokio::spawn(async move {
+        loop {
+            let is_last = stopped.try_recv().is_ok();
+            kv.put(PutRequest { key: "k".into(), ..Default::default() }).await.unwrap();
+            if is_last {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    });
+    let former = Caller::node(&fleet, &fleet[0].invitation);
+
+    let names = "node0 node1 node2 node3 node4";
+    fleet.authority(&format!("invite {names}"));
+    for node in &fleet.nodes {
+        node.await_log("renewed its certificate").await;
+    }
+    fleet.authority(&format!("revoke {names} --keep-newest --endpoint {}", fleet[1].client));
+    for node in &fleet.nodes {
+        await_reception(&former, node, Reception::ShutOut).await;
+    }
+    fs::write(&fleet[0].invitation, "an accident").unwrap();
+    fleet[0].await_log("keeps its old certificate").await;
+    stop.send(()).unwrap();
+    writer.await.unwrap();
+}
+
+#[tokio::test]
+async fn expiry_cuts_a_connection_and_a_bad_invitation_is_explained() {
+    let fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("certify brief --role admin --valid-for 8s");
+    let stay = settle_in(&Caller::client(&fleet, "brief"), &fleet[0]).await;
+
+    fleet.authority("invite expired --valid-for 0s");
+    for (file, complaint) in [("expired.invitation", "has expired"), ("brief.crt", "not an invitation")] {
+        let line =
+            format!("node --data new --listen 127.0.0.1:0 --client 127.0.0.1:0 --found --invitation {file}");
+        let output = torc().current_dir(fleet.folder()).args(line.split(' ')).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
+        assert!(!fleet.folder().join("new").exists());
+    }
+    await_hang_up(stay).await;
+}

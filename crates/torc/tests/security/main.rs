@@ -1,0 +1,8 @@
+//! Who gets into a ring of real processes, what they may do there, and what a hostile caller cannot do.
+
+mod caller;
+mod floods;
+mod lifecycle;
+mod refusals;
+#[path = "../support/mod.rs"]
+mod support;

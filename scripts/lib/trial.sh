@@ -20,12 +20,18 @@ clean_up() {
     rm -rf "$data"
 }
 
-# start_store NODES|etcd: returns once it serves, with its addresses in $endpoints.
-start_store() {
+prepare() {
     [[ -x $torc ]] || fail "there is no $torc: run cargo build --release"
     hash curl jq || fail "run scripts/setup"
     data=$(mktemp -d -t torc-trial.XXXXXX)
     trap clean_up EXIT
+    # A copy of the launcher's list, since that owns the original.
+    endpoints=$data/bench-endpoints
+}
+
+# start_store NODES|etcd: returns once it serves, with its addresses in $endpoints.
+start_store() {
+    prepare
     if [[ $1 == etcd ]]; then
         [[ ! ${TLS:-} ]] || fail "TLS=1 is only for torc"
         "$root/scripts/etcd-cluster" "$data" "$first_port" >&2 &
@@ -34,8 +40,6 @@ start_store() {
         [[ ! ${TLS:-} ]] || use_certificates
     fi
     await $! test -e "$data/endpoints" || fail "the store did not start"
-    # A copy, since the launcher owns the original.
-    endpoints=$data/bench-endpoints
     cp "$data/endpoints" "$endpoints"
 }
 

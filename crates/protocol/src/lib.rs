@@ -14,6 +14,7 @@
 pub mod api;
 pub mod config;
 pub mod events;
+pub mod formats;
 pub mod identity;
 pub mod keys;
 pub mod report;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
 
+use crate::formats::Versions;
 use crate::identity::{Charter, Location, NodeId, Peer};
 use crate::keys::{Key, KeyRange};
 
@@ -13,6 +14,10 @@ pub struct Report {
     pub peer: Peer,
     pub client_address: SocketAddr,
     pub location: Location,
+    pub release: String,
+    pub speaks: Versions,
+    /// Peers that have lately turned out to be too old or too new. Only the driver knows them.
+    pub strangers: Vec<(SocketAddr, Versions)>,
     /// Unknown until the node has reached its ring for the first time.
     pub charter: Option<Charter>,
     /// The arc and key at which the node's stretch begins; a spare has none.

@@ -13,9 +13,10 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use torc_protocol::formats::DISK as FORMAT;
+
 use crate::mark::SyncMark;
 
-const FORMAT: u32 = 2;
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
 const FORMAT_PREFIX: &str = "torc data format ";
@@ -28,8 +29,15 @@ pub enum OpenError {
     InUse,
     #[error("it holds something other than torc's data; name an empty or a new folder")]
     Foreign,
-    #[error("it is in format {0}, and this version of torc reads only format {FORMAT}")]
-    OtherFormat(u32),
+    #[error(
+        "it is in format {0}, too new for this release, which reads format {FORMAT}; run a later release"
+    )]
+    TooNew(u32),
+    #[error(
+        "it is in format {0}, too old for this release, which reads format {FORMAT}; run the release that wrote \
+         it, hand its ranges over with SIGTERM, and then join with an empty folder"
+    )]
+    TooOld(u32),
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -144,7 +152,8 @@ fn check_format(text: &[u8]) -> Result<(), OpenError> {
     let text = String::from_utf8_lossy(text);
     match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok()) {
         Some(FORMAT) => Ok(()),
-        Some(other) => Err(OpenError::OtherFormat(other)),
+        Some(other) if other > FORMAT => Err(OpenError::TooNew(other)),
+        Some(other) => Err(OpenError::TooOld(other)),
         None => Err(OpenError::Foreign),
     }
 }
@@ -177,9 +186,13 @@ mod tests {
     }
 
     #[test]
-    fn refuses_a_newer_format() {
-        let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join(FORMAT_FILE), format!("{FORMAT_PREFIX}99\n")).unwrap();
-        assert!(matches!(Folder::claim(dir.path()), Err(OpenError::OtherFormat(99))));
+    fn refuses_another_format_and_leaves_it_untouched() {
+        for (format, complaint) in [(FORMAT - 1, "too old"), (FORMAT + 1, "too new")] {
+            let (dir, text) = (tempfile::tempdir().unwrap(), format!("{FORMAT_PREFIX}{format}\n"));
+            fs::write(dir.path().join(FORMAT_FILE), &text).unwrap();
+            assert!(Folder::claim(dir.path()).unwrap_err().to_string().contains(complaint));
+            assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+            assert_eq!(fs::read_to_string(dir.path().join(FORMAT_FILE)).unwrap(), text);
+        }
     }
 }

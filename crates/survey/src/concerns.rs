@@ -1,16 +1,15 @@
 //! What is wrong with a ring, whether it can mend that by itself, and what to do if not.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Serialize;
 use torc_protocol::identity::Location;
-use torc_protocol::keys::KeyRange;
 
 use crate::{Segment, Standing, Survey, abridge};
 use Gravity::{Mending, NeedsPerson, Well};
 
-const RANGES_NAMED: usize = 3;
+const MOST_NAMED: usize = 3;
 /// Beyond this share of all gifts, repairs begin to run out of places to go.
 const FULL_SHARE: f64 = 0.85;
 
@@ -51,7 +50,7 @@ impl Survey {
 }
 
 fn concerns(survey: &Survey) -> Vec<Concern> {
-    let only = |text| vec![Concern { gravity: NeedsPerson, text }];
+    let only = |text| strangers(survey).chain([Concern { gravity: NeedsPerson, text }]).collect();
     let Some(charter) = survey.nodes[0].charter else {
         return only("This node has not reached its ring yet. Check the addresses in its --join.".into());
     };
@@ -61,7 +60,26 @@ fn concerns(survey: &Survey) -> Vec<Concern> {
             "The ring has {nodes} of the {replicas} nodes that it needs to begin. Start more."
         ));
     }
-    flawed_ranges(survey, replicas).chain(fullness(survey)).collect()
+    strangers(survey).chain(flawed_ranges(survey, replicas)).chain(fullness(survey)).collect()
+}
+
+/// One concern for each pair of releases that cannot talk.
+fn strangers(survey: &Survey) -> impl Iterator<Item = Concern> {
+    let mut rifts: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for node in &survey.nodes {
+        for &(peer, theirs) in &node.strangers {
+            rifts.entry((node.speaks, theirs)).or_default().insert(peer);
+        }
+    }
+    rifts.into_iter().filter_map(|((ours, theirs), peers)| {
+        let mismatch = ours.agree_with(theirs).err()?;
+        let peers = name_some(Vec::from_iter(peers.iter().map(ToString::to_string)));
+        let text = format!(
+            "The torc at {peers} speaks {theirs}, which is {mismatch} for nodes that speak {ours}. \
+             Upgrade one release at a time."
+        );
+        Some(Concern { gravity: NeedsPerson, text })
+    })
 }
 
 fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Concern> {
@@ -111,7 +129,10 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
     .filter(|(_, ranges, _)| !ranges.is_empty())
     .map(|(flaw, ranges, (gravity, advice))| Concern {
         gravity,
-        text: format!("{flaw} the keys in {}. {advice}", name_some(&ranges)),
+        text: format!(
+            "{flaw} the keys in {}. {advice}",
+            name_some(ranges.iter().map(abridge::range).collect())
+        ),
     })
 }
 
@@ -145,9 +166,9 @@ fn most_sharing(segment: &Segment, fate: Fate) -> usize {
     tally(segment.members.iter().map(|member| &member.location), fate).into_iter().max().unwrap_or_default()
 }
 
-fn name_some(ranges: &[KeyRange]) -> String {
-    let named = Vec::from_iter(ranges.iter().take(RANGES_NAMED).map(abridge::range)).join(", ");
-    match ranges.len().saturating_sub(RANGES_NAMED) {
+fn name_some(names: Vec<String>) -> String {
+    let named = names[..names.len().min(MOST_NAMED)].join(", ");
+    match names.len().saturating_sub(MOST_NAMED) {
         0 => named,
         more => format!("{named} and {more} more"),
     }

@@ -1,5 +1,6 @@
 //! Made-up reports. Node `n` runs on a host of its own, at site `n % 3`.
 
+use torc_protocol::formats::{RELEASE, WIRE};
 use torc_protocol::identity::{Charter, Gathering, Location, NodeId, Peer, RingId};
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::report::{Report, SeatReport};
@@ -35,6 +36,9 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         client_address: ([127, 0, 0, 1], number).into(),
         location,
         charter: Some(Charter { gathering: Gathering(1), ring: Some(RingId(1)), replicas: 3 }),
+        release: RELEASE.into(),
+        speaks: WIRE,
+        strangers: Vec::new(),
         position: None,
         leaving: false,
         bytes: 0,

@@ -13,6 +13,8 @@ pub struct Segment {
     pub epoch: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
+    /// Those that members have taken over from.
+    pub relieved: Vec<Peer>,
     /// Former members that do not answer, while any member is not known to have caught up.
     pub missing_predecessors: Vec<Peer>,
 }
@@ -112,7 +114,14 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         members.iter().any(|member| matches!(member.standing, Standing::Incomplete | Standing::Unreachable));
     let missing_predecessors =
         view.relieved.iter().copied().filter(|peer| has_doubtful && !nodes.contains_key(&peer.id)).collect();
-    Segment { range, epoch: view.epoch, bytes: view.bytes, members, missing_predecessors }
+    Segment {
+        range,
+        epoch: view.epoch,
+        bytes: view.bytes,
+        members,
+        relieved: view.relieved.clone(),
+        missing_predecessors,
+    }
 }
 
 fn standing(node: &Report, range: &KeyRange, epoch: u64) -> Standing {

@@ -8,6 +8,7 @@ mod flags;
 mod logging;
 mod node;
 mod recover;
+mod safe_to_stop;
 mod status;
 mod up;
 
@@ -18,13 +19,14 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use clap_complete::Shell;
+use torc_protocol::formats;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An ordered, transactional key-value store on a ring of peers
 #[derive(Parser)]
-#[command(name = "torc", version)]
+#[command(name = "torc", version = formats::RELEASE, long_version = long_version())]
 enum Command {
     /// Run one node
     Node(node::Args),
@@ -32,6 +34,8 @@ enum Command {
     Up(up::Args),
     /// Show a ring's nodes and segments, and whether anything needs a person
     Status(status::Args),
+    /// Say whether a node can be restarted now without putting its keys at risk
+    SafeToStop(safe_to_stop::Args),
     /// Bring back key ranges that have lost their majority for good
     Recover(recover::Args),
     /// Invite machines, certify clients, and revoke either
@@ -50,6 +54,10 @@ enum Command {
     Completions { shell: Shell },
 }
 
+fn long_version() -> &'static str {
+    format!("{}, with {} and data format {}", formats::RELEASE, formats::WIRE, formats::DISK).leak()
+}
+
 fn main() -> ExitCode {
     let line = config_file::complete(Command::command(), env::args_os().collect());
     line.and_then(|line| run(Command::parse_from(line))).unwrap_or_else(|error| {
@@ -63,6 +71,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => node::run(args)?,
         Command::Up(args) => block_on(up::run(args))?,
         Command::Status(args) => block_on(status::run(args))?,
+        Command::SafeToStop(args) => block_on(safe_to_stop::run(args))?,
         Command::Recover(args) => block_on(recover::run(args))?,
         Command::Authority(args) => block_on(authority::run(args))?,
         Command::Backup(args) => block_on(copy::backup::run(args))?,

@@ -50,6 +50,8 @@ fn as_json(survey: &Survey) -> Value {
             "peer": node.peer.address,
             "site": node.location.site,
             "host": node.location.host,
+            "release": node.release,
+            "wire": node.speaks,
             "bytes": node.bytes,
             "ops_per_second": node.ops_per_second,
         })
@@ -102,9 +104,10 @@ fn nodes(survey: &Survey) -> String {
             node.seats.len().to_string(),
             format!("{}{gift}", HumanBytes(node.bytes)),
             node.ops_per_second.to_string(),
+            node.release.clone(),
         ]
     });
-    table(["NODE", "CLIENT", "SITE", "HOST", "ARC", "SEGMENTS", "SIZE", "OPS/S"], rows)
+    table(["NODE", "CLIENT", "SITE", "HOST", "ARC", "SEGMENTS", "SIZE", "OPS/S", "RELEASE"], rows)
 }
 
 fn segments(survey: &Survey) -> String {

@@ -18,6 +18,7 @@ use std::task::Poll;
 use tokio::sync::mpsc;
 use torc_etcd_api::Identity;
 use torc_protocol::config::Config;
+use torc_protocol::report::Report;
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::DiskStore;
@@ -166,7 +167,7 @@ impl Driver {
 
     fn snapshot(&self) -> Snapshot {
         Snapshot {
-            report: self.node.report(),
+            report: Report { strangers: self.transport.strangers.recent(), ..self.node.report() },
             events: self.node.events().clone(),
             traffic: self.transport.traffic.clone(),
             requests_in_progress: self.replies.len(),

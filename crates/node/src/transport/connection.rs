@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::outbox::Outbox;
-use super::wire::{self, Frame};
+use super::wire::{self, Frame, Hello};
 use super::{Payload, Traffic};
 use crate::door::Trust;
 
@@ -20,9 +20,16 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 const LEAST_READ_BYTES: usize = 16 << 10;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
+/// The answering side has heard the other's hello already, and the dialling side has not.
+pub enum Agreement<'a> {
+    Reached(u8),
+    OnHello(&'a (dyn Fn(Hello) -> io::Result<u8> + Sync)),
+}
+
 /// `retire` must close the outbox; it is called once the connection should get no more packets.
 pub async fn run<P: Payload>(
     (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+    agreement: Agreement<'_>,
     outbox: &Outbox,
     inbox: &mpsc::Sender<P>,
     traffic: &Traffic,
@@ -32,18 +39,24 @@ pub async fn run<P: Payload>(
     let used = AtomicBool::new(false);
 
     let reading = async {
+        let version = match agreement {
+            Agreement::Reached(version) => version,
+            Agreement::OnHello(agree) => agree(Hello::read(&mut reader).await?)?,
+        };
+        outbox.speak(version);
         let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
         while let count @ 1.. = reader.read_buf(&mut buffer).await? {
             used.store(true, Relaxed);
             traffic.bytes_received.inc_by(count as u64);
             let mut unread = &buffer[..];
-            while let Some(frame) = wire::take_frame(&mut unread)? {
+            while let Some(frame) = wire::take_frame(&mut unread, version)? {
                 match frame {
                     Frame::Packet(packet) => {
                         traffic.packets_received.inc();
                         inbox.send(packet).await.map_err(|_| io::ErrorKind::NotConnected)?;
                     }
                     Frame::Notice(notice) => notice.heed(trust.ok_or(io::ErrorKind::InvalidData)?, outbox)?,
+                    Frame::InAnotherVersion => {}
                 }
             }
             discard_front(buffer.len() - unread.len(), &mut buffer);

@@ -10,6 +10,7 @@ mod fuzz;
 mod notices;
 mod outbox;
 mod socket;
+mod strangers;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -22,16 +23,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, copy, sink};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use torc_protocol::formats::Versioned;
 use torc_tls::Stream;
 
 use crate::door::{Door, Guest, HANDSHAKE_PATIENCE, Trust, log_failure, while_valid};
+use connection::Agreement;
 use notices::Notice;
 use outbox::Outbox;
+use strangers::Strangers;
 use wire::Hello;
 
 const INBOX_PACKETS: usize = 1024;
@@ -40,8 +42,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 /// A refusal does not mend itself soon, and each try costs both sides a handshake.
 const BACKOFF_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
-pub trait Payload: Serialize + DeserializeOwned + Send + 'static {}
-impl<P: Serialize + DeserializeOwned + Send + 'static> Payload for P {}
+pub trait Payload: Versioned + Send + 'static {}
+impl<P: Versioned + Send + 'static> Payload for P {}
 
 /// Each has a connection of its own, so that bulk packets never queue in front of others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,14 +69,21 @@ pub struct Transport<P> {
     outboxes: Mutex<HashMap<Route, Arc<Outbox>>>,
     inbox: mpsc::Sender<P>,
     pub traffic: Traffic,
+    pub strangers: Strangers,
 }
 
 impl<P: Payload> Transport<P> {
     pub fn start(door: Door) -> (Arc<Self>, mpsc::Receiver<P>) {
         let (inbox, arrivals) = mpsc::channel(INBOX_PACKETS);
-        let (outboxes, traffic) = Default::default();
-        let transport =
-            Arc::new(Self { address: door.address(), trust: door.trust.clone(), outboxes, inbox, traffic });
+        let (outboxes, traffic, strangers) = Default::default();
+        let transport = Arc::new(Self {
+            address: door.address(),
+            trust: door.trust.clone(),
+            outboxes,
+            inbox,
+            traffic,
+            strangers,
+        });
         if let Some(trust) = &door.trust {
             tokio::spawn(transport.clone().follow(trust.clone()));
         }
@@ -124,8 +133,9 @@ impl<P: Payload> Transport<P> {
                 (stream, Some((trust, certificate)))
             }
         };
-        stream.write_all(&Hello { port: self.address.port(), bulk: route.bulk }.encode()).await?;
-        match while_valid(peer, self.converse(stream, route, outbox)).await {
+        stream.write_all(&self.hello(route)).await?;
+        let agree = |hello: Hello| self.strangers.agree(P::VERSIONS, route.peer, hello.versions);
+        match while_valid(peer, self.converse(stream, Agreement::OnHello(&agree), route, outbox)).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
             outcome => outcome.unwrap_or_else(|error| log_failure(route.peer, &error)),
         }
@@ -136,11 +146,25 @@ impl<P: Payload> Transport<P> {
         socket::limit_stalls(stream.socket())?;
         let hello = timeout(HANDSHAKE_PATIENCE, Hello::read(&mut stream)).await??;
         let route = Route { peer: SocketAddr::new(from.ip(), hello.port), bulk: hello.bulk };
+        stream.write_all(&self.hello(route)).await?;
+        let version = match self.strangers.agree(P::VERSIONS, route.peer, hello.versions) {
+            Ok(version) => version,
+            Err(mismatch) => {
+                // Hanging up on unread bytes would reset the connection, perhaps before our hello is read.
+                stream.shutdown().await?;
+                _ = timeout(HANDSHAKE_PATIENCE, copy(&mut stream, &mut sink())).await;
+                return Err(mismatch);
+            }
+        };
         let outbox = Arc::<Outbox>::default();
         self.adopt(route, &outbox);
         // The door may end this conversation at any point.
         scopeguard::defer!(self.retire(route, &outbox));
-        self.converse(stream, route, &outbox).await
+        self.converse(stream, Agreement::Reached(version), route, &outbox).await
+    }
+
+    fn hello(&self, route: Route) -> Vec<u8> {
+        Hello { versions: P::VERSIONS, port: self.address.port(), bulk: route.bulk }.encode()
     }
 
     /// A peer that dials has given up on any older connection, so replies go to the new one.
@@ -151,7 +175,13 @@ impl<P: Payload> Transport<P> {
         }
     }
 
-    async fn converse(&self, stream: Stream, route: Route, outbox: &Arc<Outbox>) -> io::Result<()> {
+    async fn converse(
+        &self,
+        stream: Stream,
+        agreement: Agreement<'_>,
+        route: Route,
+        outbox: &Arc<Outbox>,
+    ) -> io::Result<()> {
         self.traffic.connections_opened.inc();
         if let Some(trust) = &self.trust {
             outbox.notify(&Notice::edition(trust));
@@ -159,6 +189,7 @@ impl<P: Payload> Transport<P> {
         let retire = || self.retire(route, outbox);
         connection::run(
             tokio::io::split(stream),
+            agreement,
             outbox,
             &self.inbox,
             &self.traffic,

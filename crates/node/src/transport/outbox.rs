@@ -3,8 +3,8 @@
 use std::mem;
 
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::sync::Notify;
+use torc_protocol::formats::Versioned;
 
 use super::notices::Notice;
 use super::wire;
@@ -22,15 +22,19 @@ pub struct Outbox {
 struct State {
     frames: Vec<u8>,
     packets: u64,
+    /// Unknown until the peer has said hello.
+    version: Option<u8>,
     closed: bool,
     preferred: bool,
 }
 
 impl Outbox {
     /// Says whether the packet was queued.
-    pub fn push(&self, packet: &impl Serialize) -> bool {
+    pub fn push<P: Versioned>(&self, packet: &P) -> bool {
         let mut state = self.state.lock();
-        let queued = state.frames.len() < FULL_AT_BYTES && wire::append_frame(&mut state.frames, packet);
+        let versions = state.version.map_or(P::VERSIONS.oldest..=P::VERSIONS.newest, |one| one..=one);
+        let queued = state.frames.len() < FULL_AT_BYTES
+            && versions.filter(|&version| wire::append_frame(&mut state.frames, version, packet)).count() > 0;
         state.packets += u64::from(queued);
         self.changed.notify_one();
         queued
@@ -66,8 +70,12 @@ impl Outbox {
     /// Drops every waiting packet, and says how many there were.
     pub fn discard(&self) -> u64 {
         let mut state = self.state.lock();
-        state.frames = Vec::new();
+        (state.frames, state.version) = (Vec::new(), None);
         mem::take(&mut state.packets)
+    }
+
+    pub fn speak(&self, version: u8) {
+        self.state.lock().version = Some(version);
     }
 
     pub fn close(&self) {

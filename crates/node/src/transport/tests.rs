@@ -1,24 +1,53 @@
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
+use torc_protocol::formats::Versions;
 
 use super::*;
 use crate::door::Port;
 use crate::listener::Listener;
 
+/// A packet in a release that has only one version.
+#[derive(Serialize, Deserialize)]
+struct Plain(Bytes);
+
+impl Versioned for Plain {
+    const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
+}
+
+/// Arrives as the version in which it was written.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Witness<const OLDEST: u8, const NEWEST: u8>(u8);
+
+impl<const OLDEST: u8, const NEWEST: u8> Versioned for Witness<OLDEST, NEWEST> {
+    const VERSIONS: Versions = Versions { oldest: OLDEST, newest: NEWEST };
+
+    fn encode(&self, version: u8, out: &mut Vec<u8>) {
+        out.push(version);
+    }
+}
+
+fn start<P: Payload>(address: SocketAddr) -> (Arc<Transport<P>>, mpsc::Receiver<P>) {
+    Transport::start(Door::new(Listener::bind(address).unwrap(), Port::Peers, None))
+}
+
+fn anywhere() -> SocketAddr {
+    "127.0.0.1:0".parse().unwrap()
+}
+
 struct Peer {
-    transport: Arc<Transport<Bytes>>,
-    arrivals: mpsc::Receiver<Bytes>,
+    transport: Arc<Transport<Plain>>,
+    arrivals: mpsc::Receiver<Plain>,
 }
 
 impl Peer {
     fn new() -> Self {
-        Self::at("127.0.0.1:0".parse().unwrap())
+        Self::at(anywhere())
     }
 
     fn at(address: SocketAddr) -> Self {
-        let (transport, arrivals) =
-            Transport::start(Door::new(Listener::bind(address).unwrap(), Port::Peers, None));
+        let (transport, arrivals) = start(address);
         Self { transport, arrivals }
     }
 
@@ -27,11 +56,11 @@ impl Peer {
     }
 
     fn send(&self, peer: SocketAddr, packet: impl Into<Bytes>) {
-        self.transport.send(Route { peer, bulk: false }, &packet.into());
+        self.transport.send(Route { peer, bulk: false }, &Plain(packet.into()));
     }
 
     async fn receive(&mut self) -> Bytes {
-        soon(self.arrivals.recv()).await.unwrap()
+        soon(self.arrivals.recv()).await.unwrap().0
     }
 
     fn connections(&self) -> u64 {
@@ -53,7 +82,7 @@ async fn replies_share_the_connection_and_bulk_gets_its_own() {
     assert_eq!(a.receive().await, "pong");
     assert_eq!((a.connections(), b.connections()), (1, 1));
 
-    a.transport.send(Route { peer: b.address(), bulk: true }, &"copy".into());
+    a.transport.send(Route { peer: b.address(), bulk: true }, &Plain("copy".into()));
     assert_eq!(b.receive().await, "copy");
     assert_eq!((a.connections(), b.connections()), (2, 2));
 }
@@ -72,7 +101,7 @@ async fn peers_that_dial_at_once_both_get_through() {
 #[tokio::test]
 async fn packets_of_every_size_arrive_whole_and_an_oversized_one_is_dropped() {
     let (a, mut b) = (Peer::new(), Peer::new());
-    let sizes = [0, 1, 16_380, 100_000, 7, wire::MAX_PACKET_BYTES - 4];
+    let sizes = [0, 1, 16_380, 100_000, 7, wire::MAX_PACKET_BYTES - 5];
     a.send(b.address(), vec![0; wire::MAX_PACKET_BYTES]);
     sizes.iter().for_each(|&size| a.send(b.address(), vec![size as u8; size]));
     for size in sizes {
@@ -113,36 +142,74 @@ async fn dials_from_the_listening_address() {
 #[tokio::test]
 async fn nonsense_closes_only_its_own_connection() {
     let (a, mut b) = (Peer::new(), Peer::new());
-    let after_hello = |frame: &[u8]| [&Hello { port: 1, bulk: false }.encode(), frame].concat();
+    let after_hello =
+        |frame: &[u8]| [&Hello { versions: Plain::VERSIONS, port: 1, bulk: false }.encode(), frame].concat();
     for nonsense in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         b"torc\xff\xff\0\x01\0".to_vec(),
         after_hello(&[0xff; 4]),
-        after_hello(&[0, 0, 0, 2, 9, 0]),
-        after_hello(&[0, 0, 0, 2, 0, 0]),
+        after_hello(&[0, 0, 0, 3, 1, 9, 0]),
+        after_hello(&[0, 0, 0, 3, 1, 0, 0]),
     ] {
         let mut stranger = TcpStream::connect(b.address()).await.unwrap();
         stranger.write_all(&nonsense).await.unwrap();
-        assert!(soon(stranger.read_u8()).await.is_err());
+        _ = soon(stranger.read_to_end(&mut Vec::new())).await;
         a.send(b.address(), "still here");
         assert_eq!(b.receive().await, "still here");
     }
     assert_eq!(a.connections(), 1);
 }
 
+#[tokio::test]
+async fn neighbouring_releases_get_each_packet_once_in_the_newest_version_that_both_speak() {
+    let (old, mut at_old) = start::<Witness<1, 3>>(anywhere());
+    let (new, mut at_new) = start::<Witness<2, 4>>(anywhere());
+    for _ in 0..2 {
+        old.send(Route { peer: new.address, bulk: false }, &Witness(0));
+        new.send(Route { peer: old.address, bulk: true }, &Witness(0));
+        assert_eq!(soon(at_new.recv()).await, Some(Witness(3)));
+        assert_eq!(soon(at_old.recv()).await, Some(Witness(3)));
+    }
+    assert_eq!([&old.traffic, &new.traffic].map(|traffic| traffic.packets_received.get()), [2, 2]);
+}
+
+#[tokio::test]
+async fn releases_with_no_version_in_common_both_know_it() {
+    let (old, _arrivals) = start::<Witness<1, 2>>(anywhere());
+    let (new, arrivals) = start::<Witness<3, 4>>(anywhere());
+    old.send(Route { peer: new.address, bulk: false }, &Witness(0));
+    soon(async {
+        while old.strangers.recent().is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    assert_eq!(old.strangers.recent(), [(new.address, Versions { oldest: 3, newest: 4 })]);
+    assert_eq!(new.strangers.recent(), [(old.address, Versions { oldest: 1, newest: 2 })]);
+    assert!(arrivals.is_empty());
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_idle_connection_closes_without_losing_a_packet_that_crosses_the_close() {
     let (ours, mut theirs) = tokio::io::duplex(1024);
     let (outbox, traffic) = Default::default();
-    let (inbox, mut arrivals) = mpsc::channel::<Bytes>(1);
-    let running = connection::run(tokio::io::split(ours), &outbox, &inbox, &traffic, None, || outbox.close());
+    let (inbox, mut arrivals) = mpsc::channel::<Plain>(1);
+    let running = connection::run(
+        tokio::io::split(ours),
+        Agreement::Reached(1),
+        &outbox,
+        &inbox,
+        &traffic,
+        None,
+        || outbox.close(),
+    );
     let peer = async {
         let start = tokio::time::Instant::now();
         assert!(theirs.read_u8().await.is_err());
         assert!(start.elapsed() >= connection::IDLE_AFTER);
-        theirs.write_all(&[0, 0, 0, 2, 1, b'!']).await.unwrap();
+        theirs.write_all(&[0, 0, 0, 3, 1, 1, b'!']).await.unwrap();
         theirs.shutdown().await.unwrap();
     };
     tokio::join!(running, peer).0.unwrap();
-    assert_eq!(arrivals.try_recv().unwrap(), "!");
+    assert_eq!(arrivals.try_recv().unwrap().0, "!");
 }

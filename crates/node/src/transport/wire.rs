@@ -1,23 +1,23 @@
-//! The bytes on a connection: the dialler's hello, and then frames in both directions.
+//! The bytes on a connection: from each side a hello, and then frames.
 //!
 //! ```text
-//! hello   "torc"  version: u16  listening port: u16  bulk: u8
-//! frame   length: u32  that many bytes of one packet, in postcard
+//! hello   "torc"  oldest version: u8  newest version: u8  listening port: u16  bulk: u8
+//! frame   length: u32  version: u8  one packet in that version
+//! notice  length: u32, with its top bit set  one notice, in postcard
 //! ```
-//! Numbers are big-endian. With the length's top bit set, a frame holds a notice in place of a packet.
+//! Numbers are big-endian, and a length counts what follows it. No version may change this much.
+//!
+//! The two sides use the newest version that both speak. The dialler does not wait to learn which that is:
+//! until the other's hello comes it sends each packet in all of its versions, and only one copy is read.
 
 use std::io;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use torc_protocol::formats::{Versioned, Versions};
 
 use super::notices::Notice;
 
 const MAGIC: [u8; 4] = *b"torc";
-/// Rises whenever the encoding of a packet changes.
-const VERSION: u16 = 2;
-const HELLO_BYTES: usize = 9;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const NOTICE_BIT: u32 = 1 << 31;
 pub const MAX_PACKET_BYTES: usize = 64 << 20;
@@ -25,44 +25,49 @@ pub const MAX_PACKET_BYTES: usize = 64 << 20;
 pub enum Frame<P> {
     Packet(P),
     Notice(Notice),
+    InAnotherVersion,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hello {
+    pub versions: Versions,
     pub port: u16,
     pub bulk: bool,
 }
 
 impl Hello {
     pub fn encode(self) -> Vec<u8> {
-        [&MAGIC[..], &VERSION.to_be_bytes(), &self.port.to_be_bytes(), &[self.bulk.into()]].concat()
+        let Versions { oldest, newest } = self.versions;
+        [&MAGIC[..], &[oldest, newest], &self.port.to_be_bytes(), &[self.bulk.into()]].concat()
     }
 
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
-        let mut bytes = [0; HELLO_BYTES];
+        let mut bytes = [0; 9];
         stream.read_exact(&mut bytes).await?;
-        let mut fields = bytes.strip_prefix(&MAGIC).ok_or_else(|| malformed("it is not a torc peer"))?;
-        match fields.read_u16().await? {
-            VERSION => Ok(Self { port: fields.read_u16().await?, bulk: fields.read_u8().await? != 0 }),
-            other => Err(malformed(format!("it speaks wire version {other}, and this node {VERSION}"))),
-        }
+        let [magic @ .., oldest, newest, high, low, bulk] = bytes;
+        let (versions, port) = (Versions { oldest, newest }, u16::from_be_bytes([high, low]));
+        let hello = Self { versions, port, bulk: bulk != 0 };
+        (magic == MAGIC).then_some(hello).ok_or_else(|| malformed("it is not a torc peer"))
     }
 }
 
 /// Appends one frame, unless the packet is too large for one.
-pub fn append_frame(buffer: &mut Vec<u8>, packet: &impl Serialize) -> bool {
-    append(buffer, packet, 0)
+pub fn append_frame(buffer: &mut Vec<u8>, version: u8, packet: &impl Versioned) -> bool {
+    append(buffer, 0, |buffer| {
+        buffer.push(version);
+        packet.encode(version, buffer);
+    })
 }
 
 pub fn append_notice(buffer: &mut Vec<u8>, notice: &Notice) {
-    append(buffer, notice, NOTICE_BIT);
+    append(buffer, NOTICE_BIT, |buffer| _ = postcard::to_io(notice, buffer).expect("notices are plain data"));
 }
 
-fn append(buffer: &mut Vec<u8>, packet: &impl Serialize, kind: u32) -> bool {
+fn append(buffer: &mut Vec<u8>, kind: u32, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
     let start = buffer.len();
     let body = start + LENGTH_BYTES;
     buffer.resize(body, 0);
-    postcard::to_io(packet, &mut *buffer).expect("packets are plain data");
+    fill(buffer);
     let length = buffer.len() - body;
     if length > MAX_PACKET_BYTES {
         tracing::warn!("dropped a packet of {length} bytes, which no peer would accept");
@@ -74,7 +79,7 @@ fn append(buffer: &mut Vec<u8>, packet: &impl Serialize, kind: u32) -> bool {
 }
 
 /// Takes the first frame off `bytes`, if all of it has arrived.
-pub fn take_frame<P: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<Option<Frame<P>>> {
+pub fn take_frame<P: Versioned>(bytes: &mut &[u8], agreed: u8) -> io::Result<Option<Frame<P>>> {
     let Some((head, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let head = u32::from_be_bytes(*head);
     let length = (head & !NOTICE_BIT) as usize;
@@ -83,14 +88,13 @@ pub fn take_frame<P: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<Option<F
     }
     let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
     *bytes = rest;
-    Ok(Some(if head & NOTICE_BIT == 0 { Frame::Packet(decode(body)?) } else { Frame::Notice(decode(body)?) }))
-}
-
-fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
-    match postcard::take_from_bytes(body) {
-        Ok((content, [])) => Ok(content),
-        _ => Err(malformed("it sent a frame that is not a packet")),
-    }
+    let frame = match body {
+        _ if head & NOTICE_BIT != 0 => postcard::from_bytes(body).ok().map(Frame::Notice),
+        [version, packet @ ..] if *version == agreed => P::decode(agreed, packet).map(Frame::Packet),
+        [_, ..] => Some(Frame::InAnotherVersion),
+        [] => None,
+    };
+    frame.map(Some).ok_or_else(|| malformed("it sent a frame that is not a packet"))
 }
 
 fn malformed(why: impl Into<String>) -> io::Error {

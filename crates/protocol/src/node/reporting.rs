@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::Node;
+use crate::formats::{RELEASE, WIRE};
 use crate::message::Message;
 use crate::report::{ContactReport, Report, SeatReport};
 use crate::ring::Card;
@@ -46,6 +47,9 @@ impl Node {
             client_address: card.client_address,
             location: card.location.clone(),
             charter: self.identity.public_charter(&cx.disk),
+            release: RELEASE.into(),
+            speaks: WIRE,
+            strangers: Vec::new(),
             position: card.position.clone().map(|position| (position.arc, position.key)),
             leaving: card.leaving,
             bytes: card.load.bytes,

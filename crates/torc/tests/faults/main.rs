@@ -9,3 +9,4 @@ mod recover;
 mod signals;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrade;

@@ -82,3 +82,17 @@ counters() {
         sed -nE 's/^torc_events_total\{event="(.*)"\}/\1/p; s/^torc_(.*)_total /\1 /p; s/^torc_(disk_sync)_seconds_count/\1s/p' |
         awk '{ sum[$1] += $2 } END { for (name in sum) printf "%s %.0f\n", name, sum[name] }' | sort
 }
+
+# watch_balance [SECONDS]: in the background, prints how evenly the nodes share bytes, work and CPU.
+# A peak is the highest node over the mean, and copies and moves count from the ring's start.
+watch_balance() {
+    local began=$SECONDS
+    while sleep "${1:-10}"; do
+        sed 's|$|/metrics|' "$endpoints" | xargs "${curl[@]}" --max-time 5 --write-out 'node %{url}\n' \
+            >"$data/metrics" || true
+        echo "second $((SECONDS - began))" >>"$data/metrics"
+        touch "$data/earlier-metrics"
+        awk -f "$root/scripts/lib/balance.awk" "$data/earlier-metrics" "$data/metrics"
+        mv "$data/metrics" "$data/earlier-metrics"
+    done >&2 &
+}

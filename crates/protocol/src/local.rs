@@ -43,6 +43,7 @@ impl Local {
             closed: self.replica.closed(cx, &holding.range),
             settled: self.manager.settled(&holding.range),
             latest: holding.latest,
+            is_offering: false,
         }
     }
 

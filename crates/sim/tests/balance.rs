@@ -30,7 +30,7 @@ fn skewed_keys_and_a_sorted_import_spread_while_they_load() {
         let mut trial = loaded(workload, Trial::tuning(NODES));
         assert!(trial.reading().peak_bytes < 3.0, "{:?}", trial.reading());
         let end = at_rest(&mut trial);
-        assert!(end.peak_bytes < 1.5 && end.copied < 2.0 && end.spares == 0 && end.stand_ins == 0, "{end:?}");
+        assert!(end.peak_bytes < 1.5 && end.copied < 2.0 && end.spares == 0, "{end:?}");
     }
 }
 

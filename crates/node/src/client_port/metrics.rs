@@ -115,6 +115,7 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         gauge(registry, name, help, level);
     }
     gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
+    gauge(registry, "work_per_second", "Work as a replica, in reads of one key", report.ops_per_second);
     if let Some(gift) = report.max_bytes {
         gauge(registry, "gift_bytes", "The most that this node stores", gift);
     }

@@ -1,6 +1,7 @@
 //! What a node's card says about how much it carries, and how much more it would take.
 
 use std::iter::Sum;
+use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,39 +13,30 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub fn times(self, factor: f64) -> Self {
-        Self { bytes: (self.bytes as f64 * factor) as u64, work: (self.work as f64 * factor) as u64 }
+    pub fn is_within(self, ceiling: Load) -> bool {
+        self.bytes <= ceiling.bytes && self.work <= ceiling.work
+    }
+}
+
+impl Add for Load {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self { bytes: self.bytes.saturating_add(other.bytes), work: self.work.saturating_add(other.work) }
     }
 }
 
 impl Sum for Load {
     fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
-        loads.fold(Self::default(), |sum, load| Self {
-            bytes: sum.bytes.saturating_add(load.bytes),
-            work: sum.work.saturating_add(load.work),
-        })
+        loads.fold(Self::default(), Add::add)
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Terms {
-    pub motion: Motion,
-    /// The load of its stretch once the moves under way are over.
+    /// Its load once the moves under way are over.
     pub prospect: Load,
-    /// How much its neighbours would miss it, if it is free to move elsewhere.
-    pub worth: Option<Load>,
     /// The most of its work that falls on one spot, and so cannot be shared out.
     pub spot_work: u64,
     /// The bytes that balance may still bring it.
     pub room: u64,
-}
-
-/// What a node is doing for balance. Its load is about to change unless it is still.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Motion {
-    #[default]
-    Still,
-    Giving,
-    Recruiting,
-    Taking,
 }

@@ -18,7 +18,7 @@ use contacts::clockwise;
 pub(crate) use contacts::{Card, Contacts, Position};
 pub(crate) use detector::Detector;
 pub(crate) use directory::Directory;
-pub(crate) use load::{Load, Motion, Terms};
+pub(crate) use load::{Load, Terms};
 pub(crate) use routing::Lookup;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ use crate::store::{Change, Table};
 use crate::time::Instant;
 
 /// How many successors a node keeps track of, and how many predecessors.
-pub(crate) const NEIGHBOURS: usize = 3;
+const NEIGHBOURS: usize = 3;
 const GOSSIP: usize = 4;
 /// In probe intervals: how often to knock at a seed, and to write down whom to try after a restart.
 const SLOW_BEAT: u64 = 20;

@@ -92,6 +92,8 @@ pub(crate) struct Standing {
     /// It has no open docket at or below this, and ballot 0 will open none.
     pub settled: Timestamp,
     pub latest: Timestamp,
+    /// It is giving its seat away, and a split would make the copy start again.
+    pub is_offering: bool,
 }
 
 impl Holding {
@@ -230,6 +232,20 @@ impl Holdings {
 
     pub fn iter(&self) -> impl Iterator<Item = &Holding> {
         self.0.iter()
+    }
+
+    /// The holdings whose views name this node, each with its arc.
+    pub fn seats(&self, cx: &Context) -> impl Iterator<Item = (&Holding, usize)> + use<'_> {
+        let me = cx.me.peer.id;
+        self.iter().filter_map(move |holding| Some((holding, holding.view.arc_of(me)?)))
+    }
+
+    pub fn seat_at(&self, cx: &Context, key: &Key) -> Option<(&Holding, usize)> {
+        self.get(key).and_then(|holding| Some((holding, holding.view.arc_of(cx.me.peer.id)?)))
+    }
+
+    pub fn load_of_seats(&self, cx: &Context) -> Load {
+        self.seats(cx).map(|(seat, _)| seat.load()).sum()
     }
 
     pub fn overlapping<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holding> {

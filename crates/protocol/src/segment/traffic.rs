@@ -10,8 +10,9 @@ use crate::keys::{Key, KeyRange};
 
 const WORK_PER_WRITE: u64 = 5;
 const ROWS_PER_WORK: u64 = 10;
-/// The weight of the newest beat in the rate.
-const SMOOTHING: f64 = 0.25;
+/// The rate is the mean of so many beats, without the busiest and the idlest third. So a burst or a
+/// passing scan, which would be over before anything could move, counts for nothing.
+const BEATS_KEPT: usize = 18;
 /// A sample is closed at the first beat at which it has the fewest keys, and thinned at the most.
 const FEWEST_KEYS: usize = 48;
 const MOST_KEYS: usize = 128;
@@ -32,8 +33,9 @@ pub(crate) struct Spot {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Traffic {
-    /// Work a second.
+    /// Work a second: as a whole, and in each of the last beats.
     rate: f64,
+    beats: [f64; BEATS_KEPT],
     /// Oldest first, and each sorted.
     samples: VecDeque<Vec<Key>>,
     /// Whether the samples have ever sufficed to look for a spot.
@@ -76,7 +78,11 @@ impl Traffic {
     /// Takes in the work of the beat that has just ended.
     pub fn beat(&mut self, elapsed: Duration) {
         let work = self.total - std::mem::replace(&mut self.total_at_beat, self.total);
-        self.rate += SMOOTHING * (work as f64 / elapsed.as_secs_f64() - self.rate);
+        self.beats.rotate_right(1);
+        self.beats[0] = work as f64 / elapsed.as_secs_f64();
+        let (mut sorted, third) = (self.beats, BEATS_KEPT / 3);
+        sorted.sort_by(f64::total_cmp);
+        self.rate = sorted[third..2 * third].iter().sum::<f64>() / third as f64;
         if self.drawn.len() >= FEWEST_KEYS {
             let mut sample = std::mem::take(&mut self.drawn);
             sample.sort();
@@ -101,7 +107,7 @@ impl Traffic {
 
     /// Starts from another replica's measurement, so that a seat weighs the same before and after a move.
     pub fn expect(&mut self, rate: u64) {
-        *self = Self { rate: rate as f64, ..Self::default() };
+        *self = Self { rate: rate as f64, beats: [rate as f64; BEATS_KEPT], ..Self::default() };
     }
 
     /// Whether it has been watched for long enough to tell a spot from a busy range.
@@ -137,7 +143,7 @@ impl Traffic {
     pub fn narrow(&mut self, range: &KeyRange) {
         let (inside, all) = (self.keys().filter(|(key, _)| range.contains(key)).count(), self.keys().count());
         let share = if all == 0 { 0.5 } else { inside as f64 / all as f64 };
-        self.rate *= share;
+        self.beats.iter_mut().chain([&mut self.rate]).for_each(|rate| *rate *= share);
         self.total_at_beat = self.total - ((self.total - self.total_at_beat) as f64 * share) as u64;
         for keys in self.samples.iter_mut().chain([&mut self.drawn]) {
             keys.retain(|key| range.contains(key));
@@ -186,6 +192,16 @@ mod tests {
         assert!(traffic.is_charted() && traffic.spot().is_none());
         traffic.narrow(&KeyRange::new("000", "250"));
         assert!((900.0..1600.0).contains(&traffic.rate()), "{}", traffic.rate());
+    }
+
+    #[test]
+    fn a_burst_is_not_traffic() {
+        let mut traffic = Traffic::default();
+        for beat in 0..40 {
+            (0..if beat < 6 { 1000 } else { 0 }).for_each(|_| traffic.note_write(&"key".into()));
+            traffic.beat(Duration::from_millis(500));
+            assert_eq!(traffic.rate(), 0.0);
+        }
     }
 
     #[test]

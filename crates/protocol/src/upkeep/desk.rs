@@ -11,7 +11,7 @@ use super::merge::Merge;
 use super::sweep::Sweeper;
 use crate::identity::{NodeId, Peer, Sender};
 use crate::runtime::{Ballot, Context};
-use crate::segment::{Standing, View};
+use crate::segment::{Joining, Standing, View};
 use crate::time::{Instant, Timestamp};
 
 /// In probe intervals: how long a standing says something about its sender's health.
@@ -37,6 +37,7 @@ struct Heard {
 pub(super) struct Offer {
     pub arc: usize,
     pub candidate: Peer,
+    /// When it was made, or when its candidate last fetched something from here.
     pub since: Instant,
 }
 
@@ -90,6 +91,17 @@ impl Desk {
 
     pub fn all_healthy(&self, cx: &Context, view: &View) -> bool {
         view.peers().all(|peer| self.is_healthy(cx, peer.id))
+    }
+
+    pub fn hears_of_an_offer(&self, cx: &Context) -> bool {
+        self.healthy(cx).iter().any(|(_, standing)| standing.is_offering)
+    }
+
+    /// Whether nothing is amiss or afoot, so that a seat may move for balance.
+    pub fn is_calm(&self, cx: &Context, view: &View) -> bool {
+        view.joining == Joining::No
+            && self.all_healthy(cx, view)
+            && !matches!(self.chore, Some(Chore::Change(_)))
     }
 
     /// Every member's standing in this epoch, if each was voting when it spoke.

@@ -7,10 +7,10 @@ use std::task::{Poll, ready};
 
 use serde::{Deserialize, Serialize};
 
-use super::balance::{Deal, fits};
 use super::change::{Change, Wish};
+use super::placement::fits;
 use super::pull::{Pull, Throttle};
-use crate::identity::{Sender, Tenure};
+use crate::identity::{Peer, Sender, Tenure};
 use crate::keys::Key;
 use crate::local::Local;
 use crate::report::{CopyReport, Purpose};
@@ -20,7 +20,16 @@ use crate::segment::{Holding, Member, Origin, View};
 use crate::time::Instant;
 
 /// In probe intervals.
-const INVITATION_LIFETIME: u32 = 5;
+pub(super) const INVITATION_LIFETIME: u32 = 5;
+
+/// A seat that this node means to invite somebody to.
+pub(super) struct Proposal<'a> {
+    pub holding: &'a Holding,
+    pub arc: usize,
+    pub reason: Reason,
+    pub ceiling: Option<Load>,
+    pub to: Peer,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Invitation {
@@ -28,8 +37,8 @@ pub(crate) struct Invitation {
     pub arc: u8,
     pub reason: Reason,
     pub load: Load,
-    /// Only for balance.
-    pub deal: Option<Deal>,
+    /// Only for balance: the seat is to be declined if it would bring the newcomer's load above this.
+    pub ceiling: Option<Load>,
     /// A voter to copy from.
     pub source: Sender,
 }

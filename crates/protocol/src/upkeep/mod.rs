@@ -8,6 +8,7 @@ mod change;
 mod desk;
 mod founding;
 mod handoff;
+mod home;
 mod level;
 mod merge;
 mod offers;
@@ -34,7 +35,6 @@ pub(crate) use merge::{LedgerCursor, LedgerPage, Survey, on_ledger, on_survey};
 use placement::Shortfall;
 use pull::Throttle;
 pub(crate) use pull::{Chunk, PullCursor};
-use steward::neighbours_on_arc;
 
 use crate::config::Bug;
 use crate::identity::NodeId;
@@ -51,8 +51,6 @@ const SWEEP_PAUSE: Duration = Duration::from_millis(4);
 /// In probe intervals: how long a leave may stand still with, and without, anyone to take over.
 const LEAVE_PATIENCE: u32 = 60;
 const LONELY_LEAVE_PATIENCE: u32 = 4;
-/// In probe intervals: how long a stand-in lets pass between announcements.
-const ANNOUNCE_EVERY: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Upkeep {
@@ -82,11 +80,11 @@ impl Upkeep {
         for key in self.keys() {
             self.review(cx, local, ring, &key);
         }
-        self.send_standings(cx, local, &KeyRange::ALL);
         self.measure_traffic(cx, local);
-        self.update_card(cx, local, ring);
+        self.update_card(cx, &local.holdings, ring);
         self.make_offers(cx, local, ring);
-        self.stand_in(cx, local, ring);
+        self.send_standings(cx, local, &KeyRange::ALL);
+        self.announce_seats(cx, &local.holdings, ring);
     }
 
     pub fn on_view_change(
@@ -113,7 +111,7 @@ impl Upkeep {
         });
         self.open_desks(cx, local);
         self.send_standings(cx, local, touched);
-        self.update_card(cx, local, ring);
+        self.update_card(cx, &local.holdings, ring);
         self.last_progress = cx.now;
     }
 
@@ -128,6 +126,9 @@ impl Upkeep {
             self.desks.get_mut(&holding.range.start).filter(|_| cursor.until == Timestamp::MAX)
         {
             desk.pin(cx.now, puller, cursor.after.min(holding.progress.level).max(holding.progress.swept));
+            if let Some(offer) = desk.offer.as_mut().filter(|offer| offer.candidate.id == puller) {
+                offer.since = cx.now;
+            }
             self.last_progress = cx.now;
         }
         pull::on_pull(cx, holding, cursor, &mut self.uplink)
@@ -265,28 +266,6 @@ impl Upkeep {
             if let Some(holding) = local.holdings.get_mut(key).filter(|holding| holding.is_serving(cx.me)) {
                 holding.traffic.beat(elapsed);
             }
-        }
-    }
-
-    fn update_card(&mut self, cx: &mut Context, local: &Local, ring: &mut Ring) {
-        let stretch = self.balancer.stretch(cx, &local.holdings);
-        ring.update_card(cx, |card| (card.position, card.load) = (stretch.home.position(), stretch.load()));
-    }
-
-    /// Makes the seats outside the own stretch known where the ring expects them, and keeps in touch
-    /// with their neighbours, who might take them back.
-    fn stand_in(&mut self, cx: &mut Context, local: &Local, ring: &mut Ring) {
-        for run in self.balancer.stretch(cx, &local.holdings).away {
-            for holding in run.seats.iter().filter(|_| self.beats.is_multiple_of(ANNOUNCE_EVERY)) {
-                ring.announce(cx, holding.view.clone(), run.arc as u8, 0);
-            }
-            let (Some(first), Some(last)) = (run.seats.first(), run.seats.last()) else { continue };
-            for key in first.range.just_below().iter().chain(last.range.end.key()) {
-                cx.directory.look_up(cx.now, key);
-            }
-            let ([below, _], [_, above]) =
-                (neighbours_on_arc(cx, &first.view, run.arc), neighbours_on_arc(cx, &last.view, run.arc));
-            below.into_iter().chain(above).for_each(|peer| ring.watch(peer));
         }
     }
 }

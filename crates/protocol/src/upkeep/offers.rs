@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Upkeep;
-use super::balance::{Deal, Step};
+use super::balance::{Scale, gathering};
 use super::change::{Change, Wish};
 use super::desk::{Chore, Desk, Offer};
-use super::handoff::{Handoff, Invitation, Reason};
+use super::handoff::{Handoff, Invitation, Proposal, Reason};
 use super::steward::{Candidates, is_steward, vacancy};
-use crate::identity::{NodeId, Peer, Sender};
+use crate::identity::{NodeId, Sender};
 use crate::local::Local;
 use crate::message::Message;
-use crate::ring::{Card, Load, Ring};
+use crate::ring::{Card, Ring};
 use crate::runtime::Context;
 use crate::segment::{Holding, Joining};
 
@@ -33,9 +33,10 @@ impl Upkeep {
             .copied()
             .filter(|card| !card.leaving && !self.shunned.contains_key(&card.peer.id))
             .collect();
-        let candidates = Candidates { live, willing };
-        let me = ring.card.clone();
-        let outlook = self.balancer.outlook(cx, &me, &local.holdings, &candidates);
+        let scale = Scale::new(&cx.tuning, contacts.iter().chain([&ring.card]).map(|card| &**card));
+        let candidates = Candidates { live, willing, scale };
+        let terms = self.balancer.terms(cx, &local.holdings, &candidates);
+        ring.update_card(cx, |card| card.terms = terms);
         let leaving: Vec<NodeId> = contacts
             .iter()
             .chain([&ring.card])
@@ -43,58 +44,36 @@ impl Upkeep {
             .map(|card| card.peer.id)
             .collect();
 
-        let mut offers = Vec::new();
+        let (mut proposals, is_cluttered) = (Vec::new(), scale.is_cluttered(cx, &local.holdings));
         for holding in local.holdings.iter() {
             let key = &holding.range.start;
             let Some(desk) = self.desks.get(key).filter(|desk| is_steward(cx, holding, desk)) else {
                 continue;
             };
-            if let Some((arc, reason, heir)) =
-                vacancy(cx, holding, desk, &candidates, |node| leaving.contains(&node))
-            {
-                // Whoever has begun to copy keeps the offer, even if someone better has turned up.
-                let begun = desk.offer.filter(|offer| offer.arc == arc).map(|offer| offer.candidate);
-                let begun = begun.filter(|peer| candidates.willing.iter().any(|card| card.peer == *peer));
-                offers.push((holding, arc, reason, None, begun.unwrap_or(heir.peer)));
+            if let Some(proposal) = vacancy(cx, holding, desk, &candidates, |node| leaving.contains(&node)) {
+                proposals.push(proposal);
             } else if matches!(desk.chore, None | Some(Chore::Level(_)))
                 && desk.offer.is_none()
                 && (desk.all_healthy(cx, &holding.view)
                     || holding.view.joining != Joining::No
                     || holding.bytes > cx.tuning.max_segment_bytes)
-                && let Some(wish) = outlook.reshaping(cx, &local.holdings, holding, |key| self.desks.get(key))
+                && let Some(wish) = scale.reshaping(cx, &local.holdings, holding, |key| self.desks.get(key))
             {
                 self.propose(cx, local, holding, wish);
+            } else if is_cluttered && desk.is_calm(cx, &holding.view) {
+                proposals.extend(gathering(cx, holding, desk, &candidates, ring));
             }
         }
-        if offers.is_empty() && !me.leaving {
-            let desk_of = |holding: &Holding| self.desks.get(&holding.range.start);
-            let is_calm = |holding: &&Holding| {
-                let is_idle = |desk: &Desk| !matches!(desk.chore, Some(Chore::Change(_)));
-                holding.view.joining == Joining::No
-                    && desk_of(holding)
-                        .is_some_and(|desk| desk.all_healthy(cx, &holding.view) && is_idle(desk))
-            };
-            let calm: Vec<_> = local.holdings.iter().filter(is_calm).map(|holding| &holding.range).collect();
-            for step in
-                self.balancer.steps(cx, &local.holdings, &outlook, |holding| calm.contains(&&holding.range))
-            {
-                match step {
-                    Step::Offer { holding, deal, taker } => {
-                        offers.push((holding, deal.arc(), Reason::Balance, Some(deal), taker))
-                    }
-                    Step::Split { holding, border } => self.propose(cx, local, holding, Wish::Split(border)),
-                }
-            }
+        if proposals.iter().all(|proposal| proposal.reason == Reason::Balance) && !ring.card.leaving {
+            proposals.extend(self.balancer.proposals(cx, &local.holdings, &self.desks, &candidates));
         }
-        let terms = self.balancer.terms(cx, &outlook);
-        ring.update_card(cx, |card| card.terms = terms);
 
         for (key, desk) in &mut self.desks {
-            desk.offer.take_if(|_| offers.iter().all(|(holding, ..)| holding.range.start != key));
+            desk.offer.take_if(|_| proposals.iter().all(|proposal| proposal.holding.range.start != key));
         }
-        for (holding, arc, reason, deal, candidate) in offers {
-            ring.watch(candidate);
-            self.invite(cx, holding, arc, (reason, deal), candidate);
+        for proposal in proposals {
+            ring.watch(proposal.to);
+            self.invite(cx, proposal);
         }
     }
 
@@ -106,14 +85,8 @@ impl Upkeep {
         }
     }
 
-    fn invite(
-        &mut self,
-        cx: &mut Context,
-        holding: &Holding,
-        arc: usize,
-        (reason, deal): (Reason, Option<Deal>),
-        candidate: Peer,
-    ) {
+    fn invite(&mut self, cx: &mut Context, proposal: Proposal) {
+        let Proposal { holding, arc, reason, ceiling, to: candidate } = proposal;
         let Some(desk) = self.desks.get_mut(&holding.range.start) else { return };
         let renewed = desk.offer.filter(|offer| (offer.arc, offer.candidate) == (arc, candidate));
         let offer = *desk.offer.insert(renewed.unwrap_or(Offer { arc, candidate, since: cx.now }));
@@ -128,7 +101,10 @@ impl Upkeep {
         let in_turn = cx.rng.choice(&healthy).filter(|_| reason != Reason::Balance);
         let source = in_turn.map_or(cx.me, |&(source, _)| source);
         let (view, load) = (holding.view.clone(), holding.load());
-        cx.send(candidate, Message::Invite(Invitation { view, arc: arc as u8, reason, load, deal, source }));
+        cx.send(
+            candidate,
+            Message::Invite(Invitation { view, arc: arc as u8, reason, load, ceiling, source }),
+        );
     }
 
     pub fn shun(&mut self, cx: &Context, node: NodeId) {
@@ -149,29 +125,21 @@ impl Upkeep {
         if holding.view != invitation.view || !holding.is_intact() {
             return cx.send(from.peer, Message::Views(vec![holding.view.clone()]));
         }
-        let incoming = self.desks.values().filter_map(|desk| match &desk.chore {
-            Some(Chore::Handoff(handoff)) => Some(handoff.invitation.load),
-            _ => None,
-        });
-        let (handoffs, stretch) = (incoming.clone().count(), self.balancer.stretch(cx, &local.holdings));
-        let with_it: Load = incoming.chain([stretch.load(), invitation.load]).sum();
-        let is_wanted = invitation
-            .deal
-            .as_ref()
-            .is_none_or(|deal| self.balancer.welcomes(cx, &stretch, card, from.peer.id, deal));
-        let has_room = handoffs < MAX_HANDOFFS && with_it.bytes <= cx.tuning.max_bytes;
+        let handoffs = self.desks.values().filter(|desk| matches!(desk.chore, Some(Chore::Handoff(_))));
+        let is_wanted = handoffs.count() < MAX_HANDOFFS
+            && self.balancer.welcomes(cx, &local.holdings, &key, invitation.load, invitation.ceiling);
         let is_possible = arc < holding.view.members.len() && holding.view.arc_of(cx.me.peer.id).is_none();
         let desk = self.desks.entry(key.clone()).or_insert_with(|| Desk::new(cx.now));
         match &mut desk.chore {
             Some(Chore::Handoff(handoff)) if handoff.invitation.arc == invitation.arc => {
                 handoff.renew(cx.now, invitation.reason)
             }
-            None if is_wanted && has_room && is_possible && !card.leaving => {
+            None if is_wanted && is_possible && !card.leaving => {
                 desk.chore = Some(Chore::Handoff(Box::new(Handoff::new(cx.now, invitation.clone()))))
             }
             _ => return cx.send(from.peer, Message::Decline(card.clone())),
         }
-        invitation.deal.into_iter().for_each(|deal| self.balancer.expect(cx, from.peer.id, deal));
+        self.balancer.expect(cx, key.clone(), invitation.load);
         local
             .holdings
             .get_mut(&key)

@@ -1,7 +1,8 @@
 //! Which machines a group should be spread over. Symmetric replication alone says nothing of that.
 
 use crate::identity::Location;
-use crate::segment::View;
+use crate::ring::Card;
+use crate::segment::{Holding, View};
 
 /// How far a group falls short, worst first. Distinct nodes are not a goal but a rule, and not counted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +37,13 @@ impl Shortfall {
             .map(|(seat, member)| if seat == arc { newcomer } else { &member.location });
         Self::of(locations, view.slack())
     }
+}
+
+/// Whether a node could have a seat without the group being placed any worse.
+pub(super) fn fits(holding: &Holding, arc: usize, card: &Card) -> bool {
+    let view = &holding.view;
+    view.arc_of(card.peer.id).is_none()
+        && Shortfall::with(view, arc, &card.location) <= Shortfall::of_view(view)
 }
 
 #[cfg(test)]

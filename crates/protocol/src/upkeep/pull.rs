@@ -28,8 +28,10 @@ use crate::time::{Instant, Timestamp};
 const REPEAT_AFTER: Duration = Duration::from_millis(700);
 const MAX_SCALE: u8 = 12;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
-/// A leisurely copy counts its bytes twice, and this many more for each row: rows are what takes CPU.
+/// A leisurely copy counts so many more bytes for each row that is written, and for each that is sent:
+/// rows are what takes CPU. Its bytes count twice where they arrive.
 const LEISURE_PER_ROW: u64 = 1500;
+const LEISURE_PER_ROW_SENT: u64 = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Place {
@@ -49,6 +51,7 @@ pub(crate) struct PullCursor {
     listed_to: Option<Vec<u8>>,
     /// How many chunks to send in one, so that a distant source can fill the bandwidth too.
     scale: u8,
+    is_leisurely: bool,
 }
 
 impl PullCursor {
@@ -191,10 +194,18 @@ impl Pull {
         let in_flight = cx.detector.patience(cx.now, self.source.peer.id).as_secs_f64()
             * (cx.tuning.copy_bandwidth / if self.is_leisurely { 4 } else { 1 }) as f64;
         let scale = ((in_flight / cx.tuning.chunk_bytes as f64 / 4.0) as u8).clamp(1, MAX_SCALE);
-        let (from, until) = (self.place.clone(), self.until);
+        let (from, until, is_leisurely) = (self.place.clone(), self.until, self.is_leisurely);
         let Place::Journal(start) = &from else {
             let after = self.promised_level.unwrap_or(Timestamp::MAX);
-            return Ok(PullCursor { from, after, until, have: Vec::new(), listed_to: None, scale });
+            return Ok(PullCursor {
+                from,
+                after,
+                until,
+                have: Vec::new(),
+                listed_to: None,
+                scale,
+                is_leisurely,
+            });
         };
         let (after, mut have) = (holding.progress.level, Vec::new());
         let listed_to = Timeline { table: Table::Journal, range: &holding.range, after, until }.scan(
@@ -208,7 +219,7 @@ impl Pull {
                 ControlFlow::Continue(())
             },
         );
-        Ok(PullCursor { from, after, until, have, listed_to, scale })
+        Ok(PullCursor { from, after, until, have, listed_to, scale, is_leisurely })
     }
 
     /// Returns whether the pull is done.
@@ -285,7 +296,8 @@ pub(super) fn on_pull(
         Place::Journal(start) => missing_from_journal(cx, holding, cursor, start),
         Place::Keys(key, at) => all_versions(cx, holding, cursor, key, *at),
     };
-    uplink.spend(cx, cx.now, Row::weigh(&rows) as u64);
+    let leisure = if cursor.is_leisurely { LEISURE_PER_ROW_SENT * rows.len() as u64 } else { 0 };
+    uplink.spend(cx, cx.now, Row::weigh(&rows) as u64 + leisure);
     let rest = uplink.next_at - cx.now;
     Reply::Chunk(Box::new(Chunk { rows, next, progress: holding.progress, clock: cx.timestamp(), rest }))
 }

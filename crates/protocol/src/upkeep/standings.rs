@@ -25,6 +25,7 @@ impl Upkeep {
         for holding in local.holdings.overlapping(range).filter(|holding| holding.view.mentions(me)) {
             let Some(desk) = self.desks.get_mut(&holding.range.start) else { continue };
             let mut standing = local.standing(cx, holding);
+            standing.is_offering = self.balancer.is_giving(&holding.range);
             standing.progress.level = standing.progress.level.min(desk.pinned_level(cx.now));
             holding.view.peers().for_each(|peer| by_peer.entry(peer).or_default().push(standing.clone()));
         }

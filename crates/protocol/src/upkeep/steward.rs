@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::balance::Scale;
 use super::desk::Desk;
-use super::handoff::Reason;
+use super::handoff::{Proposal, Reason};
 use super::placement::Shortfall;
 use crate::identity::{NodeId, Peer};
 use crate::ring::Card;
@@ -23,33 +24,29 @@ pub(super) struct Candidates<'a> {
     pub live: Vec<&'a Arc<Card>>,
     /// Those who are not leaving, and have not just said no.
     pub willing: Vec<&'a Arc<Card>>,
+    pub scale: Scale,
 }
 
 impl<'a> Candidates<'a> {
+    pub fn card_of(&self, peer: Peer) -> Option<&'a Arc<Card>> {
+        self.willing.iter().copied().find(|card| card.peer == peer)
+    }
+
     pub fn outside(&self, view: &View) -> impl Iterator<Item = &'a Arc<Card>> {
         self.willing.iter().copied().filter(|card| view.arc_of(card.peer.id).is_none())
     }
 
-    /// The best heir to a seat. Small segments of one node all go the same way, to a spare or else
-    /// to the neighbour on the arc, so that stretches stay whole. Large ones scatter over stand-ins,
-    /// who can copy them all at once.
+    /// The best heir to a seat. Small segments go to a spare if there is one. Otherwise they scatter over
+    /// the nodes with the least load, who can copy them all at once, and keep them.
     pub fn heir(&self, cx: &Context, holding: &Holding, arc: usize) -> Option<&'a Arc<Card>> {
         let view = &holding.view;
-        let is_large = holding.bytes > cx.tuning.copy_bandwidth;
-        let neighbours = neighbours_on_arc(cx, view, arc);
-        let scatter = if is_large { &view.range.start[..] } else { &[] };
+        let is_small = holding.bytes <= cx.tuning.copy_bandwidth;
         self.outside(view).min_by_key(|card| {
-            let closeness = (!is_large).then(|| (!card.is_spare(), !neighbours.contains(&Some(card.peer))));
-            let lot = xxh3_64_with_seed(scatter, card.peer.id.0 ^ view.members[arc].peer.id.0);
-            (Shortfall::with(view, arc, &card.location), holding.bytes > card.terms.room, closeness, lot)
+            let need = (!(is_small && card.is_spare()), self.scale.is_busy(card));
+            let lot = xxh3_64_with_seed(&view.range.start, card.peer.id.0 ^ view.members[arc].peer.id.0);
+            (Shortfall::with(view, arc, &card.location), holding.bytes >= card.terms.room, need, lot)
         })
     }
-}
-
-/// Who holds the same arc in the segments below and above, as far as the directory knows.
-pub(super) fn neighbours_on_arc(cx: &Context, view: &View, arc: usize) -> [Option<Peer>; 2] {
-    let above = view.range.end.key().and_then(|end| cx.directory.view_at(end));
-    [cx.directory.view_below(&view.range.start), above].map(|next| Some(next?.members.get(arc)?.peer))
 }
 
 pub(super) fn is_steward(cx: &Context, holding: &Holding, desk: &Desk) -> bool {
@@ -60,11 +57,11 @@ pub(super) fn is_steward(cx: &Context, holding: &Holding, desk: &Desk) -> bool {
 /// The seat that most needs a new holder, why, and who should have it.
 pub(super) fn vacancy<'a>(
     cx: &Context,
-    holding: &Holding,
+    holding: &'a Holding,
     desk: &Desk,
-    candidates: &Candidates<'a>,
+    candidates: &Candidates,
     is_leaving: impl Fn(NodeId) -> bool,
-) -> Option<(usize, Reason, &'a Arc<Card>)> {
+) -> Option<Proposal<'a>> {
     let view = &holding.view;
     let healthy = desk.healthy(cx).len();
     // A pledge must be withdrawn first: an heir may not know enough to see that it has lapsed.
@@ -100,7 +97,11 @@ pub(super) fn vacancy<'a>(
         let (arc, heir) = moves.min_by_key(rate).filter(|best| rate(best).0 < shortfall)?;
         Some((arc, Reason::Placement, heir))
     };
-    repair.or_else(leave).or_else(placement)
+    let (arc, reason, heir) = repair.or_else(leave).or_else(placement)?;
+    // Whoever has begun to copy keeps the offer, even if someone better has turned up.
+    let begun =
+        desk.offer.filter(|offer| offer.arc == arc).and_then(|offer| candidates.card_of(offer.candidate));
+    Some(Proposal { holding, arc, reason, ceiling: None, to: begun.unwrap_or(heir).peer })
 }
 
 /// Since when a member has been gone, if that is long enough to replace it. One that answers probes

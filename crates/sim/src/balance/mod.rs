@@ -8,7 +8,7 @@ mod workload;
 use std::fmt;
 use std::time::Duration;
 
-use torc_checker::{Outcome, Request};
+use torc_checker::{Operation, Outcome, Request, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::report::Report;
@@ -41,8 +41,8 @@ pub struct Reading {
     pub moves: u64,
     pub segments: usize,
     pub spares: usize,
-    /// Nodes whose seats are not one stretch.
-    pub stand_ins: usize,
+    /// Calls that were not answered within the benchmark's limit for a read, a page or an edit.
+    pub late: usize,
     pub unanswered: usize,
 }
 
@@ -67,7 +67,7 @@ impl Trial {
 
     pub fn load(&mut self) {
         while let Some(batch) = self.generator.next_batch() {
-            self.offer(batch, self.generator.batches_per_second());
+            self.offer(batch, Generator::batches_per_second(self.ring.blueprint.tuning.copy_bandwidth));
         }
     }
 
@@ -98,16 +98,6 @@ impl Trial {
         let (reports, events) = (self.reports(), self.ring.events());
         let total = |of: fn(&Report) -> u64| reports.iter().map(of).sum::<u64>().max(1) as f64;
         let peak = |of| reports.iter().map(of).max().unwrap_or(0) as f64 * reports.len() as f64 / total(of);
-        let is_scattered = |report: &&Report| {
-            let arcs = report
-                .seats
-                .iter()
-                .map(|seat| seat.members.iter().position(|(peer, _)| *peer == report.peer));
-            let seats: Vec<_> = arcs.zip(&report.seats).collect();
-            seats.windows(2).any(|pair| {
-                pair[0].0 != pair[1].0 || pair[0].1.range.end.key() != Some(&pair[1].1.range.start)
-            })
-        };
         let calls = self.ring.ended_calls().iter();
         Reading {
             at: self.ring.now(),
@@ -117,21 +107,31 @@ impl Trial {
             moves: events.get(Event::SeatMoved),
             segments: Survey::of(&self.ring).groups.len(),
             spares: reports.iter().filter(|report| report.position.is_none()).count(),
-            stand_ins: reports.iter().filter(is_scattered).count(),
+            late: calls.clone().filter(|call| is_late(call)).count(),
             unanswered: calls.filter(|call| !matches!(call.outcome, Outcome::Answered(_))).count(),
         }
     }
 }
 
+fn is_late(call: &Operation) -> bool {
+    let is_page = |step: &Step| matches!(step, Step::Read(read) if read.limit.is_some());
+    let millis = match &call.request {
+        request if request.may_write() => 350,
+        request if request.lone_step().is_some_and(is_page) => 200,
+        _ => 90,
+    };
+    call.ended - call.began > millis * 1000 || !matches!(call.outcome, Outcome::Answered(_))
+}
+
 impl Reading {
     pub const HEADING: &str =
-        "second  peak bytes  peak work  copied   moves  segments  spares  stand-ins  unanswered";
+        "second  peak bytes  peak work  copied   moves  segments  spares    late  unanswered";
 }
 
 impl fmt::Display for Reading {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { at, peak_bytes, peak_work, copied, moves, segments, spares, stand_ins, unanswered } = self;
+        let Self { at, peak_bytes, peak_work, copied, moves, segments, spares, late, unanswered } = self;
         write!(f, "{:6} {peak_bytes:11.2} {peak_work:10.2} {copied:7.2} ", at.as_secs())?;
-        write!(f, "{moves:7} {segments:9} {spares:7} {stand_ins:10} {unanswered:11}")
+        write!(f, "{moves:7} {segments:9} {spares:7} {late:7} {unanswered:11}")
     }
 }

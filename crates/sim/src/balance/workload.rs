@@ -7,7 +7,8 @@ use crate::dice::Dice;
 pub const BYTES_PER_NODE: usize = 1 << 20;
 const VALUE_BYTES: usize = 1000;
 const KEYS_PER_BATCH: usize = 20;
-const LOADING_SECONDS: f64 = 30.0;
+/// Of the bandwidth for copies. One replica hardly takes in more.
+const LOADING_SHARE: f64 = 1.0 / 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Workload {
@@ -21,7 +22,7 @@ pub enum Workload {
     HotKey,
     /// Even reads, and a log whose end is 20 times the work of the mean node
     HotTail,
-    /// Large articles that are read, and small listings that every edit writes to
+    /// Tallgrass's mix, loaded in random order: large articles, and small listings that edits write to
     Site,
 }
 
@@ -29,31 +30,32 @@ pub struct Generator {
     workload: Workload,
     nodes: usize,
     keys: usize,
-    loaded: usize,
+    unloaded: Vec<usize>,
     appended: usize,
     dice: Dice,
 }
 
 impl Generator {
-    pub fn new(workload: Workload, nodes: usize, replicas: u8, dice: Dice) -> Self {
+    pub fn new(workload: Workload, nodes: usize, replicas: u8, mut dice: Dice) -> Self {
         let keys = nodes * BYTES_PER_NODE / VALUE_BYTES / usize::from(replicas);
-        Self { workload, nodes, keys, loaded: 0, appended: 0, dice }
+        let batches = (0..keys).step_by(KEYS_PER_BATCH).rev().collect();
+        let unloaded = if workload == Workload::Site { dice.shuffled(batches) } else { batches };
+        Self { workload, nodes, keys, unloaded, appended: 0, dice }
     }
 
-    pub fn batches_per_second(&self) -> f64 {
-        (self.keys / KEYS_PER_BATCH) as f64 / LOADING_SECONDS
+    pub fn batches_per_second(copy_bandwidth: u64) -> f64 {
+        copy_bandwidth as f64 * LOADING_SHARE / (KEYS_PER_BATCH * VALUE_BYTES) as f64
     }
 
     pub fn next_batch(&mut self) -> Option<Request> {
-        let batch = self.loaded..self.keys.min(self.loaded + KEYS_PER_BATCH);
-        self.loaded = batch.end;
+        let first = self.unloaded.pop()?;
         let crowd = self.dice.magnitude(1.0, 1e6) as usize;
-        let puts = batch.clone().flat_map(|number| match self.workload {
+        let puts = (first..self.keys.min(first + KEYS_PER_BATCH)).flat_map(|number| match self.workload {
             Workload::Skewed => vec![put(format!("{crowd:07}/{number}"), VALUE_BYTES)],
             Workload::Site => listed(number, 0).into_iter().chain([put(item(number), VALUE_BYTES)]).collect(),
             _ => vec![put(item(number), VALUE_BYTES)],
         });
-        Some(Request::of(puts)).filter(|_| !batch.is_empty())
+        Some(Request::of(puts))
     }
 
     /// Even reads make 100 units of work a second for each node.
@@ -64,7 +66,7 @@ impl Generator {
             Workload::HotRange => even * (1.0 + 19.0 * 5.0 / self.nodes as f64),
             Workload::HotKey => even / 0.9,
             Workload::HotTail => even + 20.0 * 100.0 / 5.0,
-            Workload::Site => self.nodes as f64 * 20.0,
+            Workload::Site => self.nodes as f64 * 40.0,
         }
     }
 
@@ -82,13 +84,19 @@ impl Generator {
                 listed(any, self.appended).into_iter().chain([put(item(any), VALUE_BYTES), tail]).collect()
             }
             Workload::Site if lot < 0.08 => page("recent", 50),
-            Workload::Site if lot < 0.14 => page(&format!("listing/{:04}", any % LISTINGS), 100),
-            Workload::Site => read(any),
+            Workload::Site if lot < 0.14 => page(&format!("listing/{:04}", self.popular() % LISTINGS), 100),
+            Workload::Site => read(self.popular()),
             _ if is_even => read(any),
             Workload::HotRange => read(self.keys / 3 + any * 5 / self.nodes),
             Workload::HotKey => read(self.keys / 3),
             _ => vec![self.append()],
         })
+    }
+
+    /// By Zipf's law with an exponent of 0.9, and with the ranks strewn over the keys.
+    fn popular(&mut self) -> usize {
+        let rank = self.dice.between(1.0, (self.keys as f64).powf(0.1)).powi(10) as usize;
+        rank * 2_654_435_761 % self.keys
     }
 
     fn append(&mut self) -> Step {

@@ -1,268 +1,240 @@
 //! Spreads bytes and work over the nodes, from local knowledge and gossip.
 //!
-//! A heavy node shifts a border towards a lighter neighbour, or recruits a node from where it is worth
-//! less, in the manner of Karger and Ruhl (2004). The recruit takes its new seats first, and then
-//! returns its old ones to its old neighbours like any stand-in. Each move is an ordinary change of
-//! view and never worsens placement. `journal/balancing.md` has the reasons and the measurements.
+//! Segments are kept to a fraction of a node's share, and a heavy node gives single seats straight to
+//! light ones, like the virtual servers of Rao et al. (2003). So a byte is copied once, and a busy range
+//! moves without the cold ones beside it. Each move is an ordinary change of view and never worsens
+//! placement. `journal/balancing.md` has the reasons and the measurements.
 
-mod gift;
-mod outlook;
+mod choice;
 mod profile;
 mod scale;
 mod shape;
-mod stretch;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
+use choice::{Choice, Giver, Motive, OVERFULL};
+pub(super) use scale::Scale;
+pub(super) use shape::gathering;
 
-use gift::Gift;
-pub(super) use outlook::Outlook;
-use outlook::{DISK_FILLED, OVERFULL};
-use stretch::{Anchor, Run, Stretch};
-
-use super::placement::Shortfall;
+use super::desk::Desk;
+use super::handoff::{INVITATION_LIFETIME, Proposal, Reason};
+use super::placement::fits;
 use super::steward::Candidates;
-use crate::identity::{NodeId, Peer};
-use crate::keys::Key;
-use crate::ring::{Card, Load, Motion, Terms};
+use crate::identity::Peer;
+use crate::keys::{Key, KeyRange};
+use crate::ring::{Card, Load, Terms};
 use crate::runtime::{Context, Shed};
 use crate::segment::{Holding, Holdings};
 use crate::time::Instant;
 
-/// So many takers copy from one node at once.
-const MAX_GIFTS: usize = 4;
-/// In probe intervals: how long a taker stays promised to its giver after an invitation, how long a
-/// node rests when it finds no border, and how long a stand-in tries to return its seats.
-const PROMISED_FOR: u32 = 6;
-const REST: u32 = 4;
-const RETURN_PATIENCE: u32 = 20;
-/// In probe intervals: how long after turning requests away a node takes no gifts.
+/// So many seats may be on their way from one node at once: the more only while a few seconds copy them all.
+const GIFTS: RangeInclusive<usize> = 3..=16;
+/// In probe intervals: how long a gift waits for its segment to be calm, and how long after turning
+/// requests away a node takes none.
+const GIFT_PATIENCE: u32 = 16;
 const CONVALESCENCE: u32 = 10;
-/// In probe intervals: how long after its last move a node becomes harder to stir.
-const SETTLED_AFTER: u32 = 60;
+/// What moving a seat costs, in seconds of light work: the change of view, and each second's worth of bandwidth.
+const PRICE_OF_CHANGE: f64 = 1.0;
+const PRICE_OF_COPYING: f64 = 250.0;
+/// In shares of a disk's limit: balance fills it to the first, and from the second on it is emptied.
+/// The rest is for growth and repairs.
+const DISK_FILLED: f64 = 0.8;
+const DISK_CROWDED: f64 = 0.9;
 
-/// Why a node gives a seat away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Move {
-    /// The taker is its neighbour, and lighter.
-    Shift,
-    /// The taker is to make its home here, and give up the one that it has.
-    Recruit,
-    /// It is only a stand-in, and the seat borders on the taker's stretch.
-    Return,
-}
-
-/// The whole of the gift that a seat is part of.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Deal {
-    kind: Move,
-    place: Anchor,
-    load: Load,
-}
-
-impl Deal {
-    pub fn arc(&self) -> usize {
-        self.place.arc
-    }
-}
-
-pub(super) enum Step<'a> {
-    Offer { holding: &'a Holding, deal: Deal, taker: Peer },
-    Split { holding: &'a Holding, border: Key },
-}
-
-/// A gift as its taker sees it.
 #[derive(Debug)]
-struct Intake {
-    deal: Deal,
-    until: Instant,
+struct Gift {
+    range: KeyRange,
+    taker: Peer,
+    load: Load,
+    ceiling: Load,
+    last_offer: Instant,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
-    home: Option<Anchor>,
     gifts: Vec<Gift>,
-    /// By giver.
-    intakes: BTreeMap<NodeId, Intake>,
-    rest_until: Instant,
-    /// When this node last had no seat that it could not return.
-    unstuck: Instant,
+    /// The seats on their way here for whatever reason, by their first key, and when each was last offered.
+    intakes: BTreeMap<Key, (Load, Instant)>,
+    /// The work that it has done beyond its share and the slack, less that which it was spared. It pays for
+    /// the moves for the sake of work, so these never cost much more than doing without them has.
+    overwork: f64,
     strained_until: Instant,
-    last_moved: Instant,
 }
 
 impl Balancer {
-    /// Every seat that the node has now.
-    pub fn stretch<'a>(&self, cx: &Context, holdings: &'a Holdings) -> Stretch<'a> {
-        self.stretch_of(cx, holdings.iter())
-    }
-
-    fn stretch_of<'a>(&self, cx: &Context, holdings: impl Iterator<Item = &'a Holding>) -> Stretch<'a> {
-        Stretch::of(cx, holdings, &[self.new_home(), self.home.as_ref()])
-    }
-
-    fn awaited(&self) -> impl Iterator<Item = &Deal> {
-        self.intakes.values().map(|intake| &intake.deal)
-    }
-
-    fn new_home(&self) -> Option<&Anchor> {
-        self.awaited().find(|deal| deal.kind == Move::Recruit).map(|deal| &deal.place)
-    }
-
-    pub fn outlook<'a>(
-        &mut self,
-        cx: &Context,
-        me: &'a Card,
-        holdings: &'a Holdings,
-        candidates: &'a Candidates<'a>,
-    ) -> Outlook<'a> {
-        let mut outlook = Outlook::new(cx, me, candidates, self.kept(cx, holdings, candidates));
-        if !self.gifts.is_empty() || !self.intakes.is_empty() {
-            self.last_moved = cx.now;
-        } else if cx.now - self.last_moved > cx.tuning.probe_interval * SETTLED_AFTER {
-            outlook.scale = outlook.scale.settled();
-        }
-        outlook
-    }
-
-    /// The seats that it has not promised to anyone. Takes note of what has come and gone.
-    fn kept<'a>(&mut self, cx: &Context, holdings: &'a Holdings, candidates: &Candidates) -> Stretch<'a> {
+    /// Once a beat: takes note of what has come and gone, and says what others need to know of this node.
+    pub fn terms(&mut self, cx: &Context, holdings: &Holdings, candidates: &Candidates) -> Terms {
         if cx.pressure.shed() > Shed(0) {
             self.strained_until = cx.now + cx.tuning.probe_interval * CONVALESCENCE;
         }
-        self.gifts.retain(|gift| candidates.willing.iter().any(|card| card.peer == gift.taker));
-        let is_kept =
-            |holding: &&Holding| self.gifts.iter().all(|gift| !gift.deal.place.range.covers(&holding.range));
-        let mut kept = self.stretch_of(cx, holdings.iter().filter(is_kept));
-        self.home = kept.home.anchor();
-        let has_arrived =
-            |deal: &Deal| self.home.as_ref().is_some_and(|home| home.range.covers(&deal.place.range));
-        self.intakes.retain(|_, intake| cx.now <= intake.until && !has_arrived(&intake.deal));
-        kept.away.retain(|run| self.awaited().all(|deal| !run.is_at(&deal.place)));
-        kept
-    }
-
-    /// What others need to know before they offer this node a seat.
-    pub fn terms(&self, cx: &Context, outlook: &Outlook) -> Terms {
-        let motion = match &self.gifts[..] {
-            _ if !self.intakes.is_empty() => Motion::Taking,
-            [] => Motion::Still,
-            gifts if gifts.iter().any(|gift| gift.deal.kind == Move::Recruit) => Motion::Recruiting,
-            _ => Motion::Giving,
-        };
-        let home = &outlook.stretch.home;
-        let spots = home.seats.iter().filter_map(|holding| holding.traffic.spot());
-        let stays = |seat: &&&Holding| {
-            self.new_home().is_none_or(|place| home.reaches(place))
-                && self.awaited().all(|deal| !deal.place.range.covers(&seat.range))
-        };
-        let staying = home.seats.iter().filter(stays).map(|seat| seat.load());
+        self.gifts.retain(|gift| {
+            let is_due = |(seat, arc): (&Holding, usize)| {
+                // One that has outgrown its promise may be a tail, which a copy never catches up with.
+                seat.range == gift.range
+                    && seat.load().is_within(gift.load + gift.load + candidates.scale.segment)
+                    && candidates.card_of(gift.taker).is_some_and(|it| fits(seat, arc, it))
+            };
+            holdings.seat_at(cx, &gift.range.start).is_some_and(is_due)
+                && cx.now - gift.last_offer < cx.tuning.probe_interval * GIFT_PATIENCE
+        });
+        self.intakes.retain(|_, (_, at)| cx.now - *at < cx.tuning.probe_interval * INVITATION_LIFETIME);
         Terms {
-            motion,
-            prospect: staying.chain(self.awaited().map(|deal| deal.load)).sum(),
-            worth: outlook.worth().filter(|_| motion == Motion::Still),
-            spot_work: spots.map(|(_, work)| work as u64).max().unwrap_or(0),
-            room: self.room(cx, outlook.me),
+            prospect: self.prospect(cx, holdings),
+            spot_work: spot_work(cx, holdings),
+            room: self.room(cx, holdings),
         }
     }
 
-    /// Once a beat. Only a segment that `is_calm` is touched.
-    pub fn steps<'a>(
+    /// Once a beat: the seats to offer, or to go on offering.
+    pub fn proposals<'a>(
         &mut self,
         cx: &mut Context,
         holdings: &'a Holdings,
-        outlook: &Outlook<'a>,
-        is_calm: impl Fn(&Holding) -> bool,
-    ) -> Vec<Step<'a>> {
-        let mut steps = Vec::new();
-        let is_at_home = self.tend_away(cx, outlook);
-        let own = || self.gifts.iter().filter(|gift| gift.deal.kind != Move::Return);
-        // A gift that was refused after the next had been promised would leave a hole.
-        let is_free =
-            own().count() < MAX_GIFTS && own().all(|gift| gift.is_offered) && self.new_home().is_none();
-        if is_at_home
-            && is_free
-            && cx.now >= self.rest_until
-            && let Some(portion) =
-                outlook.next_portion(cx, &own().collect::<Vec<_>>(), &self.awaited().collect::<Vec<_>>())
+        desks: &BTreeMap<Key, Desk>,
+        candidates: &Candidates,
+    ) -> Vec<Proposal<'a>> {
+        let scale = &candidates.scale;
+        let excess = self.prospect(cx, holdings).work as f64 - scale.most_work();
+        let dearest = price(cx, scale, u64::MAX);
+        self.overwork = (self.overwork + excess * cx.tuning.probe_interval.as_secs_f64()).clamp(0.0, dearest);
+        let mut takers: Vec<&Card> = candidates.willing.iter().map(|card| &***card).collect();
+        takers.retain(|card| !scale.is_pinned(card));
+        // Among equals, givers should not all pick the same.
+        cx.rng.shuffle(&mut takers);
+        while self.may_give_more(cx)
+            && let Some(Choice { motive, seat, taker, ceiling }) =
+                self.next_gift(cx, holdings, desks, scale, &takers)
         {
-            if let Some((holding, border)) = portion.cut(cx) {
-                steps.extend(is_calm(holding).then_some(Step::Split { holding, border }));
-            } else if let Some(gift) = portion.into_gift(cx.now) {
-                self.gifts.push(gift);
-            } else {
-                self.rest_until = cx.now + cx.tuning.probe_interval * REST;
+            if motive == Motive::Work {
+                self.overwork -= price(cx, scale, seat.bytes);
             }
+            let (range, load) = (seat.range.clone(), seat.load());
+            self.gifts.push(Gift { range, taker: taker.peer, load, ceiling, last_offer: cx.now });
         }
-        self.gifts.retain_mut(|gift| {
-            outlook
-                .card_of(gift.taker.id)
-                .is_some_and(|taker| gift.advance(cx, holdings, taker, &is_calm, &mut steps))
+        let proposals = self.gifts.iter_mut().filter_map(|gift| {
+            let (holding, arc) = holdings.seat_at(cx, &gift.range.start)?;
+            desks.get(&gift.range.start).filter(|desk| desk.is_calm(cx, &holding.view))?;
+            gift.last_offer = cx.now;
+            Some(Proposal {
+                holding,
+                arc,
+                reason: Reason::Balance,
+                ceiling: Some(gift.ceiling),
+                to: gift.taker,
+            })
         });
-        steps
+        proposals.collect()
     }
 
-    /// Returns a stand-in's seats. Where they are too much for any neighbour, or none may have them, it
-    /// makes its home there instead. Says whether home is still where it was.
-    fn tend_away(&mut self, cx: &Context, outlook: &Outlook) -> bool {
-        let weigh = |run: &Run| outlook.scale.weigh(run.load());
-        let too_much = (OVERFULL * outlook.scale.share).max(weigh(&outlook.stretch.home));
-        let is_impatient = cx.now - self.unstuck > cx.tuning.probe_interval * RETURN_PATIENCE;
-        let mut is_stuck = false;
-        for run in &outlook.stretch.away {
-            let gift = outlook.way_back(cx, run, &self.gifts);
-            let is_better_kept =
-                weigh(run) > too_much || gift.is_none() && is_impatient && outlook.could_vacate();
-            if is_better_kept && self.gifts.is_empty() && self.intakes.is_empty() {
-                (self.home, self.unstuck) = (run.anchor(), cx.now);
-                return false;
-            }
-            is_stuck |= gift.is_none();
-            self.gifts.extend(gift.filter(|_| !is_better_kept));
-        }
-        if !is_stuck {
-            self.unstuck = cx.now;
-        }
-        true
+    fn may_give_more(&self, cx: &Context) -> bool {
+        let is_quick =
+            self.gifts.iter().map(|gift| gift.load.bytes).sum::<u64>() / 3 < cx.tuning.copy_bandwidth;
+        self.gifts.len() < *if is_quick { GIFTS.end() } else { GIFTS.start() }
     }
 
-    /// Whether to take a gift, or go on taking it.
-    pub fn welcomes(&self, cx: &Context, stretch: &Stretch, me: &Card, giver: NodeId, deal: &Deal) -> bool {
-        let place = &deal.place;
-        if self.intakes.get(&giver).is_some_and(|intake| intake.deal.place == *place) {
-            return true;
-        }
-        let borders = stretch.home.reaches(place)
-            && self.new_home().is_none_or(|new_home| stretch.home.is_at(new_home))
-            && !self.gifts.iter().any(|gift| gift.deal.place.reaches(place));
-        let is_wanted = match deal.kind {
-            Move::Return => borders && (self.intakes.is_empty() || !stretch.home.seats.is_empty()),
-            Move::Shift => borders && self.intakes.is_empty(),
-            Move::Recruit => (borders || me.terms.worth.is_some()) && self.intakes.is_empty(),
+    pub fn is_giving(&self, range: &KeyRange) -> bool {
+        self.gifts.iter().any(|gift| gift.range == *range)
+    }
+
+    fn next_gift<'a>(
+        &self,
+        cx: &Context,
+        holdings: &'a Holdings,
+        desks: &BTreeMap<Key, Desk>,
+        scale: &Scale,
+        takers: &[&'a Card],
+    ) -> Option<Choice<'a>> {
+        let kept = || self.kept(cx, holdings);
+        let load = self.prospect(cx, holdings);
+        let (weight, is_disk_crowded) =
+            (scale.weigh(load), load.bytes as f64 > cx.tuning.max_bytes as f64 * DISK_CROWDED);
+        let motives = [
+            (Motive::Room, is_disk_crowded || weight.bytes > OVERFULL),
+            (Motive::Work, load.work as f64 > scale.most_work()),
+            (Motive::Bytes, weight.bytes > 1.0),
+        ];
+        // A tail is as much work anywhere else, and a copy may never catch up with it. Only two are parted.
+        let has_two_tails = kept().filter(|(seat, _)| scale.has_tail(seat)).count() > 1;
+        let is_movable = |seat: &Holding| {
+            let is_ready = |desk: &Desk| desk.is_calm(cx, &seat.view) && scale.is_ripe(cx, seat, desk);
+            desks.get(&seat.range.start).is_some_and(is_ready) && (has_two_tails || !scale.has_tail(seat))
         };
-        is_wanted && deal.load.bytes <= self.room(cx, me)
+        let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
+        let sheds_all = scale.is_swamped_by(spot_work(cx, holdings));
+        let giver = Giver { scale: *scale, load, seats, is_disk_crowded, sheds_all };
+        let heading_for = |card: &Card| {
+            let gifts = self.gifts.iter().filter(|gift| gift.taker == card.peer);
+            // Its card shows the gifts that it has taken up, but may be older than they are.
+            let promised = card.load + gifts.map(|gift| gift.load).sum();
+            let prospect = card.terms.prospect;
+            Load { bytes: promised.bytes.max(prospect.bytes), work: promised.work.max(prospect.work) }
+        };
+        let takers: Vec<_> = takers.iter().map(|&card| (card, heading_for(card))).collect();
+        motives
+            .into_iter()
+            .filter(|(_, is_felt)| *is_felt)
+            .find_map(|(motive, _)| giver.choose(motive, &takers))
+            .filter(|choice| {
+                choice.motive != Motive::Work || self.overwork >= price(cx, scale, choice.seat.bytes)
+            })
     }
 
-    /// Notes that a gift which was welcomed is on its way.
-    pub fn expect(&mut self, cx: &Context, giver: NodeId, deal: Deal) {
-        self.intakes.insert(giver, Intake { deal, until: cx.now + cx.tuning.probe_interval * PROMISED_FOR });
+    /// Whether to take a seat, or go on taking it. Only balance names a `ceiling`.
+    pub fn welcomes(
+        &self,
+        cx: &Context,
+        holdings: &Holdings,
+        key: &Key,
+        load: Load,
+        ceiling: Option<Load>,
+    ) -> bool {
+        self.intakes.contains_key(key)
+            || (self.committed(cx, holdings) + load).bytes <= cx.tuning.max_bytes
+                && ceiling.is_none_or(|ceiling| {
+                    (self.prospect(cx, holdings) + load).is_within(ceiling)
+                        && load.bytes < self.room(cx, holdings)
+                })
+    }
+
+    /// Notes that a seat which was welcomed is on its way.
+    pub fn expect(&mut self, cx: &Context, key: Key, load: Load) {
+        self.intakes.insert(key, (load, cx.now));
+    }
+
+    fn kept<'a>(&self, cx: &Context, holdings: &'a Holdings) -> impl Iterator<Item = (&'a Holding, usize)> {
+        holdings.seats(cx).filter(|(seat, _)| !self.is_giving(&seat.range))
+    }
+
+    fn awaited(&self, cx: &Context, holdings: &Holdings) -> Load {
+        let awaited = self.intakes.iter().filter(|(key, _)| holdings.seat_at(cx, key).is_none());
+        awaited.map(|(_, (load, _))| *load).sum()
+    }
+
+    fn prospect(&self, cx: &Context, holdings: &Holdings) -> Load {
+        self.kept(cx, holdings).map(|(seat, _)| seat.load()).sum::<Load>() + self.awaited(cx, holdings)
+    }
+
+    /// What the disk has to hold if every seat arrives before any leaves.
+    fn committed(&self, cx: &Context, holdings: &Holdings) -> Load {
+        holdings.load_of_seats(cx) + self.awaited(cx, holdings)
     }
 
     /// The bytes that balance may still bring to this node. An overloaded one takes none: in a ring that is
     /// overloaded everywhere, measured work means little and copying only adds to it.
-    fn room(&self, cx: &Context, me: &Card) -> u64 {
-        if cx.now < self.strained_until {
-            return 0;
-        }
-        let taken: Load = self.awaited().map(|deal| deal.load).chain([me.load]).sum();
-        ((cx.tuning.max_bytes as f64 * DISK_FILLED) as u64).saturating_sub(taken.bytes)
+    fn room(&self, cx: &Context, holdings: &Holdings) -> u64 {
+        let limit = if cx.now < self.strained_until { 0.0 } else { cx.tuning.max_bytes as f64 * DISK_FILLED };
+        (limit as u64).saturating_sub(self.committed(cx, holdings).bytes)
     }
 }
 
-/// Whether a node could have a seat without the group being placed any worse.
-pub(super) fn fits(holding: &Holding, arc: usize, card: &Card) -> bool {
-    let view = &holding.view;
-    view.arc_of(card.peer.id).is_none()
-        && Shortfall::with(view, arc, &card.location) <= Shortfall::of_view(view)
+fn spot_work(cx: &Context, holdings: &Holdings) -> u64 {
+    let spots = holdings.seats(cx).filter_map(|(seat, _)| seat.traffic.spot());
+    spots.map(|(_, work)| work as u64).max().unwrap_or(0)
+}
+
+/// In work. None is dearer than a whole share, which is also as much as can be saved up.
+fn price(cx: &Context, scale: &Scale, bytes: u64) -> f64 {
+    let copying = bytes.min(scale.share.bytes) as f64 / cx.tuning.copy_bandwidth.max(1) as f64;
+    cx.tuning.light_work as f64 * (PRICE_OF_CHANGE + PRICE_OF_COPYING * copying)
 }

@@ -1,116 +1,98 @@
-//! Puts bytes and work on one scale, from the loads of the nodes that this one knows.
-//!
-//! Weights add up, so a stretch weighs what its segments do. In an idle ring they are all bytes. In a
-//! busy one they are mostly work, because the busiest node sets the capacity of the whole ring.
+//! A node's fair share of the bytes and of the work, from the cards of the nodes that this one knows.
 
 use crate::config::Tuning;
 use crate::ring::{Card, Load};
 use crate::segment::{Holding, Spot};
 
-/// In a busy ring, the mean bytes weigh this much of the mean work.
-const BYTES_SHARE: f64 = 1.0 / 8.0;
-/// How far above the mean a node may be before anything moves for its sake.
-const WORK_SLACK: f64 = 0.08;
-const BYTES_SLACK: f64 = 0.3;
-/// Measured work wavers by about one and a half times its square root.
-const NOISE_SLACK: f64 = 5.0;
-/// Balancing ends with nodes just inside the slack, where every newcomer would tip them over again.
-const SETTLED_LEEWAY: f64 = 1.3;
+/// A segment is split when it has more than one such part of a share, in bytes or in work.
+const SEGMENTS_PER_SHARE: u64 = 3;
+/// How far above its share a node's work may be before anything moves for its sake.
+const WORK_SLACK: f64 = 0.1;
+/// Measured work wavers by about its square root.
+const NOISE_SLACK: f64 = 2.0;
+
+/// A load in shares: the mean node's is 1 and 1.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Weight {
+    pub bytes: f64,
+    pub work: f64,
+}
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Scale {
-    per_byte: f64,
-    per_work: f64,
-    pub mean_bytes: u64,
-    pub mean: f64,
+pub(in crate::upkeep) struct Scale {
     /// The mean, but no less than a load that is worth a node.
-    pub share: f64,
-    /// Smaller differences are not worth a copy.
-    pub slack: f64,
-    /// A node is heavy from this many slacks above the mean.
-    leeway: f64,
+    pub(super) share: Load,
+    /// The most that one segment should have.
+    pub(super) segment: Load,
+    /// In shares.
+    pub(super) work_slack: f64,
+    mean_work: u64,
 }
 
 impl Scale {
-    pub fn new(tuning: &Tuning, cards: &[&Card]) -> Self {
-        let count = cards.len() as f64;
-        let bytes = cards.iter().map(|card| card.load.bytes as f64).sum::<f64>() / count;
-        let rough =
-            Self::around(tuning, bytes, cards.iter().map(|card| card.load.work as f64).sum::<f64>() / count);
+    pub fn new<'a>(tuning: &Tuning, cards: impl Iterator<Item = &'a Card> + Clone) -> Self {
+        let (total, count) =
+            (cards.clone().map(|card| card.load).sum::<Load>(), cards.clone().count() as u64);
+        let least_work = tuning.light_work.max(1);
+        let mean_work = (total.work / count).max(least_work);
         // A spot that is too much for one node cannot be shared out, so it is no part of the others' due.
-        let shared = |card: &&Card| {
-            if rough.is_pinned(card) {
-                card.load.work.saturating_sub(card.terms.spot_work)
-            } else {
-                card.load.work
-            }
+        let spots =
+            cards.map(|card| card.terms.spot_work.min(card.load.work)).filter(|&work| work > mean_work);
+        let (pinned, unshared) = (spots.clone().count() as u64, spots.fold(0, u64::saturating_add));
+        let share = Load {
+            bytes: (total.bytes / count).max(tuning.min_segment_bytes).max(1),
+            work: ((total.work - unshared) / (count - pinned).max(1)).max(least_work),
         };
-        Self::around(tuning, bytes, cards.iter().map(|card| shared(card) as f64).sum::<f64>() / count)
+        let segment = Load {
+            bytes: (share.bytes / SEGMENTS_PER_SHARE)
+                .min(tuning.max_segment_bytes)
+                .max(tuning.min_segment_bytes),
+            work: share.work / SEGMENTS_PER_SHARE,
+        };
+        Self { share, segment, work_slack: WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt(), mean_work }
     }
 
-    fn around(tuning: &Tuning, bytes: f64, work: f64) -> Self {
-        let bytes_weight = (work * BYTES_SHARE).max(tuning.light_work.max(1) as f64);
-        let per_byte = bytes_weight / bytes.max(tuning.min_segment_bytes.max(1) as f64);
-        Self {
-            per_byte,
-            per_work: 1.0,
-            mean_bytes: bytes as u64,
-            mean: work + bytes * per_byte,
-            share: work + bytes_weight,
-            slack: work * WORK_SLACK + work.sqrt() * NOISE_SLACK + bytes_weight * BYTES_SLACK,
-            leeway: 1.0,
-        }
+    pub(super) fn weigh(&self, load: Load) -> Weight {
+        let share = self.share;
+        Weight { bytes: load.bytes as f64 / share.bytes as f64, work: load.work as f64 / share.work as f64 }
     }
 
-    pub fn settled(self) -> Self {
-        Self { leeway: SETTLED_LEEWAY, ..self }
+    pub(super) fn load_of(&self, weight: Weight) -> Load {
+        let part = |shares: f64, share: u64| (shares * share as f64) as u64;
+        Load { bytes: part(weight.bytes, self.share.bytes), work: part(weight.work, self.share.work) }
     }
 
-    pub fn bytes_only(self) -> Self {
-        Self { per_work: 0.0, ..self }
-    }
-
-    pub fn work_only(self) -> Self {
-        Self { per_byte: 0.0, ..self }
-    }
-
-    pub fn weigh(&self, load: Load) -> f64 {
-        self.weigh_bytes(load.bytes) + self.weigh_work(load.work as f64)
-    }
-
-    pub fn weigh_bytes(&self, bytes: u64) -> f64 {
-        bytes as f64 * self.per_byte
-    }
-
-    pub fn weigh_work(&self, work: f64) -> f64 {
-        work * self.per_work
-    }
-
-    pub fn is_heavy(&self, weight: f64) -> bool {
-        weight > self.mean + self.slack * self.leeway
+    pub(super) fn most_work(&self) -> f64 {
+        self.share.work as f64 * (1.0 + self.work_slack)
     }
 
     /// Whether one spot gives the node all the work that it should have.
-    pub fn is_pinned(&self, card: &Card) -> bool {
-        card.terms.spot_work as f64 > self.share
+    pub(super) fn is_pinned(&self, card: &Card) -> bool {
+        card.terms.spot_work > self.mean_work
+    }
+
+    /// Well beyond pinned, so that a node which wavers does not shed seats and take them back by turns.
+    pub(super) fn is_swamped_by(&self, spot_work: u64) -> bool {
+        spot_work / 3 > self.mean_work / 2
+    }
+
+    /// Whether one more seat would probably have to be passed on.
+    pub fn is_busy(&self, card: &Card) -> bool {
+        let weight = self.weigh(card.terms.prospect);
+        weight.bytes.max(weight.work) > 1.0 + self.work_slack / 2.0
     }
 
     /// The segment's spot, if it is busy enough to deserve a segment of its own.
-    pub fn hot_spot<'a>(&self, holding: &'a Holding) -> Option<&'a Spot> {
-        holding.traffic.spot().filter(|(_, work)| *work > self.share / 4.0).map(|(spot, _)| spot)
+    pub(super) fn hot_spot<'a>(&self, holding: &'a Holding) -> Option<&'a Spot> {
+        holding.traffic.spot().filter(|(_, work)| 2.0 * work > self.segment.work as f64).map(|(spot, _)| spot)
     }
 
-    pub fn has_tail(&self, holding: &Holding) -> bool {
+    pub(super) fn has_tail(&self, holding: &Holding) -> bool {
         self.hot_spot(holding).is_some_and(|spot| spot.first != spot.last)
     }
 
     /// Whether a hot spot in the segment would have been noticed by now.
-    pub fn is_known(&self, holding: &Holding) -> bool {
-        holding.traffic.is_charted() || holding.traffic.rate() <= self.share / 4.0
-    }
-
-    /// Whether the segment can be cut wherever its weight suggests.
-    pub fn is_divisible(&self, holding: &Holding) -> bool {
-        self.is_known(holding) && self.hot_spot(holding).is_none()
+    pub(super) fn is_known(&self, holding: &Holding) -> bool {
+        holding.traffic.is_charted() || holding.load().work <= self.segment.work
     }
 }

@@ -7,7 +7,7 @@ use torc_protocol::api::{Answer, Refusal, Transaction};
 
 /// A cheap handle to a node.
 pub trait Backend: Clone + Send + Sync + 'static {
-    /// Answers or refuses within `timeout`. The future is dropped if the client goes away.
+    /// Answers or refuses within `timeout`. The future is dropped if the client's connection ends.
     fn execute(
         &self,
         transaction: Transaction,

@@ -25,7 +25,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
-use torc_etcd_api::{Budget, Tab, json};
+use torc_etcd_api::{Backend, Budget, Tab, json};
 use torc_tls::Stream;
 
 use crate::door::{Door, Guest, Seat};
@@ -56,14 +56,14 @@ pub async fn serve(door: Door, node: Handle) {
 }
 
 /// One connection, with the node and the routes as its role sees them.
-struct Client {
-    node: Handle,
+struct Client<B> {
+    node: B,
     routes: Router,
     seat: Arc<Seat>,
     tab: Tab,
 }
 
-impl Client {
+impl<B: Backend> Client<B> {
     async fn attend(self, stream: Stream) -> io::Result<()> {
         setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
         setsockopt(stream.socket(), sockopt::TcpKeepIdle, &(LONGEST_SILENCE_MS / 1000))?;

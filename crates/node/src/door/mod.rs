@@ -21,8 +21,7 @@ use torc_tls::{Certificate, Role, Stream};
 use crate::listener::Listener;
 pub use log::log_failure;
 use pace::Pace;
-pub use seats::Seat;
-use seats::Seats;
+pub use seats::{Seat, Seats};
 pub use trust::Trust;
 
 pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);

@@ -1,6 +1,9 @@
 //! An HTTP/2 connection. Its calls all run within its one task, and what they have to say at one time
 //! leaves in one write. Requests that are not gRPC go to the same routes as over HTTP/1.
 
+#[cfg(test)]
+mod tests;
+
 use std::future::poll_fn;
 use std::task::Poll;
 
@@ -12,6 +15,7 @@ use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use tokio::io::{AsyncRead, AsyncWrite};
+use torc_etcd_api::Backend;
 use torc_etcd_api::grpc::{self, Cork};
 
 use super::Client;
@@ -22,12 +26,18 @@ const CONNECTION_WINDOW: u32 = 16 << 20;
 const STREAMS_PER_CONNECTION: usize = 8192;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
-pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, client: &Client) -> Result<(), BoxError> {
+pub async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    client: &Client<impl Backend>,
+) -> Result<(), BoxError> {
     let (cork, stream) = Cork::new(stream);
     Ok(cork.around(take_calls(stream, client)).await??)
 }
 
-async fn take_calls(stream: impl AsyncRead + AsyncWrite + Unpin, client: &Client) -> Result<(), h2::Error> {
+async fn take_calls(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    client: &Client<impl Backend>,
+) -> Result<(), h2::Error> {
     let mut connection = Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
@@ -59,7 +69,7 @@ async fn take_calls(stream: impl AsyncRead + AsyncWrite + Unpin, client: &Client
     .await
 }
 
-async fn answer(client: &Client, request: Request<RecvStream>, respond: SendResponse<Bytes>) {
+async fn answer(client: &Client<impl Backend>, request: Request<RecvStream>, respond: SendResponse<Bytes>) {
     // Failing to answer means that the client has gone away, and there is nobody to tell.
     if grpc::is_call(&request) {
         client.seat.mark_used();
@@ -70,7 +80,7 @@ async fn answer(client: &Client, request: Request<RecvStream>, respond: SendResp
 }
 
 async fn route(
-    client: &Client,
+    client: &Client<impl Backend>,
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {

@@ -49,6 +49,7 @@ pub enum Event {
     CopiedInFull,
     BytesCopied,
     VersionsLevelled,
+    /// This and `DecisionsForgotten` count runs of rows: about a second's worth in one segment.
     VersionsCollected,
     TombstonesCollected,
     DecisionsForgotten,

@@ -63,7 +63,9 @@ impl Local {
         holding.disown(Contents::Fragments);
         let range = holding.range.clone();
         self.replica.clear(cx, holding);
-        cx.disk.write(Timeline::clear(cx.disk.store(), Table::Dockets, &range));
+        let dockets = Timeline::whole(Table::Dockets, &range).clear(cx.disk.store());
+        let deletions = dockets.map(|(_, deletion)| deletion).collect();
+        cx.disk.write(deletions);
         self.manager.discard(&range, Timestamp::MAX);
         self.replica.discard(cx, &mut self.holdings, &range, |_| true);
         if let Some(holding) = self.holdings.get_mut(key) {

@@ -20,7 +20,7 @@ pub enum Table {
     Meta,
     /// The newest version of each key. Nearly all the bytes, and nearly all the reads.
     Current,
-    /// Older versions, for the length of the history window.
+    /// Older versions, for the length of the history window. Appended to and deleted in time order.
     History,
     /// Which keys were written when. Appended to and deleted in time order.
     Journal,

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::Bytes;
-use rocksdb::{ColumnFamily, DB, Error, FlushOptions, ReadOptions, WriteBatch, WriteOptions};
+use rocksdb::{ColumnFamily, DB, Error, ReadOptions, WriteBatch, WriteOptions};
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Table, Visitor};
@@ -93,6 +93,11 @@ impl Engine {
             }
             end.into_iter().for_each(|end| batch.delete_range_cf(family, &span.start, &end));
         }
+        // In a timeline these lie far below the new rows, and one file for both would overlap all between.
+        if !batch.is_empty() {
+            self.0.write_opt(std::mem::take(&mut batch), &unlogged())?;
+            self.0.flush_cf(family)?;
+        }
         for changes in entries.chunk_by(|(a, _), (b, _)| a.key == b.key) {
             let ((first, _), (last, _)) = (changes[0], changes[changes.len() - 1]);
             match last.action {
@@ -105,7 +110,7 @@ impl Engine {
             }
         }
         self.0.write_opt(batch, &unlogged())?;
-        self.0.flush_cf_opt(family, &FlushOptions::default())
+        self.0.flush_cf(family)
     }
 
     fn family(&self, table: Table) -> &ColumnFamily {

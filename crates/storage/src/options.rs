@@ -69,9 +69,9 @@ fn for_table(table: Table, cache: &Cache) -> Options {
         blocks.set_bloom_filter(10.0, false);
         // Each fold spans all the keys, so merging more of them at once rewrites the rest less often.
         options.set_level_zero_file_num_compaction_trigger(8);
-    } else {
-        // The other tables delete as much as they write, and scans must not wade through the remains.
-        options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
+    }
+    if table == Table::History {
+        blocks.set_block_size(16 * KIB);
     }
     let is_text = matches!(table, Table::Current | Table::History);
     options.set_compression_type(if is_text { DBCompressionType::Lz4 } else { DBCompressionType::None });

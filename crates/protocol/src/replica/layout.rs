@@ -1,8 +1,7 @@
 //! How keys and timestamps are laid out in the store's tables.
 //!
 //! - `Current` and `Sample`: the key itself.
-//! - `History`: the escaped key, then the timestamp inverted, so that the newest version comes first.
-//! - `Journal` and `Dockets` are timelines: a bucket of about a second, the escaped key, the
+//! - `History`, `Journal` and `Dockets` are timelines: a bucket of about a second, the escaped key, the
 //!   timestamp, and any suffix. One segment's recent rows are then a few short runs, wherever its
 //!   borders come to lie.
 
@@ -17,48 +16,26 @@ const BUCKETS_WALKED: u64 = 16;
 const TERMINATOR: [u8; 2] = [0, 0];
 
 /// Keeps the order of keys whatever follows them: a zero byte becomes `0 1`, and `0 0` ends the key.
-fn escape(key: &[u8], mut out: Vec<u8>) -> Vec<u8> {
-    out.reserve(key.len() + 20);
-    for &byte in key {
-        out.push(byte);
-        if byte == 0 {
-            out.push(1);
-        }
+fn escape(bucket: u64, key: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(key.len() + 32);
+    out.extend(bucket.to_be_bytes());
+    for run in key.split_inclusive(|&byte| byte == 0) {
+        out.extend_from_slice(run);
+        out.extend(run.ends_with(&[0]).then_some(1));
     }
     out.extend(TERMINATOR);
     out
 }
 
-/// Returns the key and what follows it.
-fn unescape(mut bytes: &[u8]) -> (Key, &[u8]) {
-    let mut key = Vec::with_capacity(bytes.len());
-    while !bytes.starts_with(&TERMINATOR) {
-        key.push(bytes[0]);
-        bytes = &bytes[if bytes[0] == 0 { 2 } else { 1 }..];
-    }
-    (key.into(), &bytes[TERMINATOR.len()..])
+/// The escaped key in a row's place, and what follows it.
+fn split(place: &[u8]) -> (&[u8], &[u8]) {
+    let rest = &place[size_of::<u64>()..];
+    let end = rest.windows(TERMINATOR.len()).position(|pair| pair == TERMINATOR).expect("every key is ended");
+    (&rest[..end], &rest[end + TERMINATOR.len()..])
 }
 
 fn leading_number(bytes: &[u8]) -> u64 {
     bytes.first_chunk().map_or(0, |chunk| u64::from_be_bytes(*chunk))
-}
-
-pub(super) fn history_key(key: &[u8], at: Timestamp) -> Vec<u8> {
-    let mut out = escape(key, Vec::new());
-    out.extend((!at.0).to_be_bytes());
-    out
-}
-
-/// Just past every version of `key`.
-pub(super) fn history_end(key: &[u8]) -> Vec<u8> {
-    let mut out = history_key(key, Timestamp::ZERO);
-    out.push(0);
-    out
-}
-
-pub(super) fn clear_history(range: &KeyRange) -> Change {
-    let end = range.end.key().map(|end| escape(end, Vec::new()));
-    Change::DeleteRange { table: Table::History, start: escape(&range.start, Vec::new()), end }
 }
 
 fn bucket_of(at: Timestamp) -> u64 {
@@ -71,7 +48,7 @@ pub(crate) fn whole_buckets(at: Timestamp) -> Timestamp {
 }
 
 pub(crate) fn timeline_key(key: &[u8], at: Timestamp) -> Vec<u8> {
-    let mut out = escape(key, bucket_of(at).to_be_bytes().into());
+    let mut out = escape(bucket_of(at), key);
     out.extend(at.0.to_be_bytes());
     out
 }
@@ -79,9 +56,20 @@ pub(crate) fn timeline_key(key: &[u8], at: Timestamp) -> Vec<u8> {
 pub(crate) struct TimelineRow<'a> {
     /// The row's own key in the table, which also serves as a cursor.
     pub place: &'a [u8],
-    pub key: Key,
     pub at: Timestamp,
     pub value: &'a [u8],
+}
+
+impl TimelineRow<'_> {
+    pub fn key(&self) -> Key {
+        let mut was_zero = false;
+        split(self.place)
+            .0
+            .iter()
+            .copied()
+            .filter(|&byte| !std::mem::replace(&mut was_zero, byte == 0))
+            .collect()
+    }
 }
 
 /// The rows of one range of keys in a timeline, with timestamps above `after` and up to `until`.
@@ -93,7 +81,11 @@ pub(crate) struct Timeline<'a> {
     pub until: Timestamp,
 }
 
-impl Timeline<'_> {
+impl<'a> Timeline<'a> {
+    pub fn whole(table: Table, range: &'a KeyRange) -> Self {
+        Self { table, range, after: Timestamp::ZERO, until: Timestamp::MAX }
+    }
+
     /// Visits rows from the cursor `from` on. If the visitor breaks, returns a cursor at that row.
     pub fn scan(
         &self,
@@ -112,11 +104,10 @@ impl Timeline<'_> {
                 Some(&end),
                 Direction::Ascending,
                 &mut |place, value| {
-                    let (key, rest) = unescape(&place[size_of::<u64>()..]);
-                    let at = Timestamp(leading_number(rest));
+                    let at = Timestamp(leading_number(split(place).1));
                     if at > self.after
                         && at <= self.until
-                        && visit(TimelineRow { place, key, at, value }).is_break()
+                        && visit(TimelineRow { place, at, value }).is_break()
                     {
                         stopped_at = Some(place.to_vec());
                         return ControlFlow::Break(());
@@ -127,35 +118,36 @@ impl Timeline<'_> {
             if stopped_at.is_some() {
                 break;
             }
-            // Searching for the next bucket means wading through other segments' deleted rows.
-            let is_near_end = bucket_of(self.until) - found <= BUCKETS_WALKED;
-            bucket = if is_near_end {
-                Some(found + 1).filter(|&next| next <= bucket_of(self.until))
-            } else {
-                self.first_bucket_from(store, found + 1)
-            };
+            bucket = self.bucket_from(store, found + 1);
         }
         stopped_at
     }
 
-    /// Deletes all of a range's rows.
-    pub fn clear(store: &dyn Store, table: Table, range: &KeyRange) -> Vec<Change> {
-        let all = Timeline { table, range, after: Timestamp::ZERO, until: Timestamp::MAX };
-        let buckets = std::iter::successors(all.first_bucket_from(store, 0), |&last| {
-            all.first_bucket_from(store, last + 1)
-        });
-        let runs = buckets
-            .map(|bucket| all.run_in(bucket))
-            .filter(|(start, end)| first_row(store, table, start, end).is_some());
-        runs.map(|(start, end)| Change::DeleteRange { table, start, end: Some(end) }).collect()
+    /// The deletions of its rows, each with the end of its bucket. It must begin and end with whole buckets.
+    pub fn clear(self, store: &dyn Store) -> impl Iterator<Item = (Timestamp, Change)> {
+        let first = self.bucket_from(store, bucket_of(self.after.next()));
+        std::iter::successors(first, move |&last| self.bucket_from(store, last + 1)).filter_map(
+            move |bucket| {
+                let (start, end) = self.run_in(bucket);
+                first_row(store, self.table, &start, &end)?;
+                let deletion = Change::DeleteRange { table: self.table, start, end: Some(end) };
+                Some((Timestamp((bucket + 1) << BUCKET_BITS).previous(), deletion))
+            },
+        )
     }
 
-    fn first_bucket_from(&self, store: &dyn Store, bucket: u64) -> Option<u64> {
-        first_row(store, self.table, &bucket.to_be_bytes(), &(bucket_of(self.until) + 1).to_be_bytes())
+    /// The first bucket from this one on that may have rows.
+    fn bucket_from(&self, store: &dyn Store, bucket: u64) -> Option<u64> {
+        let last = bucket_of(self.until);
+        // Searching means wading through other segments' deleted rows.
+        if last.checked_sub(bucket)? < BUCKETS_WALKED {
+            return Some(bucket);
+        }
+        first_row(store, self.table, &bucket.to_be_bytes(), &(last + 1).to_be_bytes())
     }
 
     fn run_in(&self, bucket: u64) -> (Vec<u8>, Vec<u8>) {
-        let border = |key: &Key| escape(key, bucket.to_be_bytes().into());
+        let border = |key: &Key| escape(bucket, key);
         (
             border(&self.range.start),
             self.range.end.key().map_or_else(|| (bucket + 1).to_be_bytes().into(), border),
@@ -181,10 +173,11 @@ mod tests {
     fn escaping_keeps_keys_and_their_order() {
         let keys: [&[u8]; 8] = [b"", b"\0", b"\0\0", b"\0\x01", b"\x01", b"a", b"a\0", b"a\xff"];
         for pair in keys.windows(2) {
-            assert!(history_end(pair[0]) < history_key(pair[1], Timestamp::MAX), "{pair:?}");
+            assert!(timeline_key(pair[0], Timestamp(9)) < timeline_key(pair[1], Timestamp::ZERO), "{pair:?}");
         }
         for key in keys {
-            assert_eq!(unescape(&history_key(key, Timestamp(7))).0, key);
+            let at = Timestamp(7);
+            assert_eq!(TimelineRow { place: &timeline_key(key, at), at, value: &[] }.key(), key);
         }
     }
 }

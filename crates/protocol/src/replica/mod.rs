@@ -8,6 +8,7 @@ mod activity;
 mod fences;
 mod fetch;
 mod heads;
+pub(crate) mod history;
 mod intents;
 pub(crate) mod layout;
 mod page;
@@ -33,7 +34,7 @@ pub(crate) use read::{Account, Moment, Query, Readout, Slice};
 use versions::Place;
 pub(crate) use versions::{Row, Version};
 
-use crate::keys::{Key, KeyRange};
+use crate::keys::KeyRange;
 use crate::message::Reply;
 use crate::runtime::{Caller, Context, SyncTicket};
 use crate::segment::{Contents, Holding, Holdings};
@@ -98,13 +99,15 @@ impl Replica {
         }
     }
 
-    /// Stores part of a full copy. Each key's versions come newest first, and follow those of `last_key`.
-    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, last_key: Option<&Key>, rows: &[Row]) {
+    /// Stores part of a full copy. Each key's versions come newest first, and follow `last`.
+    pub fn restore(&mut self, cx: &mut Context, holding: &mut Holding, last: Option<&Row>, rows: &[Row]) {
         self.mark(cx, rows.iter().map(|row| row.version.at).max().unwrap_or_default());
         let mut batch = Vec::with_capacity(2 * rows.len());
-        for (before, row) in [last_key].into_iter().chain(rows.iter().map(|row| Some(&row.key))).zip(rows) {
-            let place =
-                if before == Some(&row.key) { Place::Superseded } else { Place::Newest { after: None } };
+        for (before, row) in [last].into_iter().chain(rows.iter().map(Some)).zip(rows) {
+            let place = match before.filter(|before| before.key == row.key) {
+                Some(later) => Place::Superseded { at: later.version.at, after: None },
+                None => Place::Newest { after: None },
+            };
             versions::store(cx, &mut self.heads, holding, row, place, &mut batch);
         }
         cx.disk.write(batch);

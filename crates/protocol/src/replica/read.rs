@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::page::Packer;
-use super::versions::{newest_in_history, parse, scan_current, size_of_row};
-use super::{Intent, Page, Replica, Stamper, TxnId};
+use super::versions::{parse, scan_current, size_of_row};
+use super::{Intent, Page, Replica, Stamper, TxnId, history};
 use crate::config::Bug;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
@@ -278,7 +278,8 @@ fn read_page(
     let (mut first, mut cut, mut rows, mut live) = (None, None, 0, 0);
     scan_current(store, &slice.range, slice.direction, |key, newest| {
         first.get_or_insert_with(|| Key::copy_from_slice(key));
-        let older = if parse(newest).0.at <= at { None } else { Some(newest_in_history(store, key, at)) };
+        let written = parse(newest).0.at;
+        let older = (written > at).then(|| history::as_of(store, key, written, at));
         match older.as_ref().map_or(Some(newest), Option::as_deref).map(parse) {
             Some((version, value)) if version.is_live() || !cx.planted(Bug::PageWithoutTombstones) => {
                 // Values count even where another replica sends them, so that all cut at the same key.

@@ -3,7 +3,6 @@
 //! Every version here was committed, but a replica may lack some: only a majority knows the truth.
 //! Applying versions is idempotent and works in any order.
 
-use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use bytes::Buf;
@@ -11,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::heads::Heads;
-use super::layout::{Timeline, clear_history, history_end, history_key, timeline_key};
+use super::history;
+use super::layout::{Timeline, timeline_key};
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::runtime::Context;
 use crate::segment::Holding;
@@ -19,6 +19,8 @@ use crate::store::{Change, Store, Table, decode};
 use crate::time::Timestamp;
 
 const ROW_OVERHEAD: usize = 32;
+/// The journal's entry for a write that has left a tombstone to sweep. The others are empty.
+pub(crate) const JOURNALLED_DELETION: &[u8] = b"-";
 
 /// All about one version of a key but its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,60 +116,39 @@ pub(crate) fn scan_current(
     }
 }
 
-/// Visits a key's superseded versions at or below `at`, newest first.
-pub(crate) fn scan_history(
-    store: &dyn Store,
-    key: &[u8],
-    at: Timestamp,
-    mut visit: impl FnMut(&[u8]) -> ControlFlow<()>,
-) {
-    let (start, end) = (history_key(key, at), history_end(key));
-    store.scan(Table::History, &start, Some(&end), Direction::Ascending, &mut |_, record| visit(record));
-}
-
-pub(crate) fn newest_in_history(store: &dyn Store, key: &[u8], at: Timestamp) -> Option<Vec<u8>> {
-    let mut found = None;
-    scan_history(store, key, at, |record| {
-        found = Some(record.to_vec());
-        ControlFlow::Break(())
-    });
-    found
-}
-
 /// The version of `key` that was written at exactly `at`, unless it has been collected.
 pub(crate) fn exact(store: &dyn Store, key: Key, at: Timestamp) -> Option<Row> {
-    let current = store.get(Table::Current, &key).filter(|record| parse(record).0.at == at);
-    current.or_else(|| store.get(Table::History, &history_key(&key, at))).map(|record| row_of(key, &record))
-}
-
-/// What a write has left for the sweeper: nothing, an older version, or that and a tombstone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum JournalEntry {
-    Created,
-    Changed,
-    Deleted,
+    let current = store.get(Table::Current, &key)?;
+    let newest = parse(&current).0.at;
+    let record = if newest > at { history::as_of(store, &key, newest, at)? } else { current };
+    Some(row_of(key, &record)).filter(|row| row.version.at == at)
 }
 
 /// Where a version stands among those of its key.
 pub(super) enum Place {
     /// It takes the place of this stored version, if there is one.
-    Newest {
-        after: Option<Value>,
-    },
-    Superseded,
+    Newest { after: Option<Value> },
+    /// It was superseded at this timestamp, and itself superseded this stored version.
+    Superseded { at: Timestamp, after: Option<Value> },
 }
 
 pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, row: &Row) {
+    let (disk, at_of) = (cx.disk.store(), |record: &Value| parse(record).0.at);
     let is_new_key = heads.cached(&row.key) == Some(None);
-    let current = if is_new_key { None } else { cx.disk.store().get(Table::Current, &row.key) };
-    let place = match current.as_deref().map(|record| parse(record).0.at.cmp(&row.version.at)) {
-        Some(Ordering::Equal) => return,
-        Some(Ordering::Greater) => Place::Superseded,
-        Some(Ordering::Less) | None => Place::Newest { after: current },
+    let current = if is_new_key { None } else { disk.get(Table::Current, &row.key) };
+    let place = match current.as_ref().map(at_of).filter(|&newest| newest > row.version.at) {
+        None => Place::Newest { after: current },
+        Some(newest) => {
+            let (at, after) = history::step_over(disk, &row.key, newest, row.version.at);
+            Place::Superseded { at, after }
+        }
     };
-    let mut batch = Vec::with_capacity(4);
-    store(cx, heads, holding, row, place, &mut batch);
-    cx.disk.write(batch);
+    let (Place::Newest { after } | Place::Superseded { after, .. }) = &place;
+    if after.as_ref().map(at_of) != Some(row.version.at) {
+        let mut batch = Vec::with_capacity(4);
+        store(cx, heads, holding, row, place, &mut batch);
+        cx.disk.write(batch);
+    }
 }
 
 pub(super) fn store(
@@ -180,41 +161,24 @@ pub(super) fn store(
 ) {
     let Row { key, version, value } = row;
     let record = Value::from([&version.to_bytes()[..], value].concat());
-    let retire = |record: Value| Change::Put {
-        table: Table::History,
-        key: history_key(key, parse(&record).0.at),
-        value: record,
-    };
-    let entry = match (version.generation, &place) {
-        (0, _) => JournalEntry::Deleted,
-        (1, Place::Newest { after: None }) => JournalEntry::Created,
-        _ => JournalEntry::Changed,
-    };
-    match place {
-        Place::Superseded => batch.push(retire(record)),
+    let superseded = match place {
+        Place::Superseded { at, after } => {
+            batch.extend(history::retire(holding, key, record, at));
+            after
+        }
         Place::Newest { after } => {
             resample(cx, holding, key, after.as_deref().map(|older| parse(older).1), Some(value), batch);
-            batch.extend(after.map(retire));
             batch.push(Change::Put { table: Table::Current, key: key.to_vec(), value: record });
             heads.update(key, Some(*version));
+            after
         }
-    }
+    };
+    batch.extend(superseded.and_then(|older| history::retire(holding, key, older, version.at)));
     if version.at > holding.progress.swept {
-        batch.push(Change::put(Table::Journal, timeline_key(key, version.at), &entry));
+        let value = Value::from_static(if version.is_live() { b"" } else { JOURNALLED_DELETION });
+        batch.push(Change::Put { table: Table::Journal, key: timeline_key(key, version.at), value });
     }
     holding.latest = holding.latest.max(version.at);
-}
-
-/// Deletes the version that the one at `at` superseded. Returns whether there was one.
-pub(crate) fn collect_superseded(
-    store: &dyn Store,
-    key: &[u8],
-    at: Timestamp,
-    batch: &mut Vec<Change>,
-) -> bool {
-    let older = newest_in_history(store, key, at.previous()).map(|record| parse(&record).0.at);
-    batch.extend(older.map(|at| Change::Delete { table: Table::History, key: history_key(key, at) }));
-    older.is_some()
 }
 
 /// Deletes the tombstone at `at` if it is still the key's last word. Returns whether it was.
@@ -232,11 +196,6 @@ pub(crate) fn collect_tombstone(
         .get(Table::Current, key)
         .is_some_and(|record| parse(&record).0 == Version::tombstone(at));
     if is_last {
-        // Whatever history is left would come back to life if the key were written again.
-        scan_history(cx.disk.store(), key, at, |record| {
-            batch.push(Change::Delete { table: Table::History, key: history_key(key, parse(record).0.at) });
-            ControlFlow::Continue(())
-        });
         resample(cx, holding, key, Some(&[]), None, batch);
         heads.update(key, None);
         batch.push(Change::Delete { table: Table::Current, key: key.to_vec() });
@@ -250,8 +209,10 @@ pub(super) fn clear(store: &dyn Store, range: &KeyRange) -> Vec<Change> {
         start: range.start.to_vec(),
         end: range.end.key().map(|end| end.to_vec()),
     };
-    let mut batch = vec![whole(Table::Current), whole(Table::Sample), clear_history(range)];
-    batch.extend(Timeline::clear(store, Table::Journal, range));
+    let mut batch = vec![whole(Table::Current), whole(Table::Sample)];
+    for table in [Table::History, Table::Journal] {
+        batch.extend(Timeline::whole(table, range).clear(store).map(|(_, deletion)| deletion));
+    }
     batch
 }
 

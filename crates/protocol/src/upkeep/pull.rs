@@ -19,7 +19,7 @@ use crate::keys::{Direction, Key, KeyRange};
 use crate::local::Local;
 use crate::message::{Reply, Request};
 use crate::replica::layout::Timeline;
-use crate::replica::{Row, versions};
+use crate::replica::{Row, history, versions};
 use crate::runtime::{Call, Context};
 use crate::segment::{Contents, Holding, Progress};
 use crate::store::Table;
@@ -98,8 +98,8 @@ pub(super) struct Pull {
     place: Place,
     /// The source's level when this pass began, which is ours once it ends.
     promised_level: Option<Timestamp>,
-    /// The last key that a full copy has stored.
-    last_key: Option<Key>,
+    /// The last row that a full copy has stored.
+    last_row: Option<Row>,
     rest_until: Instant,
     call: Option<(Call, Instant)>,
 }
@@ -114,7 +114,7 @@ impl Pull {
             is_leisurely: false,
             place: Place::Journal(Vec::new()),
             promised_level: None,
-            last_key: None,
+            last_row: None,
             rest_until: Instant(0),
             call: None,
         }
@@ -180,7 +180,7 @@ impl Pull {
     }
 
     fn begin_full_copy(&mut self) {
-        (self.place, self.promised_level, self.last_key) =
+        (self.place, self.promised_level, self.last_row) =
             (Place::Keys(Key::new(), Timestamp::MAX), None, None);
     }
 
@@ -259,8 +259,8 @@ impl Pull {
                 return Err(Failed);
             }
             holding.progress.swept = holding.progress.swept.max(theirs.swept);
-            local.replica.restore(cx, holding, self.last_key.as_ref(), &rows);
-            self.last_key = rows.pop().map(|row| row.key).or(self.last_key.take());
+            local.replica.restore(cx, holding, self.last_row.as_ref(), &rows);
+            self.last_row = rows.last().map(Row::without_value).or(self.last_row.take());
         } else {
             rows.iter().for_each(|row| local.replica.apply(cx, holding, row));
             if self.until < Timestamp::MAX {
@@ -320,7 +320,7 @@ fn missing_from_journal(
         }
         visited += 1;
         if !have.contains(&xxh3_64(entry.place))
-            && let Some(row) = versions::exact(cx.disk.store(), entry.key, entry.at)
+            && let Some(row) = versions::exact(cx.disk.store(), entry.key(), entry.at)
         {
             bytes += row.weight();
             rows.push(row);
@@ -359,8 +359,13 @@ fn all_versions(
             }
             if is_last_needed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        if offer(newest).is_continue() {
-            versions::scan_history(store, &key, up_to, &mut offer);
+        // A version that the horizon has passed is the last that anybody can read.
+        let (mut flow, mut later) = (offer(newest), versions::parse(newest).0.at);
+        while flow.is_continue()
+            && later > holding.progress.horizon
+            && let Some(record) = history::as_of(store, &key, later, later.previous().min(up_to))
+        {
+            (flow, later) = (offer(&record), versions::parse(&record).0.at);
         }
         if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });

@@ -8,14 +8,14 @@ use std::ops::ControlFlow;
 
 use crate::events::Event;
 use crate::replica::Heads;
-use crate::replica::layout::{Timeline, TimelineRow, whole_buckets};
-use crate::replica::versions::{JournalEntry, collect_superseded, collect_tombstone};
+use crate::replica::layout::{Timeline, whole_buckets};
+use crate::replica::versions::{JOURNALLED_DELETION, collect_tombstone};
 use crate::runtime::Context;
-use crate::segment::{Holding, Joining, Standing};
-use crate::store::{Change, Table, decode};
+use crate::segment::{Holding, Joining, Progress, Standing};
+use crate::store::Table;
 use crate::time::Timestamp;
 
-const ROWS_PER_STEP: usize = 128;
+const RUNS_PER_STEP: usize = 8;
 
 /// `everyone` is the standing of each member, if all of them vote. Returns how far to forget.
 pub(super) fn raise_floors(
@@ -47,88 +47,78 @@ pub(super) fn raise_floors(
     forgotten
 }
 
-/// How far the deleting has got in one timeline.
-#[derive(Debug, Default)]
-struct Broom {
-    done_to: Timestamp,
-    /// The goal of the pass under way, and its cursor.
-    pass: Option<(Timestamp, Vec<u8>)>,
-}
-
-impl Broom {
-    /// Gives the next few rows up to `floor`, or nothing if it has got there.
-    fn step(
-        &mut self,
-        cx: &Context,
-        holding: &Holding,
-        table: Table,
-        floor: Timestamp,
-        mut visit: impl FnMut(TimelineRow),
-    ) -> Option<()> {
-        let (until, cursor) = self.pass.take().or((self.done_to < floor).then_some((floor, Vec::new())))?;
-        let mut visited = 0;
-        let timeline = Timeline { table, range: &holding.range, after: self.done_to, until };
-        let stopped_at = timeline.scan(cx.disk.store(), &cursor, |row| {
-            if visited == ROWS_PER_STEP.min(cx.tuning.chunk_rows) {
-                return ControlFlow::Break(());
-            }
-            visited += 1;
-            visit(row);
-            ControlFlow::Continue(())
-        });
-        match stopped_at {
-            Some(cursor) => self.pass = Some((until, cursor)),
-            None => self.done_to = until,
-        }
-        Some(())
-    }
-}
-
+/// How far the deleting has got in each timeline.
 #[derive(Debug, Default)]
 pub(super) struct Sweeper {
-    dockets: Broom,
-    journal: Broom,
-    /// Runs ahead of `journal` while a member is away, so that history does not pile up.
-    history: Broom,
+    dockets: Timestamp,
+    history: Timestamp,
+    /// The journal says where the tombstones are, so it goes after them.
+    tombstones: Timestamp,
+    journal: Timestamp,
+    /// The goal of the search for tombstones that is under way, and its cursor.
+    search: Option<(Timestamp, Vec<u8>)>,
 }
 
 impl Sweeper {
     /// Returns whether there was anything to do.
     pub fn step(&mut self, cx: &mut Context, heads: &mut Heads, holding: &mut Holding) -> bool {
-        let progress = holding.progress;
-        let (mut batch, mut entries) = (Vec::new(), Vec::new());
-        let delete = |table, row: &TimelineRow| Change::Delete { table, key: row.place.to_vec() };
-        let worked = self.dockets.step(cx, holding, Table::Dockets, progress.forgotten, |row| {
-            batch.push(delete(Table::Dockets, &row))
-        });
-        cx.events.add(Event::DecisionsForgotten, batch.len() as u64);
-        let worked = worked
-            .or_else(|| {
-                self.journal.step(cx, holding, Table::Journal, progress.swept, |row| {
-                    batch.push(delete(Table::Journal, &row));
-                    entries.push((row.key, row.at, decode(row.value)));
-                })
-            })
-            .or_else(|| {
-                self.history.done_to = self.history.done_to.max(self.journal.done_to);
-                self.history.step(cx, holding, Table::Journal, progress.horizon, |row| {
-                    // Tombstones have to wait for the journal's own broom.
-                    entries.push((
-                        row.key,
-                        row.at,
-                        decode::<JournalEntry>(row.value).min(JournalEntry::Changed),
-                    ))
-                })
-            });
-        for (key, at, entry) in entries {
-            if entry != JournalEntry::Created && collect_superseded(cx.disk.store(), &key, at, &mut batch) {
-                cx.count(Event::VersionsCollected);
+        let Progress { forgotten, horizon, .. } = holding.progress;
+        if let Some(runs) = clear(cx, holding, Table::Dockets, &mut self.dockets, forgotten) {
+            cx.events.add(Event::DecisionsForgotten, runs);
+        } else if let Some(runs) = clear(cx, holding, Table::History, &mut self.history, horizon) {
+            cx.events.add(Event::VersionsCollected, runs);
+        } else if clear(cx, holding, Table::Journal, &mut self.journal, self.tombstones).is_none() {
+            return self.collect_tombstones(cx, heads, holding).is_some();
+        }
+        true
+    }
+
+    fn collect_tombstones(
+        &mut self,
+        cx: &mut Context,
+        heads: &mut Heads,
+        holding: &mut Holding,
+    ) -> Option<()> {
+        let swept = whole_buckets(holding.progress.swept);
+        let (until, cursor) =
+            self.search.take().or((self.tombstones < swept).then_some((swept, Vec::new())))?;
+        let (mut visited, mut deleted, mut batch) = (0, Vec::new(), Vec::new());
+        let journal =
+            Timeline { table: Table::Journal, range: &holding.range, after: self.tombstones, until };
+        let stopped_at = journal.scan(cx.disk.store(), &cursor, |row| {
+            if visited == cx.tuning.chunk_rows {
+                return ControlFlow::Break(());
             }
-            if entry == JournalEntry::Deleted && collect_tombstone(cx, heads, holding, &key, at, &mut batch) {
+            visited += 1;
+            deleted.extend((row.value == JOURNALLED_DELETION).then(|| (row.key(), row.at)));
+            ControlFlow::Continue(())
+        });
+        match stopped_at {
+            Some(cursor) => self.search = Some((until, cursor)),
+            None => self.tombstones = until,
+        }
+        for (key, at) in deleted {
+            if collect_tombstone(cx, heads, holding, &key, at, &mut batch) {
                 cx.count(Event::TombstonesCollected);
             }
         }
         cx.disk.write(batch);
-        worked.is_some()
+        Some(())
     }
+}
+
+/// Deletes some more of a timeline up to `floor`, and says how many runs of rows. Gives nothing if it has got there.
+fn clear(
+    cx: &mut Context,
+    holding: &Holding,
+    table: Table,
+    done_to: &mut Timestamp,
+    floor: Timestamp,
+) -> Option<u64> {
+    let until = Some(whole_buckets(floor)).filter(|until| until > done_to)?;
+    let timeline = Timeline { table, range: &holding.range, after: *done_to, until };
+    let (ends, deletions): (Vec<_>, Vec<_>) = timeline.clear(cx.disk.store()).take(RUNS_PER_STEP).unzip();
+    *done_to = ends.get(RUNS_PER_STEP - 1).copied().unwrap_or(until);
+    cx.disk.write(deletions);
+    Some(ends.len() as u64)
 }

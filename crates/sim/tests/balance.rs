@@ -66,7 +66,8 @@ fn a_newcomer_takes_half_of_a_heavy_node_in_one_go() {
     let newcomer = trial.ring.add_machine();
     trial.rest(MINUTE / 4);
     assert!(trial.ring.report(newcomer).is_some_and(|report| report.bytes > mean * 2 / 5));
-    assert!(at_rest(&mut trial).copied - before.copied < 2.0 / NODES as f64);
+    let after = at_rest(&mut trial);
+    assert!(after.copied - before.copied < 2.0 / NODES as f64, "{before:?} {after:?}");
 }
 
 #[test]

@@ -1,10 +1,8 @@
 //! etcd's own command line works against a ring, unchanged.
 
-mod support;
-
 use std::io::{Seek, Write};
 
-use support::{Ring, etcdctl};
+use crate::support::{Ring, etcdctl};
 
 #[test]
 fn etcdctl_works_through_any_node() {

@@ -1,0 +1,44 @@
+//! Real clients of etcd work against a ring, unchanged. `scripts/setup` installs them.
+//!
+//! The Python and Node scripts also run against a real etcd, so that they expect nothing that it would not do.
+
+mod etcdctl;
+mod example;
+mod rust;
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::path::Path;
+use std::process::Command;
+
+use support::{Etcd, Ring};
+
+fn run_script(folder: &str, interpreter: &str, script: &str) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients").join(folder);
+    let (etcd, ring) = (Etcd::start(), Ring::start(5));
+    for (store, endpoint) in [("etcd", etcd.endpoint), ("torc", ring.endpoints[0])] {
+        let mut command = Command::new("env");
+        command.current_dir(&folder).args(["no_proxy=127.0.0.1", interpreter, script]);
+        let output = command.args([endpoint.ip().to_string(), endpoint.port().to_string()]).output().unwrap();
+        assert!(
+            output.status.success(),
+            "against {store} (has scripts/setup run?): {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
+}
+
+#[test]
+fn pythons_aetcd_works() {
+    run_script("python", "venv/bin/python", "with_aetcd.py");
+}
+
+#[test]
+fn pythons_etcd3gw_works() {
+    run_script("python", "venv/bin/python", "with_etcd3gw.py");
+}
+
+#[test]
+fn nodes_etcd3_works_with_its_stm() {
+    run_script("node", "node", "with-etcd3.js");
+}

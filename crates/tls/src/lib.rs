@@ -15,6 +15,8 @@ mod files;
 mod invitation;
 mod revocations;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 pub use authority::Authority;
 pub use certificate::{Certificate, Name, Role};

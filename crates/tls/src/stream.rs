@@ -84,7 +84,8 @@ impl ReadAhead {
 impl AsyncRead for ReadAhead {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         if self.handshake_bytes > Some(HANDSHAKE_BYTES) {
-            return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, "its handshake is too long")));
+            // Either it is over, and these were data that followed it, or it now runs out of time.
+            return Poll::Pending;
         }
         let room = into.remaining();
         if self.unread.is_empty() {

@@ -1,0 +1,87 @@
+use std::fs;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{Authority, Invitation, Protocol, Revocations};
+
+const HOUR: Duration = Duration::from_hours(1);
+
+/// The text of an invitation, after one revocation.
+fn invitation() -> String {
+    let folder = TempDir::new().unwrap();
+    let (authority, file) = (Authority::create(folder.path()).unwrap(), folder.path().join("invitation"));
+    authority.invite(&"gone".parse().unwrap(), HOUR, &[], &file).unwrap();
+    authority.revoke(&authority.issued().unwrap()).unwrap();
+    authority.invite(&"db.example.org".parse().unwrap(), HOUR, &[], &file).unwrap();
+    fs::read_to_string(file).unwrap()
+}
+
+/// Dials a node under the name `host`, and writes `message` before the node has seen the handshake end.
+async fn deliver(host: &str, message: &[u8]) -> std::io::Result<Vec<u8>> {
+    let invitation = Invitation::parse(&invitation()).unwrap();
+    let credentials = invitation.credentials(&["192.0.2.1".parse().unwrap()]).unwrap();
+    let acceptor = credentials.acceptor(&[Protocol::Peer], &invitation.revocations).unwrap();
+    let dialler = credentials.dialler(Protocol::Peer, None).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let send = async {
+        let (mut stream, _) =
+            dialler.connect(host, TcpStream::connect(listener.local_addr()?).await?).await?;
+        stream.write_all(message).await?;
+        stream.shutdown().await
+    };
+    let receive = async {
+        let ((mut stream, _), mut received) =
+            (acceptor.accept(listener.accept().await?.0).await?, Vec::new());
+        stream.read_to_end(&mut received).await.map(|_| received)
+    };
+    Ok(tokio::try_join!(send, receive)?.1)
+}
+
+#[tokio::test]
+async fn a_large_message_may_follow_the_handshake_at_once() {
+    let message = Vec::from_iter((0..1_000_000).map(|index| (index % 251) as u8));
+    assert!(deliver("localhost", &message).await.unwrap() == message);
+}
+
+#[tokio::test]
+async fn a_node_answers_to_its_name_and_its_addresses() {
+    for (host, is_its) in
+        [("db.example.org", true), ("192.0.2.1", true), ("example.org", false), ("::1", false)]
+    {
+        assert_eq!(deliver(host, b"").await.is_ok(), is_its, "{host}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn damage_to_an_invitation_never_panics_and_never_changes_what_it_says(
+        wounds in proptest::collection::vec((0..4usize, any::<Index>(), 1..=u8::MAX), 20),
+    ) {
+        static TEXT: std::sync::LazyLock<String> = std::sync::LazyLock::new(invitation);
+        let intact = Invitation::parse(&TEXT).unwrap();
+        let authority = CertificateDer::pem_slice_iter(TEXT.as_bytes()).nth(1).unwrap()?;
+        let says = |list: &Revocations| (list.edition(), Vec::from_iter(list.serials()));
+        for (block, at, flip) in wounds {
+            let mut blocks = pem::parse_many(&*TEXT)?;
+            let mut bytes = blocks[block].contents().to_vec();
+            *at.get_mut(&mut bytes) ^= flip;
+            blocks[block] = pem::Pem::new(blocks[block].tag(), bytes);
+            let text = pem::encode_many(&blocks);
+            if let Ok(damaged) = Invitation::parse(&text) {
+                prop_assert_eq!(&damaged.certificate, &intact.certificate);
+            }
+            if let Ok(list) = Revocations::verify(&text, &authority) {
+                prop_assert_eq!(says(&list), says(&intact.revocations));
+            }
+        }
+    }
+}

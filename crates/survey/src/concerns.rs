@@ -9,7 +9,7 @@ use torc_protocol::identity::Location;
 use crate::{Segment, Standing, Survey, abridge};
 use Gravity::{Mending, NeedsPerson, Well};
 
-const MOST_NAMED: usize = 3;
+const NODES_NAMED: usize = 3;
 /// Beyond this share of all gifts, repairs begin to run out of places to go.
 const FULL_SHARE: f64 = 0.85;
 
@@ -42,7 +42,7 @@ impl Survey {
         let gravity = concerns.first().map_or(Well, |gravest| gravest.gravity);
         let headline = match gravity {
             Well => "All is well: every key has all its replicas, and nothing needs a person.",
-            Mending => "Nothing needs a person yet: the ring is mending itself.",
+            Mending => "Nothing needs a person: the ring is mending itself.",
             NeedsPerson => "The ring needs a person.",
         };
         Verdict { gravity, headline, concerns }
@@ -73,7 +73,7 @@ fn strangers(survey: &Survey) -> impl Iterator<Item = Concern> {
     }
     rifts.into_iter().filter_map(|((ours, theirs), peers)| {
         let mismatch = ours.agree_with(theirs).err()?;
-        let peers = name_some(Vec::from_iter(peers.iter().map(ToString::to_string)));
+        let peers = name_some(Vec::from_iter(peers.iter().map(ToString::to_string)), NODES_NAMED);
         let text = format!(
             "The torc at {peers} speaks {theirs}, which is {mismatch} for nodes that speak {ours}. \
              Upgrade one release at a time."
@@ -131,7 +131,7 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
         gravity,
         text: format!(
             "{flaw} the keys in {}. {advice}",
-            name_some(ranges.iter().map(abridge::range).collect())
+            name_some(ranges.iter().map(abridge::range).collect(), 1)
         ),
     })
 }
@@ -166,9 +166,9 @@ fn most_sharing(segment: &Segment, fate: Fate) -> usize {
     tally(segment.members.iter().map(|member| &member.location), fate).into_iter().max().unwrap_or_default()
 }
 
-fn name_some(names: Vec<String>) -> String {
-    let named = names[..names.len().min(MOST_NAMED)].join(", ");
-    match names.len().saturating_sub(MOST_NAMED) {
+fn name_some(names: Vec<String>, most: usize) -> String {
+    let named = names[..names.len().min(most)].join(", ");
+    match names.len().saturating_sub(most) {
         0 => named,
         more => format!("{named} and {more} more"),
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -61,6 +62,8 @@ async fn survey_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Sen
         let Ok(sighting) = spawn_blocking(draw).await else { return };
         publish.send_replace(Some(Arc::new(sighting)));
         sleep(rest).await;
+        // Those who asked during the survey have had their answer.
+        wanted.notified().now_or_never();
         let stale = publish.send_replace(None);
         spawn_blocking(|| drop(stale));
     }

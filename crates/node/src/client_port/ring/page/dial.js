@@ -10,14 +10,15 @@ const OPENING = [0.26, 1.5];
 const OPENING_PER_SPARE = 0.008;
 const ARC_GAP = 0.045;
 // Radii, from the centre outwards.
-const CHORDS = 352;
-const HEAT = [360, 404];
+const CHORDS = 338;
+const HEAT = [346, 404];
 const BAND = [410, 446];
 const FLAWS = [450, 458];
 const FOUND = [461, 467];
 const LABELS = 484;
 // Traffic below this never fills the scale, so that an idle ring looks idle.
 const LEAST_PEAK_OPS = 100;
+const BARS_PER_ARC = 120;
 const NAME_WIDTH = 44;
 const SPARE_PITCH = 12;
 const MOVES_DRAWN = 200;
@@ -114,13 +115,17 @@ export class Dial {
       this.drawHeat(), this.drawNodes(), this.drawSpares(), this.drawFlaws(), this.drawMoves());
   }
 
+  // Where segments are crowded, one bar stands for the busiest of several.
   drawHeat() {
-    const peak = this.seats.reduce((most, seat) => Math.max(most, seat.ops), LEAST_PEAK_OPS);
+    const perBar = Math.ceil(this.ring.segments.length / BARS_PER_ARC);
+    const groups = Map.groupBy(this.seats, ({ arc, index }) => `${arc} ${Math.floor(index / perBar)}`);
+    const bars = [...groups.values()].map(seats => {
+      return { span: [seats[0].span[0], seats.at(-1).span[1]], ops: Math.max(...seats.map(seat => seat.ops)) };
+    });
+    const peak = Math.max(LEAST_PEAK_OPS, ...bars.map(bar => bar.ops));
     const [inner, outer] = HEAT;
-    const bar = ({ span, ops }) => sector(inset(span), [outer - (outer - inner) * Math.sqrt(ops / peak), outer]);
-    const shades = Map.groupBy(this.seats.filter(seat => seat.ops), seat => Math.ceil(5 * Math.sqrt(seat.ops / peak)));
-    return [...shades].map(([shade, seats]) =>
-      svg("path", { class: "heat", opacity: 0.04 + 0.03 * shade ** 2, d: seats.map(bar).join("") }));
+    const tip = ops => outer - (outer - inner) * Math.sqrt(ops / peak);
+    return path("heat", bars.filter(bar => bar.ops).map(bar => sector(inset(bar.span), [tip(bar.ops), outer])));
   }
 
   drawNodes() {

@@ -50,12 +50,12 @@ export function showPanel(ring) {
 // `whereabouts` is undefined while no key is typed, and null for a key that nobody holds.
 export function showWhereabouts(ring, whereabouts) {
   if (!whereabouts) return show("whereabouts", whereabouts === null ? note("No reachable node holds this key.") : []);
-  const replicas = table(["Arc", "Replica", "Host", "Route"], whereabouts.replicas, (replica, arc) => {
+  const replicas = table(["Arc", "Replica", "Host", `Route from ${shortId(ring.entrance)}`], whereabouts.replicas, (replica, arc) => {
     const node = ring.byId.get(replica.node) ?? { id: replica.node, colour: "", host: "new" };
-    const route = replica.route.map(shortId).join("\u00a0› ");
-    const ending = replica.route.at(-1) === node.id ? "" : ` ⇢\u00a0${shortId(node.id)}`;
+    const hops = replica.route.slice(1).map(id => `›\u00a0${shortId(id)}`);
+    if (replica.route.at(-1) !== node.id) hops.push(`⇢\u00a0${shortId(node.id)}`);
     const host = html("span", { class: flaw(replica.standing) }, node.host);
-    return [`${arc + 1}`, badge(node), host, html("span", { class: "route" }, route + ending)];
+    return [`${arc + 1}`, badge(node), host, html("span", { class: "route" }, hops.join(" ") || "here")];
   });
   show("whereabouts", note(`In the segment ${whereabouts.range}`), replicas);
 }
@@ -79,9 +79,9 @@ function describeSeat({ node, segment, standing, ops }) {
   const load = node.unreachable ? "does not answer" : `${size(node.bytes)}${gift} · ${number(node.ops)} ops/s`;
   const seat = segment && `${size(segment.bytes)} · ${flaw(standing) === "short" ? "catching up" : `${number(ops)} ops/s`}`;
   return [
-    shortId(node.id) + (node.leaving ? " leaves" : ""),
+    `node ${shortId(node.id)}`,
     `${node.host} · ${node.site} · ${node.address}`,
-    load,
+    load + (node.leaving ? " · leaving" : ""),
     ...(segment ? [html("br", {}), key(segment), seat] : ["a spare"]),
   ];
 }

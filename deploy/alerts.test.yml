@@ -1,4 +1,4 @@
-# Two nodes are well for ten minutes, and from then on everything goes wrong with one of them.
+# For ten minutes nothing needs a person, and from then on everything goes wrong.
 rule_files: [alerts.yml]
 tests:
   - interval: 1m
@@ -6,6 +6,11 @@ tests:
       - { series: 'up{job="torc", instance="a"}', values: 1x60 }
       - { series: 'up{job="torc", instance="b"}', values: 1x10 0x50 }
       - { series: 'torc_segments_without_majority{instance="a"}', values: 0x10 1x50 }
+      - { series: 'torc_contacts{instance="a"}', values: 9x60 }
+      - { series: 'torc_contacts_suspected{instance="a"}', values: 3x60 }
+      - { series: 'torc_segments_without_majority{instance="cut-off"}', values: 1x60 }
+      - { series: 'torc_contacts{instance="cut-off"}', values: 9x60 }
+      - { series: 'torc_contacts_suspected{instance="cut-off"}', values: 9x60 }
       - { series: 'torc_segments_short{instance="a"}', values: 1x60 }
       - { series: 'torc_requests_total{outcome="answered"}', values: 0+1000x60 }
       - { series: 'torc_requests_total{outcome="invalid"}', values: 0+1000x60 }

@@ -5,8 +5,9 @@
 groups:
   - name: torc
     rules:
+      # A node that reaches nobody cannot tell.
       - alert: TorcNoMajority
-        expr: max(torc_segments_without_majority) > 0
+        expr: max(torc_segments_without_majority and torc_contacts_suspected < torc_contacts) > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: Some keys cannot be read or written. }

@@ -1,0 +1,9 @@
+# Prometheus for one ring. docs/operating.md says how to make the files that it names.
+global:
+  scrape_interval: 30s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: torc
+    scheme: https
+    tls_config: { ca_file: ca.crt, cert_file: watcher.crt, key_file: watcher.key }
+    file_sd_configs: [{ files: [nodes.json] }]

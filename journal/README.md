@@ -24,4 +24,10 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Balancing](balancing.md) | Spreading bytes and work without hashing |
 | [Libraries](libraries.md) | Where the first choice was left |
 
+**Being looked after**
+
+| | |
+|---|---|
+| [Seeing the ring](seeing-the-ring.md) | How one node draws a ring that none of them knows, and what watching costs |
+
 [Acceptance runs](acceptance.md) says what the present version has been seen to do.

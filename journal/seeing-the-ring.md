@@ -1,0 +1,54 @@
+# Seeing the ring
+
+## The problem
+
+No node knows the whole ring, and a browser can reach only the node that served the page: the others are other origins,
+behind certificates. So that node must gather the picture, and no number of watchers may hurt it or the ring.
+
+## The options
+
+| how the node gathers | messages for 1,000 nodes | a dead node costs |
+|---|---|---|
+| gossip the whole membership | always, watched or not | nothing |
+| a broadcast tree along the Chord# pointers | 1,000 out, and each report is relayed about five times | its whole subtree, which then looks dead |
+| a flood along the pointers | about 10,000 out, the same relays, and state on every node | the reports that it was relaying |
+| **ask each node, following contacts** | 1,000 out, 1,000 back | only itself |
+
+Those are counts on paper; only the last was built. The trees save connections and nothing else, since the same bytes
+end at the same node. But a node that serves clients has those connections already, and the page matters most just when
+nodes are dead.
+
+## The choice
+
+**Ask each node over the peer protocol, 128 at a time, only while somebody watches, and once for all watchers.** After a
+survey comes a rest of 10 ms a report, and at least 2 s. Piecing together and drawing happen off the protocol's thread.
+
+`torc status` runs the same code with another way to ask: it calls each client port itself. Scripts and `torc recover`
+act on its answer, so it must be fresh, and must not depend on what one node can reach.
+
+One run of 1,000 idle, empty nodes in plain text on loopback, on busy cores, at the node that was watched:
+
+| | took | its CPU | it received |
+|---|--:|--:|--:|
+| nobody watches for 20 s | | 61 ms | 0.2 MB |
+| the first survey, which opens 701 connections and takes 36 MB of memory | 0.35 s | 187 ms | 2.7 MB |
+| a later one | 0.54 s | 70 ms | 2.7 MB |
+| 50 watchers at once | | 87 ms | 2.7 MB |
+
+With the rest of 10 s that is under 1% of a core, and 2 Mbit/s. The browser gets 150 KB, and `torc status` takes 0.3 s.
+A ring with data sends more; a made-up one of 1,000 nodes and 3,000 segments makes a picture of 800 KB. Shapes of one
+colour share an SVG path, so the page has about 200 elements at any size.
+
+## Metrics
+
+A request is timed and counted through handles that were looked up at the start: 94 to 200 ns, in a loop of two million
+on a busy core. All else is computed when Prometheus asks. Each node reports only on its own segments, from what their
+members tell each other anyway, so the alerts need no survey.
+
+## Wrong guesses
+
+- *A missing replica needs attention.* With 10% of the machines going every hour, one nearly always is. The verdict now
+  calls for a person only if the ring lacks the disks, nodes or room to mend itself. It cannot see how long a flaw has
+  lasted; the alerts and the log can.
+- *One bar of traffic for each segment.* Among 3,000, the hottest is thinner than a pixel. Crowded bars now show the
+  busiest of their segments.

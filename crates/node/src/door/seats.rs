@@ -95,6 +95,11 @@ impl Seat {
         }
     }
 
+    /// How many seats are taken, which is at least this one.
+    pub fn crowd(&self) -> usize {
+        self.seats.taken.lock().count.max(1)
+    }
+
     pub fn mark_used(&self) {
         self.occupant.last_used.store(self.seats.clock.fetch_add(1, Relaxed), Relaxed);
     }

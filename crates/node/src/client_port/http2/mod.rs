@@ -24,6 +24,9 @@ use super::Client;
 const STREAM_WINDOW: u32 = 2 << 20;
 const CONNECTION_WINDOW: u32 = 16 << 20;
 const STREAMS_PER_CONNECTION: usize = 8192;
+/// A connection keeps most of a kilobyte for each stream that it has ever had at once, refused ones too.
+/// So a new one is offered only its share of these. A client with more calls than that queues them.
+const STREAMS_TO_SHARE: usize = 32 * STREAMS_PER_CONNECTION;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
 pub async fn serve(
@@ -38,13 +41,14 @@ async fn take_calls(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     client: &Client<impl Backend>,
 ) -> Result<(), h2::Error> {
+    let streams = STREAMS_PER_CONNECTION.min(STREAMS_TO_SHARE.div_ceil(client.seat.crowd()));
     let mut connection = Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_header_list_size(MAX_HEADER_BYTES)
-        .max_concurrent_streams(STREAMS_PER_CONNECTION as u32)
+        .max_concurrent_streams(streams as u32)
         // After a pause, a whole connection's calls may have timed out; that is not an attack.
-        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(streams)
         .handshake(stream)
         .await?;
     let mut calls = FuturesUnordered::new();
@@ -53,10 +57,10 @@ async fn take_calls(
             while let Poll::Ready(Some(())) = calls.poll_next_unpin(context) {}
             let running = calls.len();
             // A call that its client has cancelled no longer counts as a stream, but runs to its end.
-            if running >= STREAMS_PER_CONNECTION {
+            if running >= streams {
                 return connection.poll_closed(context);
             }
-            while calls.len() < STREAMS_PER_CONNECTION {
+            while calls.len() < streams {
                 match connection.poll_accept(context)? {
                     Poll::Ready(Some((request, respond))) => calls.push(answer(client, request, respond)),
                     Poll::Ready(None) => return Poll::Ready(Ok(())),

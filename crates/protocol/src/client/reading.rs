@@ -206,9 +206,11 @@ impl Reading {
     fn ask(&self, cx: &mut Context, asks: Vec<Ask>) -> Stage {
         let call = |ask: Ask| {
             let majority = ask.view.majority();
+            // Only those who gave a stamp wait for its writer, so a stamper's pages often differ.
+            let is_stamper = matches!(&ask.query.moment, Moment::Quiet { but_for: Some(name) } if *name == ask.view.name());
             // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
             let request = |(rank, &(peer, since)): (usize, &(Peer, Timestamp))| {
-                let with_values = rank == 0 || rank >= majority || self.values_from_all;
+                let with_values = rank == 0 || rank >= majority || self.values_from_all || is_stamper;
                 (peer, Request::Read { query: ask.query.clone(), since, with_values })
             };
             let targets = ask.members.iter().enumerate().map(request);

@@ -1,6 +1,8 @@
 //! The work that a node has in progress, and when each piece of it wants to run again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
 
 use crate::client::{Fetch, Operation, SharedSnapshots};
 use crate::commit::Finisher;
@@ -22,7 +24,7 @@ pub(super) enum Task {
 
 #[derive(Debug)]
 pub(super) struct Tasks {
-    tasks: BTreeMap<TaskId, (Task, Instant)>,
+    tasks: FxHashMap<TaskId, (Task, Instant)>,
     timers: BTreeSet<(Instant, TaskId)>,
     woken: VecDeque<TaskId>,
     last_id: TaskId,
@@ -30,7 +32,12 @@ pub(super) struct Tasks {
 
 impl Tasks {
     pub fn new(first_id: TaskId) -> Self {
-        Self { tasks: BTreeMap::new(), timers: BTreeSet::new(), woken: VecDeque::new(), last_id: first_id }
+        Self {
+            tasks: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            woken: VecDeque::new(),
+            last_id: first_id,
+        }
     }
 
     pub fn spawn(&mut self, task: Task) -> TaskId {

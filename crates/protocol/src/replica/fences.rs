@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::read::{Owed, ids};
+use super::locks::ids;
+use super::read::Owed;
 use super::{Replica, TxnId};
 use crate::commit::Prepare;
 use crate::config::Bug;

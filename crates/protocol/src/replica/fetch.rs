@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::read::{Owed, ids};
-use super::versions::parse;
+use super::locks::ids;
+use super::read::Owed;
+use super::versions::{newest, parse};
 use super::{Replica, Version};
 use crate::keys::{Key, Value};
 use crate::message::Reply;
@@ -37,17 +38,11 @@ impl Replica {
         with_value: bool,
     ) {
         self.mark(cx, at);
-        let awaited = ids(self.intents.writers_of(&key));
+        let awaited = ids(self.intents.writers_of(&key).iter());
         self.answer_when_decided(cx, holding, caller, Owed::Fetch { key, at, with_value }, awaited);
     }
 
-    pub(super) fn fetch(
-        &mut self,
-        cx: &Context,
-        holding: &mut Holding,
-        key: &Key,
-        with_value: bool,
-    ) -> Reply {
+    pub(super) fn fetch(&self, cx: &Context, holding: &mut Holding, key: &Key, with_value: bool) -> Reply {
         holding.traffic.note_read(key, 0);
         let (common, swept) = (holding.common_level, holding.progress.swept);
         if with_value {
@@ -58,7 +53,7 @@ impl Replica {
         } else if holding.latest <= common || !self.activity.may_have_written(key, common) {
             Reply::NothingAbove(common)
         } else {
-            Reply::NothingAbove(self.heads.newest(cx, key).map_or(swept, |version| version.at))
+            Reply::NothingAbove(newest(cx, key).map_or(swept, |version| version.at))
         }
     }
 }

@@ -1,18 +1,19 @@
 //! Prepared transactions and the locks that they hold. An intent is on disk before its vote leaves.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
+use super::locks::{Lock, Locks};
 use super::versions::size_of_row;
 use super::{Row, Stamper};
 use crate::identity::Peer;
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::runtime::Context;
-use crate::segment::Epoch;
+use crate::segment::{Epoch, SegmentRef};
 use crate::store::{Change, Table, decode};
 use crate::time::{Instant, Timestamp};
 
@@ -97,7 +98,7 @@ pub(crate) struct Intent {
     pub epoch: Epoch,
     pub share: Share,
     pub stamper: Stamper,
-    /// If this replica's word goes into its timestamp, that will be no lower. Zero when unknown.
+    /// As in its [`Lock`]s.
     #[serde(skip)]
     pub earliest: Timestamp,
     #[serde(skip)]
@@ -110,30 +111,20 @@ pub(crate) struct Intent {
 /// A node holds one intent for each of its segments that a transaction touches.
 pub(crate) type IntentKey = (TxnId, Key);
 
-/// The holders of each key's lock.
-type Locks = BTreeMap<Key, SmallVec<[TxnId; 1]>>;
-
-fn take_lock(locks: &mut Locks, key: &Key, id: TxnId) {
-    let holders = locks.entry(key.clone()).or_default();
-    holders.extend((!holders.contains(&id)).then_some(id));
-}
-
-fn release_lock(locks: &mut Locks, key: &Key, id: TxnId) {
-    if let btree_map::Entry::Occupied(mut holders) = locks.entry(key.clone()) {
-        holders.get_mut().retain(|holder| *holder != id);
-        if holders.get().is_empty() {
-            holders.remove();
-        }
-    }
+/// The keys of all of one transaction's intents.
+fn of(id: TxnId) -> Range<IntentKey> {
+    let next =
+        id.nonce.checked_add(1).map_or(TxnId { at: id.at.next(), nonce: 0 }, |nonce| TxnId { nonce, ..id });
+    (id, Key::new())..(next.max(id), Key::new())
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Intents {
     intents: BTreeMap<IntentKey, Intent>,
-    /// Inherited intents may conflict with each other, so even a write lock can have several holders.
     write_locks: Locks,
     key_read_locks: Locks,
     range_read_locks: Vec<(KeyRange, TxnId)>,
+    last_stamper: Option<Arc<SegmentRef>>,
 }
 
 impl Intents {
@@ -163,32 +154,31 @@ impl Intents {
         self.from((id, Key::new())).take_while(move |intent| intent.id == id)
     }
 
-    pub fn of_mut(&mut self, id: TxnId) -> impl Iterator<Item = &mut Intent> {
-        let onward = self.intents.range_mut((id, Key::new())..).map(|(_, intent)| intent);
-        onward.take_while(move |intent| intent.id == id)
-    }
-
     pub fn mark_expired(&mut self, id: TxnId) {
-        self.of_mut(id).for_each(|intent| intent.expired = true);
+        self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.expired = true);
     }
 
-    /// The intent behind each write lock in `range`.
-    pub fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Intent> {
-        let locks = self.write_locks.range::<Key, _>(range.bounds());
-        locks.flat_map(|(key, holders)| self.behind(key, holders))
+    /// Notes that the intent which holds `key` may now commit as low as `stamp`. Returns whether there is one.
+    pub fn note_stamp(&mut self, id: TxnId, key: &Key, stamp: Timestamp) -> bool {
+        let mut own = self.intents.range_mut(of(id)).map(|(_, intent)| intent);
+        let Some(intent) = own.find(|intent| intent.share.scope.contains(key)) else { return false };
+        intent.earliest = intent.earliest.min(stamp);
+        let lock = intent.lock(&mut self.last_stamper);
+        intent.share.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
+        true
     }
 
-    pub fn writers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Intent> {
-        self.behind(key, self.write_locks.get(key).map_or(&[], |holders| holders))
+    pub fn writers_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
+        self.write_locks.within(range)
     }
 
-    fn behind<'a>(&'a self, key: &'a Key, holders: &'a [TxnId]) -> impl Iterator<Item = &'a Intent> {
-        holders.iter().filter_map(|id| self.of(*id).find(|intent| intent.share.scope.contains(key)))
+    pub fn writers_of(&self, key: &Key) -> &[Lock] {
+        self.write_locks.on(key)
     }
 
     /// Whether `share` conflicts with the locks of a transaction other than `id`.
     pub fn blocks(&self, id: TxnId, share: &Share) -> bool {
-        let is_in = |locks: &Locks, key: &Key| locks.get(key).is_some_and(|holders| holders[..] != [id]);
+        let is_in = |locks: &Locks, key: &Key| locks.on(key).iter().any(|holder| holder.id != id);
         let is_locked = |key: &Key| {
             is_in(&self.write_locks, key)
                 || is_in(&self.key_read_locks, key)
@@ -231,12 +221,12 @@ impl Intents {
     }
 
     fn index(&mut self, intent: Intent) {
-        let id = intent.id;
-        intent.share.writes.iter().for_each(|write| take_lock(&mut self.write_locks, &write.key, id));
+        let (id, lock) = (intent.id, intent.lock(&mut self.last_stamper));
+        intent.share.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
         for Observation { range, .. } in &intent.share.reads {
             match range.only_key() {
-                Some(key) if self.write_locks.get(key).is_some_and(|holders| holders.contains(&id)) => {}
-                Some(key) => take_lock(&mut self.key_read_locks, key, id),
+                Some(key) if self.write_locks.on(key).iter().any(|holder| holder.id == id) => {}
+                Some(key) => self.key_read_locks.take(key, &lock),
                 None => self.range_read_locks.push((range.clone(), id)),
             }
         }
@@ -246,10 +236,10 @@ impl Intents {
     fn unindex(&mut self, intent: &Intent) {
         let Intent { id, share, .. } = intent;
         for row in &share.writes {
-            release_lock(&mut self.write_locks, &row.key, *id);
+            self.write_locks.release(&row.key, *id);
         }
         for key in share.reads.iter().filter_map(|read| read.range.only_key()) {
-            release_lock(&mut self.key_read_locks, key, *id);
+            self.key_read_locks.release(key, *id);
         }
         self.range_read_locks.retain(|(range, reader)| reader != id || !share.scope.covers(range));
     }
@@ -267,6 +257,14 @@ impl Intent {
             share: self.share.within(range),
             ..*self
         }
+    }
+
+    fn lock(&self, last_stamper: &mut Option<Arc<SegmentRef>>) -> Lock {
+        let stamper = self.stamper.as_ref().map(|stamper| {
+            last_stamper.take_if(|last| **last != *stamper);
+            last_stamper.get_or_insert_with(|| Arc::new(stamper.clone())).clone()
+        });
+        Lock { id: self.id, earliest: self.earliest, stamper }
     }
 
     fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {

@@ -7,10 +7,10 @@
 mod activity;
 mod fences;
 mod fetch;
-mod heads;
 pub(crate) mod history;
 mod intents;
 pub(crate) mod layout;
+mod locks;
 mod page;
 mod prepare;
 mod read;
@@ -24,7 +24,6 @@ pub(crate) use activity::Stamper;
 use fences::Fences;
 pub(crate) use fences::{FenceId, FenceToken};
 pub(crate) use fetch::Newest;
-pub(crate) use heads::Heads;
 use intents::Intents;
 pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId, Write};
 pub(crate) use page::Page;
@@ -48,7 +47,6 @@ const CEILING_STEP: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Replica {
     pub intents: Intents,
-    pub heads: Heads,
     activity: Activity,
     /// The highest timestamp that this run has accepted as a manager, or been told that a reader cuts at.
     pub frontier: Timestamp,
@@ -66,7 +64,6 @@ impl Replica {
         let ceiling = cx.disk.load(Table::Meta, CEILING_KEY).unwrap_or_default();
         Self {
             intents: Intents::load(cx),
-            heads: Heads::new(cx.rng.u64(..)),
             activity: Activity::default(),
             frontier: Timestamp::ZERO,
             fences: Fences::default(),
@@ -95,7 +92,7 @@ impl Replica {
     pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
         if holding.contents == Contents::Whole && row.version.at > holding.progress.level {
             self.mark(cx, row.version.at);
-            versions::apply(cx, &mut self.heads, holding, row);
+            versions::apply(cx, holding, row);
         }
     }
 
@@ -108,7 +105,7 @@ impl Replica {
                 Some(later) => Place::Superseded { at: later.version.at, after: None },
                 None => Place::Newest { after: None },
             };
-            versions::store(cx, &mut self.heads, holding, row, place, &mut batch);
+            versions::store(cx, holding, row, place, &mut batch);
         }
         cx.disk.write(batch);
     }
@@ -118,7 +115,6 @@ impl Replica {
         let mut batch = vec![holding.record()];
         batch.extend(versions::clear(cx.disk.store(), &holding.range));
         cx.disk.write(batch);
-        self.heads.forget_all();
     }
 
     /// Lets go of intents in `range` without applying them.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::versions::{parse, scan_current};
+use super::versions::{newest, parse, scan_current};
 use super::{Intent, Observation, Replica, TxnId, Version, Write};
 use crate::commit::{Decision, Prepare};
 use crate::config::Bug;
@@ -51,7 +51,7 @@ impl Replica {
         {
             return cx.reply(caller, Reply::Conflict);
         }
-        let found = share.blind_keys().filter(|_| is_blind).map(|key| self.heads.newest(cx, key)).collect();
+        let found = share.blind_keys().filter(|_| is_blind).map(|key| newest(cx, key)).collect();
         cx.clock.hear(cx.now, id.at);
         let at = cx.timestamp();
         share.writes.iter().for_each(|write| holding.traffic.note_write(&write.key));
@@ -76,13 +76,7 @@ impl Replica {
     /// Only a replica that holds the intent may stamp it, since its readers must then wait for it.
     pub fn on_stamp(&mut self, cx: &mut Context, id: TxnId, key: &Key) -> Reply {
         let stamp = cx.timestamp();
-        match self.intents.of_mut(id).find(|intent| intent.share.scope.contains(key)) {
-            Some(intent) => {
-                intent.earliest = intent.earliest.min(stamp);
-                Reply::Stamped(stamp)
-            }
-            None => Reply::NotServing,
-        }
+        if self.intents.note_stamp(id, key, stamp) { Reply::Stamped(stamp) } else { Reply::NotServing }
     }
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::locks::ids;
 use super::page::Packer;
 use super::versions::{parse, scan_current, size_of_row};
-use super::{Intent, Page, Replica, Stamper, TxnId, history};
+use super::{Page, Replica, Stamper, TxnId, history};
 use crate::config::Bug;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
@@ -101,7 +102,11 @@ impl Replica {
         if let Moment::Quiet { but_for } = &query.moment {
             let is_tolerated =
                 |stamper: Option<&SegmentRef>| stamper.is_some() && stamper == but_for.as_ref();
-            let pending = writers().map(|writer| writer.stamper.as_ref());
+            let mut last = &None;
+            let changes = writers().enumerate().filter(|&(index, writer)| {
+                std::mem::replace(&mut last, &writer.stamper) != &writer.stamper || index == 0
+            });
+            let pending = changes.map(|(_, writer)| writer.stamper.as_deref());
             let mut stampers =
                 pending.chain(ranges().flat_map(|range| self.activity.stampers_after(range, since)));
             if let Some(first) = stampers.find(|&stamper| !is_tolerated(stamper)) {
@@ -121,8 +126,7 @@ impl Replica {
                 return self.answer_when_decided(cx, holding, caller, Owed::Disturbed { query }, awaited);
             }
         }
-        let awaited =
-            ids(writers().filter(|writer| query.moment == Moment::Latest || writer.earliest <= query.at));
+        let awaited = if query.moment == Moment::Latest { ids(writers()) } else { Vec::new() };
         self.answer_when_decided(cx, holding, caller, Owed::Read { query, with_values }, awaited);
     }
 
@@ -142,15 +146,15 @@ impl Replica {
     }
 
     pub fn stop_waiting_for(&mut self, cx: &mut Context, holdings: &mut Holdings, id: TxnId) {
-        if self.parked.is_empty() || self.intents.of(id).next().is_some() || self.fences.is_deferring(id) {
-            return;
-        }
+        let is_decided =
+            |id: &mut TxnId| self.intents.of(*id).next().is_none() && !self.fences.is_deferring(*id);
         let mut some_are_due = false;
-        for Parked { awaited, .. } in &mut self.parked {
-            if let Ok(index) = awaited.binary_search(&id) {
-                awaited.remove(index);
-                some_are_due |= awaited.is_empty();
-            }
+        // The youngest is mostly the last to be decided, so the others need no look until then.
+        for Parked { awaited, .. } in
+            self.parked.iter_mut().filter(|parked| parked.awaited.last() == Some(&id))
+        {
+            while awaited.pop_if(is_decided).is_some() {}
+            some_are_due |= awaited.is_empty();
         }
         if some_are_due {
             self.answer_parked(cx, holdings, |parked, _| parked.awaited.is_empty());
@@ -196,12 +200,36 @@ impl Replica {
             }
             Owed::Read { query, with_values } => {
                 let readout = self.read_out(cx, holding, &query, with_values);
-                self.reply_marked(cx, caller, query.at, Reply::Readout(readout));
+                match self.in_doubt(&query, &readout) {
+                    awaited if awaited.is_empty() => {
+                        self.reply_marked(cx, caller, query.at, Reply::Readout(readout))
+                    }
+                    awaited => self.answer_when_decided(
+                        cx,
+                        holding,
+                        caller,
+                        Owed::Read { query, with_values },
+                        awaited,
+                    ),
+                }
             }
         }
     }
 
-    fn read_out(&mut self, cx: &Context, holding: &mut Holding, query: &Query, with_values: bool) -> Readout {
+    /// The writers who may yet commit at or below the query's timestamp, among the keys that the pages
+    /// speak for. A straggler beyond a page's end holds nobody up.
+    fn in_doubt(&self, query: &Query, readout: &Readout) -> Vec<TxnId> {
+        let slices = query.slices.iter().filter(|slice| slice.limit > 0 && query.moment != Moment::Latest);
+        let writers = slices.zip(&readout.pages).flat_map(|(slice, account)| match account {
+            Account::Page(Page { cut: Some(cut), .. }) => {
+                self.intents.writers_in(&slice.range.split_after(cut, slice.direction).0)
+            }
+            _ => self.intents.writers_in(&slice.range),
+        });
+        ids(writers.filter(|writer| writer.earliest <= query.at))
+    }
+
+    fn read_out(&self, cx: &Context, holding: &mut Holding, query: &Query, with_values: bool) -> Readout {
         let at = if query.moment == Moment::Latest { Timestamp::MAX } else { query.at };
         let mut room = Room { rows: cx.tuning.page_rows, bytes: cx.tuning.chunk_bytes };
         let mut pages = Vec::with_capacity(query.slices.len());
@@ -218,18 +246,7 @@ impl Replica {
                 pages.push(Account::NothingAbove(common));
                 continue;
             }
-            let only_version = slice.range.only_key().filter(|_| !(with_values && slice.values));
-            let page = match only_version.map(|key| (key, self.heads.newest(cx, key))) {
-                Some((key, newest)) if newest.is_none_or(|version| version.at <= at) => {
-                    let mut packer = Packer::new(1, false);
-                    newest.into_iter().for_each(|version| packer.push(key, version, &[], room.bytes));
-                    room.take(key, &[]);
-                    holding.traffic.note_read(key, 1);
-                    packer.finish(None)
-                }
-                _ => read_page(cx, holding, slice, at, with_values, &mut room),
-            };
-            pages.push(Account::Page(page));
+            pages.push(Account::Page(read_page(cx, holding, slice, at, with_values, &mut room)));
         }
         Readout {
             pages,
@@ -239,13 +256,6 @@ impl Replica {
             frontier: self.frontier,
         }
     }
-}
-
-pub(super) fn ids<'a>(intents: impl Iterator<Item = &'a Intent>) -> Vec<TxnId> {
-    let mut ids: Vec<TxnId> = intents.map(|intent| intent.id).collect();
-    ids.sort();
-    ids.dedup();
-    ids
 }
 
 /// What is left of a reply's allowance.

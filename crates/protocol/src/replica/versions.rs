@@ -9,7 +9,6 @@ use bytes::Buf;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::heads::Heads;
 use super::history;
 use super::layout::{Timeline, timeline_key};
 use crate::keys::{Direction, Key, KeyRange, Value};
@@ -95,6 +94,10 @@ pub(crate) fn row_of(key: Key, record: &[u8]) -> Row {
     Row { key, version, value: Value::copy_from_slice(value) }
 }
 
+pub(super) fn newest(cx: &Context, key: &[u8]) -> Option<Version> {
+    cx.disk.store().get(Table::Current, key).map(|record| parse(&record).0)
+}
+
 /// Visits the newest version of each key in `range`.
 pub(crate) fn scan_current(
     store: &dyn Store,
@@ -132,10 +135,9 @@ pub(super) enum Place {
     Superseded { at: Timestamp, after: Option<Value> },
 }
 
-pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, row: &Row) {
+pub(super) fn apply(cx: &mut Context, holding: &mut Holding, row: &Row) {
     let (disk, at_of) = (cx.disk.store(), |record: &Value| parse(record).0.at);
-    let is_new_key = heads.cached(&row.key) == Some(None);
-    let current = if is_new_key { None } else { disk.get(Table::Current, &row.key) };
+    let current = disk.get(Table::Current, &row.key);
     let place = match current.as_ref().map(at_of).filter(|&newest| newest > row.version.at) {
         None => Place::Newest { after: current },
         Some(newest) => {
@@ -146,19 +148,12 @@ pub(super) fn apply(cx: &mut Context, heads: &mut Heads, holding: &mut Holding, 
     let (Place::Newest { after } | Place::Superseded { after, .. }) = &place;
     if after.as_ref().map(at_of) != Some(row.version.at) {
         let mut batch = Vec::with_capacity(4);
-        store(cx, heads, holding, row, place, &mut batch);
+        store(cx, holding, row, place, &mut batch);
         cx.disk.write(batch);
     }
 }
 
-pub(super) fn store(
-    cx: &Context,
-    heads: &mut Heads,
-    holding: &mut Holding,
-    row: &Row,
-    place: Place,
-    batch: &mut Vec<Change>,
-) {
+pub(super) fn store(cx: &Context, holding: &mut Holding, row: &Row, place: Place, batch: &mut Vec<Change>) {
     let Row { key, version, value } = row;
     let record = Value::from([&version.to_bytes()[..], value].concat());
     let superseded = match place {
@@ -169,7 +164,6 @@ pub(super) fn store(
         Place::Newest { after } => {
             resample(cx, holding, key, after.as_deref().map(|older| parse(older).1), Some(value), batch);
             batch.push(Change::Put { table: Table::Current, key: key.to_vec(), value: record });
-            heads.update(key, Some(*version));
             after
         }
     };
@@ -184,7 +178,6 @@ pub(super) fn store(
 /// Deletes the tombstone at `at` if it is still the key's last word. Returns whether it was.
 pub(crate) fn collect_tombstone(
     cx: &Context,
-    heads: &mut Heads,
     holding: &mut Holding,
     key: &[u8],
     at: Timestamp,
@@ -197,7 +190,6 @@ pub(crate) fn collect_tombstone(
         .is_some_and(|record| parse(&record).0 == Version::tombstone(at));
     if is_last {
         resample(cx, holding, key, Some(&[]), None, batch);
-        heads.update(key, None);
         batch.push(Change::Delete { table: Table::Current, key: key.to_vec() });
     }
     is_last

@@ -1,8 +1,9 @@
 //! What this node has noticed about its peers: who seems dead, who is near, who is slow.
 //! All of it may be wrong, and none of it decides whether an answer is right.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 
 use crate::identity::{Incarnation, NodeId, Sender};
 use crate::runtime::{Context, Health, Shed};
@@ -39,7 +40,7 @@ struct RoundTrip {
 
 #[derive(Debug, Default)]
 pub(crate) struct Detector {
-    peers: BTreeMap<NodeId, Observations>,
+    peers: FxHashMap<NodeId, Observations>,
     slow_round_trip: Duration,
     /// Until when word of somebody's overload is fresh.
     overloads_until: Instant,

@@ -153,7 +153,7 @@ impl Upkeep {
                     .holdings
                     .get_mut(key)
                     .filter(is_whole)
-                    .is_some_and(|holding| desk.sweeper.step(cx, &mut local.replica.heads, holding))
+                    .is_some_and(|holding| desk.sweeper.step(cx, holding))
             }) {
                 self.next_sweep = cx.now + SWEEP_PAUSE;
                 cx.reached(self.next_sweep);

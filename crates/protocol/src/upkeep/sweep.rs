@@ -7,7 +7,6 @@
 use std::ops::ControlFlow;
 
 use crate::events::Event;
-use crate::replica::Heads;
 use crate::replica::layout::{Timeline, whole_buckets};
 use crate::replica::versions::{JOURNALLED_DELETION, collect_tombstone};
 use crate::runtime::Context;
@@ -61,24 +60,19 @@ pub(super) struct Sweeper {
 
 impl Sweeper {
     /// Returns whether there was anything to do.
-    pub fn step(&mut self, cx: &mut Context, heads: &mut Heads, holding: &mut Holding) -> bool {
+    pub fn step(&mut self, cx: &mut Context, holding: &mut Holding) -> bool {
         let Progress { forgotten, horizon, .. } = holding.progress;
         if let Some(runs) = clear(cx, holding, Table::Dockets, &mut self.dockets, forgotten) {
             cx.events.add(Event::DecisionsForgotten, runs);
         } else if let Some(runs) = clear(cx, holding, Table::History, &mut self.history, horizon) {
             cx.events.add(Event::VersionsCollected, runs);
         } else if clear(cx, holding, Table::Journal, &mut self.journal, self.tombstones).is_none() {
-            return self.collect_tombstones(cx, heads, holding).is_some();
+            return self.collect_tombstones(cx, holding).is_some();
         }
         true
     }
 
-    fn collect_tombstones(
-        &mut self,
-        cx: &mut Context,
-        heads: &mut Heads,
-        holding: &mut Holding,
-    ) -> Option<()> {
+    fn collect_tombstones(&mut self, cx: &mut Context, holding: &mut Holding) -> Option<()> {
         let swept = whole_buckets(holding.progress.swept);
         let (until, cursor) =
             self.search.take().or((self.tombstones < swept).then_some((swept, Vec::new())))?;
@@ -98,7 +92,7 @@ impl Sweeper {
             None => self.tombstones = until,
         }
         for (key, at) in deleted {
-            if collect_tombstone(cx, heads, holding, &key, at, &mut batch) {
+            if collect_tombstone(cx, holding, &key, at, &mut batch) {
                 cx.count(Event::TombstonesCollected);
             }
         }

@@ -119,7 +119,9 @@ impl Disk {
         let _ = scribe.mark.set(scribe.appender.end);
 
         let is_old = scribe.begun.elapsed() > PATIENCE_WITH_A_FILE;
-        if scribe.weight >= self.sizes.log_file / if is_old { A_LITTLE_FULL } else { 1 } {
+        let is_full = scribe.weight >= self.sizes.log_file / if is_old { A_LITTLE_FULL } else { 1 };
+        // The file after an empty one would have the same name, and be removed by its fold.
+        if is_full && scribe.appender.end > scribe.appender.start {
             self.or_stop("write", self.begin_next_file(scribe, !is_old));
         }
     }

@@ -110,6 +110,17 @@ impl Folder {
         self.path.join("store")
     }
 
+    /// A first start that was cut short leaves a store with neither tables nor a log.
+    pub(crate) fn has_used_store(&self) -> io::Result<bool> {
+        if !self.store().try_exists()? {
+            return Ok(false);
+        }
+        let files = fs::read_dir(self.store())?.collect::<Result<Vec<_>, _>>()?;
+        Ok(files
+            .iter()
+            .any(|file| file.path().extension().is_some_and(|kind| kind == "sst" || kind == "log")))
+    }
+
     pub(crate) fn sync_mark(&self) -> io::Result<SyncMark> {
         SyncMark::open(&self.store().join(SYNC_MARK))
     }

@@ -25,7 +25,7 @@ fn recover(folder: &Folder) -> Result<(Engine, Appender), OpenError> {
         return Err(OpenError::Damaged(damage));
     }
     // RocksDB would take the store for a new one and clear it out.
-    if store.exists() && !store.join("CURRENT").try_exists()? {
+    if folder.has_used_store()? && !store.join("CURRENT").try_exists()? {
         return Err(OpenError::Damaged("its CURRENT file is missing".into()));
     }
     let engine = Engine::open(&store)?;

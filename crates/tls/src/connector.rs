@@ -6,18 +6,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1;
-use hyper::header::{CONTENT_TYPE, HOST};
-use hyper::http::request::Builder;
-use hyper::{Request, Uri};
+use hyper::Uri;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::{Credentials, Dialler, Invitation, Protocol, Stream, files};
+use crate::{Credentials, Dialler, Invitation, Protocol, Stream, Visit, files};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(id = "certificates")]
@@ -98,32 +94,19 @@ impl Connector {
         open(self.http2.as_ref(), &node.to_string()).await
     }
 
+    /// An HTTP/1 connection, for a caller that asks too often to shake hands each time.
+    pub async fn visit(&self, node: impl Display) -> Result<Visit> {
+        let node = node.to_string();
+        Visit::begin(open(self.http1.as_ref(), &node).await?, node).await
+    }
+
     /// The body of a successful answer. This and [`Connector::post`] use a connection of their own.
     pub async fn get(&self, node: impl Display, path: &str) -> Result<Bytes> {
-        self.call(node.to_string(), Request::get(path), Bytes::new()).await
+        self.visit(node).await?.get(path).await
     }
 
     pub async fn post(&self, node: impl Display, path: &str, kind: &str, body: Vec<u8>) -> Result<Bytes> {
-        self.call(node.to_string(), Request::post(path).header(CONTENT_TYPE, kind), body.into()).await
-    }
-
-    async fn call(&self, node: String, request: Builder, body: Bytes) -> Result<Bytes> {
-        let request = request.header(HOST, &node).body(Full::new(body))?;
-        let stream = open(self.http1.as_ref(), &node).await?;
-        let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        let exchange = async move {
-            let (head, body) = sender.send_request(request).await?.into_parts();
-            hyper::Result::Ok((head.status, body.collect().await?.to_bytes()))
-        };
-        let (status, body) = match tokio::join!(exchange, connection) {
-            (Ok(answer), _) => answer,
-            (Err(error), _) if error.is_parse() && self.http1.is_none() => {
-                bail!("it does not speak plain HTTP; a ring with TLS needs --cacert, --cert and --key")
-            }
-            (_, Err(error)) | (Err(error), _) => return Err(error.into()),
-        };
-        ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body).trim());
-        Ok(body)
+        self.visit(node).await?.post(path, kind, body).await
     }
 
     fn service(

@@ -17,6 +17,7 @@ mod revocations;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod visit;
 
 pub use authority::Authority;
 pub use certificate::{Certificate, Name, Role};
@@ -25,3 +26,4 @@ pub use credentials::{Acceptor, Credentials, Dialler, Protocol};
 pub use invitation::Invitation;
 pub use revocations::Revocations;
 pub use stream::Stream;
+pub use visit::Visit;

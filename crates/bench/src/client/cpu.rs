@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
-use torc_tls::Connector;
+use torc_tls::{Connector, Visit};
 
 use super::{Address, Endpoints};
 
@@ -20,6 +20,8 @@ pub struct CpuMeter {
     endpoints: Endpoints,
     connector: Connector,
     nodes: HashMap<Address, Readings>,
+    /// Kept open, because a TLS handshake with every node at once would disturb what is being measured.
+    visits: HashMap<Address, Visit>,
 }
 
 struct Readings {
@@ -29,7 +31,7 @@ struct Readings {
 
 impl CpuMeter {
     pub fn new(endpoints: Endpoints, connector: Connector) -> Self {
-        Self { endpoints, connector, nodes: HashMap::new() }
+        Self { endpoints, connector, nodes: HashMap::new(), visits: HashMap::new() }
     }
 
     /// What each node that has ever answered has spent since it was first sampled.
@@ -41,19 +43,26 @@ impl CpuMeter {
         // A node that has left the list may still be at work, handing over its data.
         let listed = self.endpoints.list().unwrap_or_default();
         let addresses: Vec<_> = self.nodes.keys().cloned().chain(listed).unique().collect();
-        let readings =
-            join_all(addresses.iter().map(|address| timeout(SCRAPE_TIMEOUT, self.scrape(address)))).await;
+        let mut visits = std::mem::take(&mut self.visits);
+        let scrape = |address| timeout(SCRAPE_TIMEOUT, self.scrape(address, visits.remove(address)));
+        let readings = join_all(addresses.iter().map(scrape)).await;
         for (address, reading) in addresses.into_iter().zip(readings) {
-            if let Ok(Some(reading)) = reading {
+            if let Ok(Some((reading, visit))) = reading {
+                self.visits.insert(address.clone(), visit);
                 self.record(address, reading);
             }
         }
     }
 
-    async fn scrape(&self, address: &Address) -> Option<f64> {
-        let body = self.connector.get(address, "/metrics").await.ok()?;
+    async fn scrape(&self, address: &Address, visit: Option<Visit>) -> Option<(f64, Visit)> {
+        let mut visit = match visit {
+            Some(visit) => visit,
+            None => self.connector.visit(address).await.ok()?,
+        };
+        let body = visit.get("/metrics").await.ok()?;
         let mut lines = str::from_utf8(&body).ok()?.lines();
-        lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total ")?.parse().ok())
+        let seconds = lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total "))?;
+        Some((seconds.parse().ok()?, visit))
     }
 
     fn record(&mut self, address: Address, reading: f64) {

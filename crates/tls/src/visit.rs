@@ -1,0 +1,54 @@
+//! One HTTP/1 connection to a client port. It closes when it is dropped.
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::Request;
+use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::header::{CONTENT_TYPE, HOST};
+use hyper::http::request::Builder;
+use hyper_util::rt::TokioIo;
+use tokio::task::JoinSet;
+
+use crate::Stream;
+
+pub struct Visit {
+    node: String,
+    sender: SendRequest<Full<Bytes>>,
+    connection: JoinSet<hyper::Result<()>>,
+}
+
+impl Visit {
+    pub(crate) async fn begin(stream: Stream, node: String) -> Result<Self> {
+        let (sender, connection) = handshake(TokioIo::new(stream)).await?;
+        Ok(Self { node, sender, connection: JoinSet::from_iter([connection]) })
+    }
+
+    /// The body of a successful answer.
+    pub async fn get(&mut self, path: &str) -> Result<Bytes> {
+        self.ask(Request::get(path), Bytes::new()).await
+    }
+
+    pub async fn post(&mut self, path: &str, kind: &str, body: Vec<u8>) -> Result<Bytes> {
+        self.ask(Request::post(path).header(CONTENT_TYPE, kind), body.into()).await
+    }
+
+    async fn ask(&mut self, request: Builder, body: Bytes) -> Result<Bytes> {
+        let request = request.header(HOST, &self.node).body(Full::new(body))?;
+        let answer = async { self.sender.ready().await.map(|()| self.sender.send_request(request))?.await };
+        let (head, body) = match answer.await {
+            Ok(answer) => answer.into_parts(),
+            Err(error) if error.is_parse() => {
+                bail!("it does not answer in HTTP; a ring with TLS needs --cacert, --cert and --key")
+            }
+            // If the connection failed before the request left, only the connection knows why.
+            Err(error) => match self.connection.join_next().await {
+                Some(Ok(Err(cause))) => bail!(cause),
+                _ => bail!(error),
+            },
+        };
+        let body = body.collect().await?.to_bytes();
+        ensure!(head.status.is_success(), "{}: {}", head.status, String::from_utf8_lossy(&body).trim());
+        Ok(body)
+    }
+}

@@ -9,8 +9,9 @@ use std::time::Duration;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
 use torc_protocol::Stop;
-use torc_storage::{DiskStore, Folder, OpenError};
+use torc_storage::{DiskStore, Folder, OpenError, Syncer};
 
 use crate::door::{Door, Port, Trust};
 use crate::driver::Driver;
@@ -20,6 +21,8 @@ use crate::{Settings, client_port, lookout, pace};
 
 /// Lets the last answers and farewells reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
+/// After SIGINT, for the commits in hand. One that is abandoned keeps its keys locked until others notice.
+const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -65,10 +68,15 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     allow_many_sockets()?;
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     // Looking at the sockets is a system call, and is better left until the work in hand is done.
-    pace::install(runtime.event_interval(1024).enable_all()).build()?.block_on(serve(settings))
+    let runtime = pace::install(runtime.event_interval(1024).enable_all()).build()?;
+    let (ending, syncer) = runtime.block_on(serve(settings))?;
+    // The sockets close first, so that nobody waits on them while the disk takes its time.
+    drop(runtime);
+    syncer.sync();
+    Ok(ending)
 }
 
-async fn serve(mut settings: Settings) -> Result<Ending, Error> {
+async fn serve(mut settings: Settings) -> Result<(Ending, Syncer), Error> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     // Once this is caught, a limit on the size of files is an error like any other full disk.
@@ -103,13 +111,17 @@ async fn serve(mut settings: Settings) -> Result<Ending, Error> {
 
     let ending = loop {
         tokio::select! {
-            _ = interrupt.recv() => break Ok(Ending::Interrupted),
+            _ = interrupt.recv() => {
+                _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
+                sleep(PARTING_TIME).await;
+                break Ok(Ending::Interrupted);
+            }
             _ = terminate.recv() => {
                 tracing::info!("handing over; SIGINT stops at once");
                 node.leave().await;
             }
             stop = &mut driving => {
-                tokio::time::sleep(PARTING_TIME).await;
+                sleep(PARTING_TIME).await;
                 break match stop.expect("the protocol broke one of its invariants") {
                     Stop::HandedOver => Ok(Ending::HandedOver),
                     Stop::NobodyToTakeOver => Ok(Ending::NobodyToTakeOver),
@@ -118,8 +130,7 @@ async fn serve(mut settings: Settings) -> Result<Ending, Error> {
             }
         }
     };
-    syncer.sync();
-    ending
+    Ok((ending?, syncer))
 }
 
 fn open_store(settings: &Settings) -> Result<DiskStore, Error> {

@@ -24,7 +24,7 @@ const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "SIGTERM hands this node's ranges over and exits. SIGINT exits at once and keeps its place."
+    after_help = "SIGTERM hands this node's ranges over and exits. SIGINT exits within a second and keeps its place."
 )]
 pub struct Args {
     /// A TOML file with any of these flags as settings, such as `site = "north"`

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Identity, Member, Overview};
 use torc_protocol::SyncTicket;
 use torc_protocol::api::{Answer, Refusal, Transaction};
@@ -24,6 +24,7 @@ pub enum Command {
     Submit { transaction: Transaction, timeout: Duration, reply: Reply },
     Synced(SyncTicket),
     Leave,
+    WindDown(watch::Sender<bool>),
     DeclareLost(Vec<NodeId>),
     Hold(Timestamp),
     Inspect(oneshot::Sender<Snapshot>),
@@ -62,6 +63,13 @@ impl Handle {
 
     pub async fn leave(&self) {
         self.command(Command::Leave).await;
+    }
+
+    /// Refuses requests from now on, and returns once those in hand are seen through.
+    pub async fn wind_down(&self) {
+        let (sender, mut is_idle) = watch::channel(false);
+        self.command(Command::WindDown(sender)).await;
+        _ = is_idle.wait_for(|&is_idle| is_idle).await;
     }
 
     /// This and the next two give `None` once the node has stopped.

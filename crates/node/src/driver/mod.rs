@@ -15,7 +15,7 @@ use std::mem;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use torc_etcd_api::Identity;
 use torc_protocol::config::Config;
 use torc_protocol::report::Report;
@@ -48,6 +48,8 @@ pub struct Driver {
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,
     enquiries: Enquiries,
+    /// Set once requests are refused, to say when none is left.
+    winding_down: Option<watch::Sender<bool>>,
     identity: Arc<OnceLock<Identity>>,
 }
 
@@ -80,6 +82,7 @@ impl Driver {
             replies,
             requests_made,
             enquiries,
+            winding_down: None,
             identity,
         };
         let handle = Handle::new(sender, driver.identity.clone(), meters);
@@ -93,6 +96,9 @@ impl Driver {
             self.publish_identity();
             if let Some(stop) = self.carry_out(&mut outputs) {
                 return stop;
+            }
+            if let Some(is_idle) = &self.winding_down {
+                is_idle.send_replace(self.node.is_idle());
             }
             tokio::select! {
                 Some(packet) = self.packets.recv() => self.node.receive(self.timer.now(), packet),
@@ -126,6 +132,10 @@ impl Driver {
             }
             Command::Synced(ticket) => self.node.synced(now, ticket),
             Command::Leave => self.node.leave(now),
+            Command::WindDown(is_idle) => {
+                self.node.wind_down();
+                self.winding_down = Some(is_idle);
+            }
             Command::Hold(at) => self.node.hold(now, at),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
             Command::Inspect(reply) => drop(reply.send(self.snapshot())),

@@ -84,6 +84,7 @@ impl Node {
             holds: Default::default(),
             outbox: Outbox::new(identity.id),
             pressure: Default::default(),
+            is_stopping: false,
             detector: Default::default(),
             directory: Default::default(),
             events: Events::default(),
@@ -154,7 +155,7 @@ impl Node {
         self.requests += 1;
         if open >= self.cx.tuning.max_requests {
             self.answers.push((request, Err(Refusal::Overloaded)));
-        } else if self.farewell_beats > 0 {
+        } else if self.farewell_beats > 0 || self.cx.is_stopping {
             self.answers.push((request, Err(Refusal::Unavailable)));
         } else if let Some(fetch) = Fetch::of(request, &transaction, now + timeout) {
             match open > 0 && self.cx.sheds(transaction.ranges()) {
@@ -256,6 +257,16 @@ impl Node {
         own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())
     }
 
+    /// Before a restart: refuses new requests, and has readers ask other replicas first.
+    pub fn wind_down(&mut self) {
+        self.cx.is_stopping = true;
+    }
+
+    /// Whether it could vanish now without leaving a request unanswered or a commit for others to finish.
+    pub fn is_idle(&self) -> bool {
+        self.requests == 0 && self.finishing.is_empty()
+    }
+
     pub fn events(&self) -> &Events {
         &self.cx.events
     }
@@ -274,7 +285,7 @@ impl Node {
 
         if let Some(stop) = ring.card.leaving.then(|| upkeep.departure(cx, local, ring)).flatten() {
             self.farewell_beats += 1;
-            let is_done = self.requests == 0 && self.finishing.is_empty();
+            let is_done = self.is_idle();
             // One more beat lets the last probes tell everyone, and a seat that was just won turn up.
             if self.farewell_beats > if is_done { 1 } else { FAREWELL_BEATS } {
                 self.stop = Some(if self.owes_founding() { Stop::NobodyToTakeOver } else { stop });

@@ -107,6 +107,7 @@ pub(crate) struct Context {
     pub disk: Disk,
     pub outbox: Outbox,
     pub pressure: Pressure,
+    pub is_stopping: bool,
     pub detector: Detector,
     pub directory: Directory,
     pub events: Events,
@@ -127,7 +128,11 @@ impl Context {
     }
 
     pub fn health(&self) -> Health {
-        Health { shed: self.pressure.shed(), has_slow_disk: self.disk.is_slow(self.now) }
+        Health {
+            is_stopping: self.is_stopping,
+            shed: self.pressure.shed(),
+            has_slow_disk: self.disk.is_slow(self.now),
+        }
     }
 
     pub fn count(&mut self, event: Event) {

@@ -24,6 +24,7 @@ pub(crate) struct Shed(pub u8);
 /// What a node says of itself in every packet. Of two replicas, readers ask the lesser.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Health {
+    pub is_stopping: bool,
     pub has_slow_disk: bool,
     pub shed: Shed,
 }

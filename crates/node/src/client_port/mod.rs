@@ -1,4 +1,6 @@
 //! One port for clients and operators: etcd's API and the node's own pages, over HTTP/1 and HTTP/2.
+//!
+//! A node that is about to go closes the port and asks its clients to move on, while it still answers what they have sent.
 
 mod access;
 mod http2;
@@ -8,6 +10,7 @@ mod ring;
 
 use std::collections::HashMap;
 use std::io::{self, Cursor};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,15 +47,20 @@ const LONGEST_SILENCE_MS: u32 = 60_000;
 pub async fn serve(door: Door, node: Handle) {
     let pages = operator::routes(node.clone())
         .merge(ring::routes(node.clone()))
-        .merge(door.trust.clone().map(access::revocations).unwrap_or_default());
+        .merge(door.trust().map(access::revocations).unwrap_or_default());
+    let parting = node.parting();
     let (by_role, budget) = (Mutex::new(HashMap::new()), Budget::default());
     let host = move |Guest { stream, role, seat, .. }| {
         let node = node.on_behalf_of(role);
         let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), role);
         let routes = by_role.lock().entry(role).or_insert_with(build).clone();
-        Client { node, routes, seat, tab: budget.open_tab() }.attend(stream)
+        let parting = node.parting();
+        Client { node, routes, seat, tab: budget.open_tab() }.attend(stream, parting)
     };
-    door.serve(host).await;
+    tokio::select! {
+        () = door.serve(host) => {}
+        () = parting => {}
+    }
 }
 
 /// One connection, with the node and the routes as its role sees them.
@@ -64,31 +72,36 @@ struct Client<B> {
 }
 
 impl<B: Backend> Client<B> {
-    async fn attend(self, stream: Stream) -> io::Result<()> {
+    async fn attend(self, stream: Stream, parting: impl Future<Output = ()>) -> io::Result<()> {
         setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
         setsockopt(stream.socket(), sockopt::TcpKeepIdle, &(LONGEST_SILENCE_MS / 1000))?;
         setsockopt(stream.socket(), sockopt::TcpUserTimeout, &LONGEST_SILENCE_MS)?;
         tokio::select! {
             biased;
-            outcome = self.converse(stream) => outcome.map_err(io::Error::other),
+            outcome = self.converse(stream, parting) => outcome.map_err(io::Error::other),
             () = self.tab.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 
-    async fn converse(&self, mut stream: Stream) -> Result<(), BoxError> {
+    async fn converse(&self, mut stream: Stream, parting: impl Future<Output = ()>) -> Result<(), BoxError> {
         let mut opening = [0; HTTP2_OPENING.len()];
         timeout(OPENING_PATIENCE, stream.read_exact(&mut opening)).await??;
         let (reader, writer) = tokio::io::split(stream);
         let stream = tokio::io::join(Cursor::new(opening).chain(reader), writer);
         if opening == HTTP2_OPENING {
-            return http2::serve(stream, self).await;
+            return http2::serve(stream, self, parting).await;
         }
         let service = service_fn(|request: Request<_>| {
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))
         });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).max_buf_size(HTTP1_BUFFER_BYTES);
-        Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            outcome = &mut connection => return Ok(outcome?),
+            () = parting => connection.as_mut().graceful_shutdown(),
+        }
+        Ok(connection.await?)
     }
 
     /// Answers anything but gRPC.

@@ -47,9 +47,13 @@ pub struct Guest {
 
 pub struct Door {
     listener: Listener,
+    porter: Porter,
+}
+
+/// Stays with the guests who are inside after the door has closed.
+struct Porter {
     port: Port,
-    /// None in plain text.
-    pub trust: Option<Arc<Trust>>,
+    trust: Option<Arc<Trust>>,
     waiting: Arc<Seats>,
     inside: Arc<Seats>,
     pace: Pace,
@@ -62,29 +66,37 @@ impl Door {
         let inside = if port == Port::Peers { PEER_CONNECTIONS } else { CLIENT_CONNECTIONS };
         let waiting = Seats::new(WAITING_CONNECTIONS.min(descriptors / 16) as usize);
         let inside = Seats::new(inside.min(descriptors / 4) as usize);
-        Self { listener, port, trust, waiting, inside, pace: Pace::new() }
+        Self { listener, porter: Porter { port, trust, waiting, inside, pace: Pace::new() } }
+    }
+
+    /// None in plain text.
+    pub fn trust(&self) -> Option<Arc<Trust>> {
+        self.porter.trust.clone()
     }
 
     pub fn address(&self) -> SocketAddr {
         self.listener.address()
     }
 
-    /// Runs `host` for each guest in a task of its own, for as long as the guest is welcome.
+    /// Runs `host` for each guest in a task of its own, for as long as the guest is welcome. Dropping this turns
+    /// further guests away.
     pub async fn serve<Stay>(self, host: impl Fn(Guest) -> Stay + Send + Sync + 'static)
     where
         Stay: Future<Output = io::Result<()>> + Send,
     {
-        let shared = Arc::new((self, host));
+        let shared = Arc::new((self.porter, host));
         loop {
-            let (socket, from) = shared.0.listener.accept().await;
+            let (socket, from) = self.listener.accept().await;
             let shared = shared.clone();
             tokio::spawn(async move {
-                let (door, host) = &*shared;
-                door.receive(socket, from, host).await.unwrap_or_else(|error| log_failure(from, &error));
+                let (porter, host) = &*shared;
+                porter.receive(socket, from, host).await.unwrap_or_else(|error| log_failure(from, &error));
             });
         }
     }
+}
 
+impl Porter {
     async fn receive<Stay: Future<Output = io::Result<()>>>(
         &self,
         socket: TcpStream,

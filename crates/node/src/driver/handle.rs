@@ -43,6 +43,7 @@ pub struct Handle {
     commands: mpsc::Sender<Command>,
     /// Unset until the node has reached its ring.
     identity: Arc<OnceLock<Identity>>,
+    is_parting: watch::Receiver<bool>,
     /// That of the client on whose behalf it is used, if the client has a certificate.
     role: Option<Role>,
     pub meters: Arc<Meters>,
@@ -52,9 +53,10 @@ impl Handle {
     pub(super) fn new(
         commands: mpsc::Sender<Command>,
         identity: Arc<OnceLock<Identity>>,
+        is_parting: watch::Receiver<bool>,
         meters: Arc<Meters>,
     ) -> Self {
-        Self { commands, identity, role: None, meters }
+        Self { commands, identity, is_parting, role: None, meters }
     }
 
     pub fn on_behalf_of(&self, role: Option<Role>) -> Self {
@@ -70,6 +72,12 @@ impl Handle {
         let (sender, mut is_idle) = watch::channel(false);
         self.command(Command::WindDown(sender)).await;
         _ = is_idle.wait_for(|&is_idle| is_idle).await;
+    }
+
+    /// Ready once the node has handed over what it can, and will soon refuse new requests.
+    pub fn parting(&self) -> impl Future<Output = ()> + use<> {
+        let mut is_parting = self.is_parting.clone();
+        async move { drop(is_parting.wait_for(|&is_parting| is_parting).await) }
     }
 
     /// This and the next two give `None` once the node has stopped.

@@ -51,6 +51,7 @@ pub struct Driver {
     /// Set once requests are refused, to say when none is left.
     winding_down: Option<watch::Sender<bool>>,
     identity: Arc<OnceLock<Identity>>,
+    is_parting: watch::Sender<bool>,
 }
 
 impl Driver {
@@ -71,7 +72,7 @@ impl Driver {
         let (transport, packets) = Transport::start(peers);
         let timer = Timer::new();
         let node = Node::start(config, Box::new(store), fastrand::u64(..), timer.now(), wall);
-        let (replies, requests_made, enquiries, identity) = Default::default();
+        let (replies, requests_made, enquiries, identity, is_parting) = Default::default();
         let driver = Self {
             node,
             timer,
@@ -84,8 +85,9 @@ impl Driver {
             enquiries,
             winding_down: None,
             identity,
+            is_parting,
         };
-        let handle = Handle::new(sender, driver.identity.clone(), meters);
+        let handle = Handle::new(sender, driver.identity.clone(), driver.is_parting.subscribe(), meters);
         Ok((driver, handle))
     }
 
@@ -94,6 +96,9 @@ impl Driver {
         loop {
             self.node.take_outputs(self.timer.now(), &mut outputs);
             self.publish_identity();
+            if self.node.is_parting() {
+                self.is_parting.send_if_modified(|was| !mem::replace(was, true));
+            }
             if let Some(stop) = self.carry_out(&mut outputs) {
                 return stop;
             }

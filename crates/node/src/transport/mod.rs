@@ -78,13 +78,13 @@ impl<P: Payload> Transport<P> {
         let (outboxes, traffic, strangers) = Default::default();
         let transport = Arc::new(Self {
             address: door.address(),
-            trust: door.trust.clone(),
+            trust: door.trust(),
             outboxes,
             inbox,
             traffic,
             strangers,
         });
-        if let Some(trust) = &door.trust {
+        if let Some(trust) = door.trust() {
             tokio::spawn(transport.clone().follow(trust.clone()));
         }
         let host = transport.clone();

@@ -33,7 +33,7 @@ use crate::time::{Clock, Instant, Timestamp};
 use crate::upkeep::Upkeep;
 
 /// After handing over, a node waits at most this many beats for the requests that it is serving.
-const FAREWELL_BEATS: u32 = 4;
+const FAREWELL_BEATS: u32 = 10;
 
 /// A driver calls any number of the input methods, then [`Node::take_outputs`], then sleeps until
 /// more input arrives or [`Node::next_wake`] is reached.
@@ -155,7 +155,7 @@ impl Node {
         self.requests += 1;
         if open >= self.cx.tuning.max_requests {
             self.answers.push((request, Err(Refusal::Overloaded)));
-        } else if self.farewell_beats > 0 || self.cx.is_stopping {
+        } else if self.farewell_beats > 1 || self.cx.is_stopping {
             self.answers.push((request, Err(Refusal::Unavailable)));
         } else if let Some(fetch) = Fetch::of(request, &transaction, now + timeout) {
             match open > 0 && self.cx.sheds(transaction.ranges()) {
@@ -187,6 +187,11 @@ impl Node {
     pub fn leave(&mut self, now: Instant) {
         self.cx.now = now;
         self.upkeep.begin_leave(&mut self.cx, &mut self.ring);
+    }
+
+    /// Whether it has handed over what it can. It takes requests for one more beat, in which clients should be sent elsewhere.
+    pub fn is_parting(&self) -> bool {
+        self.farewell_beats > 0
     }
 
     /// An operator's word that these disks are gone for good, so segments need not wait for them.

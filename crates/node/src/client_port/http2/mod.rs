@@ -5,12 +5,14 @@
 mod tests;
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::task::Poll;
 
 use axum::BoxError;
 use axum::body::Body;
 use axum::http::{Request, Response};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
@@ -29,17 +31,20 @@ const STREAMS_PER_CONNECTION: usize = 8192;
 const STREAMS_TO_SHARE: usize = 32 * STREAMS_PER_CONNECTION;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
+/// After `parting`, the client is told to take further calls elsewhere.
 pub async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     client: &Client<impl Backend>,
+    parting: impl Future<Output = ()>,
 ) -> Result<(), BoxError> {
     let (cork, stream) = Cork::new(stream);
-    Ok(cork.around(take_calls(stream, client)).await??)
+    Ok(cork.around(take_calls(stream, client, parting)).await??)
 }
 
 async fn take_calls(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     client: &Client<impl Backend>,
+    parting: impl Future<Output = ()>,
 ) -> Result<(), h2::Error> {
     let streams = STREAMS_PER_CONNECTION.min(STREAMS_TO_SHARE.div_ceil(client.seat.crowd()));
     let mut connection = Builder::new()
@@ -52,7 +57,11 @@ async fn take_calls(
         .handshake(stream)
         .await?;
     let mut calls = FuturesUnordered::new();
+    let mut parting = pin!(parting.fuse());
     poll_fn(|context| {
+        if parting.poll_unpin(context).is_ready() {
+            connection.graceful_shutdown();
+        }
         loop {
             while let Poll::Ready(Some(())) = calls.poll_next_unpin(context) {}
             let running = calls.len();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::http::HeaderMap;
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use torc_etcd_api::grpc::{MEDIA_TYPE, message};
 use torc_etcd_api::{Budget, Identity, Overview, json, pb};
 use torc_protocol::api::{Answer, Effect, Entry, MAX_REQUEST_BYTES, Outcome, Page, Refusal, Transaction};
@@ -55,6 +55,8 @@ struct Caller {
     gate: Gate,
     sender: SendRequest<Bytes>,
     pings: PingPong,
+    /// Dropped when the node is about to go.
+    stays: oneshot::Sender<()>,
 }
 
 impl Caller {
@@ -65,12 +67,13 @@ impl Caller {
         let (seat, tab) =
             (Seats::new(1).take(Ipv4Addr::LOCALHOST.into()).into(), Budget::default().open_tab());
         let client = Client { node: gate.clone(), routes: json::routes(gate.clone()), seat, tab };
-        tokio::spawn(async move { serve(far, &client).await });
+        let (stays, parting) = oneshot::channel();
+        tokio::spawn(async move { serve(far, &client, parting.map(drop)).await });
         let mut settings = h2::client::Builder::new();
         let (sender, mut connection) = settings.initial_window_size(1_000).handshake(near).await.unwrap();
         let pings = connection.ping_pong().unwrap();
         tokio::spawn(connection);
-        Self { gate, sender, pings }
+        Self { gate, sender, pings, stays }
     }
 
     fn post(&self, path: &str, media: &str, body: Bytes) -> (ResponseFuture, SendStream<Bytes>) {
@@ -103,6 +106,21 @@ async fn an_answer_that_is_not_read_holds_up_no_other() {
     let caller = Caller::connect(true).await;
     let _unread = caller.read("k").0.await.unwrap();
     caller.expect_service().await;
+}
+
+#[tokio::test]
+async fn a_parting_node_sends_new_calls_away_and_answers_those_that_it_has() {
+    let caller = Caller::connect(false).await;
+    let (response, _) = caller.read("k");
+    let Caller { gate, sender, stays, .. } = caller;
+    gate.calls.subscribe().wait_for(|&calls| calls == 1).await.unwrap();
+    drop(stays);
+    while sender.clone().ready().await.is_ok() {
+        tokio::task::yield_now().await;
+    }
+    gate.open.send_replace(true);
+    let mut body = response.await.unwrap().into_body();
+    message::receive::<pb::RangeResponse>(&mut body, 2 * VALUE_BYTES).await.unwrap();
 }
 
 #[tokio::test]

@@ -27,7 +27,8 @@ which is far too much. [The hot listing](hot-listing.md) has the figures between
 The growing run was repeated on `830a7e7`, on a like machine that was less quiet: 99.989% on time, with 249 requests refused as
 overload and 12.2 GB copied. After both runs `torc status` raised a concern about a segment, the second time that no majority
 served it, though no request had failed for that and the audit had just read every key. It asks the nodes at different instants,
-so it probably caught a change of view half way. That has not been confirmed.
+so it caught a change of view half way. On 12 busy nodes with small segments and no fault, 40 of 243 surveys raised such a concern,
+5 of them about a majority. Now a group in doubt is asked again for up to a second, and none of 243 surveys made in turn with those did.
 
 ## Drills
 
@@ -49,6 +50,9 @@ The figures in brackets are of an earlier, looser counter, which took any change
 The last run kept every promise, but the drill also demands 300 commits that straddle a handoff. **So no drill on 100 nodes has
 passed with the strict counter yet.** Probably the same load is spread over so many segments that few handoffs meet a commit.
 The cure is a drill that aims commits at the segments that are moving, not a lower demand or another seed.
+
+It [now does](../docs/testing-drill.md). Five-minute runs, which demand 50, counted 501 on 9 nodes and 633 on 100. They shared their cores
+with much else, and slow commits straddle more: a run on 100 nodes without the aimed commits counted 262 there.
 
 ## Seeds
 

@@ -72,6 +72,16 @@ always right, but it found two faults. The drill and the simulator are blind to 
     had made the second founding unlikely. The second ring still comes about, since nothing tells that founder from one that was
     restarted, but the two refuse each other. The scripts are in `holes/founding.rs`.
 
+17. **A range that refused for ever.** With all its disks gone there was nobody for `torc recover` to tell. *Now it can be
+    founded anew*, behind a flag of its own, since `--yes` in a script must not come to mean that. The new epoch must exceed the lost
+    ones, which nobody knows. A fixed leap would do only once, so it is taken from the clock. A former member may still hold a stale copy,
+    which is dropped rather than used: it could be of any age.
+18. **Too many given up.** `torc recover` named every dead predecessor in a view if any seat was in doubt, and the operator
+    was told never to start them again. *Now it names those of the doubtful seats only*, and so does the simulated operator.
+19. **Errors from a leaver.** Once it had handed over, a node refused every request for half a second or more with its port open, so
+    clients kept sending, and it gave those in progress two seconds. *Now it first closes the port and sends HTTP/2's GOAWAY, serves
+    for another beat, and gives them five.* In the simulator no request through any node fails while four nodes leave in turn.
+
 ## Suspicions that did not hold up
 
 These are arguments, except where a model is named.

@@ -63,8 +63,8 @@ pub struct SeatReport {
     pub epoch: u64,
     /// One for each arc.
     pub members: Vec<(Peer, Location)>,
-    /// The nodes that members have taken over from, whose disks may still be needed.
-    pub relieved: Vec<Peer>,
+    /// The nodes that members have taken over from, by arc, whose disks may still be needed.
+    pub relieved: Vec<(u8, Peer)>,
     /// Whether this node has caught up since it last started, and so votes and answers.
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.

@@ -16,7 +16,7 @@ pub struct Group {
     pub epoch: u64,
     /// Empty if no node knows a view.
     pub members: Vec<Peer>,
-    relieved: Vec<Peer>,
+    relieved: Vec<(u8, Peer)>,
 }
 
 impl fmt::Display for Group {
@@ -85,7 +85,7 @@ impl Survey {
     }
 
     /// The destroyed disks that the restart rule makes a group wait for. It needs none while a majority
-    /// has kept its vote. Otherwise it needs every member's, and its predecessor's if one is incomplete or gone.
+    /// has kept its vote. Otherwise it needs every member's, and the predecessors' of one that is incomplete or gone.
     pub(crate) fn awaited_in_vain(&self, group: &Group, world: &World) -> Vec<NodeId> {
         let seats_of = |member: &Peer| {
             let seats = self.reports.get(&member.id).into_iter().flat_map(|report| &report.seats);
@@ -97,8 +97,10 @@ impl Survey {
         }
         let is_destroyed = |node: &NodeId| world.destroyed().contains_key(node);
         let members = group.members.iter().map(|member| member.id);
-        let has_doubtful = members.clone().any(|node| is_destroyed(&node) || !self.is_complete(group, node));
-        let predecessors = group.relieved.iter().map(|peer| peer.id).filter(|_| has_doubtful);
+        let is_doubtful = |node| is_destroyed(&node) || !self.is_complete(group, node);
+        let needed =
+            group.relieved.iter().filter(|(arc, _)| is_doubtful(group.members[usize::from(*arc)].id));
+        let predecessors = needed.map(|(_, peer)| peer.id);
         members.chain(predecessors).filter(is_destroyed).collect()
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_sim::{Layout, MachineId, Scenario, Spread, Survey};
 
@@ -108,6 +108,36 @@ fn a_lost_site_stops_nothing_and_is_made_good_after_its_grace() {
         site.iter().for_each(|&node| ring.start(node));
         await_placement(&mut ring);
         assert!(is_seated(&ring));
+        read_and_judge(&mut ring);
+    });
+}
+
+/// Clients stay with a leaver for as long as its port would be open.
+#[test]
+fn nodes_that_leave_cost_no_client_an_answer() {
+    on_equal_and_unequal_sites(|mut ring| {
+        let mut calls = Vec::new();
+        for leaver in ring.running().into_iter().take(4) {
+            ring.leave(leaver);
+            while ring.running().contains(&leaver) {
+                let open: Vec<_> = ring.running().into_iter().filter(|&via| !ring.is_parting(via)).collect();
+                let (serial, via) = (calls.len(), open[calls.len() % open.len()]);
+                let [near, far] = [0, KEYS / 2].map(|offset| key((serial * 37 + offset) % KEYS));
+                let put = |key: String| Step::Put { value: format!("{key}/{serial}"), key, previous: false };
+                let request = match serial % 5 {
+                    0 | 1 => Request::of([put(near), put(far)]),
+                    2 => {
+                        Request::of([Step::Read(Read::of(Span::new(&near[..4], format!("{}~", &near[..4]))))])
+                    }
+                    _ => Request::of([Step::Read(Read::of(Span::key(&near)))]),
+                };
+                calls.push((via, ring.submit(via, serial, request, 3 * SECOND)));
+                ring.run_for(SECOND / 100);
+            }
+        }
+        ring.run_for(4 * SECOND);
+        calls.retain(|&(_, call)| !matches!(ring.outcome(call), Some(Outcome::Answered(_))));
+        assert_eq!(calls, []);
         read_and_judge(&mut ring);
     });
 }

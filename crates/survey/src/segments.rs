@@ -15,7 +15,7 @@ pub struct Segment {
     pub members: Vec<Member>,
     /// Those that members have taken over from.
     pub relieved: Vec<Peer>,
-    /// Former members that do not answer, while any member is not known to have caught up.
+    /// Former members that do not answer, while the holder of their seat is not known to have caught up.
     pub missing_predecessors: Vec<Peer>,
 }
 
@@ -110,16 +110,18 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     };
     let members: Vec<_> = view.members.iter().map(member).collect();
     // Nobody can say of an unreachable member whether it ever caught up.
-    let has_doubtful =
-        members.iter().any(|member| matches!(member.standing, Standing::Incomplete | Standing::Unreachable));
+    let is_doubtful =
+        |member: &Member| matches!(member.standing, Standing::Incomplete | Standing::Unreachable);
+    let needed =
+        view.relieved.iter().filter(|(arc, _)| members.get(usize::from(*arc)).is_some_and(is_doubtful));
     let missing_predecessors =
-        view.relieved.iter().copied().filter(|peer| has_doubtful && !nodes.contains_key(&peer.id)).collect();
+        needed.map(|&(_, peer)| peer).filter(|peer| !nodes.contains_key(&peer.id)).collect();
     Segment {
         range,
         epoch: view.epoch,
         bytes: view.bytes,
         members,
-        relieved: view.relieved.clone(),
+        relieved: view.relieved.iter().map(|&(_, peer)| peer).collect(),
         missing_predecessors,
     }
 }

@@ -1,4 +1,5 @@
-//! `torc recover`: lets segments without a majority stop waiting for members that are gone for good.
+//! `torc recover`: lets segments without a majority stop waiting for members that are gone for good, and keys
+//! without any replica begin again.
 //!
 //! It says first what is at stake, and changes nothing without confirmation.
 
@@ -10,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use torc_node::Loss;
-use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_survey::{Member, Segment, Standing};
 
@@ -27,6 +27,9 @@ pub struct Args {
     /// Confirm, without being asked, that the unreachable members and former members will never return
     #[arg(long)]
     yes: bool,
+    /// Give up the keys that no reachable node holds, so that their ranges serve again, empty
+    #[arg(long)]
+    found_anew: bool,
     /// How long to wait for the segments to serve again
     #[arg(long, value_name = "N", default_value_t = 120)]
     wait_secs: u32,
@@ -43,13 +46,29 @@ pub async fn run(args: Args) -> Result<()> {
 
     let lost: BTreeSet<_> = stuck.iter().flat_map(|segment| segment.missing()).map(|peer| peer.id).collect();
     if !lost.is_empty() {
-        confirm(&lost, args.yes)?;
-        declare_until_served(&caller, &args, &stuck, Loss { lost: lost.into_iter().collect() }).await?;
+        println!(
+            "This declares the nodes {lost:?} lost for good. They must never run with their data again."
+        );
+        confirm(args.yes)?;
+        declare_until_served(&caller, &args, &stuck, Loss::Lost(lost.into_iter().collect())).await?;
         println!("These segments serve again.");
     } else if stuck.is_empty() && survey.uncovered.is_empty() {
         println!("Every segment has a majority. There is nothing to recover.");
     }
-    ensure!(survey.uncovered.is_empty(), "some keys stay unavailable until one of their nodes returns");
+    if !survey.uncovered.is_empty() {
+        ensure!(
+            args.found_anew,
+            "some keys stay unavailable until one of their nodes returns; if none ever will, --found-anew gives them up"
+        );
+        println!(
+            "This gives up ALL KEYS in {:?}, and transactions that touched them may be left in part.",
+            survey.uncovered
+        );
+        println!("No node that does not answer now may ever run with its data again.");
+        confirm(args.yes)?;
+        found_anew(&caller, &args, &survey.uncovered).await?;
+        println!("These ranges serve again, empty.");
+    }
     Ok(())
 }
 
@@ -85,8 +104,7 @@ fn stakes(segment: &Segment) -> &'static str {
     }
 }
 
-fn confirm(lost: &BTreeSet<NodeId>, already_confirmed: bool) -> Result<()> {
-    println!("This declares the nodes {lost:?} lost for good. They must never run with their data again.");
+fn confirm(already_confirmed: bool) -> Result<()> {
     if already_confirmed {
         return Ok(());
     }
@@ -123,6 +141,26 @@ async fn declare_until_served(caller: &Caller, args: &Args, stuck: &[&Segment], 
     }
 }
 
+/// Looks again before each step, so that nothing is given up that has come back since it was confirmed.
+async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
+    let is_confirmed = |range: &KeyRange| confirmed.iter().any(|it| it.covers(range));
+    loop {
+        let survey = caller.survey(args.entrance.endpoint).await?;
+        let empty: Vec<_> = survey.uncovered.iter().filter(|range| is_confirmed(range)).collect();
+        if empty.is_empty() && survey.segments.iter().all(|it| it.serves() || !is_confirmed(&it.range)) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "some ranges do not serve yet; does the ring have enough nodes?");
+        // Two operators at once then turn to the same node, which acts only once.
+        let founder = survey.nodes.iter().min_by_key(|node| node.peer.id).expect("the entrance has answered");
+        for range in empty {
+            caller.declare(founder.client_address, &Loss::Abandoned(range.clone())).await?;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 fn reachable_members<'a>(segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<SocketAddr> {
     segments.flat_map(|segment| &segment.members).filter_map(|member| member.client).collect()
 }
@@ -150,7 +188,7 @@ mod tests {
         let replaced = node(9, []).peer;
         let missing = |heir_is_complete| {
             let restarted = |number| {
-                let (relieved, complete) = (vec![replaced], number != 3 || heir_is_complete);
+                let (relieved, complete) = (vec![(2, replaced)], number != 3 || heir_is_complete);
                 node(number, [SeatReport { voting: false, complete, relieved, ..seat("", "", 1, [1, 2, 3]) }])
             };
             Vec::from_iter(survey([1, 2, 3].map(restarted)).segments[0].missing())
@@ -160,10 +198,10 @@ mod tests {
     }
 
     #[test]
-    fn misses_the_predecessor_of_an_unreachable_member_too() {
-        let (heir, replaced) = (node(3, []).peer, node(9, []).peer);
+    fn misses_the_predecessor_of_an_unreachable_member_and_no_other() {
+        let [heir, replaced, unrelated] = [3, 9, 8].map(|number| node(number, []).peer);
         let restarted = |number| {
-            let relieved = vec![replaced];
+            let relieved = vec![(0, unrelated), (2, replaced)];
             node(number, [SeatReport { voting: false, relieved, ..seat("", "", 1, [1, 2, 3]) }])
         };
         assert_eq!(Vec::from_iter(survey([1, 2].map(restarted)).segments[0].missing()), [heir, replaced]);

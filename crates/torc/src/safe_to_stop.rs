@@ -63,7 +63,7 @@ mod tests {
     fn minds_only_the_segments_that_the_node_holds_or_is_handing_over() {
         let is_safe = |first: u16| {
             let whole = || seat("", "m", 1, [1, 2, 3]);
-            let short = SeatReport { relieved: vec![node(2, []).peer], ..seat("m", "", 1, [3, 4, 5]) };
+            let short = SeatReport { relieved: vec![(0, node(2, []).peer)], ..seat("m", "", 1, [3, 4, 5]) };
             let mut nodes = vec![node(1, [whole()]), node(2, [whole()]), node(3, [whole(), short])];
             nodes.swap(0, usize::from(first) - 1);
             judge(&survey(nodes)).is_ok()

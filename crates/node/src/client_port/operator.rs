@@ -22,10 +22,14 @@ use crate::driver::Handle;
 const HEALTH_PATIENCE: Duration = Duration::from_secs(1);
 const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
 
-/// The body of `POST /recover`: nodes whose disks will never return.
+/// The body of `POST /recover`.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Loss {
-    pub lost: Vec<NodeId>,
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    /// Nodes whose disks will never return.
+    Lost(Vec<NodeId>),
+    /// Keys of which no replica will, and which this node is to found anew.
+    Abandoned(KeyRange),
 }
 
 pub fn routes(node: Handle) -> Router {
@@ -63,7 +67,11 @@ async fn hold(State(node): State<Handle>, Path(revision): Path<u64>) -> impl Int
     node.hold(Timestamp(revision)).await.ok_or(STOPPING)
 }
 
-async fn recover(State(node): State<Handle>, Json(Loss { lost }): Json<Loss>) -> impl IntoResponse {
-    tracing::warn!(?lost, "an operator has declared nodes lost for good");
-    node.declare_lost(lost).await.ok_or(STOPPING)
+async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl IntoResponse {
+    tracing::warn!(?loss, "an operator has declared a loss for good");
+    match loss {
+        Loss::Lost(nodes) => node.declare_lost(nodes).await,
+        Loss::Abandoned(range) => node.found_anew(range).await,
+    }
+    .ok_or(STOPPING)
 }

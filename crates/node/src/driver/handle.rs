@@ -11,6 +11,7 @@ use torc_protocol::SyncTicket;
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
 use torc_protocol::report::Report;
 use torc_protocol::time::Timestamp;
 use torc_tls::Role;
@@ -26,6 +27,7 @@ pub enum Command {
     Leave,
     WindDown(watch::Sender<bool>),
     DeclareLost(Vec<NodeId>),
+    FoundAnew(KeyRange),
     Hold(Timestamp),
     Inspect(oneshot::Sender<Snapshot>),
     Enquire(SocketAddr, oneshot::Sender<Report>),
@@ -80,9 +82,13 @@ impl Handle {
         async move { drop(is_parting.wait_for(|&is_parting| is_parting).await) }
     }
 
-    /// This and the next two give `None` once the node has stopped.
+    /// This and the next three give `None` once the node has stopped.
     pub async fn declare_lost(&self, lost: Vec<NodeId>) -> Option<()> {
         self.command(Command::DeclareLost(lost)).await
+    }
+
+    pub async fn found_anew(&self, range: KeyRange) -> Option<()> {
+        self.command(Command::FoundAnew(range)).await
     }
 
     pub async fn hold(&self, at: Timestamp) -> Option<()> {

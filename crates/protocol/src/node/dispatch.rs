@@ -73,7 +73,7 @@ impl Node {
     }
 
     /// Every view, however it was come by, passes through here.
-    fn learn(&mut self, view: &Arc<View>, is_invited: bool) {
+    pub(super) fn learn(&mut self, view: &Arc<View>, is_invited: bool) {
         let Self { cx, local, .. } = self;
         if !self.identity.charter.is_some_and(|charter| view.is_well_formed(charter.replicas)) {
             return;

@@ -9,12 +9,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Node;
+use crate::events::Event;
 use crate::identity::{Charter, Gathering, NodeId, RingId};
+use crate::keys::KeyRange;
 use crate::message::{Message, Packet};
 use crate::runtime::{Disk, Stop, SyncTicket};
-use crate::segment::View;
+use crate::segment::{Holding, View};
 use crate::store::{Change, Table};
-use crate::upkeep::first_view;
+use crate::time::Instant;
+use crate::upkeep::{first_view, view_anew};
 
 const KEY: &[u8] = b"identity";
 
@@ -111,6 +114,22 @@ impl Node {
                 true
             }
             (None, _) => false,
+        }
+    }
+
+    /// An operator's word that every replica of these keys is gone for good, so they may begin again, empty.
+    ///
+    /// Does nothing if this node has a seat there, so it can be repeated. The others hear of the view through
+    /// the standings, which wait until it is on this disk.
+    pub fn found_anew(&mut self, now: Instant, range: KeyRange) {
+        self.cx.now = now;
+        let is_seated = |holding: &Holding| holding.view.arc_of(self.identity.id).is_some();
+        if let Some(Charter { ring: Some(_), replicas, .. }) = self.identity.public_charter(&self.cx.disk)
+            && !self.local.holdings.overlapping(&range).any(is_seated)
+            && let Some(view) = view_anew(&mut self.cx, &self.ring, replicas.into(), range)
+        {
+            self.cx.count(Event::FoundedAnew);
+            self.learn(&Arc::new(view), false);
         }
     }
 

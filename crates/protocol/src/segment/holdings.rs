@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contention::Contention;
 use super::traffic::Traffic;
-use super::{Epoch, Origin, SegmentRef, View};
+use super::{Epoch, SegmentRef, View};
 use crate::config::Bug;
 use crate::identity::{Sender, Tenure};
 use crate::keys::{Direction, Key, KeyRange, RangeMap, Ranged};
@@ -325,9 +325,12 @@ impl Holdings {
             _ => {}
         }
         if let Some(seat) = view.member(cx.me.peer.id)
-            && (&seat.origin, seat.incarnation, holding.contents)
-                == (&Origin::Founder, cx.me.incarnation, Contents::Nothing)
+            && let Some(since) = seat.origin.founded_at()
+            && (seat.incarnation, holding.contents) == (cx.me.incarnation, Contents::Nothing)
         {
+            // As if all that went before had been deleted and swept, so that no older copy is read or merged.
+            holding.progress = Progress { level: since, horizon: since, swept: since, ..holding.progress };
+            cx.clock.hear(cx.now, since);
             (holding.contents, holding.tenure, holding.fresh) = (Contents::Whole, Some(seat.tenure), true);
         }
         self.0.insert(holding);

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::{Incarnation, Location, NodeId, Peer, Tenure};
 use crate::keys::{Key, KeyRange, Ranged};
+use crate::time::Timestamp;
 
 /// Of two views that share a key, the later has the higher epoch. The first view's is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,9 +75,20 @@ pub(crate) enum Origin {
     Excused,
     /// An operator has given up on this very node, and nobody was there to take its seat.
     Lost { predecessors: Vec<(Peer, Tenure)> },
+    /// Like a founder, in a range whose past up to `since` an operator has given up.
+    Refounder { since: Timestamp },
 }
 
 impl Origin {
+    /// For a member with no past to catch up on: when the range was empty.
+    pub fn founded_at(&self) -> Option<Timestamp> {
+        match *self {
+            Origin::Founder => Some(Timestamp::ZERO),
+            Origin::Refounder { since } => Some(since),
+            _ => None,
+        }
+    }
+
     /// Giving a member up does not give up those whom it took over from: it may never have caught up.
     pub fn excused(predecessors: Vec<(Peer, Tenure)>) -> Self {
         match predecessors.is_empty() {
@@ -118,9 +130,10 @@ impl View {
         self.members.iter().map(|member| member.peer)
     }
 
-    /// The former members whose data may still be needed.
-    pub fn relieved(&self) -> impl Iterator<Item = Peer> {
-        self.members.iter().flat_map(Member::predecessors).map(|&(peer, _)| peer)
+    /// The former members whose data may still be needed, each with the arc on which it sat.
+    pub fn relieved(&self) -> impl Iterator<Item = (u8, Peer)> {
+        let seats = (0..).zip(&self.members);
+        seats.flat_map(|(arc, member)| member.predecessors().iter().map(move |&(peer, _)| (arc, peer)))
     }
 
     pub fn arc_of(&self, node: NodeId) -> Option<usize> {

@@ -259,7 +259,7 @@ impl Change {
                     origin if promise.complete => *origin = Origin::Established,
                     Origin::Relieves { has_gap, .. } => *has_gap = true,
                     Origin::Established => {}
-                    Origin::Founder | Origin::Excused | Origin::Lost { .. } => {
+                    Origin::Founder | Origin::Refounder { .. } | Origin::Excused | Origin::Lost { .. } => {
                         member.origin = Origin::excused(member.predecessors().to_vec())
                     }
                 }

@@ -1,16 +1,30 @@
-//! The first view: one segment for all keys, on the founder and the first nodes to join it.
+//! Views without a past: the first one, for all keys, and that of a range whose every replica an operator has given up.
+//! Each seats the node that draws it, and any others: placement is corrected later.
 
 use std::sync::Arc;
 
 use super::placement::Shortfall;
 use crate::keys::KeyRange;
+use crate::replica::layout::whole_buckets;
 use crate::ring::{Card, Ring};
 use crate::runtime::Context;
 use crate::segment::{Epoch, Joining, Member, Origin, View};
 
-/// Gives nothing until enough nodes have been heard from first-hand. Any will do: placement is
-/// corrected as more arrive.
+/// Both give nothing until enough nodes have been heard from first-hand.
 pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Option<View> {
+    let members = gather(cx, ring, replicas, Origin::Founder)?;
+    Some(View { range: KeyRange::ALL, epoch: Epoch::default().next(), members, joining: Joining::No })
+}
+
+/// The lost views' epochs are lost with them, yet this one must be higher. Epochs rise by one with each change, and no
+/// segment keeps up a change a millisecond, so the ring's time in milliseconds is above them all.
+pub(crate) fn view_anew(cx: &mut Context, ring: &Ring, replicas: usize, range: KeyRange) -> Option<View> {
+    let now = cx.timestamp();
+    let members = gather(cx, ring, replicas, Origin::Refounder { since: whole_buckets(now) })?;
+    Some(View { range, epoch: Epoch(now.0 / 1000), members, joining: Joining::No })
+}
+
+fn gather(cx: &mut Context, ring: &Ring, replicas: usize, origin: Origin) -> Option<Vec<Member>> {
     let mut free = ring.contacts.live(cx);
     free.retain(|card| {
         !card.leaving && cx.detector.heard_within(cx.now, card.peer.id, 4 * cx.tuning.probe_interval)
@@ -23,6 +37,5 @@ pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Opti
         let best = (0..free.len()).min_by_key(|&index| shortfall(free[index]))?;
         chosen.push(free.swap_remove(best));
     }
-    let members = chosen.into_iter().map(|card| Member::new(cx, card, Origin::Founder)).collect();
-    Some(View { range: KeyRange::ALL, epoch: Epoch::default().next(), members, joining: Joining::No })
+    Some(chosen.into_iter().map(|card| Member::new(cx, card, origin.clone())).collect())
 }

@@ -133,8 +133,8 @@ pub(super) struct Merge {
 impl Merge {
     pub fn begin(cx: &mut Context, holding: &Holding) -> Self {
         let view = &holding.view;
-        let asked: BTreeSet<_> =
-            view.peers().chain(view.relieved().filter(|peer| view.arc_of(peer.id).is_none())).collect();
+        let former = view.relieved().map(|(_, peer)| peer).filter(|peer| view.arc_of(peer.id).is_none());
+        let asked: BTreeSet<_> = view.peers().chain(former).collect();
         let call =
             Call::each(cx, view, &holding.range.start, asked.into_iter().map(|peer| (peer, Request::Survey)));
         Self {

@@ -26,7 +26,7 @@ use balance::Balancer;
 use change::{Change, Wish};
 pub(crate) use change::{ViewPromise, on_ballot};
 use desk::{Chore, Desk};
-pub(crate) use founding::first_view;
+pub(crate) use founding::{first_view, view_anew};
 pub(crate) use handoff::Invitation;
 use handoff::Reason;
 use level::Levelling;

@@ -9,6 +9,7 @@ use torc_checker::Revision;
 use torc_protocol::Node;
 use torc_protocol::config::Config;
 use torc_protocol::identity::{Location, NodeId};
+use torc_protocol::keys::KeyRange;
 use torc_protocol::report::Report;
 use torc_protocol::time::{Instant, Timestamp};
 
@@ -152,6 +153,10 @@ impl World {
         self.feed(id, Input::Leave);
     }
 
+    pub fn is_parting(&self, id: MachineId) -> bool {
+        self.process(id).is_some_and(|process| process.node.is_parting())
+    }
+
     pub fn destroy(&mut self, id: MachineId) {
         self.swap_disk(id, None);
         self.note(format_args!("{id:?} is gone for good"));
@@ -196,6 +201,12 @@ impl World {
     /// Asks the ring, through one node, to keep a revision readable.
     pub fn hold(&mut self, via: MachineId, revision: Revision) {
         self.feed(via, Input::Hold(Timestamp(revision.cast_unsigned())));
+    }
+
+    /// Tells one node that no replica of these keys exists any more.
+    pub fn found_anew(&mut self, via: MachineId, range: KeyRange) {
+        self.note(format_args!("an operator has {via:?} found {range:?} anew"));
+        self.feed(via, Input::FoundAnew(range));
     }
 
     /// Whether none of the seeds that the node was started with could let it in.

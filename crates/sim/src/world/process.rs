@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use torc_protocol::api::Transaction;
 use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
 use torc_protocol::time::{Instant, Timestamp};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop, SyncTicket};
 
@@ -32,6 +33,7 @@ pub(super) enum Input {
     Synced(SyncTicket),
     Leave,
     DeclareLost(Vec<NodeId>),
+    FoundAnew(KeyRange),
     Hold(Timestamp),
 }
 
@@ -87,6 +89,7 @@ impl Process {
                 Input::Packet { packet, .. } => self.node.receive(now, packet),
                 Input::Synced(ticket) => self.node.synced(now, ticket),
                 Input::DeclareLost(lost) => self.node.declare_lost(now, lost),
+                Input::FoundAnew(range) => self.node.found_anew(now, range),
                 Input::Hold(at) => self.node.hold(now, at),
                 Input::Leave => self.node.leave(now),
                 Input::Request { call, transaction, timeout } => {

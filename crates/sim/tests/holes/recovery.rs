@@ -2,6 +2,7 @@ use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
 use torc_sim::{Envelope, Layout, MachineId, Scenario, Survey};
 
 use crate::stage::*;
@@ -121,5 +122,76 @@ fn giving_up_an_heir_does_not_give_up_its_predecessor() {
         ring.run_for(3 * SECOND);
         (spares..2).for_each(|_| _ = ring.add_machine());
         assert_eq!(read(&mut ring, laggard, Span::key("k")).len(), 1, "with {spares} spares");
+    }
+}
+
+/// The heir of a leaver is lost with all the other members, before it has caught up. So the leaver still has a copy,
+/// and all who are left have the lost view in their caches. None of that may show through the new, empty range.
+#[test]
+fn a_range_whose_every_replica_is_lost_is_founded_anew() {
+    for seed in 0..8 {
+        let mut ring = Scenario::calm(seed, Layout::even(6, 3), Tuning::default());
+        let former = ring.settle().group_of("k").machines()[0];
+        write(&mut ring, former, |attempt| Request::of([put("old", attempt.to_string())]));
+        ring.running().into_iter().for_each(|via| _ = read(&mut ring, via, Span::key("old")));
+        lose(&mut ring, move |envelope| {
+            envelope.carries("Survey") || [envelope.from, envelope.to].contains(&former)
+        });
+        run_until(&mut ring, Event::SeatRepaired);
+        ring.run_for(SECOND);
+        let members = Survey::of(&ring).group_of("k").machines();
+        lose(&mut ring, |envelope| envelope.carries("Survey"));
+        ring.run_for(3 * SECOND);
+        destroy(&mut ring, &members);
+        heal(&mut ring);
+        ring.run_for(PROMISE);
+
+        let survivors = ring.running();
+        let founder = survivors[seed as usize % survivors.len()];
+        assert!(Survey::of(&ring).group_of("k").members.is_empty());
+        for attempt in ["first", "second"] {
+            ring.found_anew(founder, KeyRange::ALL);
+            write(&mut ring, founder, |number| Request::of([put(attempt, number.to_string())]));
+        }
+        ring.settle();
+        for absent in survivors.iter().copied() {
+            lose(&mut ring, move |envelope| [envelope.from, envelope.to].contains(&absent));
+            for via in survivors.iter().copied().filter(|&via| via != absent) {
+                assert_eq!(read(&mut ring, via, Span::new("a", "z")), ["first", "second"], "seed {seed}");
+            }
+        }
+    }
+}
+
+/// The rest of the ring keeps its keys, and finds the new group although that is not where the old one was.
+#[test]
+fn a_range_is_founded_anew_beside_those_that_serve() {
+    for seed in 0..4 {
+        let mut ring = Scenario::calm(seed, Layout::even(15, 3), small_and_forgetful());
+        for prefix in ["b", "m", "t"] {
+            let row = |attempt, n| put(&format!("{prefix}{n:02}"), format!("{attempt} {n:050}"));
+            write(&mut ring, MachineId(0), |attempt| Request::of((0..64).map(|n| row(attempt, n))));
+        }
+        let members = ring.settle().group_of("m32").machines();
+        let before = ring.running().into_iter().map(|via| read(&mut ring, via, Span::new("a", "z"))).last();
+        let lost = destroy(&mut ring, &members);
+        ring.run_for(PROMISE);
+        ring.declare_lost(lost);
+        ring.run_for(PROMISE);
+
+        let mut gone = Survey::of(&ring).groups;
+        gone.retain(|group| group.members.is_empty());
+        let founder = ring.running()[0];
+        gone.iter().for_each(|group| ring.found_anew(founder, group.range.clone()));
+        let mut kept = before.expect("it has nodes");
+        kept.retain(|key| gone.iter().all(|group| !group.range.contains(key.as_bytes())));
+        assert!(!gone.is_empty() && !kept.is_empty());
+        for via in ring.running() {
+            assert_eq!(read(&mut ring, via, Span::new("a", "z")), kept, "seed {seed}");
+        }
+        write(&mut ring, founder, |attempt| {
+            Request::of(["b", "m32", "u"].map(|key| put(key, format!("{key}{attempt}"))))
+        });
+        ring.settle();
     }
 }

@@ -16,9 +16,17 @@ const REFUSAL_DEADLINE: Duration = Duration::from_secs(8);
 
 /// Whether `torc recover` succeeds when it is given this answer, and what it prints.
 fn recover(fleet: &Fleet, answer: &str) -> (bool, String) {
+    recover_with(fleet, &[], answer)
+}
+
+fn recover_with(fleet: &Fleet, flags: &[&str], answer: &str) -> (bool, String) {
     let mut stdin = tempfile::tempfile().unwrap();
     writeln!(stdin, "{answer}").and_then(|()| stdin.rewind()).unwrap();
-    let output = torc().args(["recover", &format!("--endpoint={}", fleet.endpoint())]).stdin(stdin).output();
+    let output = torc()
+        .args(["recover", &format!("--endpoint={}", fleet.endpoint())])
+        .args(flags)
+        .stdin(stdin)
+        .output();
     let output = output.unwrap();
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
@@ -51,6 +59,23 @@ async fn a_lost_majority_refuses_until_its_loss_is_confirmed() {
 
     let (succeeded, said) = recover(&fleet, "recover");
     assert!(succeeded && said.contains("serve again"), "{said}");
+    fleet.await_whole().await;
+    Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn keys_without_any_replica_begin_again_only_if_that_is_asked_for_and_confirmed() {
+    let mut fleet = Fleet::found(10).await;
+    Receipts::collect(&fleet).await;
+    let members = fleet.members();
+    fleet.kill(members).await;
+
+    assert!(matches!(recover(&fleet, "recover"), (false, said) if said.contains("--found-anew")));
+    let (succeeded, said) = recover_with(&fleet, &["--found-anew"], "no");
+    assert!(!succeeded && said.contains("ALL KEYS") && said.contains("nothing was changed"), "{said}");
+
+    let (succeeded, said) = recover_with(&fleet, &["--found-anew"], "recover");
+    assert!(succeeded && said.contains("serve again, empty"), "{said}");
     fleet.await_whole().await;
     Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
 }

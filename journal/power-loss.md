@@ -63,7 +63,8 @@ at the end of all nine logs after a cut, and all nine nodes dropped it and serve
 
 - The note is not synced itself, so lost power may set it back by the kernel's writeback delay. Damage to those last
   seconds of the log, at that same moment, passes for a tear. The node then has an old disk, which the protocol expects.
-- A tear of this kind in RocksDB's manifest would presumably still count as damage. It is written seldom, and synced at once.
+- A tear of this kind in RocksDB's manifest counted as damage too. Now the manifest is cut at its first flaw, if a read-only pass finds
+  every file that the rest names, and the log from where it had been folded. That needs no note, and cannot lose a write.
 
 **One slow disk makes the whole ring late.** With one of nine disks capped, 30 to 60% of all reads missed their 90 ms. In
 run 1 that lasted for most of the cap, and the node kept its seats. In run 3 it lasted for 8 s, until the node began to

@@ -24,6 +24,12 @@ impl Engine {
         DB::open_cf_descriptors(&options::database()?, path, options::column_families()).map(Self)
     }
 
+    /// Changes nothing in the folder, whereas opening it deletes the files that its manifest does not name.
+    pub fn peek(path: &Path) -> Result<Self, Error> {
+        let (options, families) = (options::database()?, options::column_families());
+        DB::open_cf_descriptors_read_only(&options, path, families, false).map(Self)
+    }
+
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
         Ok(self.0.get_pinned_cf(self.family(table), key)?.map(|value| Bytes::copy_from_slice(&value)))
     }

@@ -1,10 +1,12 @@
 //! Brings the engine up to the end of the log, or finds that the store is damaged.
 
 use std::fs::{self, File};
+use std::path::Path;
 
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::log::{self, Appender, Position, Volume};
+use crate::manifest;
 
 /// Gives an engine that holds everything, and an empty log after it. A damaged store is set aside,
 /// and an empty one takes its place.
@@ -28,7 +30,7 @@ fn recover(folder: &Folder) -> Result<(Engine, Appender), OpenError> {
     if folder.has_used_store()? && !store.join("CURRENT").try_exists()? {
         return Err(OpenError::Damaged("its CURRENT file is missing".into()));
     }
-    let engine = Engine::open(&store)?;
+    let engine = open_engine(&store)?;
     let (folded, mark) = (engine.folded()?, folder.sync_mark()?);
     let starts = log::starts(&store)?;
     let unfolded = &starts[starts.partition_point(|&start| start < folded)..];
@@ -46,6 +48,23 @@ fn recover(folder: &Folder) -> Result<(Engine, Appender), OpenError> {
     }
     folder.sync()?;
     Ok((engine, appender))
+}
+
+/// Any beginning of the manifest describes the engine as it once was. That will do if all its files are still there,
+/// and the log from where it had been folded, and these go only once the records after them have been synced.
+fn open_engine(store: &Path) -> Result<Engine, OpenError> {
+    let lacks_nothing = || match (Engine::peek(store).and_then(|engine| engine.folded()), log::starts(store))
+    {
+        (Ok(folded), Ok(starts)) => starts.contains(&folded),
+        _ => false,
+    };
+    match Engine::open(store).map_err(OpenError::from) {
+        Err(error) if error.is_damage() && manifest::cut_at_flaw(store, lacks_nothing)? => {
+            tracing::warn!("dropped the torn end of the engine's manifest ({error})");
+            Ok(Engine::open(store)?)
+        }
+        opened => opened,
+    }
 }
 
 /// Where the sound part of the log ends, if nothing that is known to have been synced lies beyond.

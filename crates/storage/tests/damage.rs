@@ -116,6 +116,45 @@ fn a_torn_tail_loses_nothing_that_was_synced() {
     }
 }
 
+/// The power fails while RocksDB adds a record.
+#[test]
+fn a_torn_manifest_loses_nothing() {
+    let tears: [fn(&mut [u8]); 4] =
+        [|tail| tail.fill(0), |tail| tail.fill(0xa5), |tail| tail[10..].fill(0), |tail| tail[..3].fill(0)];
+    for (number, tear) in tears.into_iter().enumerate() {
+        let dir = filled();
+        drop(open(dir.path()));
+        edit(&largest_file(dir.path(), "MANIFEST"), |bytes| {
+            let mut first_record = bytes[..7 + usize::from(bytes[4])].to_vec();
+            tear(&mut first_record);
+            bytes.extend(first_record);
+        });
+        assert_eq!(rows(&open(dir.path())), ROWS, "tear {number}");
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_manifest_loses_nothing_or_sets_the_store_aside_as_it_is() {
+    let is_set_aside = |eighths: usize| {
+        let dir = filled();
+        drop(open(dir.path()));
+        let files = ["MANIFEST", ".sst"].map(|name| largest_file(dir.path(), name));
+        edit(&files[0], |bytes| {
+            let at = (bytes.len() - 1) * eighths / 8;
+            bytes[at] ^= 1;
+        });
+        let before = files.each_ref().map(|file| fs::read(file).unwrap());
+        if rows(&open(dir.path())) == ROWS {
+            return false;
+        }
+        assert_starts_over(dir.path());
+        let kept = files.map(|file| dir.path().join("damaged-1").join(file.file_name().unwrap()));
+        assert_eq!(kept.map(|file| fs::read(file).unwrap()), before);
+        true
+    };
+    assert!((0..=8).filter(|&eighths| is_set_aside(eighths)).count() > 0);
+}
+
 #[test]
 fn damage_to_the_last_synced_write_is_no_torn_tail() {
     let dir = filled();

@@ -1,0 +1,60 @@
+//! RocksDB's list of its files. It forgives a last record that is cut short, but not one that lost power has left in part
+//! as zeros or rubbish, so such an end has to be cut off for it.
+//!
+//! ```text
+//! block     32 KiB of fragments, padded where no header fits
+//! fragment  masked CRC-32C of the rest: u32  length: u16  kind: u8  a record, or a part of one
+//! ```
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+const BLOCK_BYTES: usize = 32 << 10;
+const HEADER_BYTES: usize = 7;
+const WHOLE_RECORD: u8 = 1;
+const LAST_PART: u8 = 4;
+
+/// Cuts the manifest off at its first flaw, if it has one and `is_harmless` approves of the store that this leaves.
+pub fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<bool> {
+    let current = fs::read(store.join("CURRENT"))?;
+    let path = store.join(String::from_utf8_lossy(&current).trim_end());
+    let Ok(bytes) = fs::read(&path) else { return Ok(false) };
+    let sound = sound_length(&bytes);
+    if sound == bytes.len() {
+        return Ok(false);
+    }
+    let manifest = File::options().write(true).open(path)?;
+    manifest.set_len(sound as u64)?;
+    let stays_cut = is_harmless();
+    if !stays_cut {
+        manifest.write_all_at(&bytes[sound..], sound as u64)?;
+    }
+    manifest.sync_all()?;
+    Ok(stays_cut)
+}
+
+/// Where the last record before any flaw ends.
+fn sound_length(bytes: &[u8]) -> usize {
+    let (mut at, mut sound) = (0, 0);
+    while let Some((kind, size)) = bytes.get(at..).and_then(fragment) {
+        at += size;
+        if matches!(kind, WHOLE_RECORD | LAST_PART) {
+            sound = at;
+        }
+        if at % BLOCK_BYTES + HEADER_BYTES > BLOCK_BYTES {
+            at = at.next_multiple_of(BLOCK_BYTES);
+        }
+    }
+    sound
+}
+
+/// The kind and the size of the fragment that `bytes` begin with, if it is sound.
+fn fragment(bytes: &[u8]) -> Option<(u8, usize)> {
+    let (checksum, &[low, high, kind, ..]) = bytes.split_first_chunk()? else { return None };
+    let size = HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
+    let masked =
+        crc32c::crc32c(bytes.get(HEADER_BYTES - 1..size)?).rotate_right(15).wrapping_add(0xa282_ead8);
+    (masked == u32::from_le_bytes(*checksum)).then_some((kind, size))
+}

@@ -13,6 +13,7 @@ mod options;
 mod panics;
 mod run;
 mod scenario;
+pub mod script;
 mod spread;
 mod survey;
 mod world;

@@ -76,6 +76,13 @@ impl Scenario {
         Survey::of(self)
     }
 
+    /// Stops right after the turn that makes `is_done` true. Returns whether one did in time.
+    pub fn step_until(&mut self, patience: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
+        let deadline = self.now() + patience;
+        while !is_done(self) && self.step(deadline).is_some() {}
+        is_done(self)
+    }
+
     /// Makes a new request for each attempt, since no value may be written twice, until one is answered.
     pub fn insist(
         &mut self,

@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::script::{get, put};
 use torc_sim::{CallId, Layout, MachineId, Scenario, Turn};
 
 const PROMISE: Duration = Duration::from_secs(10);
@@ -60,14 +61,6 @@ struct Crash {
     step: usize,
     delivery: Delivery,
     also_down: Vec<MachineId>,
-}
-
-fn put(key: &str, value: String) -> Step {
-    Step::Put { key: key.into(), value, previous: false }
-}
-
-fn get(key: &str) -> Step {
-    Step::Read(Read::of(Span::key(key)))
 }
 
 fn write_both(tag: &str) -> Request {

@@ -1,13 +1,9 @@
 //! A held revision outlives the history window, whatever becomes of its replicas, and then expires.
 
-#[path = "holes/stage.rs"]
-#[allow(dead_code, reason = "these scripts use only a part of it")]
-mod stage;
-
-use stage::*;
 use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::events::Event;
+use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
 fn page(ring: &mut Scenario, via: MachineId, revision: Option<Revision>) -> Outcome {

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
+use torc_sim::script::{SECOND, get, put, range};
 use torc_sim::{Layout, MachineId, Scenario, Spread, Survey};
 
-const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(300);
 const SITE_GRACE: Duration = Duration::from_secs(40);
 const KEYS: usize = 400;
@@ -29,17 +29,13 @@ fn demand<S: IntoIterator<Item = Step>>(ring: &mut Scenario, via: MachineId, ste
 
 fn write_every_key(ring: &mut Scenario) {
     for (first, via) in (0..KEYS).step_by(40).zip(ring.running().into_iter().cycle()) {
-        let put = |number, tag: &str| Step::Put {
-            key: key(number),
-            value: format!("{tag} {number}"),
-            previous: false,
-        };
+        let put = |number, tag: &str| put(&key(number), format!("{tag} {number}"));
         demand(ring, via, |tag| (first..first + 40).map(move |number| put(number, &tag)));
     }
 }
 
 fn read_and_judge(ring: &mut Scenario) {
-    demand(ring, ring.running()[0], |_| [Step::Read(Read::of(Span::new("k", "l")))]);
+    demand(ring, ring.running()[0], |_| [range("k", "l")]);
     ring.judge().unwrap();
 }
 
@@ -123,13 +119,11 @@ fn nodes_that_leave_cost_no_client_an_answer() {
                 let open: Vec<_> = ring.running().into_iter().filter(|&via| !ring.is_parting(via)).collect();
                 let (serial, via) = (calls.len(), open[calls.len() % open.len()]);
                 let [near, far] = [0, KEYS / 2].map(|offset| key((serial * 37 + offset) % KEYS));
-                let put = |key: String| Step::Put { value: format!("{key}/{serial}"), key, previous: false };
+                let put = |key: String| put(&key, format!("{key}/{serial}"));
                 let request = match serial % 5 {
                     0 | 1 => Request::of([put(near), put(far)]),
-                    2 => {
-                        Request::of([Step::Read(Read::of(Span::new(&near[..4], format!("{}~", &near[..4]))))])
-                    }
-                    _ => Request::of([Step::Read(Read::of(Span::key(&near)))]),
+                    2 => Request::of([range(&near[..4], &format!("{}~", &near[..4]))]),
+                    _ => Request::of([get(&near)]),
                 };
                 calls.push((via, ring.submit(via, serial, request, 3 * SECOND)));
                 ring.run_for(SECOND / 100);

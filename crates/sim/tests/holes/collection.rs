@@ -1,9 +1,8 @@
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
-
-use crate::stage::*;
 
 /// One replica hears the last word of a dying member and sweeps. The others must keep the tombstone.
 #[test]
@@ -47,7 +46,7 @@ fn a_read_that_outlasts_a_tombstone_answers_at_a_revision_after_it() {
     ring.run_for(SECOND);
     // Its own replica answers at once, and the others only after the sweep.
     lose(&mut ring, move |envelope| envelope.from == reader && envelope.carries("Read"));
-    ring.submit(reader, 1, Request::of([Step::Read(Read::of(Span::key("k")))]), 6 * PROMISE);
+    ring.submit(reader, 1, Request::of([get("k")]), 6 * PROMISE);
     ring.run_for(SECOND);
     assert_eq!(read(&mut ring, writer, Span::key("k")), ["k"]);
     write(&mut ring, writer, |_| Request::of([Step::Delete(Span::key("k"))]));

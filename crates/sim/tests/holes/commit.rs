@@ -1,9 +1,8 @@
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario};
-
-use crate::stage::*;
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {

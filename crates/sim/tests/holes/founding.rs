@@ -1,8 +1,7 @@
 use torc_checker::{Request, Span};
 use torc_protocol::config::Tuning;
+use torc_sim::script::*;
 use torc_sim::{Image, Layout, MachineId, Scenario};
-
-use crate::stage::*;
 
 /// A founder of a ring of three, one node that has joined it, and the founder's disk at that point.
 fn gathering() -> (Scenario, [MachineId; 2], Image) {

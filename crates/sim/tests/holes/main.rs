@@ -5,5 +5,4 @@ mod collection;
 mod commit;
 mod founding;
 mod recovery;
-mod stage;
 mod views;

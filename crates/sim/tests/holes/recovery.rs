@@ -1,11 +1,10 @@
-use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
+use torc_sim::script::*;
 use torc_sim::{Envelope, Layout, MachineId, Scenario, Survey};
-
-use crate::stage::*;
 
 /// Returns the ids that an operator would have to give up.
 fn destroy(ring: &mut Scenario, machines: &[MachineId]) -> Vec<NodeId> {
@@ -34,7 +33,7 @@ fn an_operator_recovers_the_half_of_a_split_that_the_survivors_never_learned() {
     });
     run_until(&mut ring, Event::ViewChosen);
     // The steward's read tells the others of the upper half alone.
-    ring.submit(steward, 1, Request::of([Step::Read(Read::of(Span::key("z")))]), SECOND);
+    ring.submit(steward, 1, Request::of([get("z")]), SECOND);
     ring.run_for(2 * SECOND);
     let lost = destroy(&mut ring, &[steward, second, third]);
     heal(&mut ring);
@@ -43,7 +42,7 @@ fn an_operator_recovers_the_half_of_a_split_that_the_survivors_never_learned() {
 
     let survey = Survey::of(&ring);
     assert_eq!(["a", "z"].map(|key| survey.group_of(key).epoch), [whole.epoch, whole.epoch + 1]);
-    let lower = Request::of([Step::Read(Read::of(Span::key("m00")))]);
+    let lower = Request::of([get("m00")]);
     assert!(!matches!(ring.call(survivor, lower, SECOND), Outcome::Answered(_)));
 
     ring.declare_lost(lost);

@@ -1,9 +1,8 @@
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Survey};
-
-use crate::stage::*;
 
 /// A laggard pulls the whole segment from members who have just heard of its upper half's next view.
 /// If they answered for the lower half alone, it would believe itself level without the write.
@@ -35,7 +34,7 @@ fn a_source_that_knows_half_of_a_split_does_not_answer_for_the_whole() {
     ring.intercept(move |envelope| rule(spreads_the_split(envelope), envelope));
     run_until(&mut ring, Event::ViewChosen);
     // The steward's read tells the others of the upper half alone.
-    ring.submit(steward, 1, Request::of([Step::Read(Read::of(Span::key("z")))]), SECOND);
+    ring.submit(steward, 1, Request::of([get("z")]), SECOND);
     ring.run_for(SECOND / 5);
     lose(&mut ring, move |envelope| spreads_the_split(envelope) || keeps_it_behind(envelope));
     ring.release(|_| true);
@@ -142,7 +141,7 @@ fn a_member_that_skipped_a_view_still_answers_the_roll_call_for_half_of_it() {
     });
     run_until(&mut ring, Event::ViewChosen);
     // The steward's read tells the others of the upper half alone.
-    ring.submit(steward, 1, Request::of([Step::Read(Read::of(Span::key("z")))]), SECOND);
+    ring.submit(steward, 1, Request::of([get("z")]), SECOND);
     ring.run_for(2 * SECOND);
 
     members.iter().for_each(|&node| ring.crash(node));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use torc_checker::{Request, Step};
 use torc_sim::{CallId, Layout, MachineId};
 
-use crate::stage::{Casting, Ends, Rule, SECOND, Stage, read, scan, scan_z};
+use crate::stage::{Casting, Ends, Rule, SECOND, Stage, get, scan, scan_z};
 
 pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
     let mut stage = casting.ring(Layout::even(9, 3), |tuning| {
@@ -16,12 +16,12 @@ pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
     let filler: Vec<_> = (0..64).map(|n| stage.write(&format!("m{n:02}"))).collect();
     stage.ask(writer, Request::of(filler));
     let far_end = stage.settle().group_of("z").machines();
-    stage.ask(reader, Request::of([read("a"), read("z")]));
+    stage.ask(reader, Request::of([get("a"), get("z")]));
 
     // All replicas of `a` say it is absent, and all replicas of `z` that it has been written.
     let slow = stage
         .hold(move |packet| packet.carries("Read") && packet.from == reader && far_end.contains(&packet.to));
-    let reading = stage.begin(reader, [read("a"), read("z")]);
+    let reading = stage.begin(reader, [get("a"), get("z")]);
     stage.run_for(SECOND / 5);
     let both = [stage.write("a"), stage.write("z")];
     stage.ask(writer, Request::of(both));

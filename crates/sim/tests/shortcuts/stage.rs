@@ -6,11 +6,14 @@ use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use torc_checker::{Read, Request, Response, Span, Step};
+use torc_checker::{Request, Response, Span, Step};
 use torc_protocol::config::{Bug, Tuning};
+pub use torc_sim::script::{SECOND, get};
+use torc_sim::script::{put, range};
 use torc_sim::{CallId, Envelope, Fate, Layout, MachineId, Scenario, Survey};
 
-pub const SECOND: Duration = Duration::from_secs(1);
+/// How long a story waits for its next cue.
+const PATIENCE: Duration = Duration::from_secs(20);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const FAST_BY: Duration = Duration::from_millis(1500);
 
@@ -106,17 +109,13 @@ pub struct Stage {
     values: usize,
 }
 
-pub fn read(key: &str) -> Step {
-    Step::Read(Read::of(Span::key(key)))
-}
-
 /// Reads every key that begins with `k`.
 pub fn scan() -> Step {
-    Step::Read(Read::of(Span::new("k", "l")))
+    range("k", "l")
 }
 
 pub fn scan_z() -> Step {
-    Step::Read(Read::of(Span::new("z", "zz")))
+    range("z", "zz")
 }
 
 impl Stage {
@@ -130,7 +129,7 @@ impl Stage {
     /// A put of a value that has not been written before.
     pub fn write(&mut self, key: &str) -> Step {
         self.values += 1;
-        Step::Put { key: key.into(), value: format!("v{}", self.values), previous: false }
+        put(key, format!("v{}", self.values))
     }
 
     pub fn begin(&mut self, via: MachineId, steps: impl IntoIterator<Item = Step>) -> CallId {
@@ -139,7 +138,7 @@ impl Stage {
     }
 
     pub fn finish(&mut self, call: CallId) {
-        self.run_until(|stage| stage.outcome(call).is_some());
+        self.step_until(PATIENCE, |stage| stage.outcome(call).is_some());
     }
 
     pub fn ask(&mut self, via: MachineId, request: Request) -> Option<Response> {
@@ -161,7 +160,7 @@ impl Stage {
     }
 
     pub fn get(&mut self, via: MachineId, key: &str) {
-        self.ask(via, Request::of([read(key)]));
+        self.ask(via, Request::of([get(key)]));
     }
 
     pub fn delete(&mut self, via: MachineId, key: &str) {
@@ -205,8 +204,8 @@ impl Stage {
     /// A planted bug may skip a step. Otherwise a rule that catches nothing means that the story is out of date.
     #[track_caller]
     pub fn await_catch(&mut self, rule: &Rule) {
-        self.run_until(|_| rule.has_caught.get());
-        assert!(rule.has_caught.get() || self.has_bug, "the story has missed its cue");
+        let has_caught = self.step_until(PATIENCE, |_| rule.has_caught.get());
+        assert!(has_caught || self.has_bug, "the story has missed its cue");
     }
 
     /// Ends a rule, and sends on what it has held.
@@ -219,11 +218,6 @@ impl Stage {
         let rule = Rc::new(Rule { fate, picks: Box::new(picks), has_caught: Cell::new(false) });
         self.rules.borrow_mut().push(rule.clone());
         rule
-    }
-
-    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        let deadline = self.now() + 20 * SECOND;
-        while !is_done(self) && self.step(deadline).is_some() {}
     }
 }
 

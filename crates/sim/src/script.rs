@@ -1,14 +1,27 @@
-//! What the scripts have in common.
+//! The words that scripted tests are written in. Those that wait for the ring panic if it lets them down.
 
 use std::time::Duration;
 
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::{Envelope, Fate, MachineId, Scenario};
+
+use crate::{Envelope, Fate, MachineId, Scenario};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const PROMISE: Duration = Duration::from_secs(10);
+
+pub fn put(key: &str, value: impl Into<String>) -> Step {
+    Step::Put { key: key.into(), value: value.into(), previous: false }
+}
+
+pub fn get(key: &str) -> Step {
+    Step::Read(Read::of(Span::key(key)))
+}
+
+pub fn range(start: &str, end: &str) -> Step {
+    Step::Read(Read::of(Span::new(start, end)))
+}
 
 /// Segments split at a few kilobytes, and the past is let go within seconds.
 pub fn small_and_forgetful() -> Tuning {
@@ -20,10 +33,6 @@ pub fn small_and_forgetful() -> Tuning {
         history: 4 * SECOND,
         ..Tuning::default()
     }
-}
-
-pub fn put(key: &str, value: impl Into<String>) -> Step {
-    Step::Put { key: key.into(), value: value.into(), previous: false }
 }
 
 /// More than one segment may hold, between the keys `a` and `z`.
@@ -44,10 +53,9 @@ pub fn read(ring: &mut Scenario, via: MachineId, span: Span) -> Vec<String> {
 
 /// Stops right after the turn in which `event` next happens.
 pub fn run_until(ring: &mut Scenario, event: Event) {
-    let (before, deadline) = (ring.events().get(event), ring.now() + 60 * SECOND);
-    while ring.events().get(event) == before {
-        assert!(ring.step(deadline).is_some(), "the script waits in vain for {event:?}");
-    }
+    let before = ring.events().get(event);
+    let has_happened = ring.step_until(60 * SECOND, |ring| ring.events().get(event) > before);
+    assert!(has_happened, "the script waits in vain for {event:?}");
 }
 
 pub fn carries_any(envelope: &Envelope, kinds: &[&str]) -> bool {

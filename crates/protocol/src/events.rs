@@ -45,8 +45,6 @@ pub enum Event {
     MergedFromMajority,
     MergedFromRollCall,
     RecoveredByOperator,
-    /// An operator had given up every replica of a range.
-    FoundedAnew,
     /// A disk was too stale to be a head start.
     CopiedInFull,
     BytesCopied,

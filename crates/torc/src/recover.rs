@@ -155,7 +155,10 @@ async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Res
         // Two operators at once then turn to the same node, which acts only once.
         let founder = survey.nodes.iter().min_by_key(|node| node.peer.id).expect("the entrance has answered");
         for range in empty {
-            caller.declare(founder.client_address, &Loss::Abandoned(range.clone())).await?;
+            let survivors = survey.nodes.iter().map(|node| node.peer.id).collect();
+            caller
+                .declare(founder.client_address, &Loss::Abandoned { range: range.clone(), survivors })
+                .await?;
         }
         sleep(POLL_INTERVAL).await;
     }

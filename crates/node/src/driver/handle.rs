@@ -27,7 +27,7 @@ pub enum Command {
     Leave,
     WindDown(watch::Sender<bool>),
     DeclareLost(Vec<NodeId>),
-    FoundAnew(KeyRange),
+    FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
     Inspect(oneshot::Sender<Snapshot>),
     Enquire(SocketAddr, oneshot::Sender<Report>),
@@ -87,8 +87,8 @@ impl Handle {
         self.command(Command::DeclareLost(lost)).await
     }
 
-    pub async fn found_anew(&self, range: KeyRange) -> Option<()> {
-        self.command(Command::FoundAnew(range)).await
+    pub async fn found_anew(&self, range: KeyRange, survivors: Vec<NodeId>) -> Option<()> {
+        self.command(Command::FoundAnew(range, survivors)).await
     }
 
     pub async fn hold(&self, at: Timestamp) -> Option<()> {

@@ -142,7 +142,7 @@ impl Driver {
                 self.winding_down = Some(is_idle);
             }
             Command::Hold(at) => self.node.hold(now, at),
-            Command::FoundAnew(range) => self.node.found_anew(now, range),
+            Command::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
             Command::Inspect(reply) => drop(reply.send(self.snapshot())),
             Command::Enquire(peer, reply) => {

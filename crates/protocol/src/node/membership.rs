@@ -117,18 +117,19 @@ impl Node {
         }
     }
 
-    /// An operator's word that every replica of these keys is gone for good, so they may begin again, empty.
+    /// An operator's word that every replica of these keys is gone for good, so they may begin again, empty, on
+    /// some of the `survivors`.
     ///
     /// Does nothing if this node has a seat there, so it can be repeated. The others hear of the view through
     /// the standings, which wait until it is on this disk.
-    pub fn found_anew(&mut self, now: Instant, range: KeyRange) {
+    pub fn found_anew(&mut self, now: Instant, range: KeyRange, survivors: &[NodeId]) {
         self.cx.now = now;
         let is_seated = |holding: &Holding| holding.view.arc_of(self.identity.id).is_some();
         if let Some(Charter { ring: Some(_), replicas, .. }) = self.identity.public_charter(&self.cx.disk)
             && !self.local.holdings.overlapping(&range).any(is_seated)
-            && let Some(view) = view_anew(&mut self.cx, &self.ring, replicas.into(), range)
+            && let Some(view) = view_anew(&mut self.cx, &self.ring, replicas.into(), range, survivors)
         {
-            self.cx.count(Event::FoundedAnew);
+            self.cx.count(Event::RecoveredByOperator);
             self.learn(&Arc::new(view), false);
         }
     }

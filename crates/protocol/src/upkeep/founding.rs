@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::placement::Shortfall;
+use crate::identity::NodeId;
 use crate::keys::KeyRange;
 use crate::replica::layout::whole_buckets;
 use crate::ring::{Card, Ring};
@@ -12,22 +13,38 @@ use crate::segment::{Epoch, Joining, Member, Origin, View};
 
 /// Both give nothing until enough nodes have been heard from first-hand.
 pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Option<View> {
-    let members = gather(cx, ring, replicas, Origin::Founder)?;
+    let members = gather(cx, ring, replicas, Origin::Founder, |_| true)?;
     Some(View { range: KeyRange::ALL, epoch: Epoch::default().next(), members, joining: Joining::No })
 }
 
 /// The lost views' epochs are lost with them, yet this one must be higher. Epochs rise by one with each change, and no
 /// segment keeps up a change a millisecond, so the ring's time in milliseconds is above them all.
-pub(crate) fn view_anew(cx: &mut Context, ring: &Ring, replicas: usize, range: KeyRange) -> Option<View> {
+pub(crate) fn view_anew(
+    cx: &mut Context,
+    ring: &Ring,
+    replicas: usize,
+    range: KeyRange,
+    survivors: &[NodeId],
+) -> Option<View> {
     let now = cx.timestamp();
-    let members = gather(cx, ring, replicas, Origin::Refounder { since: whole_buckets(now) })?;
+    let origin = Origin::Refounder { since: whole_buckets(now) };
+    // The lost nodes may have been heard from only a moment ago.
+    let members = gather(cx, ring, replicas, origin, |node| survivors.contains(&node))?;
     Some(View { range, epoch: Epoch(now.0 / 1000), members, joining: Joining::No })
 }
 
-fn gather(cx: &mut Context, ring: &Ring, replicas: usize, origin: Origin) -> Option<Vec<Member>> {
+fn gather(
+    cx: &mut Context,
+    ring: &Ring,
+    replicas: usize,
+    origin: Origin,
+    is_eligible: impl Fn(NodeId) -> bool,
+) -> Option<Vec<Member>> {
     let mut free = ring.contacts.live(cx);
     free.retain(|card| {
-        !card.leaving && cx.detector.heard_within(cx.now, card.peer.id, 4 * cx.tuning.probe_interval)
+        is_eligible(card.peer.id)
+            && !card.leaving
+            && cx.detector.heard_within(cx.now, card.peer.id, 4 * cx.tuning.probe_interval)
     });
     let mut chosen: Vec<&Arc<Card>> = vec![&ring.card];
     while chosen.len() < replicas {

@@ -206,7 +206,8 @@ impl World {
     /// Tells one node that no replica of these keys exists any more.
     pub fn found_anew(&mut self, via: MachineId, range: KeyRange) {
         self.note(format_args!("an operator has {via:?} found {range:?} anew"));
-        self.feed(via, Input::FoundAnew(range));
+        let survivors = self.running().into_iter().filter_map(|id| Some(self.report(id)?.peer.id)).collect();
+        self.feed(via, Input::FoundAnew(range, survivors));
     }
 
     /// Whether none of the seeds that the node was started with could let it in.

@@ -33,7 +33,7 @@ pub(super) enum Input {
     Synced(SyncTicket),
     Leave,
     DeclareLost(Vec<NodeId>),
-    FoundAnew(KeyRange),
+    FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
 }
 
@@ -89,7 +89,7 @@ impl Process {
                 Input::Packet { packet, .. } => self.node.receive(now, packet),
                 Input::Synced(ticket) => self.node.synced(now, ticket),
                 Input::DeclareLost(lost) => self.node.declare_lost(now, lost),
-                Input::FoundAnew(range) => self.node.found_anew(now, range),
+                Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
                 Input::Hold(at) => self.node.hold(now, at),
                 Input::Leave => self.node.leave(now),
                 Input::Request { call, transaction, timeout } => {

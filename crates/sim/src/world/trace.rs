@@ -80,7 +80,7 @@ impl World {
                 }
                 Input::Request { call, .. } => self.note(format_args!("{id:?} <- {call:?}")),
                 Input::Synced(ticket) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
-                Input::Leave | Input::DeclareLost(_) | Input::FoundAnew(_) | Input::Hold(_) => {
+                Input::Leave | Input::DeclareLost(_) | Input::FoundAnew(..) | Input::Hold(_) => {
                     self.note(format_args!("{id:?} <- operator"))
                 }
             }

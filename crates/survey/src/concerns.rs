@@ -98,7 +98,11 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
     };
     let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
     [
-        ("No reachable node holds", survey.uncovered.clone(), (NeedsPerson, "Bring their nodes back.")),
+        (
+            "No reachable node holds",
+            survey.uncovered.clone(),
+            (NeedsPerson, "Bring their nodes back, or see `torc recover --help`."),
+        ),
         (
             "No majority serves",
             ranges(&|segment| !segment.serves() && lacks_disks(segment)),

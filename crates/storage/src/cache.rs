@@ -55,9 +55,10 @@ pub struct Cache {
     allowance: usize,
     /// The leaf at which eviction goes on.
     hand: Key,
-    /// How often the hand has gone round since a row last became evictable.
+    /// How often the hand has gone round since the last fold, or since it had learned a fair number of bytes.
     rounds: u8,
     folded: Position,
+    learned: usize,
 }
 
 impl Span {
@@ -120,7 +121,7 @@ impl Cache {
             was_read: false.into(),
         };
         let (bytes, leaves) = (first.bytes(), [(Key::new(), vec![first])].into());
-        Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, folded: 0 }
+        Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, folded: 0, learned: 0 }
     }
 
     pub fn get(&self, key: &[u8]) -> Row {
@@ -188,7 +189,7 @@ impl Cache {
 
     /// Takes the engine's word for one key, unless it knows better.
     pub fn learn(&mut self, key: &[u8], value: Option<Bytes>) {
-        self.rounds = 0;
+        self.learned += SLOT_BYTES + value.as_ref().map_or(0, Bytes::len);
         self.edit(key, |slot| {
             if matches!(slot.row, Row::Unknown) {
                 slot.row = value.map_or(Row::Absent, Row::Present);
@@ -234,8 +235,8 @@ impl Cache {
 
     /// If it is too large, gives up what is folded and was not read lately, in one leaf.
     pub fn trim(&mut self, folded: Position) {
-        if folded > self.folded {
-            (self.folded, self.rounds) = (folded, 0);
+        if folded > self.folded || self.learned > self.allowance / 8 {
+            (self.folded, self.learned, self.rounds) = (folded, 0, 0);
         }
         // The first round may only have found every row to be in use.
         if self.bytes <= self.allowance || self.rounds > 2 {

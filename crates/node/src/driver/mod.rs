@@ -32,9 +32,7 @@ use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
 use timer::Timer;
 
-const WAITING_COMMANDS: usize = 1024;
-/// Bounds how long the first input of a turn waits for its outputs.
-const INPUTS_PER_TURN: usize = 1024;
+const WAITING_COMMANDS: usize = 8192;
 
 pub struct Driver {
     node: Node,
@@ -116,11 +114,11 @@ impl Driver {
     }
 
     fn take_ready_inputs(&mut self) {
-        for _ in 0..self.packets.len().min(INPUTS_PER_TURN) {
+        for _ in 0..self.packets.len() {
             let Ok(packet) = self.packets.try_recv() else { break };
             self.node.receive(self.timer.now(), packet);
         }
-        for _ in 0..self.commands.len().min(INPUTS_PER_TURN) {
+        for _ in 0..self.commands.len() {
             let Ok(command) = self.commands.try_recv() else { break };
             self.obey(command);
         }

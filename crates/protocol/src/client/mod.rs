@@ -44,7 +44,7 @@ type Effects = (Outcome, Vec<Lineage>);
 enum Stage {
     /// Under overload, a node's only request waits where others are refused: its client is no flood.
     Arriving {
-        is_alone: bool,
+        may_wait: bool,
     },
     Waiting(Instant),
     Evaluating,
@@ -93,7 +93,7 @@ impl Operation {
             basis: None,
             conflicts: 0,
             has_asked_the_time: false,
-            stage: Stage::Arriving { is_alone },
+            stage: Stage::Arriving { may_wait: is_alone },
         }
     }
 
@@ -109,9 +109,9 @@ impl Operation {
         loop {
             self.stage = match &mut self.stage {
                 Stage::Arriving { .. } if !cx.sheds(self.transaction.ranges()) => Stage::Evaluating,
-                Stage::Arriving { is_alone: true } => Stage::Waiting(cx.now + WAIT_AT_THE_DOOR),
-                Stage::Arriving { is_alone: false } => return Poll::Ready(Err(Refusal::Overloaded)),
-                Stage::Waiting(until) if cx.reached(*until) => Stage::Arriving { is_alone: true },
+                Stage::Arriving { may_wait: true } => Stage::Waiting(cx.now + WAIT_AT_THE_DOOR),
+                Stage::Arriving { may_wait: false } => return Poll::Ready(Err(Refusal::Overloaded)),
+                Stage::Waiting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
                 Stage::Evaluating => match ready!(self.evaluate(cx))? {
                     Ok(stage) => stage,
                     Err(answer) => return Poll::Ready(Ok(answer)),
@@ -163,7 +163,8 @@ impl Operation {
                         Err(Failure::Aborted) => self.retry(cx, Thwarted::Silence),
                     }
                 }
-                Stage::Resting(until) if cx.reached(*until) => Stage::Evaluating,
+                // Another attempt costs as much as a new request, so it passes the same door.
+                Stage::Resting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
                 Stage::Waiting(_) | Stage::Resting(_) => return Poll::Pending,
             };
         }

@@ -84,6 +84,7 @@ impl Node {
             holds: Default::default(),
             outbox: Outbox::new(identity.id),
             pressure: Default::default(),
+            admission: Default::default(),
             is_stopping: false,
             detector: Default::default(),
             directory: Default::default(),
@@ -153,7 +154,7 @@ impl Node {
         self.cx.pressure.note_input(now);
         let open = self.requests - self.answers.len();
         self.requests += 1;
-        if open >= self.cx.tuning.max_requests {
+        if open >= self.cx.tuning.max_requests || !self.cx.admission.admits(open) {
             self.answers.push((request, Err(Refusal::Overloaded)));
         } else if self.farewell_beats > 1 || self.cx.is_stopping {
             self.answers.push((request, Err(Refusal::Unavailable)));

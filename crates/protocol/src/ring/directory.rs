@@ -133,8 +133,7 @@ impl Context {
     /// Whether to refuse a new request for these ranges. A segment is overloaded only as far as its
     /// least loaded majority is.
     pub fn sheds(&mut self, ranges: impl Iterator<Item = KeyRange>) -> bool {
-        let own = self.pressure.shed();
-        if own == Shed(0) && !self.detector.knows_of_overload(self.now) {
+        if !self.knows_of_strain() {
             return false;
         }
         let shed_of = |tile: &Tile| {
@@ -143,7 +142,7 @@ impl Context {
         };
         let worst = ranges
             .filter_map(|range| self.directory.tiles.overlapping(&range).map(shed_of).max())
-            .fold(own, Shed::max);
+            .fold(self.pressure.shed(), Shed::max);
         Shed(self.rng.u8(..)) < worst
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use super::{CallId, Context};
+use super::{CallId, Context, Shed};
 use crate::events::Event;
 use crate::identity::{Peer, Sender};
 use crate::keys::Key;
@@ -55,6 +55,8 @@ pub(crate) struct Call {
     repeat_after: Duration,
     /// Whether reply times still say something about the network.
     timed: bool,
+    /// Whether the time to its majority has yet to be reported, as a measure of the queues.
+    gauges_queues: bool,
     doubts_view: bool,
     is_superseded: bool,
 }
@@ -88,7 +90,7 @@ impl Call {
         let patience =
             call.targets.iter().take(count).map(|target| cx.detector.patience(cx.now, target.peer.id)).max();
         call.next_nudge = cx.now + patience.unwrap_or_default();
-        call.timed = true;
+        (call.timed, call.gauges_queues) = (true, true);
         for _ in 0..count {
             call.ask_reserve(cx);
         }
@@ -99,7 +101,7 @@ impl Call {
     pub fn patient(mut self, patience: Duration) -> Self {
         self.next_nudge = self.began + patience;
         self.repeat_after = self.repeat_after.max(patience);
-        self.timed = false;
+        (self.timed, self.gauges_queues) = (false, false);
         self
     }
 
@@ -124,6 +126,7 @@ impl Call {
             next_nudge: cx.now + FIRST_REPEAT,
             repeat_after: FIRST_REPEAT,
             timed: false,
+            gauges_queues: false,
             doubts_view: false,
             is_superseded: false,
         }
@@ -189,7 +192,14 @@ impl Call {
         if self.answers().count() < count {
             self.poll(cx)?;
         }
-        if self.answers().count() >= count { Poll::Ready(Ok(())) } else { Poll::Pending }
+        if self.answers().count() < count {
+            return Poll::Pending;
+        }
+        if std::mem::take(&mut self.gauges_queues) {
+            let is_strained = cx.knows_of_strain();
+            cx.admission.note_round(self.began, cx.now, is_strained);
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Takes in a reply if one has come, and nudges the silent if it is time.
@@ -266,7 +276,14 @@ impl Call {
             while self.ask_reserve(cx) {}
         } else {
             for index in 0..self.targets.len() {
-                if !matches!(self.targets[index].state, State::Answered(_)) {
+                let Target { peer, state, .. } = &self.targets[index];
+                // One that says it is behind has most likely just not got to it, and a repeat would add to that.
+                let is_due = match state {
+                    State::Answered(_) => false,
+                    State::Asked if cx.health_of(peer.id).shed > Shed(0) => cx.rng.u8(..4) == 0,
+                    _ => true,
+                };
+                if is_due {
                     self.ask(cx, index);
                 }
             }

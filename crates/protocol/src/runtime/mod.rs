@@ -3,6 +3,7 @@
 //! Work that takes several round trips is a task: a state machine with one `advance` method, which
 //! runs whenever a reply for it arrives or a deadline that it named has come.
 
+mod admission;
 mod call;
 mod disk;
 mod holds;
@@ -12,6 +13,7 @@ mod pressure;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+pub(crate) use admission::Admission;
 pub(crate) use call::Call;
 pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
@@ -107,6 +109,7 @@ pub(crate) struct Context {
     pub disk: Disk,
     pub outbox: Outbox,
     pub pressure: Pressure,
+    pub admission: Admission,
     pub is_stopping: bool,
     pub detector: Detector,
     pub directory: Directory,
@@ -133,6 +136,11 @@ impl Context {
             shed: self.pressure.shed(),
             has_slow_disk: self.disk.is_slow(self.now),
         }
+    }
+
+    /// Whether this node, or one that it has heard lately, has more work than it can do.
+    pub fn knows_of_strain(&self) -> bool {
+        self.pressure.shed() > Shed(0) || self.detector.knows_of_overload(self.now)
     }
 
     pub fn count(&mut self, event: Event) {

@@ -44,8 +44,9 @@ impl Pressure {
     pub fn end_turn(&mut self, now: Instant) {
         let length = self.turn_began.take().map_or(Duration::ZERO, |began| now - began);
         let excess = (length.as_secs_f32() / TOLERABLE_TURN - 1.0).min(2.0);
-        // A process that was stopped has not been overloaded all that while.
-        let elapsed = (now - self.last_turn.0).min(if excess > 0.0 { HOPELESS_TURN } else { Duration::MAX });
+        // A process that was idle, or stopped, has not been overloaded all that while.
+        let busy = if excess > 0.0 { HOPELESS_TURN.min(3 * length) } else { Duration::MAX };
+        let elapsed = (now - self.last_turn.0).min(busy);
         self.strain = (self.strain + excess * elapsed.as_secs_f32()).clamp(0.0, ALLOWANCE + MOST_SHED);
         self.last_turn = (now, length);
     }

@@ -17,6 +17,7 @@ use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::unconstrained;
 use torc_etcd_api::Backend;
 use torc_etcd_api::grpc::{self, Cork};
 
@@ -63,7 +64,8 @@ async fn take_calls(
             connection.graceful_shutdown();
         }
         loop {
-            while let Poll::Ready(Some(())) = calls.poll_next_unpin(context) {}
+            // All go to the node at once. Held back here, they would queue where nobody sees an overload.
+            while let Poll::Ready(Some(())) = unconstrained(calls.next()).poll_unpin(context) {}
             let running = calls.len();
             // A call that its client has cancelled no longer counts as a stream, but runs to its end.
             if running >= streams {

@@ -4,6 +4,9 @@
 //! written before the last completed sync began. A store that cannot read or write, or that finds
 //! damage, must stop the process: it may never answer "not there" in place of "don't know".
 
+#[cfg(test)]
+pub(crate) mod memory;
+
 use std::ops::ControlFlow;
 
 use bytes::Bytes;

@@ -25,11 +25,9 @@ use crate::local::Local;
 use crate::message::{Packet, Reply};
 use crate::replica::TxnId;
 use crate::ring::{Card, Ring};
-use crate::runtime::{
-    CallId, Context, Disk, Hold, Outbox, Output, RequestId, Stop, SyncTicket, TaskId, Turn,
-};
+use crate::runtime::{CallId, Context, Disk, Hold, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
 use crate::store::Store;
-use crate::time::{Clock, Instant, Timestamp};
+use crate::time::{Instant, Timestamp};
 use crate::upkeep::Upkeep;
 
 /// After handing over, a node waits at most this many beats for the requests that it is serving.
@@ -75,24 +73,7 @@ impl Node {
         let mut tasks = Tasks::new(TaskId(rng.u64(..1 << 48)));
         let upkeep_task = tasks.spawn(Task::Upkeep);
         disk.sync_by(now);
-        let mut cx = Context {
-            now,
-            me,
-            tuning,
-            rng,
-            clock: Clock::new(now, wall),
-            holds: Default::default(),
-            outbox: Outbox::new(identity.id),
-            pressure: Default::default(),
-            admission: Default::default(),
-            is_stopping: false,
-            detector: Default::default(),
-            directory: Default::default(),
-            events: Events::default(),
-            turn: Turn { task: upkeep_task, delivery: None, wake: Instant::NEVER },
-            serial: 0,
-            disk,
-        };
+        let mut cx = Context::new(me, tuning, rng, disk, upkeep_task, now, wall);
         let local = Local::load(&mut cx);
         for holding in local.holdings.iter() {
             cx.directory.learn(&holding.view);

@@ -5,14 +5,15 @@
 
 use std::ops::ControlFlow;
 
-use super::layout::{Timeline, timeline_key};
+use super::layout::{Timeline, end_of_bucket, timeline_key};
 use super::versions::parse;
 use crate::keys::{KeyRange, Value};
 use crate::segment::Holding;
 use crate::store::{Change, Store, Table};
 use crate::time::Timestamp;
 
-/// A key with more versions than this since the timestamp in question is searched from the other end.
+/// A key with more versions than this since the timestamp in question is searched from the other end
+/// too, by a bucket for each step. That end may be as far, if the key was quiet for long.
 const LONGEST_WALK: usize = 8;
 
 /// The stored version that the one at `at` superseded.
@@ -32,19 +33,20 @@ pub(super) fn step_over(
     mut later: Timestamp,
     at: Timestamp,
 ) -> (Timestamp, Option<Value>) {
-    let mut steps = 0;
+    let (mut steps, mut searched_to) = (0, at);
     loop {
         match before(store, key, later) {
             Some(record) if parse(&record).0.at > at => later = parse(&record).0.at,
             found => return (later, found),
         }
         steps += 1;
-        if steps == LONGEST_WALK {
-            let range = &KeyRange::single(key);
-            Timeline { table: Table::History, range, after: at, until: later }.scan(store, &[], |row| {
+        if steps >= LONGEST_WALK {
+            let (range, until) = (&KeyRange::single(key), end_of_bucket(searched_to.next()).min(later));
+            Timeline { table: Table::History, range, after: searched_to, until }.scan(store, &[], |row| {
                 later = row.at;
                 ControlFlow::Break(())
             });
+            searched_to = until;
         }
     }
 }
@@ -53,4 +55,37 @@ pub(super) fn step_over(
 pub(super) fn retire(holding: &Holding, key: &[u8], record: Value, at: Timestamp) -> Option<Change> {
     let change = || Change::Put { table: Table::History, key: timeline_key(key, at), value: record };
     (at > holding.progress.horizon).then(change)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::Version;
+    use crate::store::memory::Memory;
+
+    /// How many reads it takes to find a key's first version, if the later ones are at these seconds. Another key is
+    /// written every second.
+    fn reads_back_over(seconds: impl Iterator<Item = u64>) -> usize {
+        let record = |at| Value::copy_from_slice(&Version::tombstone(at).to_bytes());
+        let link = |key, at, older| Change::Put {
+            table: Table::History,
+            key: timeline_key(key, at),
+            value: record(older),
+        };
+        let (mut store, first) = (Memory::default(), Timestamp(1));
+        store.write((0..3600).map(|second| link(b"other", Timestamp(second << 20), first)).collect());
+        let newest = seconds.fold(first, |older, second| {
+            let at = Timestamp(second << 20).max(older.next());
+            store.write(vec![link(b"key", at, older)]);
+            at
+        });
+        assert_eq!(as_of(&store, b"key", newest, first), Some(record(first)));
+        store.reads.get()
+    }
+
+    #[test]
+    fn neither_many_versions_nor_a_long_quiet_time_make_the_past_dear() {
+        assert!(reads_back_over(1..3600) < 20);
+        assert!(reads_back_over([3000; 10].into_iter()) < 20);
+    }
 }

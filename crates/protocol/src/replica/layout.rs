@@ -47,6 +47,10 @@ pub(crate) fn whole_buckets(at: Timestamp) -> Timestamp {
     Timestamp(bucket_of(at.next()) << BUCKET_BITS).previous()
 }
 
+pub(super) fn end_of_bucket(at: Timestamp) -> Timestamp {
+    Timestamp(at.0 | ((1 << BUCKET_BITS) - 1))
+}
+
 pub(crate) fn timeline_key(key: &[u8], at: Timestamp) -> Vec<u8> {
     let mut out = escape(bucket_of(at), key);
     out.extend(at.0.to_be_bytes());

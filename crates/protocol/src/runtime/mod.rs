@@ -120,6 +120,35 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(
+        me: Sender,
+        tuning: Tuning,
+        rng: fastrand::Rng,
+        disk: Disk,
+        task: TaskId,
+        now: Instant,
+        wall: Timestamp,
+    ) -> Self {
+        Self {
+            now,
+            me,
+            tuning,
+            rng,
+            clock: Clock::new(now, wall),
+            holds: Default::default(),
+            outbox: Outbox::new(me.peer.id),
+            pressure: Default::default(),
+            admission: Default::default(),
+            is_stopping: false,
+            detector: Default::default(),
+            directory: Default::default(),
+            events: Events::default(),
+            turn: Turn { task, delivery: None, wake: Instant::NEVER },
+            serial: 0,
+            disk,
+        }
+    }
+
     pub fn timestamp(&mut self) -> Timestamp {
         self.clock.read(self.now)
     }

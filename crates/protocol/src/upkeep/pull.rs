@@ -4,6 +4,9 @@
 //! the source's journal no longer reaches back that far, tombstones may be gone that this disk never
 //! saw. The disk is then no head start at all, and is replaced by a full copy.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::task::{Poll, ready};
@@ -247,6 +250,10 @@ impl Pull {
             }
         }
         let level = *self.promised_level.get_or_insert(theirs.level);
+        if theirs.level < level {
+            // The source has let go of the copy that made the promise.
+            return Err(Failed);
+        }
         // What the source has collected never arrives, so we cannot be read below its horizon either.
         if theirs.horizon > holding.progress.horizon
             && (is_full_copy || theirs.horizon > holding.progress.level)

@@ -1,6 +1,7 @@
 //! A disk that keeps exactly what [`Store`] promises: in a crash, every batch written before the last
 //! completed sync began, and some prefix of the later ones.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -61,7 +62,7 @@ impl Disk {
     }
 
     pub fn mount(&self) -> Box<dyn Store> {
-        Box::new(Mounted { visible: self.image(), disk: self.clone() })
+        Box::new(Mounted { visible: self.image(), disk: self.clone(), scanning: Default::default() })
     }
 
     pub fn batches_written(&self) -> usize {
@@ -95,6 +96,8 @@ impl Disk {
 struct Mounted {
     visible: Image,
     disk: Disk,
+    /// The real store cannot scan a table within a scan of the same, but finds that out only on a miss in its cache.
+    scanning: [RefCell<()>; Table::VARIANTS.len()],
 }
 
 impl Store for Mounted {
@@ -103,6 +106,7 @@ impl Store for Mounted {
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
+        let _alone = self.scanning[table as usize].borrow_mut();
         let mut rows = self.visible.rows(table, start, end);
         let _: ControlFlow<()> = match direction {
             Direction::Ascending => rows.try_for_each(|(key, value)| visit(key, value)),

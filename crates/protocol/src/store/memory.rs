@@ -1,0 +1,42 @@
+//! A store for unit tests, which scans only upwards.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use super::{Change, Store, Table, Visitor};
+use crate::keys::{Direction, Value};
+
+#[derive(Default)]
+pub(crate) struct Memory {
+    rows: BTreeMap<(Table, Vec<u8>), Value>,
+    /// Counts gets and scans.
+    pub reads: Cell<usize>,
+}
+
+impl Store for Memory {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
+        self.reads.update(|reads| reads + 1);
+        self.rows.get(&(table, key.to_vec())).cloned()
+    }
+
+    fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
+        assert_eq!(direction, Direction::Ascending);
+        self.reads.update(|reads| reads + 1);
+        let onward = self.rows.range((table, start.to_vec())..);
+        let mut rows =
+            onward.take_while(|((of, key), _)| *of == table && end.is_none_or(|end| key[..] < *end));
+        let _ = rows.try_for_each(|((_, key), value)| visit(key, value));
+    }
+
+    fn write(&mut self, batch: Vec<Change>) {
+        for change in batch {
+            match change {
+                Change::Put { table, key, value } => drop(self.rows.insert((table, key), value)),
+                Change::Delete { table, key } => drop(self.rows.remove(&(table, key))),
+                Change::DeleteRange { table, start, end } => self.rows.retain(|(of, key), _| {
+                    *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)
+                }),
+            }
+        }
+    }
+}

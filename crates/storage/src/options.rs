@@ -20,7 +20,7 @@ pub struct Sizes {
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { cache: 320 * MIB, log_file: 96 * MIB }
+        Self { cache: 320 * MIB, log_file: 64 * MIB }
     }
 }
 
@@ -68,7 +68,9 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
         // Each fold spans all the keys, so merging more of them at once rewrites the rest less often.
-        options.set_level_zero_file_num_compaction_trigger(8);
+        options.set_level_zero_file_num_compaction_trigger(12);
+        options.set_level_zero_slowdown_writes_trigger(30);
+        options.set_level_zero_stop_writes_trigger(48);
     }
     if table == Table::History {
         blocks.set_block_size(16 * KIB);

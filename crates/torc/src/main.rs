@@ -58,7 +58,11 @@ fn long_version() -> &'static str {
     format!("{}, with {} and data format {}", formats::RELEASE, formats::WIRE, formats::DISK).leak()
 }
 
+/// A busy node frees and needs the same large buffers every few seconds, and fresh pages are dear.
+const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 6000;
+
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_FREED_MEMORY_MS);
     let line = config_file::complete(Command::command(), env::args_os().collect());
     line.and_then(|line| run(Command::parse_from(line))).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -82,6 +82,24 @@ always right, but it found two faults. The drill and the simulator are blind to 
     clients kept sending, and it gave those in progress two seconds. *Now it first closes the port and sends HTTP/2's GOAWAY, serves
     for another beat, and gives them five.* In the simulator no request through any node fails while four nodes leave in turn.
 
+## In the log, and in copies
+
+The store and the layout of history were rewritten for speed, and then attacked in turn. Two tests remain from that:
+`storage/tests/crash.rs` kills a writer at any moment and tears its log, and `protocol/src/upkeep/pull/model.rs` runs copies,
+pulls and sweeps against the true history. Neither found a wrong value in the store or in a chain of versions. Nor did 888 power cuts,
+made by copying the file under a loop device, with ext4 in ordered and in writeback mode.
+
+20. **An empty file that ends.** A log file also ends of old age. If it was empty, as at the last sync of an idle node, the next file
+    got the same name, and the fold removed it. The next start set the whole store aside. *Now an empty file does not end.*
+21. **A first start cut short** left a store without RocksDB's `CURRENT` file. That counted as damage, after which a node refuses to
+    found a ring. *Now it does only if there is a table or a log.*
+22. **A missing file behind a recycled one.** The leftovers at the end of the older file looked like a write cut short, so a disk
+    that had lost its newest file passed for an old copy. *Now the mark of what was synced names the file too.*
+23. **A source replaced between two chunks** by a copy of a lower level still gave the puller the level of the first chunk. The model
+    found this; no story that leads a ring there is known. *Now the pull fails.*
+24. **A quiet time made the past dear.** After eight versions, the search for an old one went through every second since the timestamp:
+    5,994 reads on the node's thread for a key with ten versions after 50 quiet minutes. *Now both ends advance in step*, which takes 12.
+
 ## Suspicions that did not hold up
 
 These are arguments, except where a model is named.
@@ -113,6 +131,7 @@ These are arguments, except where a model is named.
 
 ## Left open
 
+- A newest log file that has been cut short passes for an old copy, not for damage, since a copy of a running node looks the same.
 - A roll call cannot tell if more than a minority of the disks are old, and then may answer wrongly.
 
 ## The models

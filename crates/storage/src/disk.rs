@@ -116,7 +116,7 @@ impl Disk {
         self.or_stop("write", self.write_out(scribe));
         self.or_stop("sync", scribe.appender.sync());
         // A mark that stays behind is still true, and a failing disk will fail the log too.
-        let _ = scribe.mark.set(scribe.appender.end);
+        let _ = scribe.mark.set(scribe.appender.start..scribe.appender.end);
 
         let is_old = scribe.begun.elapsed() > PATIENCE_WITH_A_FILE;
         let is_full = scribe.weight >= self.sizes.log_file / if is_old { A_LITTLE_FULL } else { 1 };

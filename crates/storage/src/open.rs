@@ -1,6 +1,7 @@
 //! Brings the engine up to the end of the log, or finds that the store is damaged.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::Path;
 
 use crate::engine::Engine;
@@ -72,7 +73,7 @@ fn check_chain(
     folder: &Folder,
     folded: Position,
     starts: &[Position],
-    synced: Position,
+    synced: Range<Position>,
 ) -> Result<Position, OpenError> {
     let damaged = |at| Err(OpenError::Damaged(format!("its log cannot be read beyond position {at}")));
     if starts.is_empty() && folded > 0 {
@@ -85,7 +86,8 @@ fn check_chain(
         }
         let volume = Volume::read(&folder.store(), start)?;
         // A copy that was taken while the node ran is merely old, and the protocol expects old disks.
-        (end, is_cut_short) = (volume.end, volume.cut_at.is_some_and(|cut_at| cut_at < synced));
+        (end, is_cut_short) =
+            (volume.end, start == synced.start && volume.cut_at.is_some_and(|cut_at| cut_at < synced.end));
     }
-    if end < synced && !is_cut_short { damaged(end) } else { Ok(end) }
+    if end < synced.end && !is_cut_short { damaged(end) } else { Ok(end) }
 }

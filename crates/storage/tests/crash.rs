@@ -142,7 +142,7 @@ fn tear(store: &Path, rng: &mut Rng) {
         |path: &Path| u64::from_str_radix(path.file_stem()?.to_str()?.strip_prefix("changes-")?, 16).ok();
     let files = fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
     let (start, log) = files.filter_map(|path| Some((start(&path)?, path))).max().unwrap();
-    let synced = u64::from_le_bytes(fs::read(store.join("SYNCED")).unwrap().try_into().unwrap());
+    let synced = u64::from_le_bytes(fs::read(store.join("SYNCED")).unwrap()[8..].try_into().unwrap());
     let mut bytes = fs::read(&log).unwrap();
     for sector in bytes[synced.saturating_sub(start) as usize..].chunks_mut(SECTOR) {
         if rng.u8(..8) == 0 {

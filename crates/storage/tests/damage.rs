@@ -76,6 +76,18 @@ fn a_missing_file_sets_the_store_aside() {
     }
 }
 
+/// What is left of a recycled file's earlier use may look like a write that was cut short.
+#[test]
+fn a_missing_end_of_the_log_is_noticed_behind_a_recycled_file() {
+    let (dir, further) = (filled(), filled());
+    let mut store = open(further.path());
+    put_rows(&mut store, 0..ROWS);
+    store.syncer().sync();
+    fs::copy(further.path().join("store/SYNCED"), dir.path().join("store/SYNCED")).unwrap();
+    edit(&largest_file(dir.path(), ".log"), |bytes| bytes.extend([7; 200]));
+    assert_starts_over(dir.path());
+}
+
 #[test]
 fn a_write_cut_short_loses_only_itself() {
     let dir = filled();

@@ -242,7 +242,9 @@ impl Group {
             20 if node == NODES - 1 && self.rng.u8(..4) == 0 => self.wipe(node, segment),
             _ => _ = self.pull(node, segment),
         }
-        KEYS.into_iter().for_each(|key| self.check(node, &Key::from_static(key), lag));
+        for (key, back) in KEYS.into_iter().flat_map(|key| [(key, lag), (key, 4 * lag)]) {
+            self.check(node, &Key::from_static(key), back);
+        }
     }
 
     fn wipe(&mut self, node: usize, segment: usize) {
@@ -263,6 +265,10 @@ impl Group {
         self.deliver_all();
         let copies = || (0..NODES).flat_map(|node| [(node, 0), (node, 1)]);
         copies().for_each(|(node, segment)| self.pull_everything(node, segment, 0));
+        // One copy is made between the rise of its source's floors and the sweep.
+        self.raise_floors(0, 1, 0);
+        self.wipe(NODES - 1, 1);
+        self.pull_everything(NODES - 1, 1, 0);
         for (node, segment) in copies() {
             self.raise_floors(node, segment, 0);
             while self.nodes[node].sweep(segment) {}

@@ -320,5 +320,9 @@ fn leaf_mut<'a>(leaves: &'a mut BTreeMap<Key, Vec<Slot>>, key: &[u8]) -> &'a mut
 
 /// The last slot at or below `key`.
 fn floor(leaf: &[Slot], key: &[u8]) -> usize {
-    leaf.partition_point(|slot| slot.key[..] <= *key) - 1
+    // Slots are seldom in the processor's cache. In strides their loads overlap; in a binary search they cannot.
+    const STRIDE: usize = 5;
+    let is_reached = |slot: &&Slot| slot.key[..] <= *key;
+    let near = STRIDE * leaf.iter().step_by(STRIDE).skip(1).take_while(is_reached).count();
+    near + leaf[near + 1..].iter().take_while(is_reached).count()
 }

@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [The baseline](baseline.md) | The first version, `6ed7632`, beside etcd |
 | [The hot listing](hot-listing.md) | From direct votes and fences to relayed votes and stamps |
 | [Overload and pacing](overload-and-pacing.md) | Refusing early, and working in batches |
+| [A log and a cache in front of RocksDB](storage.md) | Why half of the CPU was storage, and what took its place |
 | [The two ends of a call](front-end.md) | gRPC straight on `h2`, and a benchmark that keeps up |
 | [Balancing](balancing.md) | Spreading bytes and work without hashing |
 | [Libraries](libraries.md) | Where the first choice was left |

@@ -63,6 +63,19 @@ Relayed votes and stamps. Readers no longer make writers wait, so the loop that 
 - *Reading the frontier at a majority is enough.* The cut must also be written back, or two readers can disagree; see
   [the holes](holes-found-by-attack.md).
 
+## When many writers are pending
+
+12,000 appends and 2,000 readers a second collapsed to 21% on time, and the tail's replicas spent 58% of their time in
+`on_read`. Each read walked all the pending locks three times, with a search for each one's intent, and each decision walked
+all the waiting readers. More delay means more of both, so it fed itself; between sites 750 writers are pending even when all
+is well. Since `8d32570`, the same run has 100% on time:
+
+- A lock carries what a reader needs to know of its holder, so the walk is a few nanoseconds a lock.
+- A reader waits only for writers among the keys of its page. A straggler, or a dead coordinator, holds up the readers for
+  the few milliseconds in which its key is among the newest, and not until it is decided.
+- All three replicas of a stamper send values. Only those that gave a stamp wait for its writer, so in one read of five the
+  replica with the values had lacked a row, and that cost a round.
+
 ## Still open
 
 - The aim is 150 ms at p99 between sites, for commits and for the newest page. Neither is met.

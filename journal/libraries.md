@@ -11,6 +11,6 @@ with them and 4.4 MB without (`MIMALLOC_ALLOW_THP=0`). On a ring of 1,000 the me
 
 **x86-64-v2 as the least processor.** Without it RocksDB checksums in software, which was 2% of the profile.
 
-**RocksDB is read on the protocol's own thread.** Only syncs have a thread of their own. A read that misses the page cache
+**RocksDB has [a log and a cache in front of it](storage.md), and is read on the protocol's own thread.** A read that misses the page cache
 therefore holds up the node, which others see as a slow replica and hedge around. That keeps the core a plain function of
 its store, and has not been tried with more data than memory.

@@ -20,6 +20,21 @@ At first that refused a lone client too: a few values of 4 MiB on a busy machine
 At 25,000 operations a second on too few cores, 3.7% were on time before and 69.8% after: one run each, on a busy machine.
 On a quiet one, 34,000 a second is just past capacity, and 93.9% are on time. Three times capacity has not been run.
 
+## Bounding what is in progress
+
+Three times capacity was then run, on six nodes, and **under 5% of it was on time**, though the nodes answered at full speed.
+The queue was in two places where no turn's length shows it.
+
+- *In the clients' sockets.* Tokio lets a task do 128 things and then sends it to the back, so a connection fed the node 128
+  requests a turn and the turns stayed short. Now all that has arrived is handed over.
+- *In the peers' sockets.* A turn gets at most one TCP window from each. With a share of requests refused, but no bound on the
+  rest, thousands were in progress at each node, and the share swung between none and all. Changing its gains did not help.
+
+So there is now a second control, `runtime/admission.rs`. Once any node reports strain, each limits the requests that it has in
+progress, and moves that limit so that the median round takes 18 ms more than it used to. That bounds every queue at once,
+wherever it is. It does nothing without a report of strain, since rounds also get longer when a site is lost. The share is
+still what protects one hot range. The same run then answered 13,000 to 54,000 a second on time, of a capacity of about 35,000.
+
 ## Working in batches
 
 **The problem.** With many nodes on a machine, each is woken for one packet, answers it and sleeps again. Wake-ups and

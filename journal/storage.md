@@ -1,0 +1,66 @@
+# A log and a cache in front of RocksDB
+
+## The problem
+
+At `221de06` an operation cost 330 to 365 µs on ten nodes, and peak allows about 250. Over half of the profile was RocksDB.
+Timers around the store's three calls showed why (20,000 operations a second, a busy machine):
+
+| | calls an operation | µs a call | µs an operation |
+|---|--:|--:|--:|
+| get a key's newest version | 3.2 | 11 | 36 |
+| write a version, with its history and journal | 1.5 | 11 to 22 | 26 |
+| write and delete intents and dockets | 3.4 | 4 to 7 | 19 |
+| scan a page | 0.23 | 145 | 34 |
+| the rest | | | 8 |
+
+Flushes and compactions took about 25 µs more, and syncs 22. No call is slow in a benchmark of its own. But a node wakes
+every two milliseconds with cold caches and makes a handful of calls, each through a great deal of code and a skip list.
+The cost is cache misses, so tuning options does little.
+
+## The options
+
+- **Batch a turn's writes** into one RocksDB write on the disk thread. That takes them off the node's thread, but each row
+  still enters a skip list alone, and reads need an overlay anyway. Estimated, not built.
+- **RocksDB as the log**, one record a sync, with tables written back later. Its recovery would stay, but every byte is
+  copied into a write buffer and mostly flushed too. Not built.
+- **A log of our own, and a write-back cache.** Chosen, `6a25a8d`. RocksDB keeps what it is good at: large sorted data,
+  checksums, compression and compaction. It now sees one sorted batch every few seconds, on another thread.
+
+This bends the rule that libraries do all but the ring. No engine that we know of has a cache which can answer a *scan*, and
+that is the gain here. The price is 900 lines that can lose data, so they were [attacked](holes-found-by-attack.md) at once.
+
+## How it works
+
+A write appends to a draft of the log and changes the cache. A sync writes the draft and calls `fdatasync`; files are
+recycled, so that this touches no metadata. When a file is full, a thread reads it back, sorts it, drops the rows that were
+both created and deleted in it (nearly all intents), and gives the rest to RocksDB. A restart does the same with what is left.
+
+The cache is an ordered run of slots, each of which also says whether the gap after it is known to be empty. So a page, or
+the absence of a key, is answered from memory, and a table that has never outgrown its cache never reads RocksDB at all.
+A row that is not folded yet cannot be evicted, so wherever the cache knows nothing, RocksDB is right.
+
+**Old versions were refiled** with it, `e3209ea`. They lay under their key, so each flush overlapped the whole table, and
+sweeping one took a seek and a delete. Now each lies under the timestamp of its successor. The table grows at one end and
+loses whole seconds at the other, unread. A read of the past follows the chain back from the newest version.
+
+## What else came with it
+
+- **Pages travel packed**, `848d3bc`. A page of 125 rows took some 700 allocations on its way; agreement is now one comparison of bytes.
+- **One key has a path of its own**, `client/fetch.rs`, which readers of the same key in the same turn share.
+- **The cache of versions without values** (`replica/heads.rs`) was deleted: it had become a second lookup before an equally cheap one.
+- **A leaf is searched in strides.** With cold caches a lookup went from 2.2 to 1.6 µs, because the loads overlap.
+
+[Peak](peak.md) has the totals.
+
+## Wrong guesses
+
+- *With RocksDB off the path, storage will vanish from the profile.* The first run went from 327 to 304 µs. A miss to memory
+  costs well over 100 ns on these machines, and a lookup in any large structure has a dozen. It is still a fifth of the node's thread.
+- *Reading a log file back is nearly free.* Fresh pages are dear in a virtual machine: zeroing the buffer for it was 6% of
+  all CPU. The allocator now keeps freed memory for six seconds.
+
+## Still open
+
+- A value is logged three times: in its intent, as the newest version, and when it is superseded.
+- Rows that are not in the cache are read on the node's own thread.
+- A page still walks the tombstones of the last five minutes that lie among its keys.

@@ -42,8 +42,16 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Follows contacts from `first` until no new ones turn up. `ask` must not wait long for a dead node.
+    /// A [`Survey::glance`], and a second look at whatever seems a flaw.
     pub async fn take<Asking>(first: Report, ask: impl Fn(&ContactReport) -> Asking) -> Self
+    where
+        Asking: Future<Output = Option<Report>> + Send + 'static,
+    {
+        Self::glance(first, &ask).await.look_again(ask).await
+    }
+
+    /// Follows contacts from `first` until no new ones turn up. `ask` must not wait long for a dead node.
+    pub async fn glance<Asking>(first: Report, ask: impl Fn(&ContactReport) -> Asking) -> Self
     where
         Asking: Future<Output = Option<Report>> + Send + 'static,
     {
@@ -79,7 +87,7 @@ impl Survey {
                 (asked, _) => silent.push(asked.client_address),
             }
         }
-        aside(|| Self::of(nodes, silent)).await.look_again(ask).await
+        aside(|| Self::of(nodes, silent)).await
     }
 
     fn of(mut nodes: Vec<Report>, mut silent: Vec<SocketAddr>) -> Self {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use tokio::time::timeout;
 use torc_node::Loss;
-use torc_protocol::report::Report;
+use torc_protocol::report::{ContactReport, Report};
 use torc_survey::Survey;
 use torc_tls::{Connector, Flags};
 
@@ -26,15 +26,21 @@ impl Caller {
 
     /// Asks every node itself, so the picture is fresh and does not depend on what one node can reach.
     pub async fn survey(&self, entrance: SocketAddr) -> Result<Survey> {
+        self.look(entrance, false).await
+    }
+
+    pub async fn look(&self, entrance: SocketAddr, only_once: bool) -> Result<Survey> {
         let first = self
             .report(entrance)
             .await
             .map_err(|error| anyhow!("no torc node answers at {entrance}: {}", error.root_cause()))?;
-        let survey = Survey::take(first, |contact| {
+        let ask = |contact: &ContactReport| {
             let (caller, node) = (self.clone(), contact.client_address);
             async move { caller.report(node).await.ok() }
-        });
-        Ok(survey.await)
+        };
+        let survey =
+            if only_once { Survey::glance(first, ask).await } else { Survey::take(first, ask).await };
+        Ok(survey)
     }
 
     async fn report(&self, node: SocketAddr) -> Result<Report> {

@@ -23,13 +23,16 @@ pub struct Args {
     /// Print JSON, with keys in base64 and "" for the open end
     #[arg(long)]
     json: bool,
+    /// Ask each node once, although a change of view may then look like a flaw
+    #[arg(long)]
+    once: bool,
     /// Show only this key's replicas, and the route to each
     #[arg(long, value_name = "KEY", conflicts_with = "json")]
     locate: Option<OsString>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let survey = Caller::new(&args.entrance.certificates)?.survey(args.entrance.endpoint).await?;
+    let survey = Caller::new(&args.entrance.certificates)?.look(args.entrance.endpoint, args.once).await?;
     let text = match args.locate {
         Some(key) => format!("{}\n\n{}", verdict(&survey), replicas_of(&survey, &key.into_vec().into())),
         None if args.json => format!("{:#}", as_json(&survey)),

@@ -54,7 +54,7 @@ fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D:
 impl Status {
     pub async fn ask(endpoint: SocketAddr) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["status", "--json", "--endpoint", &endpoint.to_string()]).kill_on_drop(true);
+        command.args(["status", "--once", "--json", "--endpoint", &endpoint.to_string()]).kill_on_drop(true);
         for variable in Flags::VARIABLES {
             command.env_remove(variable);
         }

@@ -52,7 +52,8 @@ passed with the strict counter yet.** Probably the same load is spread over so m
 The cure is a drill that aims commits at the segments that are moving, not a lower demand or another seed.
 
 It [now does](../docs/testing-drill.md). Five-minute runs, which demand 50, counted 501 on 9 nodes and 633 on 100. They shared their cores
-with much else, and slow commits straddle more: a run on 100 nodes without the aimed commits counted 262 there.
+with much else, and slow commits straddle more: a run on 100 nodes without the aimed commits counted 262 there. With the later balancer, which
+moves far fewer seats, the same runs on `1b8649b` counted 298 and 181.
 
 ## Seeds
 

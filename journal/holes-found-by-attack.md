@@ -81,6 +81,7 @@ always right, but it found two faults. The drill and the simulator are blind to 
 19. **Errors from a leaver.** Once it had handed over, a node refused every request for half a second or more with its port open, so
     clients kept sending, and it gave those in progress two seconds. *Now it first closes the port and sends HTTP/2's GOAWAY, serves
     for another beat, and gives them five.* In the simulator no request through any node fails while four nodes leave in turn.
+    While six of twelve real nodes left, `etcdctl check perf` met 124 errors before this change and none after it.
 
 ## In the log, and in copies
 

@@ -8,6 +8,7 @@ root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
 torc=${TORC:-${CARGO_TARGET_DIR:-$root/target}/release/torc}
 first_port=${FIRST_PORT:-21000}
 curl=(curl --silent)
+joined=()
 
 fail() {
     echo "${0##*/}: $1" >&2
@@ -15,8 +16,10 @@ fail() {
 }
 
 clean_up() {
+    # On SIGTERM a node would first hand its ranges over.
+    kill -KILL "${joined[@]}" 2>/dev/null || true
     jobs -pr | xargs -r kill || true
-    wait
+    wait 2>/dev/null
     rm -rf "$data"
 }
 
@@ -29,18 +32,32 @@ prepare() {
     endpoints=$data/bench-endpoints
 }
 
-# start_store NODES|etcd: returns once it serves, with its addresses in $endpoints.
+# start_store NODES|etcd [ARGUMENTS OF torc up]: returns once it serves, with its addresses in $endpoints.
 start_store() {
     prepare
     if [[ $1 == etcd ]]; then
         [[ ! ${TLS:-} ]] || fail "TLS=1 is only for torc"
         "$root/scripts/etcd-cluster" "$data" "$first_port" >&2 &
     else
-        "$torc" up --nodes "$1" --data "$data" --base-port "$first_port" ${TLS:+--tls} &
+        "$torc" up --nodes "$1" --data "$data" --base-port "$first_port" ${TLS:+--tls} "${@:2}" &
+        launcher=$!
         [[ ! ${TLS:-} ]] || use_certificates
     fi
     await $! test -e "$data/endpoints" || fail "the store did not start"
     cp "$data/endpoints" "$endpoints"
+}
+
+# join_node INDEX [ARGUMENTS OF torc node]: starts a node, and lists it for the benchmark as soon as it serves.
+join_node() {
+    local name=node-$(($1 + 1)) port=$((first_port + 2 * $1)) sites=(north east west)
+    "$torc" node ${TLS:+--invitation "$("$torc" authority invite "$name" --dir "$data/authority" --out "$data")"} \
+        --data "$data/$name" --client "127.0.0.1:$port" --listen "127.0.0.1:$((port + 1))" \
+        --site "${sites[$1 % 3]}" --host "$name" --join "$(paste -sd, "$data/peers")" "${@:2}" 2>"$data/$name.log" &
+    joined+=($!)
+    await $! "${curl[@]}" --fail --output /dev/null "127.0.0.1:$port/health" ||
+        fail "$name ended: $(tail -1 "$data/$name.log")"
+    echo "127.0.0.1:$port" >>"$endpoints"
+    echo "$name serves" >&2
 }
 
 use_certificates() {
@@ -79,7 +96,9 @@ finish_bench() {
 # Each of torc's counters, summed over the nodes that answer.
 counters() {
     { sed 's|$|/metrics|' "$endpoints" | xargs "${curl[@]}" --max-time 5 || true; } |
-        sed -nE 's/^torc_events_total\{event="(.*)"\}/\1/p; s/^torc_(.*)_total /\1 /p; s/^torc_(disk_sync)_seconds_count/\1s/p' |
+        sed -nE 's/^torc_events_total\{event="(.*)"\}/\1/p; s/^torc_(.*)_total /\1 /p
+                 s/^torc_lookups_total\{hops="(.*)"\}/lookups_of_\1_hops/p; s/^process_cpu_seconds_total (.*)/cpu_microseconds \1e6/p
+                 s/^torc_(disk_sync)_seconds_count/\1s/p' |
         awk '{ sum[$1] += $2 } END { for (name in sum) printf "%s %.0f\n", name, sum[name] }' | sort
 }
 

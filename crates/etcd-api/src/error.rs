@@ -56,6 +56,7 @@ pub fn refused(refusal: Refusal) -> Status {
         Refusal::KeyNotFound => Status::invalid_argument(KEY_NOT_FOUND),
         Refusal::TooLarge => Status::invalid_argument(format!("torc: {refusal}")),
         Refusal::Overloaded => Status::resource_exhausted("etcdserver: too many requests"),
+        Refusal::NoRoom => Status::resource_exhausted("etcdserver: mvcc: database space exceeded"),
         Refusal::Unavailable => Status::unavailable(format!("torc: {refusal}")),
         // Not DeadlineExceeded: etcd's Go client answers that by sending even a write again, for as long
         // as its own deadline lasts. On Unavailable it repeats only reads.

@@ -136,7 +136,7 @@ impl Stopwatch<'_> {
         self.outcome = match result {
             Ok(_) => Outcome::Answered,
             Err(Refusal::Overloaded) => Outcome::Overloaded,
-            Err(Refusal::Unavailable) => Outcome::Unavailable,
+            Err(Refusal::Unavailable | Refusal::NoRoom) => Outcome::Unavailable,
             Err(Refusal::OutcomeUnknown) => Outcome::Unknown,
             Err(_) => Outcome::Invalid,
         };

@@ -154,6 +154,8 @@ pub enum Refusal {
     TooLarge,
     #[error("the ring is overloaded; nothing was changed")]
     Overloaded,
+    #[error("a node that would hold the write is full; nothing was changed")]
+    NoRoom,
     #[error("the ring could not serve the request in time; nothing was changed")]
     Unavailable,
     #[error("the ring could not confirm the write in time; it may or may not take effect")]

@@ -30,8 +30,7 @@ pub enum Event {
     ReadShared,
     ValueRefetched,
     Hedged,
-    LookupAnswered,
-    LookupHops,
+    LookupBegun,
     Suspected,
     ViewChosen,
     /// A proposer found that another node had claimed the same change of view first.

@@ -44,6 +44,7 @@ impl Local {
             settled: self.manager.settled(&holding.range),
             latest: holding.latest,
             is_offering: false,
+            is_full: false,
         }
     }
 

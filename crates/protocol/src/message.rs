@@ -207,6 +207,8 @@ pub(crate) enum Reply {
 
     Prepared(Prepared),
     Conflict,
+    /// A member of the segment holds all that its donor allows.
+    NoRoom,
     Stamped(Timestamp),
     Applied,
     Missing,

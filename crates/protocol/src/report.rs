@@ -31,6 +31,8 @@ pub struct Report {
     /// The Chord# pointers: the nodes 1, 2, 4, 8 ... places further round the ring.
     pub pointers: Vec<NodeId>,
     pub successors: Vec<NodeId>,
+    /// How many lookups it has answered that had come no hops, one hop, two hops ...
+    pub lookups_by_hops: Vec<u64>,
     /// Following these from any live node reaches every other.
     pub contacts: Vec<ContactReport>,
     /// The segments whose newest known view names this node.

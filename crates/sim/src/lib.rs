@@ -9,6 +9,7 @@ mod clients;
 mod dice;
 mod faults;
 mod healing;
+mod lookups;
 mod options;
 mod panics;
 mod run;
@@ -20,6 +21,7 @@ mod world;
 
 pub use balance::{Reading, Trial, Workload};
 pub use faults::Fault;
+pub use lookups::Lookups;
 pub use options::Options;
 pub use run::{Tally, Verdict, simulate};
 pub use scenario::{Layout, Scenario};

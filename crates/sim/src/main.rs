@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use torc_sim::{Options, Reading, Tally, Trace, Trial, Verdict, Workload, simulate};
+use torc_sim::{Lookups, Options, Reading, Tally, Trace, Trial, Verdict, Workload, simulate};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const READING_INTERVAL: Duration = Duration::from_secs(10);
@@ -54,6 +54,13 @@ enum Command {
         #[arg(long, default_value_t = 120)]
         seconds: u64,
     },
+    /// Spreads skewed keys over a calm ring, and prints the hops of its lookups and its idle traffic
+    Lookups {
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(5..))]
+        nodes: u16,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -66,6 +73,9 @@ fn main() -> ExitCode {
         }
         Command::Balance { workload, nodes, seed, rest, seconds } => {
             balance(Trial::new(seed, nodes.into(), workload, Trial::tuning(nodes.into())), rest, seconds)
+        }
+        Command::Lookups { nodes, seed } => {
+            writeln!(stdout(), "{}", Lookups::measure(seed, nodes.into())).map(|()| true)
         }
     };
     if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }

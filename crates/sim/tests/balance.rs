@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
-use torc_sim::{Reading, Survey, Trial, Workload};
+use torc_sim::{Layout, Lookups, MachineId, Reading, Scenario, Survey, Trial, Workload};
 
 const NODES: usize = 25;
 const MINUTE: Duration = Duration::from_secs(60);
@@ -79,4 +80,40 @@ fn nodes_keep_within_their_disks_even_if_that_leaves_the_work_uneven() {
         trial.serve(MINUTE / 12);
         assert!(trial.reports().iter().all(|report| report.bytes <= max_bytes), "{:?}", trial.reading());
     }
+}
+
+#[test]
+fn a_full_ring_refuses_writes_until_something_is_deleted() {
+    const VALUE_BYTES: u64 = 1000;
+    const NODES: usize = 9;
+    let max_bytes = 200 * VALUE_BYTES;
+    let tuning =
+        Tuning { max_bytes, sample_bytes: 1, min_segment_bytes: 4 * VALUE_BYTES, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(NODES, 5), tuning);
+    let call = |ring: &mut Scenario, step| {
+        ring.run_for(Duration::from_millis(100));
+        matches!(ring.call(MachineId(0), Request::of([step]), MINUTE), Outcome::Answered(_))
+    };
+    let put = |number: u64| {
+        let (key, value) =
+            (format!("{:03}", number * 389 % 1000), format!("{number:0$}", VALUE_BYTES as usize));
+        Step::Put { key, value, previous: false }
+    };
+    let written = (0..600).filter(|&number| call(&mut ring, put(number))).count() as u64;
+    assert!(5 * written * VALUE_BYTES > NODES as u64 * max_bytes * 3 / 4, "only {written} fitted");
+    let fullest = ring.running().into_iter().filter_map(|id| Some(ring.report(id)?.bytes)).max();
+    assert!(fullest < Some(max_bytes * 11 / 10), "{fullest:?}");
+
+    assert!(call(&mut ring, Step::Delete(Span::new("0", "a"))));
+    ring.run_for(MINUTE / 30);
+    assert!(call(&mut ring, put(600)));
+    ring.judge().unwrap();
+}
+
+#[test]
+fn lookups_take_few_hops_however_skewed_the_keys() {
+    let lookups = Lookups::measure(1, 64);
+    assert!(lookups.spares == 0 && lookups.by_hops.iter().sum::<u64>() > 20, "{lookups}");
+    assert!(lookups.mean_hops() <= 4.5 && lookups.most_hops() <= 8, "{lookups}");
+    assert!(lookups.warm_lookups_per_read < 0.01, "{lookups}");
 }

@@ -46,6 +46,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         ops_per_second: 0,
         pointers: Vec::new(),
         successors: Vec::new(),
+        lookups_by_hops: Vec::new(),
         contacts: Vec::new(),
         seats: seats.into(),
         copies: Vec::new(),

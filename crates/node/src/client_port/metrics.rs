@@ -120,6 +120,12 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         gauge(registry, "gift_bytes", "The most that this node stores", gift);
     }
 
+    let lookups = Family::<[(&str, usize); 1], Counter>::default();
+    for (hops, &count) in report.lookups_by_hops.iter().enumerate().filter(|(_, count)| **count > 0) {
+        lookups.get_or_create(&[("hops", hops)]).inc_by(count);
+    }
+    registry.register("lookups", "Lookups answered, by how far they had come", lookups);
+
     let copies = Family::<Labels<1>, Gauge>::default();
     for purpose in Purpose::VARIANTS {
         let count = report.copies.iter().filter(|copy| copy.purpose == *purpose).count();

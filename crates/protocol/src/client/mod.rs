@@ -145,6 +145,9 @@ impl Operation {
                     },
                     Err(thwarted) => {
                         locking.abort(cx);
+                        if thwarted == Thwarted::NoRoom {
+                            return Poll::Ready(Err(Refusal::NoRoom));
+                        }
                         self.retry(cx, thwarted)
                     }
                 },

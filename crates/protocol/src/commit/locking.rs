@@ -22,6 +22,7 @@ const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 20;
 pub(crate) enum Thwarted {
     /// What it read has changed, or somebody else holds a lock.
     Conflict,
+    NoRoom,
     /// The view that was to stamp it is over.
     Superseded,
     /// A segment has no majority within reach.
@@ -102,7 +103,8 @@ impl Locking {
             if conflicts > call.view().slack()
                 || call.heard_from().count() > prepared(call) && cx.reached(self.gives_up_contested_at)
             {
-                return Poll::Ready(Err(Thwarted::Conflict));
+                let lacks_room = call.replies().any(|reply| matches!(reply, Reply::NoRoom));
+                return Poll::Ready(Err(if lacks_room { Thwarted::NoRoom } else { Thwarted::Conflict }));
             }
         }
         if !is_locked {

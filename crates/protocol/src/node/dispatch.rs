@@ -25,6 +25,7 @@ impl Node {
             }
             Message::Reply { call, reply } => {
                 if let Reply::Moved(view) = &reply {
+                    cx.directory.look_up_beside(cx.now, view);
                     self.learn(view, false);
                 }
                 self.run(call.task, Some((call, from, reply)));

@@ -57,6 +57,7 @@ impl Node {
             ops_per_second: card.load.work,
             pointers: ring.pointers().to_vec(),
             successors: ring.successors().to_vec(),
+            lookups_by_hops: ring.lookups_by_hops.into(),
             contacts: ring.contacts.all().map(contact).collect(),
             seats: seats.collect(),
             copies: upkeep.copies(),

@@ -46,6 +46,9 @@ impl Replica {
     pub fn lock(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, prepare: Arc<Prepare>) {
         let stamps_here = prepare.stamps_in(&holding.view);
         let Prepare { id, home, share, is_blind, stamper, had_choice } = Arc::unwrap_or_clone(prepare);
+        if holding.lacks_room && share.writes.iter().any(|write| write.value.is_some()) {
+            return cx.reply(caller, Reply::NoRoom);
+        }
         if self.intents.blocks(id, &share)
             || !(is_blind || share.reads.iter().all(|read| still_holds(cx, holding, read)))
         {
@@ -55,6 +58,7 @@ impl Replica {
         cx.clock.hear(cx.now, id.at);
         let at = cx.timestamp();
         share.writes.iter().for_each(|write| holding.traffic.note_write(&write.key));
+        share.writes.first().filter(|_| stamps_here).inspect(|write| holding.traffic.note_stamp(&write.key));
         holding.latest = holding.latest.max(at);
         let intent = Intent {
             id,

@@ -93,6 +93,15 @@ impl Directory {
         }
     }
 
+    /// A view that is narrower than the cached one shows the rest of that to be stale too. One lookup brings
+    /// many views, where each request would have to be turned away to bring one.
+    pub fn look_up_beside(&mut self, now: Instant, view: &View) {
+        let stale = self.tiles.get(&view.range.start).filter(|tile| tile.view.epoch < view.epoch);
+        for rest in stale.map(|tile| tile.range.clone()).iter().flat_map(|range| range.without(&view.range)) {
+            self.look_up(now, &rest.start);
+        }
+    }
+
     pub fn forget_old_lookups(&mut self, now: Instant) {
         self.looked_up.retain(|_, at| now - *at < LOOKUP_INTERVAL);
     }

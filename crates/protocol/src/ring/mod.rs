@@ -32,6 +32,8 @@ use crate::time::Instant;
 /// How many successors a node keeps track of, and how many predecessors.
 const NEIGHBOURS: usize = 3;
 const GOSSIP: usize = 4;
+/// So many partners are probed at each beat although they have been heard from.
+const PARTNERS_IN_TURN: usize = 4;
 /// In probe intervals: how often to knock at a seed, and to write down whom to try after a restart.
 const SLOW_BEAT: u64 = 20;
 const REMEMBERED_KEY: &[u8] = b"contacts";
@@ -68,8 +70,13 @@ pub(crate) struct Ring {
     remembered: Vec<SocketAddr>,
     /// Peers to probe at the next beat besides the ring's own choice.
     watched: BTreeMap<NodeId, Peer>,
+    /// Those who share a segment with this node, and so speak to it at every beat anyway.
+    partners: BTreeMap<NodeId, Peer>,
+    last_partner: NodeId,
     last_sampled: NodeId,
     beats: u64,
+    /// The lookups that this node has answered.
+    pub lookups_by_hops: [u64; routing::MAX_HOPS as usize],
 }
 
 impl Ring {
@@ -86,8 +93,11 @@ impl Ring {
             seeds,
             remembered,
             watched: BTreeMap::new(),
+            partners: BTreeMap::new(),
+            last_partner: NodeId::default(),
             last_sampled: NodeId::default(),
             beats: 0,
+            lookups_by_hops: Default::default(),
         }
     }
 
@@ -115,15 +125,22 @@ impl Ring {
         self.watched.insert(peer.id, peer);
     }
 
-    /// Probes the successor, one pointer and one other contact, and everyone who is being watched.
+    pub fn note_partner(&mut self, peer: Peer) {
+        self.partners.insert(peer.id, peer);
+    }
+
+    /// Probes the successor, one pointer, one other contact, some partners, and everyone who is being watched.
     pub fn beat(&mut self, cx: &mut Context) {
         self.beats += 1;
         self.find_neighbours(cx);
         let pinned = [&self.pointers, &self.successors, &self.predecessors];
         self.contacts.trim(cx, |node| {
-            self.watched.contains_key(&node) || pinned.iter().any(|ids| ids.contains(&node))
+            self.watched.contains_key(&node)
+                || self.partners.contains_key(&node)
+                || pinned.iter().any(|ids| ids.contains(&node))
         });
 
+        self.watch_some_partners(cx);
         let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
         let in_doubt = self.contacts.all().filter(|card| self.is_in_doubt(cx, card)).map(|card| card.peer);
         probes.extend(self.watched.values().copied().chain(in_doubt).map(|peer| (peer.id, (peer, None))));
@@ -153,6 +170,24 @@ impl Ring {
                 self.knock(cx, seed);
             }
             cx.detector.forget_strangers(cx.now);
+        }
+    }
+
+    /// All who have fallen silent or are strangers, and a few others in turn. A node that is leaving tells all.
+    fn watch_some_partners(&mut self, cx: &Context) {
+        let mut partners: Vec<Peer> = std::mem::take(&mut self.partners).into_values().collect();
+        partners.retain(|peer| peer.id != cx.me.peer.id);
+        let next = partners.partition_point(|peer| peer.id <= self.last_partner);
+        partners.rotate_left(next);
+        for (turn, peer) in partners.into_iter().enumerate() {
+            let is_familiar = self.contacts.get(peer.id).is_some()
+                && cx.detector.heard_within(cx.now, peer.id, cx.tuning.probe_interval * 5 / 4);
+            if turn < PARTNERS_IN_TURN {
+                self.last_partner = peer.id;
+            }
+            if turn < PARTNERS_IN_TURN || !is_familiar || self.card.leaving {
+                self.watch(peer);
+            }
         }
     }
 

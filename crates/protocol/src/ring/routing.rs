@@ -14,8 +14,8 @@ use crate::runtime::Context;
 use crate::segment::{Epoch, View};
 
 /// Stale pointers can form loops.
-const MAX_HOPS: u8 = 24;
-const VIEWS_PER_ANSWER: usize = 8;
+pub(super) const MAX_HOPS: u8 = 24;
+const VIEWS_PER_ANSWER: usize = 24;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Lookup {
@@ -41,23 +41,23 @@ impl Ring {
         // If the position is our own, we are the owner who does not know, and anyone may know better.
         let next = self.next_hop(cx, &target).or_else(|| cx.rng.choice(self.contacts.live(cx)));
         if let Some(next) = next {
+            cx.count(Event::LookupBegun);
             cx.send(next.peer, Message::Lookup(Lookup { origin: cx.me.peer, target, known, hops: 1 }));
         }
     }
 
     /// `is_member`: whether this node serves the key on any arc, and so need not pass the lookup on.
-    pub fn on_lookup(&self, cx: &mut Context, lookup: Lookup, is_member: bool) {
+    pub fn on_lookup(&mut self, cx: &mut Context, lookup: Lookup, is_member: bool) {
         let knows_better = cx.directory.epoch_at(&lookup.target.key) > lookup.known;
-        let next = self.next_hop(cx, &lookup.target).filter(|_| lookup.hops < MAX_HOPS);
+        let next = self.next_hop(cx, &lookup.target).filter(|_| lookup.hops < MAX_HOPS).map(|card| card.peer);
         if knows_better && (is_member || next.is_none()) {
-            if lookup.hops < MAX_HOPS {
-                cx.count(Event::LookupAnswered);
-                cx.events.add(Event::LookupHops, lookup.hops.into());
+            if let Some(count) = self.lookups_by_hops.get_mut(usize::from(lookup.hops)) {
+                *count += 1;
             }
             let views = cx.directory.views_from(&lookup.target.key, VIEWS_PER_ANSWER);
             cx.send(lookup.origin, Message::Views(views));
         } else if let Some(next) = next {
-            cx.send(next.peer, Message::Lookup(Lookup { hops: lookup.hops + 1, ..lookup }));
+            cx.send(next, Message::Lookup(Lookup { hops: lookup.hops + 1, ..lookup }));
         }
     }
 

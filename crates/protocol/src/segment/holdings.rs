@@ -74,6 +74,9 @@ pub(crate) struct Holding {
     pub common_level: Timestamp,
     #[serde(skip)]
     pub bytes: u64,
+    /// Some member is full, so nothing but deletes may be written.
+    #[serde(skip)]
+    pub lacks_room: bool,
     #[serde(skip)]
     pub traffic: Traffic,
     #[serde(skip)]
@@ -94,6 +97,8 @@ pub(crate) struct Standing {
     pub latest: Timestamp,
     /// It is giving its seat away, and a split would make the copy start again.
     pub is_offering: bool,
+    /// Its node holds all that the donor allows.
+    pub is_full: bool,
 }
 
 impl Holding {
@@ -111,6 +116,7 @@ impl Holding {
             latest: Timestamp::ZERO,
             common_level: Timestamp::ZERO,
             bytes: 0,
+            lacks_room: false,
             traffic: Traffic::default(),
             contention: Contention::default(),
         }

@@ -9,6 +9,8 @@ use std::time::Duration;
 use crate::keys::{Key, KeyRange};
 
 const WORK_PER_WRITE: u64 = 5;
+/// Who stamps a write also manages its commit, and has readers wait for it.
+const WORK_PER_STAMP: u64 = 10;
 const ROWS_PER_WORK: u64 = 10;
 /// The rate is the mean of so many beats, without the busiest and the idlest third. So a burst or a
 /// passing scan, which would be over before anything could move, counts for nothing.
@@ -57,6 +59,10 @@ impl Traffic {
 
     pub fn note_write(&mut self, key: &Key) {
         self.note(key, WORK_PER_WRITE);
+    }
+
+    pub fn note_stamp(&mut self, key: &Key) {
+        self.note(key, WORK_PER_STAMP);
     }
 
     fn note(&mut self, key: &Key, work: u64) {

@@ -21,11 +21,12 @@ impl Upkeep {
     /// Standings are promises, so they wait for the disk.
     pub(super) fn send_standings(&mut self, cx: &mut Context, local: &Local, range: &KeyRange) {
         let me = cx.me.peer.id;
+        let is_full = local.holdings.load_of_seats(cx).bytes > cx.tuning.max_bytes;
         let mut by_peer: BTreeMap<Peer, Vec<Standing>> = BTreeMap::new();
         for holding in local.holdings.overlapping(range).filter(|holding| holding.view.mentions(me)) {
             let Some(desk) = self.desks.get_mut(&holding.range.start) else { continue };
             let mut standing = local.standing(cx, holding);
-            standing.is_offering = self.balancer.is_giving(&holding.range);
+            (standing.is_offering, standing.is_full) = (self.balancer.is_giving(&holding.range), is_full);
             standing.progress.level = standing.progress.level.min(desk.pinned_level(cx.now));
             holding.view.peers().for_each(|peer| by_peer.entry(peer).or_default().push(standing.clone()));
         }
@@ -84,7 +85,7 @@ impl Upkeep {
             }
             return;
         }
-        view.peers().for_each(|peer| ring.watch(peer));
+        view.peers().for_each(|peer| ring.note_partner(peer));
         if holding.is_serving(cx.me) {
             if view.joining != Joining::No {
                 holding.latest = holding.latest.max(cx.timestamp());
@@ -92,6 +93,7 @@ impl Upkeep {
             let progress = holding.progress;
             let levels = desk.healthy(cx).into_iter().map(|(_, standing)| standing.progress.level);
             holding.common_level = levels.fold(progress.level, Timestamp::min);
+            holding.lacks_room = desk.healthy(cx).iter().any(|(_, standing)| standing.is_full);
             let now = cx.timestamp();
             if holding.latest > progress.level {
                 local.replica.mark(cx, now);

@@ -6,6 +6,8 @@ use crate::segment::{Holding, Spot};
 
 /// A segment is split when it has more than one such part of a share, in bytes or in work.
 const SEGMENTS_PER_SHARE: u64 = 3;
+/// Nor may it have more than one such part of a disk, or a nearly full ring would have no room to move it.
+const SEGMENTS_PER_DISK: u64 = 8;
 /// How far above its share a node's work may be before anything moves for its sake.
 const WORK_SLACK: f64 = 0.1;
 /// Measured work wavers by about its square root.
@@ -45,6 +47,7 @@ impl Scale {
         };
         let segment = Load {
             bytes: (share.bytes / SEGMENTS_PER_SHARE)
+                .min(tuning.max_bytes / SEGMENTS_PER_DISK)
                 .min(tuning.max_segment_bytes)
                 .max(tuning.min_segment_bytes),
             work: share.work / SEGMENTS_PER_SHARE,

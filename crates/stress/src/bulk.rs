@@ -1,0 +1,68 @@
+//! Goes through the whole table in key order.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use torc_etcd_api::pb::request_op::Request;
+use torc_etcd_api::pb::{DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
+
+use crate::store::Store;
+use crate::table::Table;
+
+const ITEMS_PER_WRITE: u64 = 500;
+const WRITES_AT_ONCE: usize = 8;
+const ITEMS_PER_PAGE: u64 = 2000;
+
+pub async fn import(store: &Store, table: Table) -> Result<()> {
+    in_pieces("imported", table, ITEMS_PER_WRITE, WRITES_AT_ONCE, async |items| {
+        let puts = items.map(|item| RequestOp { request: Some(Request::RequestPut(table.put(item))) });
+        let request = TxnRequest { success: puts.collect(), ..Default::default() };
+        store.persist(async |mut node| node.txn(request.clone()).await).await.map(drop)
+    })
+    .await
+}
+
+pub async fn scan(store: &Store, table: Table) -> Result<()> {
+    let revision = std::cell::Cell::new(0);
+    in_pieces("scanned", table, ITEMS_PER_PAGE, 1, async |items| {
+        let (range_end, limit) = (Table::key(table.items).into(), ITEMS_PER_PAGE as i64);
+        let request = RangeRequest { range_end, limit, revision: revision.get(), ..Table::get(items.start) };
+        let page = store.persist(async |mut node| node.range(request.clone()).await).await?;
+        if revision.get() == 0 {
+            revision.set(page.header.unwrap_or_default().revision);
+        }
+        table.check(items, &page.kvs)
+    })
+    .await
+}
+
+pub async fn delete(store: &Store, table: Table) -> Result<()> {
+    in_pieces("deleted", table, ITEMS_PER_PAGE, WRITES_AT_ONCE, async |items| {
+        let (key, range_end) = (Table::key(items.start).into(), Table::key(items.end).into());
+        let request = DeleteRangeRequest { key, range_end, ..Default::default() };
+        store.persist(async |mut node| node.delete_range(request.clone()).await).await.map(drop)
+    })
+    .await?;
+    let rest = RangeRequest { range_end: Table::key(table.items).into(), limit: 1, ..Table::get(0) };
+    let began = Instant::now();
+    let left = store.persist(async |mut node| node.range(rest.clone()).await).await?;
+    ensure!(left.kvs.is_empty(), "a deleted item is still there");
+    println!("found the table empty in {:.1?}", began.elapsed());
+    Ok(())
+}
+
+async fn in_pieces(
+    done: &str,
+    table: Table,
+    size: u64,
+    at_once: usize,
+    work: impl AsyncFn(Range<u64>) -> Result<()>,
+) -> Result<()> {
+    let began = Instant::now();
+    stream::iter(table.pieces(size)).map(|items| work(items)).buffered(at_once).try_collect::<()>().await?;
+    let seconds = began.elapsed().as_secs_f64();
+    println!("{done} {} items in {seconds:.1} s: {:.0} a second", table.items, table.items as f64 / seconds);
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! Even reads, and a hot place on top of them. The load is open-loop, and timed from when it was due.
+
+use std::pin::pin;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use clap::value_parser;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rand::prelude::*;
+
+use crate::store::Store;
+use crate::table::Table;
+
+const REPLICAS: u64 = 5;
+/// How many times the usual load the replicas of a hot range or tail get.
+const HEAT: u64 = 20;
+/// A read asks so many replicas, and a write costs each replica as much as so many reads.
+const MAJORITY: u64 = 3;
+const READS_PER_WRITE: u64 = 5;
+const READ_WITHIN: Duration = Duration::from_millis(90);
+const WRITE_WITHIN: Duration = Duration::from_millis(350);
+const MAX_IN_FLIGHT: usize = 20_000;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    place: Place,
+    /// Even reads a second
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    rate: u64,
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Place {
+    /// Only the even reads
+    Nowhere,
+    /// One node's share of the items is read 20 times as often as the rest
+    Range,
+    /// One item gets a tenth of all reads
+    Key,
+    /// Appends to a log give its replicas 20 times the work of the others
+    Tail,
+}
+
+pub async fn offer(store: &Store, table: Table, &Args { place, rate, seconds }: &Args) -> Result<()> {
+    let hot_rate = match place {
+        Place::Nowhere => 0,
+        Place::Range => rate * (HEAT - 1) * REPLICAS / store.nodes(),
+        Place::Key => rate / 9,
+        Place::Tail => rate * HEAT * MAJORITY / READS_PER_WRITE / store.nodes(),
+    };
+    let (began, total_rate) = (Instant::now(), rate + hot_rate);
+    // A later run appends after this one.
+    let first_entry = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
+    let arrivals = stream::iter(0..total_rate * seconds).then(async |number| {
+        let due = began + Duration::from_secs_f64(number as f64 / total_rate as f64);
+        if due > Instant::now() {
+            tokio::time::sleep_until(due.into()).await;
+        }
+        (number, due)
+    });
+    let is_on_time = async |(number, due): (u64, Instant)| -> Result<bool> {
+        let (any, middle) = (rand::rng().random_range(..table.items), table.items / 2);
+        let item = match place {
+            _ if rand::rng().random_range(..total_rate) < rate => any,
+            Place::Nowhere | Place::Key => middle,
+            Place::Range => (middle + any * REPLICAS / store.nodes()) % table.items,
+            Place::Tail => {
+                let is_answered = store.any().put(table.append(first_entry + number)).await.is_ok();
+                return Ok(is_answered && due.elapsed() <= WRITE_WITHIN);
+            }
+        };
+        let Ok(answer) = store.any().range(Table::get(item)).await else { return Ok(false) };
+        table.check(item..item + 1, &answer.into_inner().kvs)?;
+        Ok(due.elapsed() <= READ_WITHIN)
+    };
+    let (mut outcomes, mut on_time) = (pin!(arrivals.map(is_on_time).buffer_unordered(MAX_IN_FLIGHT)), 0u64);
+    while let Some(was_on_time) = outcomes.try_next().await? {
+        on_time += u64::from(was_on_time);
+    }
+    let share = 100.0 * on_time as f64 / (total_rate * seconds) as f64;
+    println!("{rate} even and {hot_rate} hot operations a second for {seconds} s: {share:.3}% on time");
+    Ok(())
+}

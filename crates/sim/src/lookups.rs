@@ -44,7 +44,7 @@ impl Lookups {
         }
         await_rest(&mut ring);
         // Each beat mends one pointer.
-        ring.run_for(SECOND * nodes.ilog2());
+        ring.run_for(2 * SECOND * nodes.ilog2());
 
         let packets = ring.packets_sent();
         ring.run_for(2 * SECOND);
@@ -80,13 +80,13 @@ impl Lookups {
     }
 }
 
-/// Until five seconds change no more than one view for twenty nodes.
+/// Until five seconds change no more than one view for ten nodes.
 fn await_rest(ring: &mut Scenario) {
     let mut earlier = 0;
     loop {
         ring.run_for(5 * SECOND);
         let views = ring.events().get(Event::ViewChosen);
-        if views - std::mem::replace(&mut earlier, views) <= ring.blueprint.nodes as u64 / 20 {
+        if views - std::mem::replace(&mut earlier, views) <= ring.blueprint.nodes as u64 / 10 {
             return;
         }
     }

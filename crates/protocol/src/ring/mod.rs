@@ -71,7 +71,7 @@ pub(crate) struct Ring {
     /// Peers to probe at the next beat besides the ring's own choice.
     watched: BTreeMap<NodeId, Peer>,
     /// Those who share a segment with this node, and so speak to it at every beat anyway.
-    partners: BTreeMap<NodeId, Peer>,
+    pub partners: BTreeMap<NodeId, Peer>,
     last_partner: NodeId,
     last_sampled: NodeId,
     beats: u64,
@@ -125,10 +125,6 @@ impl Ring {
         self.watched.insert(peer.id, peer);
     }
 
-    pub fn note_partner(&mut self, peer: Peer) {
-        self.partners.insert(peer.id, peer);
-    }
-
     /// Probes the successor, one pointer, one other contact, some partners, and everyone who is being watched.
     pub fn beat(&mut self, cx: &mut Context) {
         self.beats += 1;
@@ -175,8 +171,7 @@ impl Ring {
 
     /// All who have fallen silent or are strangers, and a few others in turn. A node that is leaving tells all.
     fn watch_some_partners(&mut self, cx: &Context) {
-        let mut partners: Vec<Peer> = std::mem::take(&mut self.partners).into_values().collect();
-        partners.retain(|peer| peer.id != cx.me.peer.id);
+        let mut partners: Vec<Peer> = self.partners.values().copied().collect();
         let next = partners.partition_point(|peer| peer.id <= self.last_partner);
         partners.rotate_left(next);
         for (turn, peer) in partners.into_iter().enumerate() {

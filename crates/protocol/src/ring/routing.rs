@@ -69,11 +69,17 @@ impl Ring {
         }
     }
 
-    /// The pointer that gets furthest without passing `target`; none if this node owns it.
+    /// The pointer that gets furthest without passing `target`; none if this node owns it. A partner will
+    /// do as well, which matters while many nodes change places and the long pointers are wrong.
     fn next_hop(&self, cx: &Context, target: &Position) -> Option<&Arc<Card>> {
         let here = self.card.place();
         let goal = clockwise(here, (Some(target), NodeId(u64::MAX)));
-        let known = self.pointers.iter().chain(&self.successors).filter(|&&node| !cx.detector.suspects(node));
+        let known = self
+            .pointers
+            .iter()
+            .chain(&self.successors)
+            .chain(self.partners.keys())
+            .filter(|&&node| !cx.detector.suspects(node));
         known
             .filter_map(|&node| self.contacts.get(node))
             .filter(|card| clockwise(here, card.place()) <= goal)

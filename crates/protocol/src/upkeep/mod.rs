@@ -78,8 +78,10 @@ impl Upkeep {
         }
         self.open_desks(cx, local);
         for key in self.keys() {
-            self.review(cx, local, ring, &key);
+            self.review(cx, local, &key);
         }
+        let members = local.holdings.seats(cx).flat_map(|(seat, _)| seat.view.peers());
+        ring.partners = members.filter(|peer| peer.id != cx.me.peer.id).map(|peer| (peer.id, peer)).collect();
         self.measure_traffic(cx, local);
         self.update_card(cx, &local.holdings, ring);
         self.make_offers(cx, local, ring);

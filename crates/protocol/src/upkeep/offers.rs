@@ -65,7 +65,12 @@ impl Upkeep {
             }
         }
         if proposals.iter().all(|proposal| proposal.reason == Reason::Balance) && !ring.card.leaving {
-            proposals.extend(self.balancer.proposals(cx, &local.holdings, &self.desks, &candidates));
+            proposals.extend(self.balancer.proposals(
+                cx,
+                &local.holdings,
+                &self.desks,
+                (&ring.card, &candidates),
+            ));
         }
 
         for (key, desk) in &mut self.desks {

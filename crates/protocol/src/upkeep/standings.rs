@@ -9,7 +9,7 @@ use crate::keys::{Key, KeyRange};
 use crate::local::Local;
 use crate::message::Message;
 use crate::replica::layout::whole_buckets;
-use crate::ring::{Lookup, Ring};
+use crate::ring::Lookup;
 use crate::runtime::Context;
 use crate::segment::{Contents, Joining, Standing};
 use crate::time::Timestamp;
@@ -62,7 +62,7 @@ impl Upkeep {
     }
 
     /// Acts on what has been heard about one segment.
-    pub(super) fn review(&mut self, cx: &mut Context, local: &mut Local, ring: &mut Ring, key: &Key) {
+    pub(super) fn review(&mut self, cx: &mut Context, local: &mut Local, key: &Key) {
         let (Some(desk), Some(holding)) = (self.desks.get_mut(key), local.holdings.get_mut(key)) else {
             return;
         };
@@ -85,7 +85,6 @@ impl Upkeep {
             }
             return;
         }
-        view.peers().for_each(|peer| ring.note_partner(peer));
         if holding.is_serving(cx.me) {
             if view.joining != Joining::No {
                 holding.latest = holding.latest.max(cx.timestamp());

@@ -4,7 +4,7 @@
 //! leaves the taker better off than the giver was, so under steady load the moves end.
 
 use super::scale::{Scale, Weight};
-use crate::ring::{Card, Load};
+use crate::ring::{Card, Load, Position};
 use crate::segment::Holding;
 use crate::upkeep::placement::fits;
 
@@ -39,6 +39,7 @@ pub(super) struct Choice<'a> {
 /// A node that has `load`, and whatever it could give: each seat with its arc.
 pub(super) struct Giver<'a> {
     pub scale: Scale,
+    pub home: Option<&'a Position>,
     pub load: Load,
     pub seats: Vec<(&'a Holding, usize)>,
     pub is_disk_crowded: bool,
@@ -52,7 +53,9 @@ impl<'a> Giver<'a> {
     pub fn choose(&self, motive: Motive, takers: &[(&'a Card, Load)]) -> Option<Choice<'a>> {
         let merits = self.seats.iter().filter_map(|seat| Some((self.merit(motive, seat.0)?, seat)));
         let mut seats: Vec<_> = merits.collect();
-        seats.sort_by(|a, b| b.0.total_cmp(&a.0));
+        // A node that gives its home away changes its place on the ring, which upsets many pointers.
+        let is_home = |seat: &Holding| self.home.is_some_and(|home| seat.range.contains(&home.key));
+        seats.sort_by(|(a, (x, _)), (b, (y, _))| is_home(x).cmp(&is_home(y)).then(b.total_cmp(a)));
         seats.into_iter().find_map(|(_, &(seat, arc))| {
             let offers = takers.iter().filter_map(|&(taker, load)| {
                 let after = self.scale.weigh(load + seat.load());

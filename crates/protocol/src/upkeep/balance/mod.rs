@@ -92,7 +92,7 @@ impl Balancer {
         cx: &mut Context,
         holdings: &'a Holdings,
         desks: &BTreeMap<Key, Desk>,
-        candidates: &Candidates,
+        (me, candidates): (&Card, &Candidates),
     ) -> Vec<Proposal<'a>> {
         let scale = &candidates.scale;
         let excess = self.prospect(cx, holdings).work as f64 - scale.most_work();
@@ -104,7 +104,7 @@ impl Balancer {
         cx.rng.shuffle(&mut takers);
         while self.may_give_more(cx)
             && let Some(Choice { motive, seat, taker, ceiling }) =
-                self.next_gift(cx, holdings, desks, scale, &takers)
+                self.next_gift(cx, holdings, desks, scale, (me, &takers))
         {
             if motive == Motive::Work {
                 self.overwork -= price(cx, scale, seat.bytes);
@@ -143,7 +143,7 @@ impl Balancer {
         holdings: &'a Holdings,
         desks: &BTreeMap<Key, Desk>,
         scale: &Scale,
-        takers: &[&'a Card],
+        (me, takers): (&'a Card, &[&'a Card]),
     ) -> Option<Choice<'a>> {
         let kept = || self.kept(cx, holdings);
         let load = self.prospect(cx, holdings);
@@ -162,7 +162,8 @@ impl Balancer {
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(cx, holdings));
-        let giver = Giver { scale: *scale, load, seats, is_disk_crowded, sheds_all };
+        let giver =
+            Giver { scale: *scale, home: me.position.as_ref(), load, seats, is_disk_crowded, sheds_all };
         let heading_for = |card: &Card| {
             let gifts = self.gifts.iter().filter(|gift| gift.taker == card.peer);
             // Its card shows the gifts that it has taken up, but may be older than they are.

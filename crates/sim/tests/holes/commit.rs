@@ -2,15 +2,24 @@ use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Fate, Layout, MachineId, Scenario};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Survey};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
     let tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
     let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
     write(&mut ring, MachineId(0), filler);
-    let survey = ring.settle();
-    let groups = ["a", "z"].map(|key| survey.group_of(key).machines());
+    let groups_of = |survey: Survey| ["a", "z"].map(|key| survey.group_of(key).machines());
+    let mut groups = groups_of(ring.settle());
+    // Balance may well give one node a seat in both. It is replaced, once others have taken its seats.
+    for _ in 0..12 {
+        let Some(&shared) = groups[0].iter().find(|node| groups[1].contains(node)) else { break };
+        ring.leave(shared);
+        ring.settle();
+        let site = ring.site(shared);
+        ring.add_machine_at(site);
+        groups = groups_of(ring.settle());
+    }
     assert!(groups[0].iter().all(|node| !groups[1].contains(node)), "the groups should be apart");
     let outsider = ring.running().into_iter().find(|node| !groups.concat().contains(node));
     (ring, groups, outsider.expect("two groups leave a node over"))

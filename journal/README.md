@@ -30,6 +30,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | | |
 |---|---|
 | [Certificates](certificates.md) | Invitations without addresses, revocation without a service, floods, and what TLS costs |
+| [Backups](backup.md) | A hold on the past that every packet repeats, and a restore that overwrites nothing |
+| [Rolling restarts](rolling-restarts.md) | Agreeing on a version without a round trip, and what a restart costs |
 | [Seeing the ring](seeing-the-ring.md) | How one node draws a ring that none of them knows, and what watching costs |
 
 [Acceptance runs](acceptance.md) says what the present version has been seen to do.

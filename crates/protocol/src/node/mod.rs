@@ -171,9 +171,9 @@ impl Node {
         self.upkeep.begin_leave(&mut self.cx, &mut self.ring);
     }
 
-    /// Whether it has handed over what it can. It takes requests for one more beat, in which clients should be sent elsewhere.
+    /// Whether clients should be sent elsewhere. After a leave, it takes their requests for one more beat.
     pub fn is_parting(&self) -> bool {
-        self.farewell_beats > 0
+        self.farewell_beats > 0 || self.cx.is_stopping
     }
 
     /// An operator's word that these disks are gone for good, so segments need not wait for them.

@@ -14,21 +14,23 @@ use clap::value_parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 use torc_bench::Progress;
 use torc_protocol::api::HOLD_LASTS;
-use torc_protocol::keys::{End, Key, KeyRange};
+use torc_protocol::keys::{End, KeyRange};
 use torc_survey::Survey;
 
 use super::Pair;
 use super::archive::{Summary, Writer};
-use super::pager::{ZERO, glance, pages};
+use super::pager::{Glance, ZERO, glance, pages};
 use super::store::Store;
 use crate::caller::Caller;
 use crate::flags::Entrance;
 
 const RENEWALS_PER_HOLD: u32 = 100;
+const INSTANT_PATIENCE: Duration = Duration::from_secs(5);
+const GLANCES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,11 +70,23 @@ async fn copy(args: &Args, file: &mut File) -> Result<Summary> {
     let caller = Caller::new(&args.entrance.certificates)?;
     let survey = caller.survey(args.entrance.endpoint).await?;
     let ring = Store::of_ring(&caller.0, &survey)?;
-    let revision = glance(&ring).await.context("cannot establish a snapshot")?.revision;
+    let revision = choose_revision(&ring, &survey).await.context("cannot establish a snapshot")?;
     tokio::select! {
         summary = write_out(args, &survey, &ring, revision, file) => summary,
         failure = keep_holding(&caller, &ring, revision) => bail!("cannot hold the snapshot: {}", failure.message()),
     }
+}
+
+/// One instant of a large and busy ring may not be had, since all of its segments must hold still together.
+/// The latest of their own instants is a consistent cut too, and has every write acknowledged so far.
+async fn choose_revision(ring: &Store, survey: &Survey) -> Result<i64> {
+    if let Ok(whole) = timeout(INSTANT_PATIENCE, glance(ring, &KeyRange::ALL)).await {
+        return Ok(whole?.revision);
+    }
+    eprintln!("The ring does not hold still, so the snapshot is a consistent cut rather than one instant.");
+    let glances = stream::iter(tiles(survey)).map(async |range| glance(ring, &range).await);
+    let latest = async |latest: i64, glance: Glance| Ok(latest.max(glance.revision));
+    glances.buffer_unordered(GLANCES_AT_ONCE).try_fold(0, latest).await
 }
 
 async fn keep_holding(caller: &Caller, ring: &Store, revision: i64) -> Status {
@@ -93,8 +107,7 @@ async fn write_out(
     revision: i64,
     file: &mut File,
 ) -> Result<Summary> {
-    let borders = survey.segments.iter().map(|segment| segment.range.start.clone());
-    let sources = stream::iter(tile(borders)).map(|range| Box::pin(pages(ring, &range, revision)));
+    let sources = stream::iter(tiles(survey)).map(|range| Box::pin(pages(ring, &range, revision)));
     let mut pages = sources.flatten_unordered(usize::from(args.parallel));
 
     let estimate = survey.segments.iter().map(|segment| segment.bytes).sum();
@@ -111,8 +124,9 @@ async fn write_out(
     writer.end(revision)
 }
 
-/// Covers every key once, whatever the borders. They only spread the work, so they may be out of date.
-fn tile(borders: impl Iterator<Item = Key>) -> Vec<KeyRange> {
+/// Covers every key once, however out of date the survey is.
+fn tiles(survey: &Survey) -> Vec<KeyRange> {
+    let borders = survey.segments.iter().map(|segment| segment.range.start.clone());
     let borders = BTreeSet::from_iter(borders.filter(|border| *border > ZERO));
     let starts = iter::once(ZERO).chain(borders.clone());
     let ends = borders.into_iter().map(End::Before).chain([End::Open]);

@@ -71,7 +71,7 @@ impl Source {
 pub async fn run(args: Args) -> Result<()> {
     let etcd = args.source.connect().context("cannot reach etcd")?;
     let loader = Loader::connect(&args.target).await?;
-    let Glance { revision, keys } = glance(&etcd).await.context("cannot read etcd")?;
+    let Glance { revision, keys } = glance(&etcd, &KeyRange::ALL).await.context("cannot read etcd")?;
     println!("Copying etcd as of its revision {revision}.");
 
     let mut leased = 0;

@@ -13,6 +13,7 @@ use indicatif::HumanCount;
 use torc_bench::Progress;
 use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
 use torc_etcd_api::pb::{self, request_op::Request, response_op::Response};
+use torc_protocol::keys::KeyRange;
 
 use super::pager::glance;
 use super::store::Store;
@@ -46,7 +47,8 @@ impl Loader {
         let caller = Caller::new(&args.entrance.certificates)?;
         let ring = Store::of_ring(&caller.0, &caller.survey(args.entrance.endpoint).await?)?;
         ensure!(
-            args.missing_only || glance(&ring).await.context("cannot read the ring")?.keys == 0,
+            args.missing_only
+                || glance(&ring, &KeyRange::ALL).await.context("cannot read the ring")?.keys == 0,
             "the ring is not empty, so nothing was written; --missing-only adds just the keys that it lacks"
         );
         Ok(Self { ring, parallel: args.parallel.into() })

@@ -16,15 +16,15 @@ const FIRST_KEYS: usize = 32;
 /// As a key, the first of all; as a range's end, no end at all.
 pub const ZERO: Bytes = Bytes::from_static(&[0]);
 
-/// The whole store as of one instant during this call.
+/// A range as of one instant during this call.
 pub struct Glance {
     pub revision: i64,
     /// From a ring, only a lower bound.
     pub keys: u64,
 }
 
-pub async fn glance(store: &Store) -> Result<Glance> {
-    let request = pb::RangeRequest { limit: 1, keys_only: true, ..request_for(&KeyRange::ALL) };
+pub async fn glance(store: &Store, range: &KeyRange) -> Result<Glance> {
+    let request = pb::RangeRequest { limit: 1, keys_only: true, ..request_for(range) };
     let answer = store.range(&request).await.map_err(|failure| anyhow!("{}", failure.message()))?;
     let revision = answer.header.context("the answer names no revision")?.revision;
     Ok(Glance { revision, keys: answer.count.cast_unsigned() })

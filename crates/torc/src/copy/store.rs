@@ -56,7 +56,8 @@ impl Store {
             let channel = connector.channel(&Endpoint::from_shared(format!("http://{address}"))?);
             Ok((address, channel))
         };
-        addresses.map(reach).collect::<Result<_>>().map(Self::new)
+        let nodes = addresses.map(reach).collect::<Result<_>>()?;
+        Ok(Self { patience: Cell::new(HOLD_LASTS), ..Self::new(nodes) })
     }
 
     pub async fn range(&self, range: &pb::RangeRequest) -> Result<pb::RangeResponse, Status> {

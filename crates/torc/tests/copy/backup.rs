@@ -1,9 +1,14 @@
 use std::fs;
 use std::path::Path;
+use std::process::Stdio;
 
+use nix::sys::signal::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
 use tokio::task::JoinSet;
 
 use crate::support::fleet::{Fleet, eventually};
+use crate::support::torc;
 use crate::{bank, contents, run};
 
 async fn await_bytes_in(folder: &Path, bytes: u64) {
@@ -47,4 +52,27 @@ async fn a_slow_backup_is_one_instant_while_money_moves_and_nodes_die() {
     let restored = contents(target.endpoint(), 0).await;
     bank::assert_balanced(&restored);
     assert!(restored == then, "the copy is not the ring as of its revision");
+}
+
+#[tokio::test]
+async fn a_ring_that_gives_no_instant_in_time_is_backed_up_at_a_consistent_cut() {
+    let source = Fleet::found_with(5, &["--segment-kib=1024"]).await;
+    bank::open(source.endpoint()).await;
+    let _tellers = JoinSet::from_iter(source.running().map(|node| bank::keep_transferring(node.client)));
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("bank").display().to_string();
+
+    source.nodes[2..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    let mut command = Command::from(torc());
+    command.args(["backup", &file, &format!("--endpoint={}", source.endpoint())]);
+    let mut backup = command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut remarks = BufReader::new(backup.stderr.take().unwrap()).lines();
+    assert!(remarks.next_line().await.unwrap().unwrap().contains("consistent cut"));
+    source.nodes[2..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    assert!(backup.wait().await.unwrap().success());
+    drop(source);
+
+    let target = Fleet::found(5).await;
+    run(target.endpoint(), &["restore", &file]).await.unwrap();
+    bank::assert_balanced(&contents(target.endpoint(), 0).await);
 }

@@ -19,16 +19,17 @@ was wrong and the audit was clean.
 
 `scripts/restart-under-load 15 60 2000 20000` restarts a node every four seconds, under 120,000 operations in all.
 
-| on SIGINT | errors | of which with an unknown outcome |
-|---|--:|--:|
-| Stop at once, and sync the disk with the sockets still open | 217 | 217 |
-| Refuse new requests, finish those in hand, close, then sync (run beside the first) | 46 | 0 |
-| Send clients elsewhere as well | ERRORS |
+| on SIGINT | errors | what they were |
+|---|--:|---|
+| Stop at once, and sync the disk with the sockets still open | 217 | reset connections, so unknown outcomes |
+| Refuse new requests, finish those in hand, close, then sync (run beside the first) | 46 | refusals, with no effect |
+| Send clients elsewhere as well | 19 | one refusal, and calls that met HTTP/2's GOAWAY |
 
 The benchmark does not retry, so each of these is a miss. No run lost anything or gave a wrong answer.
 
-**Lateness was not measured well.** The cores were shared, at a load of 60 to 130, and the runs were 91 to 99% on time. Run
-side by side, a ring that was left alone had 96.4% and one being restarted 94.1%.
+**Lateness was not measured well**, since the cores were shared. The last run, the only one of the present code, fell in a
+quieter minute and was 99.952% on time. The six before it, at a load of 60 to 130, were 86 to 99% on time, with a late load
+generator too. Beside one of them that had 94.1%, a ring that was left alone had 96.4%.
 
 The simulator has no such noise. With 25 nodes at three sites and a restart every four seconds, 0.07% of reads were late
 without restarts and 0.9% with. A flag in a stopping node's packets, by which readers ask others first, made that 0.6%, or

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Builder;
 
 /// Over these shares of a core, the time from one wake-up to the next grows to `LONGEST_PERIOD`.
-const BUSY: Range<f64> = 0.08..0.24;
-const LONGEST_PERIOD: Duration = Duration::from_millis(2);
+const BUSY: Range<f64> = 0.08..0.48;
+const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 const MEASURED_OVER: Duration = Duration::from_millis(200);
 
 struct Pace {

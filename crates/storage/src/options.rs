@@ -65,18 +65,23 @@ pub fn column_families() -> Vec<ColumnFamilyDescriptor> {
 fn for_table(table: Table, cache: &Cache) -> Options {
     let (mut options, mut blocks) = (Options::default(), BlockBasedOptions::default());
     blocks.set_block_cache(cache);
+    options.set_compression_type(DBCompressionType::None);
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
         // Each fold spans all the keys, so merging more of them at once rewrites the rest less often.
         options.set_level_zero_file_num_compaction_trigger(12);
         options.set_level_zero_slowdown_writes_trigger(30);
         options.set_level_zero_stop_writes_trigger(48);
+        // Only what will stay for a while is worth compressing. A negative level is LZ4's acceleration.
+        options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
+        options.set_compression_options(-14, -4, 0, 0);
+    } else {
+        // A fold overlaps the end of a timeline, and so has the last file written again.
+        options.set_target_file_size_base(2 * MIB as u64);
     }
-    if table == Table::History {
-        blocks.set_block_size(16 * KIB);
-    }
-    let is_text = matches!(table, Table::Current | Table::History);
-    options.set_compression_type(if is_text { DBCompressionType::Lz4 } else { DBCompressionType::None });
+    // These values are written once, and their files go whole when they have expired.
+    options.set_enable_blob_files(table == Table::History);
+    options.set_min_blob_size(256);
     options.set_write_buffer_size(32 * MIB);
     options.set_arena_block_size(64 * KIB);
     options.set_block_based_table_factory(&blocks);

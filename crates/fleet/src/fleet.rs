@@ -52,7 +52,7 @@ pub(crate) struct Fleet {
     pub machines: Vec<Machine>,
     pub segments: Vec<Segment>,
     pub links: Links,
-    /// Machines that may have seats out with stand-ins.
+    /// Machines that may have seats out with stand-ins, or too few.
     pub owed: BTreeSet<MachineId>,
     /// Segments with a bare majority.
     pub on_the_brink: BTreeSet<SegmentId>,

@@ -65,6 +65,8 @@ pub enum Heirs {
 pub enum StandIns {
     Return,
     Stay,
+    /// It stays, and nobody has a stretch: a machine with few seats takes some from those with many.
+    Level,
 }
 
 /// Which voter a newcomer copies from.
@@ -128,7 +130,7 @@ impl Default for Scenario {
             mix: Mix { graceful: 0, restart: 50, loss: 50 },
             borders: Borders::Staggered,
             heirs: Heirs::Scattered,
-            stand_ins: StandIns::Return,
+            stand_ins: StandIns::Level,
             source: Source::Random,
             order: Order::LongestAbsent,
             max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,

@@ -4,12 +4,18 @@
 //! needs an operator if one of them is gone for good.
 
 use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::fleet::{Event, Fleet, Status};
 use crate::links::Reason;
-use crate::segment::{Offer, Presence, Seat};
+use crate::segment::{Offer, Presence, Seat, Segment};
 use crate::{Heirs, MachineId, Order, SegmentId, Source, StandIns};
+
+/// In shares of the seats: a machine below the first is given more, and one above the second is seldom an heir.
+const SMALL: f64 = 0.7;
+const BUSY: f64 = 1.05;
+/// How many others a machine knows of.
+const CONTACTS: usize = 72;
 
 impl Fleet {
     pub fn review_all(&mut self, segments: &[SegmentId]) {
@@ -79,7 +85,10 @@ impl Fleet {
                 Heirs::One => (owner + step) % fleet,
                 Heirs::Scattered => self.rng.random_range(0..fleet),
             };
-            if self.may_hold(id, arc, candidate) {
+            let is_spared = self.scenario.stand_ins == StandIns::Level
+                && step < CONTACTS
+                && self.fullness(candidate) > BUSY;
+            if !is_spared && self.may_hold(id, arc, candidate) {
                 return Some(candidate);
             }
         }
@@ -101,7 +110,7 @@ impl Fleet {
 
     fn may_return(&self, id: SegmentId, arc: usize) -> bool {
         let seats = &self.segments[id].seats;
-        self.scenario.stand_ins == StandIns::Return
+        self.scenario.stand_ins != StandIns::Stay
             && seats.iter().all(Seat::is_voting)
             && self.may_hold(id, arc, seats[arc].owner)
     }
@@ -112,6 +121,10 @@ impl Fleet {
             |&owner: &MachineId| self.machines[owner].status == Status::Up && !self.links.is_receiving(owner);
         let idle: Vec<MachineId> = self.owed.iter().copied().filter(is_idle).collect();
         for owner in idle {
+            if self.scenario.stand_ins == StandIns::Level {
+                self.fill_up(owner);
+                continue;
+            }
             let stretch = self.machines[owner].stretch.iter().copied();
             let mut away =
                 stretch.filter(|&(id, arc)| !self.segments[id].seats[arc].is_held_by(owner)).peekable();
@@ -122,6 +135,31 @@ impl Fleet {
             {
                 self.offer(id, arc, owner, Reason::Return);
             }
+        }
+    }
+
+    fn fullness(&self, machine: MachineId) -> f64 {
+        let seats = self.segments.len() * self.scenario.replicas;
+        (self.machines[machine].holds.len() * self.machines.len()) as f64 / seats as f64
+    }
+
+    fn fill_up(&mut self, taker: MachineId) {
+        if self.fullness(taker) >= SMALL {
+            self.owed.remove(&taker);
+            return;
+        }
+        let giver = self.rng.random_range(0..self.machines.len());
+        let seats = self.machines[giver].holds.iter().filter_map(|&id| {
+            let Segment { seats, offer, .. } = &self.segments[id];
+            let arc = seats.iter().position(|seat| seat.is_held_by(giver))?;
+            (offer.is_none() && seats.iter().all(Seat::is_voting) && self.may_hold(id, arc, taker))
+                .then_some((id, arc))
+        });
+        if self.fullness(giver) > 1.0
+            && let Some(&(id, arc)) = seats.collect::<Vec<_>>().choose(&mut self.rng)
+        {
+            self.segments[id].seats[arc].owner = taker;
+            self.offer(id, arc, taker, Reason::Return);
         }
     }
 
@@ -159,7 +197,12 @@ impl Fleet {
             self.finish_leave(before.machine);
         }
         self.machines[heir].holds.push(id);
-        self.owed.insert(before.owner);
+        if self.scenario.stand_ins == StandIns::Level {
+            self.segments[id].seats[arc].owner = heir;
+            self.owed.insert(before.machine);
+        } else {
+            self.owed.insert(before.owner);
+        }
     }
 
     /// The operator comes at once, and gives up everyone who is not voting.

@@ -53,6 +53,9 @@ enum Command {
         /// Seconds of traffic
         #[arg(long, default_value_t = 120)]
         seconds: u64,
+        /// Nodes that join during the traffic, one every ten seconds
+        #[arg(long, default_value_t = 0)]
+        newcomers: u64,
     },
     /// Spreads skewed keys over a calm ring, and prints the hops of its lookups and its idle traffic
     Lookups {
@@ -71,9 +74,12 @@ fn main() -> ExitCode {
         Command::Replay { seed, trace, options } => {
             replay(seed, &options, if trace { Trace::Packets } else { Trace::Story })
         }
-        Command::Balance { workload, nodes, seed, rest, seconds } => {
-            balance(Trial::new(seed, nodes.into(), workload, Trial::tuning(nodes.into())), rest, seconds)
-        }
+        Command::Balance { workload, nodes, seed, rest, seconds, newcomers } => balance(
+            Trial::new(seed, nodes.into(), workload, Trial::tuning(nodes.into())),
+            rest,
+            seconds,
+            newcomers,
+        ),
         Command::Lookups { nodes, seed } => {
             writeln!(stdout(), "{}", Lookups::measure(seed, nodes.into())).map(|()| true)
         }
@@ -81,11 +87,14 @@ fn main() -> ExitCode {
     if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn balance(mut trial: Trial, rest: u64, seconds: u64) -> io::Result<bool> {
+fn balance(mut trial: Trial, rest: u64, seconds: u64, newcomers: u64) -> io::Result<bool> {
     trial.load();
     trial.rest(Duration::from_secs(rest));
     writeln!(stdout(), "{}\n{}", Reading::HEADING, trial.reading())?;
-    for _ in 0..seconds.div_ceil(READING_INTERVAL.as_secs()) {
+    for round in 0..seconds.div_ceil(READING_INTERVAL.as_secs()) {
+        if round < newcomers {
+            trial.ring.add_machine();
+        }
         trial.serve(READING_INTERVAL);
         writeln!(stdout(), "{}", trial.reading())?;
     }

@@ -12,11 +12,11 @@ use crate::store::Store;
 use crate::table::Table;
 
 const ITEMS_PER_WRITE: u64 = 500;
-const WRITES_AT_ONCE: usize = 8;
+const AT_ONCE: usize = 8;
 const ITEMS_PER_PAGE: u64 = 2000;
 
 pub async fn import(store: &Store, table: Table) -> Result<()> {
-    in_pieces("imported", table, ITEMS_PER_WRITE, WRITES_AT_ONCE, async |items| {
+    in_pieces("imported", table, ITEMS_PER_WRITE, AT_ONCE, async |items| {
         let puts = items.map(|item| RequestOp { request: Some(Request::RequestPut(table.put(item))) });
         let request = TxnRequest { success: puts.collect(), ..Default::default() };
         store.persist(async |mut node| node.txn(request.clone()).await).await.map(drop)
@@ -25,21 +25,17 @@ pub async fn import(store: &Store, table: Table) -> Result<()> {
 }
 
 pub async fn scan(store: &Store, table: Table) -> Result<()> {
-    let revision = std::cell::Cell::new(0);
-    in_pieces("scanned", table, ITEMS_PER_PAGE, 1, async |items| {
+    in_pieces("scanned", table, ITEMS_PER_PAGE, AT_ONCE, async |items| {
         let (range_end, limit) = (Table::key(table.items).into(), ITEMS_PER_PAGE as i64);
-        let request = RangeRequest { range_end, limit, revision: revision.get(), ..Table::get(items.start) };
+        let request = RangeRequest { range_end, limit, ..Table::get(items.start) };
         let page = store.persist(async |mut node| node.range(request.clone()).await).await?;
-        if revision.get() == 0 {
-            revision.set(page.header.unwrap_or_default().revision);
-        }
         table.check(items, &page.kvs)
     })
     .await
 }
 
 pub async fn delete(store: &Store, table: Table) -> Result<()> {
-    in_pieces("deleted", table, ITEMS_PER_PAGE, WRITES_AT_ONCE, async |items| {
+    in_pieces("deleted", table, ITEMS_PER_PAGE, AT_ONCE, async |items| {
         let (key, range_end) = (Table::key(items.start).into(), Table::key(items.end).into());
         let request = DeleteRangeRequest { key, range_end, ..Default::default() };
         store.persist(async |mut node| node.delete_range(request.clone()).await).await.map(drop)

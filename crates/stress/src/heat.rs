@@ -35,7 +35,7 @@ pub struct Args {
 enum Place {
     /// Only the even reads
     Nowhere,
-    /// One node's share of the items is read 20 times as often as the rest
+    /// Reads of a narrow range give its replicas 20 times the work of the others
     Range,
     /// One item gets a tenth of all reads
     Key,
@@ -65,7 +65,7 @@ pub async fn offer(store: &Store, table: Table, &Args { place, rate, seconds }: 
         let item = match place {
             _ if rand::rng().random_range(..total_rate) < rate => any,
             Place::Nowhere | Place::Key => middle,
-            Place::Range => (middle + any * REPLICAS / store.nodes()) % table.items,
+            Place::Range => (middle + any / 2 / store.nodes()) % table.items,
             Place::Tail => {
                 let is_answered = store.any().put(table.append(first_entry + number)).await.is_ok();
                 return Ok(is_answered && due.elapsed() <= WRITE_WITHIN);

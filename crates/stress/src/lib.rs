@@ -37,7 +37,7 @@ pub struct Args {
 enum Load {
     /// Write the table in key order, as fast as it is taken
     Import,
-    /// Read the table in pages, as of one instant
+    /// Read the table in pages
     Scan,
     /// Delete the table, a range at a time
     Delete,

@@ -18,6 +18,7 @@ use workload::{BYTES_PER_NODE, Generator};
 use crate::dice::Dice;
 use crate::scenario::{Layout, Scenario};
 use crate::survey::Survey;
+use crate::world::MachineId;
 
 const REPLICAS: u8 = 5;
 const SHRINKAGE: u64 = 200;
@@ -85,7 +86,7 @@ impl Trial {
     }
 
     fn offer(&mut self, request: Request, rate: f64) {
-        let via = self.dice.pick(&self.ring.running()).expect("nobody stops in a trial");
+        let via = MachineId(self.dice.among(0..=self.ring.blueprint.nodes - 1));
         self.ring.submit(via, 0, request, TIMEOUT);
         self.ring.run_for(Duration::from_secs_f64(self.dice.between(0.0, 2.0) / rate));
     }

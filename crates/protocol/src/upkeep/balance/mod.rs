@@ -96,6 +96,10 @@ impl Balancer {
     ) -> Vec<Proposal<'a>> {
         let scale = &candidates.scale;
         let excess = self.prospect(cx, holdings).work as f64 - scale.most_work();
+        // Readers avoid an overloaded node, so the others are then busy with work that is not theirs.
+        let is_standing_in =
+            cx.detector.knows_of_overload(cx.now) && cx.now >= self.strained_until && !scale.is_pinned(me);
+        let excess = if is_standing_in { excess.min(0.0) } else { excess };
         let dearest = price(cx, scale, u64::MAX);
         self.overwork = (self.overwork + excess * cx.tuning.probe_interval.as_secs_f64()).clamp(0.0, dearest);
         let mut takers: Vec<&Card> = candidates.willing.iter().map(|card| &***card).collect();

@@ -38,11 +38,14 @@ impl Scale {
         let least_work = tuning.light_work.max(1);
         let mean_work = (total.work / count).max(least_work);
         // A spot that is too much for one node cannot be shared out, so it is no part of the others' due.
-        let spots =
-            cards.map(|card| card.terms.spot_work.min(card.load.work)).filter(|&work| work > mean_work);
-        let (pinned, unshared) = (spots.clone().count() as u64, spots.fold(0, u64::saturating_add));
+        // What its node has shed for it is.
+        let pinned = cards.filter(|card| card.terms.spot_work > mean_work);
+        let unshared =
+            pinned.clone().map(|card| card.terms.spot_work.min(card.load.work)).fold(0, u64::saturating_add);
+        let emptied = pinned.clone().filter(|card| card.load.bytes < total.bytes / count).count() as u64;
+        let pinned = pinned.count() as u64;
         let share = Load {
-            bytes: (total.bytes / count).max(tuning.min_segment_bytes).max(1),
+            bytes: (total.bytes / (count - emptied).max(1)).max(tuning.min_segment_bytes).max(1),
             work: ((total.work - unshared) / (count - pinned).max(1)).max(least_work),
         };
         let segment = Load {

@@ -43,6 +43,8 @@ struct Series {
     counts: Counts,
     nodes: HashMap<Address, AtNode>,
     latency_us: Histogram<u64>,
+    /// Coarser, and for each second.
+    latencies_ms: Vec<Histogram<u32>>,
     lag_us: Histogram<u64>,
     /// When an operation was last answered.
     last_answer: Instant,
@@ -65,6 +67,14 @@ impl Series {
         timeline.resize(timeline.len().max(second + 1), Counts::default());
         timeline[second].absorb(counts);
         *longest_wait = waited.max(*longest_wait);
+    }
+
+    fn note_served(&mut self, offset: Duration, latency: Duration) {
+        self.latency_us += latency.as_micros() as u64;
+        let (second, seconds) = (offset.as_secs() as usize, &mut self.latencies_ms);
+        let coarse = || Histogram::new(1).expect("one digit is within range");
+        seconds.resize_with(seconds.len().max(second + 1), coarse);
+        seconds[second] += latency.as_millis() as u64;
     }
 
     /// A stall lasts from when an operation is due until any of its kind is answered.
@@ -120,6 +130,7 @@ impl Tally {
                 counts: Counts::default(),
                 nodes: HashMap::new(),
                 latency_us: histogram(),
+                latencies_ms: Vec::new(),
                 lag_us: histogram(),
                 last_answer: start,
                 waiting_since: None,
@@ -163,7 +174,7 @@ impl Tally {
             series.count(attempt.node, offset, counts, latency);
             series.lag_us += lag.as_micros() as u64;
             if let Ok(Answer::Served) = outcome {
-                series.latency_us += latency.as_micros() as u64;
+                series.note_served(offset, latency);
             }
             match outcome {
                 Ok(_) => series.end_stall(attempt.due, now),
@@ -229,6 +240,10 @@ impl Tally {
             let mut series = self.series[kind as usize].lock();
             if series.counts.offered > 0 {
                 traffic.operations.insert(kind, series.report(self.end, set_apart));
+            }
+            for (second, latencies) in traffic.timeline.iter_mut().zip(&series.latencies_ms) {
+                let bins = latencies.iter_recorded().map(|bin| (bin.value_iterated_to(), bin.count_at_value()));
+                second.latencies_ms.insert(kind, bins.collect());
             }
             for (node, second, counts) in series.rows() {
                 let second = &mut traffic.timeline[second];

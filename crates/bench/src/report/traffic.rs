@@ -52,6 +52,8 @@ pub struct Second {
     /// The part of `operations` that was sent to nodes that were set apart.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub set_apart: BTreeMap<Kind, Counts>,
+    /// Milliseconds, to within 6%, and how many operations were served in that time. In no order.
+    pub latencies_ms: BTreeMap<Kind, Vec<(u64, u32)>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -139,6 +141,9 @@ impl Absorb for Traffic {
         for (second, other) in self.timeline.iter_mut().zip(other.timeline) {
             second.operations.absorb(other.operations);
             second.set_apart.absorb(other.set_apart);
+            for (kind, latencies) in other.latencies_ms {
+                second.latencies_ms.entry(kind).or_default().extend(latencies);
+            }
         }
     }
 }

@@ -242,7 +242,8 @@ impl Tally {
                 traffic.operations.insert(kind, series.report(self.end, set_apart));
             }
             for (second, latencies) in traffic.timeline.iter_mut().zip(&series.latencies_ms) {
-                let bins = latencies.iter_recorded().map(|bin| (bin.value_iterated_to(), bin.count_at_value()));
+                let bins =
+                    latencies.iter_recorded().map(|bin| (bin.value_iterated_to(), bin.count_at_value()));
                 second.latencies_ms.insert(kind, bins.collect());
             }
             for (node, second, counts) in series.rows() {

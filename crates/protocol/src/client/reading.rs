@@ -193,10 +193,10 @@ impl Reading {
         };
         let ask = |(view, pieces): (Arc<View>, Vec<_>)| {
             let (slices, scans) = pieces.into_iter().unzip();
+            let members = cx.nearest_first(&view, self.turn);
             let since = |member: &Member| {
                 if member.peer.id == cx.me.peer.id { at } else { cx.detector.clock_of(member) }
             };
-            let members = cx.nearest_first(&view, self.turn);
             let members = members.into_iter().map(|member| (member.peer, since(member))).collect();
             Ask { view, query: Arc::new(Query { moment: moment.clone(), at, slices }), scans, members }
         };

@@ -26,6 +26,30 @@ pub(crate) fn as_of(store: &dyn Store, key: &[u8], newest: Timestamp, at: Timest
     step_over(store, key, newest, at).1
 }
 
+/// [`as_of`] for the keys of a range. At the end of a log hundreds are newer than a reader's timestamp,
+/// and one look tells that none of them took another version's place.
+pub(super) struct Past<'a> {
+    store: &'a dyn Store,
+    superseded: Timeline<'a>,
+    keys_asked: usize,
+    is_empty: bool,
+}
+
+impl<'a> Past<'a> {
+    pub fn new(store: &'a dyn Store, range: &'a KeyRange, at: Timestamp) -> Self {
+        let superseded = Timeline { table: Table::History, range, after: at, until: Timestamp::MAX };
+        Self { store, superseded, keys_asked: 0, is_empty: false }
+    }
+
+    pub fn version_of(&mut self, key: &[u8], newest: Timestamp) -> Option<Value> {
+        self.keys_asked += 1;
+        if self.keys_asked == LONGEST_WALK {
+            self.is_empty = self.superseded.scan(self.store, &[], |_| ControlFlow::Break(())).is_none();
+        }
+        if self.is_empty { None } else { as_of(self.store, key, newest, self.superseded.after) }
+    }
+}
+
 /// The timestamp of the first version above `at`, and the stored version before that one.
 pub(super) fn step_over(
     store: &dyn Store,

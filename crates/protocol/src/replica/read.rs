@@ -286,10 +286,11 @@ fn read_page(
     let (store, is_one_key) = (cx.disk.store(), slice.range.only_key().is_some());
     let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, with_values);
     let (mut first, mut cut, mut rows, mut live) = (None, None, 0, 0);
+    let mut past = history::Past::new(store, &slice.range, at);
     scan_current(store, &slice.range, slice.direction, |key, newest| {
         first.get_or_insert_with(|| Key::copy_from_slice(key));
         let written = parse(newest).0.at;
-        let older = (written > at).then(|| history::as_of(store, key, written, at));
+        let older = (written > at).then(|| past.version_of(key, written));
         match older.as_ref().map_or(Some(newest), Option::as_deref).map(parse) {
             Some((version, value)) if version.is_live() || !cx.planted(Bug::PageWithoutTombstones) => {
                 // Values count even where another replica sends them, so that all cut at the same key.

@@ -1,11 +1,12 @@
 //! What this node has noticed about its peers: who seems dead, who is near, who is slow.
 //! All of it may be wrong, and none of it decides whether an answer is right.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::identity::{Incarnation, NodeId, Sender};
+use crate::identity::{Incarnation, NodeId, Peer, Sender};
 use crate::runtime::{Context, Health, Shed};
 use crate::segment::{Member, View};
 use crate::time::{Instant, Timestamp};
@@ -16,12 +17,17 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(8);
 /// Peers whose round trips differ by less than this are equally near, and share the load.
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
 const LATE_FOR: Duration = Duration::from_secs(1);
+/// Nobody asks a peer that seems far away, so only a ping can show that it is not.
+const REMEASURE_AFTER: Duration = Duration::from_secs(30);
+const MAX_UNMEASURED: usize = 32;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 struct Observations {
     last_contact: Instant,
     heard_at: Option<Instant>,
+    /// What was asked before this had to wait for a connection, and says nothing of the distance.
+    connected_at: Instant,
     clock: (Incarnation, Timestamp),
     round_trip: Option<RoundTrip>,
     unanswered: u32,
@@ -36,11 +42,14 @@ struct RoundTrip {
     floor: Duration,
     /// Follows the slowest, and so the queues on the way.
     peak: Duration,
+    measured_at: Instant,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Detector {
     peers: FxHashMap<NodeId, Observations>,
+    /// Replicas that are due for a ping.
+    pub unmeasured: BTreeSet<Peer>,
     slow_round_trip: Duration,
     /// Until when word of somebody's overload is fresh.
     overloads_until: Instant,
@@ -49,6 +58,9 @@ pub(crate) struct Detector {
 impl Detector {
     pub fn note_packet(&mut self, now: Instant, from: Sender, clock: Timestamp, health: Health) {
         let peer = self.peers.entry(from.peer.id).or_default();
+        if peer.heard_at.is_none_or(|heard_at| now - heard_at > REMEASURE_AFTER) {
+            peer.connected_at = now;
+        }
         (peer.last_contact, peer.heard_at, peer.late_until) = (now, Some(now), now);
         peer.health = health;
         if health.shed > Shed(0) {
@@ -82,15 +94,15 @@ impl Detector {
         news
     }
 
-    pub fn note_round_trip(&mut self, node: NodeId, sample: Duration) {
+    pub fn note_round_trip(&mut self, now: Instant, node: NodeId, asked_at: Instant) {
+        let sample = now - asked_at;
         let follow_peak =
             |peak: Duration| if sample > peak { (peak * 3 + sample) / 4 } else { (peak * 31 + sample) / 32 };
-        let sample_is_plausible = sample < LATE_FOR;
-        if sample_is_plausible && let Some(peer) = self.peers.get_mut(&node) {
-            let RoundTrip { floor, peak } =
-                peer.round_trip.unwrap_or(RoundTrip { floor: sample, peak: sample });
+        let is_telling = |peer: &&mut Observations| sample < LATE_FOR && asked_at >= peer.connected_at;
+        if let Some(peer) = self.peers.get_mut(&node).filter(is_telling) {
+            let (floor, peak) = peer.round_trip.map_or((sample, sample), |trip| (trip.floor, trip.peak));
             let floor = sample.min((floor * 63 + sample) / 64);
-            peer.round_trip = Some(RoundTrip { floor, peak: follow_peak(peak) });
+            peer.round_trip = Some(RoundTrip { floor, peak: follow_peak(peak), measured_at: now });
             self.slow_round_trip = follow_peak(self.slow_round_trip);
         }
     }
@@ -168,19 +180,23 @@ impl Context {
     }
 
     /// The members in the order in which to ask them. `turn` rotates among those equally near.
-    pub fn nearest_first<'a>(&self, view: &'a View, turn: usize) -> Vec<&'a Member> {
+    /// One whose distance is unknown may need a connection first, so it comes last unless it is at this site.
+    pub fn nearest_first<'a>(&mut self, view: &'a View, turn: usize) -> Vec<&'a Member> {
         let size = view.members.len();
         let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + turn) % size]).collect();
         members.sort_by_cached_key(|member| {
             let node = member.peer.id;
-            let steps = |trip: RoundTrip| trip.floor.as_micros() / NEARNESS_STEP.as_micros();
-            let distance = self.detector.round_trip(node).map_or(0, steps);
-            (
-                self.detector.is_doubtful(self.now, node),
-                self.health_of(node),
-                node != self.me.peer.id,
-                distance,
-            )
+            let (is_other, trip) = (node != self.me.peer.id, self.detector.round_trip(node));
+            let is_stale = trip.is_none_or(|trip| self.now - trip.measured_at > REMEASURE_AFTER);
+            if is_other && is_stale && self.detector.unmeasured.len() < MAX_UNMEASURED {
+                self.detector.unmeasured.insert(member.peer);
+            }
+            let distance = match trip {
+                Some(trip) => (trip.floor.as_micros() / NEARNESS_STEP.as_micros()) as u32,
+                None if member.location.site == self.site => 0,
+                None => u32::MAX,
+            };
+            (self.detector.is_doubtful(self.now, node), self.health_of(node), is_other, distance)
         });
         members
     }

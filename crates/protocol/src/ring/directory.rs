@@ -27,6 +27,7 @@ struct HotSpot {
 
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
+    /// The hottest first.
     hot_spots: Vec<HotSpot>,
     tiles: RangeMap<Tile>,
     looked_up: BTreeMap<Key, Instant>,
@@ -75,8 +76,10 @@ impl Directory {
 
     pub fn note_heat(&mut self, now: Instant, range: &KeyRange, heat: Option<Heat>) {
         self.hot_spots.retain(|spot| !spot.range.overlaps(range) && now - spot.heard_at < HEAT_LIFETIME);
-        if let Some(heat) = heat.filter(|_| self.hot_spots.len() < MAX_HOT_SPOTS) {
-            self.hot_spots.push(HotSpot { range: range.clone(), heat, heard_at: now });
+        if let Some(heat) = heat {
+            let place = self.hot_spots.partition_point(|spot| spot.heat > heat);
+            self.hot_spots.insert(place, HotSpot { range: range.clone(), heat, heard_at: now });
+            self.hot_spots.truncate(MAX_HOT_SPOTS);
         }
     }
 

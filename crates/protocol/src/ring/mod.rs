@@ -158,6 +158,8 @@ impl Ring {
             cx.send(peer, probe);
         }
 
+        std::mem::take(&mut cx.detector.unmeasured).into_iter().for_each(|peer| self.ping(cx, peer));
+
         if self.successors.is_empty() {
             self.seeds.iter().for_each(|&seed| self.knock(cx, seed));
         } else if self.beats.is_multiple_of(SLOW_BEAT) || self.remembered.is_empty() {
@@ -208,7 +210,7 @@ impl Ring {
         let node = reply.card.peer.id;
         let believed = cx.rng.f64() >= cx.tuning.suspect_rate;
         cx.detector.note_probe_reply(node, believed);
-        cx.detector.note_round_trip(node, cx.now - reply.sent);
+        cx.detector.note_round_trip(cx.now, node, reply.sent);
         if !believed && cx.detector.declare_dead(cx.now, node) {
             cx.count(Event::Suspected);
         }

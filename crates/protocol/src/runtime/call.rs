@@ -249,7 +249,7 @@ impl Call {
             }
             reply => {
                 if self.timed {
-                    cx.detector.note_round_trip(from.peer.id, cx.now - self.began);
+                    cx.detector.note_round_trip(cx.now, from.peer.id, self.began);
                 }
                 self.targets[index].state = State::Answered(Answered { from, reply });
             }

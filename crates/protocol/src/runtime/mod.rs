@@ -11,6 +11,7 @@ mod outbox;
 mod pressure;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use admission::Admission;
@@ -102,6 +103,7 @@ pub(crate) struct Turn {
 pub(crate) struct Context {
     pub now: Instant,
     pub me: Sender,
+    pub site: Arc<str>,
     pub tuning: Tuning,
     pub rng: fastrand::Rng,
     pub clock: Clock,
@@ -132,6 +134,7 @@ impl Context {
         Self {
             now,
             me,
+            site: Default::default(),
             tuning,
             rng,
             clock: Clock::new(now, wall),

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::time::Timestamp;
 
@@ -74,7 +76,7 @@ pub enum Operation {
     Nested(Transaction),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     pub range: KeyRange,
     pub direction: Direction,
@@ -91,7 +93,7 @@ impl Read {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Detail {
     /// No entries, only their number. The limit is ignored.
     Count,
@@ -100,7 +102,7 @@ pub enum Detail {
     Values,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub key: Key,
     pub value: Value,
@@ -132,13 +134,19 @@ pub enum Effect {
     Nested(Outcome),
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Page {
     pub entries: Vec<Entry>,
     /// Whether the limit left out at least one entry.
     pub more: bool,
     /// Exact unless `more` is set, and then a lower bound.
     pub count: u64,
+}
+
+impl Page {
+    pub(crate) fn weight(&self) -> usize {
+        self.entries.iter().map(|entry| entry.key.len() + entry.value.len() + size_of::<Entry>()).sum()
+    }
 }
 
 /// Why there is no answer. After all but [`Refusal::OutcomeUnknown`], nothing was changed.

@@ -28,6 +28,8 @@ pub enum Event {
     PrepareDeferred,
     /// A read was answered from another's round.
     ReadShared,
+    /// So was a page, at one of its replicas.
+    PageShared,
     ValueRefetched,
     Hedged,
     LookupBegun,

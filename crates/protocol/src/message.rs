@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use crate::api::{Page, Read};
 use crate::commit::{Decision, Prepare, Votes};
 use crate::identity::{Charter, NodeId, Sender};
 use crate::keys::{Key, KeyRange};
@@ -159,6 +160,9 @@ pub(crate) enum Request {
     Survey,
     Ledger(LedgerCursor),
     Pull(PullCursor),
+
+    /// Asks one member to do a whole read, once for all who want the same.
+    SharePage(Read),
 }
 
 impl Request {
@@ -227,6 +231,12 @@ pub(crate) enum Reply {
     Chunk(Box<Chunk>),
     /// The journal no longer reaches back to where the pull began.
     Truncated,
+
+    SharedPage {
+        at: Timestamp,
+        page: Arc<Page>,
+        had_company: bool,
+    },
 }
 
 impl Message {
@@ -247,6 +257,7 @@ impl Message {
                 };
                 readout.pages.iter().map(weigh).sum()
             }
+            Message::Reply { reply: Reply::SharedPage { page, .. }, .. } => page.weight(),
             Message::Reply { reply: Reply::Chunk(chunk), .. } => Row::weigh(&chunk.rows),
             Message::Reply { reply: Reply::LedgerPage(page), .. } => {
                 page.intents.iter().map(|intent| intent.share.weight()).sum()

@@ -11,6 +11,7 @@ mod fetch;
 mod pages;
 mod reading;
 mod scan;
+mod sharing;
 mod snapshot;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,8 @@ use std::time::Duration;
 use evaluate::{Evaluation, Facts, Need, evaluate};
 pub(crate) use fetch::Fetch;
 use reading::{Consistency, Reading};
+use sharing::Errand;
+pub(crate) use sharing::{PopularPages, SharedPage};
 pub(crate) use snapshot::SharedSnapshots;
 
 use crate::api::{Answer, Outcome, Refusal, Transaction};
@@ -47,6 +50,7 @@ enum Stage {
         may_wait: bool,
     },
     Waiting(Instant),
+    Sharing(Errand),
     Evaluating,
     /// A read whose only use is to hear a majority's clocks, which a node that has just started has not.
     AskingTheTime(Reading),
@@ -97,6 +101,11 @@ impl Operation {
         }
     }
 
+    /// A read that other nodes have admitted already. Its answer goes to them, so it needs no id.
+    fn for_peers(transaction: Transaction, deadline: Instant) -> Self {
+        Self { stage: Stage::Evaluating, ..Self::new(RequestId(0), transaction, deadline, false) }
+    }
+
     /// What is left to do about each commit attempt goes to `finishers`.
     pub fn advance(
         &mut self,
@@ -108,10 +117,16 @@ impl Operation {
         }
         loop {
             self.stage = match &mut self.stage {
-                Stage::Arriving { .. } if !cx.sheds(self.transaction.ranges()) => Stage::Evaluating,
+                Stage::Arriving { .. } if !cx.sheds(self.transaction.ranges()) => {
+                    Errand::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing)
+                }
                 Stage::Arriving { may_wait: true } => Stage::Waiting(cx.now + WAIT_AT_THE_DOOR),
                 Stage::Arriving { may_wait: false } => return Poll::Ready(Err(Refusal::Overloaded)),
                 Stage::Waiting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
+                Stage::Sharing(errand) => match ready!(errand.advance(cx)) {
+                    Some(answer) => return Poll::Ready(Ok(answer)),
+                    None => Stage::Evaluating,
+                },
                 Stage::Evaluating => match ready!(self.evaluate(cx))? {
                     Ok(stage) => stage,
                     Err(answer) => return Poll::Ready(Ok(answer)),
@@ -124,6 +139,11 @@ impl Operation {
                     match (ready!(reading.advance(cx)), reading.consistency) {
                         (Ok((facts, _)), Consistency::At(_)) => self.facts.extend(facts),
                         (Ok((facts, marked)), consistency) => {
+                            if reading.has_read_a_stamper
+                                && let Some(read) = sharing::only_page(&self.transaction)
+                            {
+                                cx.popular_pages.note(cx.now, read);
+                            }
                             self.facts.extend(facts);
                             self.basis = Some(Basis { consistency, marked });
                         }

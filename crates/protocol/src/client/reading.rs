@@ -25,7 +25,7 @@ use crate::keys::{Direction, KeyRange};
 use crate::message::{Reply, Request};
 use crate::replica::{Moment, Query};
 use crate::runtime::{Call, Context};
-use crate::segment::{Member, Tile, View};
+use crate::segment::{Member, SegmentRef, Tile, View};
 use crate::time::{Instant, Timestamp};
 
 const UNFENCED_ATTEMPTS: u32 = 3;
@@ -67,6 +67,8 @@ enum Stage {
 #[derive(Debug)]
 pub(super) struct Reading {
     pub consistency: Consistency,
+    /// Whether the snapshot was cut among the stamps of a segment in the ranges.
+    pub has_read_a_stamper: bool,
     /// Unknown until a snapshot has been established.
     at: Option<Timestamp>,
     scans: Vec<Scan>,
@@ -92,6 +94,7 @@ impl Reading {
         let turn = cx.rng.usize(..1 << 16);
         Self {
             consistency,
+            has_read_a_stamper: false,
             at,
             scans,
             stage: Stage::Planning,
@@ -129,6 +132,10 @@ impl Reading {
                     }
                     match (busy, superseded, pending) {
                         (true, ..) => Stage::Fencing(None),
+                        (_, false, true) if let Some(stamper) = outside_stamper(calls) => {
+                            let cut = Cut::new(cx, stamper, calls[0].0.query.at, std::iter::empty());
+                            Stage::Cutting(calls.drain(..).map(|(ask, _)| ask).collect(), cut)
+                        }
                         (.., true) => return Poll::Pending,
                         // Only now, so that one round finds every view that has moved on.
                         (_, true, _) => Stage::Planning,
@@ -245,10 +252,9 @@ impl Reading {
                     } else {
                         Event::SnapshotQuiet
                     });
-                    if let Moment::Quiet { but_for: Some(stamper) } = &first.query.moment
-                        && calls.iter().all(|(ask, _)| ask.view.name() != *stamper)
-                    {
-                        cx.count(Event::SnapshotStampedElsewhere);
+                    if let Moment::Quiet { but_for: Some(stamper) } = &first.query.moment {
+                        self.has_read_a_stamper = calls.iter().any(|(ask, _)| ask.view.name() == *stamper);
+                        cx.events.add(Event::SnapshotStampedElsewhere, (!self.has_read_a_stamper).into());
                     }
                     self.at = Some(first.query.at);
                 }
@@ -317,4 +323,17 @@ impl Reading {
         );
         Poll::Ready((call.patient(patience / 2), cx.now + patience))
     }
+}
+
+/// The stamper that a first round's replies so far agree on, if it is none of the views that were asked.
+/// The other replies would add nothing that the second round does not check, and the nearest comes far sooner.
+fn outside_stamper(calls: &[(Ask, Call)]) -> Option<SegmentRef> {
+    let replies = calls.iter().flat_map(|(_, call)| call.replies());
+    let mut meetings = replies.filter(|reply| !matches!(reply, Reply::Readout(_))).map(|reply| match reply {
+        Reply::Stamping { stamper, .. } => Some(stamper),
+        _ => None,
+    });
+    let stamper = meetings.next()??;
+    let is_outside = calls.iter().all(|(ask, _)| ask.view.name() != *stamper);
+    (is_outside && meetings.all(|other| other == Some(stamper))).then(|| stamper.clone())
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use super::Node;
 use super::tasks::Task;
-use crate::client::SharedSnapshots;
+use crate::api::Read;
+use crate::client::{SharedPage, SharedSnapshots};
 use crate::commit::Decision;
 use crate::config::Bug;
 use crate::events::Event;
@@ -15,6 +16,9 @@ use crate::message::{Message, Reply, Request};
 use crate::runtime::{Caller, Context, Output};
 use crate::segment::{Contents, Origin, SegmentRef, View};
 use crate::upkeep;
+
+/// How many different pages may be gathering callers at once.
+const MAX_GATHERING: usize = 16;
 
 impl Node {
     pub(super) fn dispatch(&mut self, from: Sender, message: Message) {
@@ -124,7 +128,7 @@ impl Node {
             Err(reply) => return cx.reply(caller, reply),
         };
         let promise = match request {
-            Request::Fetch { .. } | Request::Read { .. } | Request::Prepare(_)
+            Request::Fetch { .. } | Request::Read { .. } | Request::SharePage(_) | Request::Prepare(_)
                 if cx.pressure.is_hopeless() =>
             {
                 return cx.reply(caller, Reply::NotServing);
@@ -143,6 +147,7 @@ impl Node {
                 }
                 return cx.reply(caller, Reply::Marked { frontier: replica.frontier });
             }
+            Request::SharePage(read) => return self.share_page(caller, read),
             Request::Establish { ranges, failures } => return self.enlist(caller, segment, ranges, failures),
             Request::Fence { id, ranges, patience } => {
                 let reply = replica.on_fence(cx, holding, id, ranges, patience);
@@ -193,6 +198,23 @@ impl Node {
             }
         };
         cx.reply_synced(caller, promise);
+    }
+
+    fn share_page(&mut self, caller: Caller, read: Read) {
+        let Self { cx, tasks, gathering, .. } = self;
+        let mut is_admitted = false;
+        gathering.retain(|&task| {
+            let Some(Task::SharedPage(page)) = tasks.get_mut(task) else { return false };
+            is_admitted = is_admitted || page.admit(cx.now, &read, caller);
+            page.is_gathering(cx.now)
+        });
+        match is_admitted {
+            true => {}
+            false if gathering.len() == MAX_GATHERING => cx.reply(caller, Reply::NotServing),
+            false => {
+                gathering.push(tasks.spawn(Task::SharedPage(Box::new(SharedPage::new(cx, read, caller)))))
+            }
+        }
     }
 
     fn enlist(&mut self, caller: Caller, segment: &SegmentRef, ranges: Vec<KeyRange>, failures: u32) {

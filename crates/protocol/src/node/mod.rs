@@ -45,6 +45,8 @@ pub struct Node {
     tasks: Tasks,
     upkeep_task: TaskId,
     snapshots: BTreeMap<Span, TaskId>,
+    /// The shared pages that may still admit callers.
+    gathering: Vec<TaskId>,
     finishing: BTreeSet<TxnId>,
     /// Taken in, and not yet handed back to the driver.
     requests: usize,
@@ -101,6 +103,7 @@ impl Node {
             tasks,
             upkeep_task,
             snapshots: BTreeMap::new(),
+            gathering: Vec::new(),
             finishing: BTreeSet::new(),
             requests: 0,
             fetches: Vec::new(),
@@ -311,6 +314,7 @@ impl Node {
             Task::Snapshots(span, snapshots) => {
                 snapshots.advance(cx).map(|()| _ = self.snapshots.remove(span))
             }
+            Task::SharedPage(page) => page.advance(cx),
             Task::Upkeep => {
                 self.upkeep.advance(cx, local, &self.ring);
                 Poll::Pending

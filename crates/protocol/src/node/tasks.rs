@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-use crate::client::{Fetch, Operation, SharedSnapshots};
+use crate::client::{Fetch, Operation, SharedPage, SharedSnapshots};
 use crate::commit::Finisher;
 use crate::keys::Key;
 use crate::runtime::TaskId;
@@ -19,6 +19,7 @@ pub(super) enum Task {
     Operation(Box<Operation>),
     Finisher(Finisher),
     Snapshots(Span, SharedSnapshots),
+    SharedPage(Box<SharedPage>),
     Upkeep,
 }
 

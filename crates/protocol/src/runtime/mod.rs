@@ -25,6 +25,7 @@ pub(crate) use pressure::{Health, Pressure, Shed};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Answer, Refusal};
+use crate::client::PopularPages;
 use crate::config::{Bug, Tuning};
 use crate::events::{Event, Events};
 use crate::identity::{Incarnation, Peer, Sender};
@@ -115,6 +116,7 @@ pub(crate) struct Context {
     pub is_stopping: bool,
     pub detector: Detector,
     pub directory: Directory,
+    pub popular_pages: PopularPages,
     pub events: Events,
     pub turn: Turn,
     /// Counts up, for whatever must be unique within this run.
@@ -145,6 +147,7 @@ impl Context {
             is_stopping: false,
             detector: Default::default(),
             directory: Default::default(),
+            popular_pages: Default::default(),
             events: Events::default(),
             turn: Turn { task, delivery: None, wake: Instant::NEVER },
             serial: 0,

@@ -1,0 +1,132 @@
+//! One reading for all who want the same page of a range that is being written all the time.
+//!
+//! Such a page takes three rounds of its replicas, who are the ring's busiest nodes already. So a node that
+//! has read one asks a replica at its own site the next time. That replica lets callers gather for a moment
+//! and reads once, beginning after the last of them has come, which makes the answer right for each.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::Operation;
+use crate::api::{self, Answer, Effect, Outcome, Page, Read, Transaction};
+use crate::events::Event;
+use crate::keys::Direction;
+use crate::message::{Reply, Request};
+use crate::runtime::{Call, Caller, Context};
+use crate::time::Instant;
+
+const GATHERING: Duration = Duration::from_millis(5);
+/// How long a page counts as popular after it was last seen to be.
+const POPULAR_FOR: Duration = Duration::from_secs(10);
+const MAX_POPULAR: usize = 8;
+
+/// The pages that this node has lately read from the segment that stamps their writers.
+#[derive(Debug, Default)]
+pub(crate) struct PopularPages(Vec<(Read, Instant)>);
+
+impl PopularPages {
+    pub fn note(&mut self, now: Instant, read: &Read) {
+        self.0.retain(|(known, _)| known != read);
+        self.0.insert(0, (read.clone(), now));
+        self.0.truncate(MAX_POPULAR);
+    }
+
+    fn contains(&self, now: Instant, read: &Read) -> bool {
+        self.0.iter().any(|(known, noted)| known == read && now - *noted < POPULAR_FOR)
+    }
+}
+
+/// All that the transaction does, if that is to read one page as it is now.
+pub(super) fn only_page(transaction: &Transaction) -> Option<&Read> {
+    match (&transaction.conditions[..], &transaction.then[..]) {
+        ([], [api::Operation::Read(read @ Read { at: None, limit: Some(_), .. })]) => Some(read),
+        _ => None,
+    }
+}
+
+/// The caller's side.
+#[derive(Debug)]
+pub(super) struct Errand {
+    read: Read,
+    call: Call,
+    gives_up_at: Instant,
+}
+
+impl Errand {
+    /// Gives nothing unless the page is popular, and has a replica at this site.
+    pub fn begin(cx: &mut Context, transaction: &Transaction) -> Option<Self> {
+        let read = only_page(transaction).filter(|read| cx.popular_pages.contains(cx.now, read))?.clone();
+        let Poll::Ready(tiles) = cx.tile(&read.range) else { return None };
+        let tile = if read.direction == Direction::Ascending { tiles.first() } else { tiles.last() }?;
+        let local = tile.view.members.iter().filter(|member| member.location.site == cx.site);
+        let sharer =
+            local.map(|member| member.peer).find(|peer| !cx.detector.is_doubtful(cx.now, peer.id))?;
+        let patience = cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip();
+        let call =
+            Call::each(cx, &tile.view, &tile.range.start, [(sharer, Request::SharePage(read.clone()))]);
+        Some(Self { read, call: call.patient(patience), gives_up_at: cx.now + patience })
+    }
+
+    /// Gives nothing if the caller has to read for itself after all.
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Answer>> {
+        if cx.reached(self.gives_up_at) || self.call.poll(cx).is_err() {
+            return Poll::Ready(None);
+        }
+        match self.call.replies().next() {
+            Some(&Reply::SharedPage { at, ref page, had_company }) => {
+                if had_company {
+                    cx.popular_pages.note(cx.now, &self.read);
+                }
+                let outcome =
+                    Outcome { conditions_held: true, effects: vec![Effect::Read(Page::clone(page))] };
+                Poll::Ready(Some(Answer { timestamp: at, outcome }))
+            }
+            _ if self.call.heard_from().next().is_some() => Poll::Ready(None),
+            _ => Poll::Pending,
+        }
+    }
+}
+
+/// The replica's side.
+#[derive(Debug)]
+pub(crate) struct SharedPage {
+    callers: Vec<Caller>,
+    begins_at: Instant,
+    operation: Operation,
+}
+
+impl SharedPage {
+    pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
+        let deadline = cx.now + cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip();
+        let operation = Operation::for_peers(api::Operation::Read(read).into(), deadline);
+        Self { callers: vec![caller], begins_at: cx.now + GATHERING, operation }
+    }
+
+    pub fn is_gathering(&self, now: Instant) -> bool {
+        now < self.begins_at
+    }
+
+    /// Returns whether the caller will be answered from this reading.
+    pub fn admit(&mut self, now: Instant, read: &Read, caller: Caller) -> bool {
+        let is_welcome = self.is_gathering(now) && only_page(&self.operation.transaction) == Some(read);
+        self.callers.extend(is_welcome.then_some(caller));
+        is_welcome
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
+        if !cx.reached(self.begins_at) {
+            return Poll::Pending;
+        }
+        let answer = ready!(self.operation.advance(cx, &mut Vec::new()));
+        let reply = match answer.map(|mut answer| (answer.timestamp, answer.outcome.effects.pop())) {
+            Ok((at, Some(Effect::Read(page)))) if page.weight() <= cx.tuning.chunk_bytes => {
+                cx.events.add(Event::PageShared, self.callers.len() as u64 - 1);
+                Reply::SharedPage { at, page: Arc::new(page), had_company: self.callers.len() > 1 }
+            }
+            _ => Reply::NotServing,
+        };
+        self.callers.iter().for_each(|&caller| cx.reply(caller, reply.clone()));
+        Poll::Ready(())
+    }
+}

@@ -13,7 +13,7 @@ use crate::identity::Sender;
 use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Reply, Request};
-use crate::runtime::{Caller, Context, Output};
+use crate::runtime::{Caller, Context, Haste, Output};
 use crate::segment::{Contents, Origin, SegmentRef, View};
 use crate::upkeep;
 
@@ -171,6 +171,7 @@ impl Node {
                 holding.latest = holding.latest.max(at);
                 return match has_applied || at <= holding.progress.level {
                     true => cx.send_synced_soon(
+                        Haste::Idle,
                         caller.peer,
                         Message::Reply { call: caller.call, reply: Reply::Applied },
                     ),

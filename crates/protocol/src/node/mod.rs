@@ -162,7 +162,7 @@ impl Node {
             self.next_beat = now;
         }
         cx.disk.note_synced(now, ticket);
-        cx.outbox.release(&cx.disk);
+        cx.outbox.release(now, &cx.disk);
         if !self.ring.card.is_enrolled && self.identity.is_enrolled(&cx.disk) {
             self.ring.update_card(cx, |card| card.is_enrolled = true);
             self.next_beat = now;
@@ -244,7 +244,7 @@ impl Node {
             .next_beat
             .min(self.watchdog.next_round)
             .min(self.cx.disk.sync_due())
-            .min(self.cx.outbox.unhurried_due);
+            .min(self.cx.outbox.next_due());
         own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())
     }
 

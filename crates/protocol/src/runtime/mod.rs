@@ -19,8 +19,7 @@ pub(crate) use call::Call;
 pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
 pub(crate) use holds::{Hold, Holds};
-use outbox::Haste;
-pub(crate) use outbox::Outbox;
+pub(crate) use outbox::{Haste, Outbox};
 pub(crate) use pressure::{Health, Pressure, Shed};
 use serde::{Deserialize, Serialize};
 
@@ -207,11 +206,11 @@ impl Context {
     }
 
     pub fn send(&mut self, to: Peer, message: Message) {
-        self.outbox.push(Haste::Now, to, message);
+        self.outbox.push(self.now, Haste::Now, to, message);
     }
 
     pub fn send_unhurried(&mut self, to: Peer, message: Message) {
-        self.outbox.push(Haste::Unhurried, to, message);
+        self.outbox.push(self.now, Haste::Unhurried, to, message);
     }
 
     /// Sends once everything written so far is on disk. Every promise leaves this way.
@@ -221,9 +220,9 @@ impl Context {
     }
 
     /// The same, but nobody is waiting, so it can ride on a sync and a packet that others need.
-    pub fn send_synced_soon(&mut self, to: Peer, message: Message) {
+    pub fn send_synced_soon(&mut self, haste: Haste, to: Peer, message: Message) {
         self.disk.sync_soon(self.now);
-        self.send_behind_disk(Haste::Unhurried, to, message);
+        self.send_behind_disk(haste, to, message);
     }
 
     fn send_behind_disk(&mut self, haste: Haste, to: Peer, message: Message) {
@@ -231,7 +230,7 @@ impl Context {
             Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => {
                 self.outbox.hold(ticket, haste, to, message)
             }
-            _ => self.outbox.push(haste, to, message),
+            _ => self.outbox.push(self.now, haste, to, message),
         }
     }
 

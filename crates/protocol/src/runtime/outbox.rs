@@ -1,7 +1,7 @@
 //! Gathers a turn's messages into one packet for each destination. It holds back those that must not
 //! leave before a sync, and lets those that are in no hurry wait for a packet that is going anyway.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,19 +14,29 @@ use crate::time::Instant;
 const PACKET_WEIGHT: usize = 1 << 20;
 /// With a hung disk, messages beyond this many are lost instead of held.
 const MAX_HELD: usize = 1 << 18;
-const LONGEST_WAIT: Duration = Duration::from_millis(50);
+const UNHURRIED_WAIT: Duration = Duration::from_millis(50);
+/// In a ring of hundreds, two nodes exchange only a few packets a second.
+const IDLE_WAIT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Haste {
+pub(crate) enum Haste {
     Now,
     Unhurried,
+    /// It only lets somebody forget.
+    Idle,
 }
 
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Lane {
     address: SocketAddr,
     node: Option<NodeId>,
     bulk: bool,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    due: Instant,
+    messages: Vec<Message>,
 }
 
 #[derive(Debug)]
@@ -35,23 +45,37 @@ pub(crate) struct Outbox {
     loopback: VecDeque<Message>,
     ready: BTreeMap<Lane, Vec<Message>>,
     held: VecDeque<(SyncTicket, Haste, Peer, Message)>,
-    unhurried: BTreeMap<Lane, Vec<Message>>,
-    pub unhurried_due: Instant,
+    waiting: BTreeMap<Lane, Waiting>,
+    dues: BTreeSet<(Instant, Lane)>,
 }
 
 impl Outbox {
     pub fn new(me: NodeId) -> Self {
-        let (loopback, ready, held, unhurried) = Default::default();
-        Self { me, loopback, ready, held, unhurried, unhurried_due: Instant::NEVER }
+        let (loopback, ready, held, waiting, dues) = Default::default();
+        Self { me, loopback, ready, held, waiting, dues }
     }
 
-    pub(super) fn push(&mut self, haste: Haste, to: Peer, message: Message) {
+    pub(super) fn push(&mut self, now: Instant, haste: Haste, to: Peer, message: Message) {
         let lane = Lane { address: to.address, node: Some(to.id), bulk: message.is_bulk() };
-        match haste {
-            _ if to.id == self.me => self.loopback.push_back(message),
-            Haste::Now => self.ready.entry(lane).or_default().push(message),
-            Haste::Unhurried => self.unhurried.entry(lane).or_default().push(message),
+        let due = match haste {
+            _ if to.id == self.me => return self.loopback.push_back(message),
+            Haste::Now => return self.ready.entry(lane).or_default().push(message),
+            Haste::Unhurried => now + UNHURRIED_WAIT,
+            Haste::Idle => now + IDLE_WAIT,
+        };
+        // Those that fall due together share a turn.
+        let due = Instant(due.0 - due.0 % (UNHURRIED_WAIT.as_micros() as u64 / 2));
+        let waiting =
+            self.waiting.entry(lane).or_insert(Waiting { due: Instant::NEVER, messages: Vec::new() });
+        waiting.messages.push(message);
+        if due < waiting.due {
+            self.dues.remove(&(std::mem::replace(&mut waiting.due, due), lane));
+            self.dues.insert((due, lane));
         }
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.dues.first().map_or(Instant::NEVER, |&(due, _)| due)
     }
 
     /// Sends to whichever node is at `address`.
@@ -65,11 +89,11 @@ impl Outbox {
         }
     }
 
-    pub fn release(&mut self, disk: &Disk) {
+    pub fn release(&mut self, now: Instant, disk: &Disk) {
         while let Some((_, haste, to, message)) =
             self.held.pop_front_if(|(ticket, ..)| disk.is_synced(*ticket))
         {
-            self.push(haste, to, message);
+            self.push(now, haste, to, message);
         }
     }
 
@@ -79,11 +103,14 @@ impl Outbox {
 
     /// `blank` is a packet from this node that still lacks its addressee and its messages.
     pub fn flush(&mut self, now: Instant, blank: &Packet, outputs: &mut Vec<Output>) {
-        let is_due = self.unhurried_due <= now;
-        while let Some((lane, mut messages)) =
-            self.ready.pop_first().or_else(|| is_due.then(|| self.unhurried.pop_first())?)
-        {
-            messages.extend(self.unhurried.remove(&lane).into_iter().flatten());
+        for &(_, lane) in self.dues.iter().take_while(|(due, _)| *due <= now) {
+            self.ready.entry(lane).or_default();
+        }
+        while let Some((lane, mut messages)) = self.ready.pop_first() {
+            if let Some(waiting) = self.waiting.remove(&lane) {
+                self.dues.remove(&(waiting.due, lane));
+                messages.extend(waiting.messages);
+            }
             while !messages.is_empty() {
                 let mut weight = 0;
                 let filled = messages.iter().position(|message| {
@@ -96,10 +123,5 @@ impl Outbox {
                 messages = rest;
             }
         }
-        self.unhurried_due = if self.unhurried.is_empty() {
-            Instant::NEVER
-        } else {
-            self.unhurried_due.min(now + LONGEST_WAIT)
-        };
     }
 }

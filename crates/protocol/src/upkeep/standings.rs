@@ -10,7 +10,7 @@ use crate::local::Local;
 use crate::message::Message;
 use crate::replica::layout::whole_buckets;
 use crate::ring::Lookup;
-use crate::runtime::Context;
+use crate::runtime::{Context, Haste};
 use crate::segment::{Contents, Joining, Standing};
 use crate::time::Timestamp;
 
@@ -31,7 +31,7 @@ impl Upkeep {
             holding.view.peers().for_each(|peer| by_peer.entry(peer).or_default().push(standing.clone()));
         }
         for (peer, standings) in by_peer {
-            cx.send_synced_soon(peer, Message::Standings(standings));
+            cx.send_synced_soon(Haste::Unhurried, peer, Message::Standings(standings));
         }
     }
 
@@ -57,7 +57,7 @@ impl Upkeep {
             .any(|arc| holding.view.members[arc].peer.id == cx.me.peer.id)
         {
             let standings = local.holdings.get(&key).map(|holding| local.standing(cx, holding));
-            cx.send_synced_soon(from.peer, Message::Standings(standings.into_iter().collect()));
+            cx.send_synced_soon(Haste::Unhurried, from.peer, Message::Standings(standings.into_iter().collect()));
         }
     }
 

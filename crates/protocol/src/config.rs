@@ -56,6 +56,8 @@ pub struct Tuning {
     pub light_work: u64,
     /// Client requests in progress, beyond which new ones are refused.
     pub max_requests: usize,
+    /// A node that gets this many packets a second, from many peers, has neighbours bundle them.
+    pub crowded_packets: u64,
     #[cfg(feature = "planted-bugs")]
     pub planted_bug: Option<Bug>,
 }
@@ -81,6 +83,7 @@ impl Default for Tuning {
             max_bytes: u64::MAX,
             light_work: 200,
             max_requests: 8192,
+            crowded_packets: 9000,
             #[cfg(feature = "planted-bugs")]
             planted_bug: None,
         }

@@ -17,6 +17,8 @@ pub enum Event {
     CommitRecovered,
     IntentExpired,
     CommitStamped,
+    /// A manager heard of a commit from the other managers, ahead of its coordinator.
+    CommitLearned,
     SnapshotQuiet,
     SnapshotStamped,
     /// The view that stamped was none of those that were read.
@@ -32,6 +34,8 @@ pub enum Event {
     PageShared,
     ValueRefetched,
     Hedged,
+    /// A packet from or to a crowded node went by way of a third.
+    Funnelled,
     LookupBegun,
     Suspected,
     ViewChosen,

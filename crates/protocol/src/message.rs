@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::api::{Page, Read};
 use crate::commit::{Decision, Prepare, Votes};
-use crate::identity::{Charter, NodeId, Sender};
+use crate::identity::{Charter, NodeId, Peer, Sender};
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Account, FenceId, FenceToken, Newest, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::report::Report;
@@ -28,6 +29,8 @@ pub struct Packet {
     pub(crate) to: Option<NodeId>,
     pub(crate) clock: Timestamp,
     pub(crate) health: Health,
+    /// The sender wants to be answered the way that this came.
+    pub(crate) is_crowded: bool,
     pub(crate) holds: Holds,
     pub(crate) messages: Vec<Message>,
 }
@@ -88,6 +91,19 @@ pub(crate) enum Message {
     /// From a node that draws the ring.
     Enquiry,
     Report(Box<Report>),
+
+    /// To a funnel: an encoded packet to pass on.
+    Relay {
+        to: Peer,
+        packet: Bytes,
+    },
+    Relayed(Bytes),
+
+    /// Between managers: the sender has logged the coordinator's votes.
+    Accepted {
+        home: SegmentRef,
+        id: TxnId,
+    },
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.
@@ -148,6 +164,8 @@ pub(crate) enum Request {
         id: TxnId,
         ballot: Ballot,
         votes: Arc<Votes>,
+        /// Readers are waiting and the coordinator is far away, so the managers are to tell each other.
+        is_urgent: bool,
     },
 
     PromiseView {
@@ -262,6 +280,7 @@ impl Message {
             Message::Reply { reply: Reply::LedgerPage(page), .. } => {
                 page.intents.iter().map(|intent| intent.share.weight()).sum()
             }
+            Message::Relay { packet, .. } | Message::Relayed(packet) => packet.len(),
             _ => 0,
         };
         payload + 256

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::learner::Learner;
 use super::{Decision, Votes};
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
@@ -67,6 +68,7 @@ pub(crate) struct Manager {
     open: BTreeMap<TxnId, OpenDocket>,
     /// Ballot 0 is refused for ids at or below this.
     floor: Timestamp,
+    pub learner: Learner,
 }
 
 impl Manager {
@@ -85,6 +87,11 @@ impl Manager {
     /// Oldest first.
     pub fn open_dockets(&self) -> impl ExactSizeIterator<Item = (TxnId, &OpenDocket)> {
         self.open.iter().map(|(&id, docket)| (id, docket))
+    }
+
+    pub(super) fn coordinators_votes(&self, id: TxnId) -> Option<Arc<Votes>> {
+        let (ballot, votes) = self.open.get(&id)?.acceptor.accepted.as_ref()?;
+        (*ballot == Ballot::default()).then(|| votes.clone())
     }
 
     pub fn floor(&self) -> Timestamp {

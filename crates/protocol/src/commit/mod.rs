@@ -8,6 +8,7 @@
 
 mod coordinator;
 mod finisher;
+mod learner;
 mod locking;
 mod manager;
 mod recovery;

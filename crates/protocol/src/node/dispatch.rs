@@ -13,7 +13,7 @@ use crate::identity::Sender;
 use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Reply, Request};
-use crate::runtime::{Caller, Context, Haste, Output};
+use crate::runtime::{Ballot, Caller, Context, Haste, Output};
 use crate::segment::{Contents, Origin, SegmentRef, View};
 use crate::upkeep;
 
@@ -34,6 +34,7 @@ impl Node {
                 }
                 self.run(call.task, Some((call, from, reply)));
             }
+            Message::Accepted { home, id } => local.on_accepted(cx, from.peer.id, home, id),
             Message::Finished { id, home, decision } => {
                 if let Some(holding) =
                     local.holdings.get_mut(&home).filter(|holding| holding.contents != Contents::Nothing)
@@ -44,7 +45,8 @@ impl Node {
 
             Message::Probe(probe) => ring.on_probe(cx, probe),
             Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
-            Message::ForeignRing => {}
+            Message::ForeignRing | Message::Relayed(_) => {}
+            Message::Relay { to, packet } => cx.send(to, Message::Relayed(packet)),
             Message::Lookup(lookup) => {
                 let is_member =
                     local.holdings.get(&lookup.target.key).is_some_and(|holding| holding.is_serving(cx.me));
@@ -99,18 +101,21 @@ impl Node {
             }
             local.measure(cx, &touched);
             local.replica.on_view_change(cx, &mut local.holdings);
+            local.manager.learner.on_view_change();
             self.upkeep.on_view_change(cx, local, &mut self.ring, &touched);
             self.tasks.wake(self.upkeep_task);
         }
     }
 
     fn serve(&mut self, caller: Caller, segment: &SegmentRef, request: Request) {
-        let Self { cx, local: Local { holdings, replica, .. }, .. } = self;
+        let Self { cx, local: Local { holdings, replica, manager }, .. } = self;
         let mut has_applied = false;
         match &request {
             // A decision is true in every epoch. Only the confirmation must come from this one.
             Request::Decide { id, scope, decision, writes } => {
-                has_applied = replica.resolve(cx, holdings, *id, scope, decision) || writes.is_some();
+                has_applied = replica.resolve(cx, holdings, *id, scope, decision)
+                    || writes.is_some()
+                    || manager.learner.has_applied(*id, scope);
                 if **decision == Decision::Abort {
                     return;
                 }
@@ -181,9 +186,15 @@ impl Node {
             Request::PromiseVotes { id, ballot } => {
                 manager.on_ballot(cx, holding, (id, &segment.key), ballot, None)
             }
-            Request::AcceptVotes { id, ballot, votes } => {
+            Request::AcceptVotes { id, ballot, votes, is_urgent } => {
                 replica.raise_frontier(cx, votes.timestamp().unwrap_or_default());
-                manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes))
+                let reply = manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes));
+                if is_urgent && ballot == Ballot::default() && matches!(reply, Reply::AcceptedVotes) {
+                    for peer in holding.view.peers() {
+                        cx.send_synced(peer, Message::Accepted { home: segment.clone(), id });
+                    }
+                }
+                reply
             }
 
             Request::PromiseView { ballot } => upkeep::on_ballot(cx, holding, ballot, None),

@@ -22,9 +22,9 @@ use crate::config::Config;
 use crate::events::{Event, Events};
 use crate::identity::{Incarnation, NodeId, Peer, Sender};
 use crate::local::Local;
-use crate::message::{Packet, Reply};
+use crate::message::{Message, Packet, Reply};
 use crate::replica::TxnId;
-use crate::ring::{Card, Ring};
+use crate::ring::{Card, Funnels, Ring};
 use crate::runtime::{CallId, Context, Disk, Hold, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
 use crate::store::Store;
 use crate::time::{Instant, Timestamp};
@@ -39,6 +39,7 @@ pub struct Node {
     cx: Context,
     identity: Identity,
     ring: Ring,
+    funnels: Funnels,
     local: Local,
     upkeep: Upkeep,
 
@@ -96,6 +97,7 @@ impl Node {
         Self {
             ring: Ring::new(&cx, card, seeds.clone()),
             started: cx.disk.unsynced().unwrap_or_default(),
+            funnels: Funnels::default(),
             cx,
             identity,
             local,
@@ -120,16 +122,29 @@ impl Node {
     pub fn receive(&mut self, now: Instant, packet: Packet) {
         self.cx.now = now;
         self.cx.pressure.note_input(now);
+        self.unpack(packet, None);
+    }
+
+    fn unpack(&mut self, packet: Packet, through: Option<Peer>) {
+        let now = self.cx.now;
         if packet.clock.0 < Timestamp::MAX.0 / 2
             && self.cx.disk.is_synced(self.started)
             && self.is_welcome(&packet)
         {
             self.cx.clock.hear(now, packet.clock);
+            self.funnels.note_packet(now, &packet, through);
             self.cx.holds.hear(packet.holds);
             self.cx.detector.note_packet(now, packet.from, packet.clock, packet.health);
             self.upkeep.lost.remove(&packet.from.peer.id);
             for message in packet.messages {
-                self.dispatch(packet.from, message);
+                match message {
+                    Message::Relayed(inner) if through.is_none() => {
+                        Funnels::unwrap(&inner)
+                            .into_iter()
+                            .for_each(|inner| self.unpack(inner, Some(packet.from.peer)));
+                    }
+                    message => self.dispatch(packet.from, message),
+                }
             }
         }
     }
@@ -222,9 +237,13 @@ impl Node {
             to: None,
             clock,
             health: cx.health(),
+            is_crowded: self.funnels.is_crowded(),
             holds: cx.holds.in_force(clock).clone(),
             messages: Vec::new(),
         };
+        let first = outputs.len();
+        cx.outbox.flush(now, &blank, outputs);
+        outputs.extract_if(first.., |output| self.funnels.divert(cx, output)).for_each(drop);
         cx.outbox.flush(now, &blank, outputs);
         self.requests -= self.answers.len();
         for (request, result) in self.answers.drain(..) {
@@ -270,6 +289,7 @@ impl Node {
         cx.turn.task = self.upkeep_task;
         upkeep.beat(cx, local, ring);
         ring.beat(cx);
+        self.funnels.beat(cx, ring);
         cx.directory.forget_old_lookups(cx.now);
         local.replica.forget_stale_readers(cx.now);
         self.tasks.wake(self.upkeep_task);

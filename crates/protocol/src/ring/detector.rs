@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::identity::{Incarnation, NodeId, Peer, Sender};
 use crate::runtime::{Context, Health, Shed};
@@ -138,6 +139,10 @@ impl Detector {
         self.peers.get(&node).and_then(|peer| peer.heard_at).is_some_and(|heard_at| now - heard_at < span)
     }
 
+    pub fn count_heard_within(&self, now: Instant, span: Duration) -> u64 {
+        self.peers.keys().filter(|&&node| self.heard_within(now, node, span)).count() as u64
+    }
+
     pub fn knows_of_overload(&self, now: Instant) -> bool {
         now < self.overloads_until
     }
@@ -156,6 +161,13 @@ impl Detector {
     /// A round trip that few take longer than.
     pub fn slow_round_trip(&self) -> Duration {
         self.slow_round_trip
+    }
+
+    /// The round trip to the farthest of the nearest majority, as far as it is known.
+    pub fn distance_of_majority(&self, view: &View) -> Duration {
+        let floor = |peer: Peer| self.round_trip(peer.id).map_or(Duration::ZERO, |trip| trip.floor);
+        let mut floors: SmallVec<[Duration; 7]> = view.peers().map(floor).collect();
+        *floors.select_nth_unstable(view.majority() - 1).1
     }
 
     /// How long to wait for a peer before asking another.

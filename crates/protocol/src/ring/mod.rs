@@ -7,6 +7,7 @@
 mod contacts;
 mod detector;
 mod directory;
+mod funnels;
 mod load;
 mod routing;
 
@@ -18,6 +19,7 @@ use contacts::clockwise;
 pub(crate) use contacts::{Card, Contacts, Position};
 pub(crate) use detector::Detector;
 pub(crate) use directory::Directory;
+pub(crate) use funnels::Funnels;
 pub(crate) use load::{Load, Terms};
 pub(crate) use routing::Lookup;
 use serde::{Deserialize, Serialize};

@@ -57,7 +57,11 @@ impl Upkeep {
             .any(|arc| holding.view.members[arc].peer.id == cx.me.peer.id)
         {
             let standings = local.holdings.get(&key).map(|holding| local.standing(cx, holding));
-            cx.send_synced_soon(Haste::Unhurried, from.peer, Message::Standings(standings.into_iter().collect()));
+            cx.send_synced_soon(
+                Haste::Unhurried,
+                from.peer,
+                Message::Standings(standings.into_iter().collect()),
+            );
         }
     }
 

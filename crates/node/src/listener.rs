@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use nix::sys::socket::{setsockopt, sockopt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 const BACKLOG: u32 = 4096;
@@ -20,6 +21,9 @@ pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
     socket.set_reuseaddr(true)?;
+    // BBR paces a connection by what it has carried lately, so a large reply after many small ones trickles out.
+    // Where the kernel refuses this, its own choice stays.
+    _ = setsockopt(&socket, sockopt::TcpCongestion, &"cubic".into());
     Ok(socket)
 }
 

@@ -8,6 +8,8 @@ use crate::replica::Slice;
 use crate::time::Timestamp;
 
 const WIDEST: usize = 32;
+/// In rows.
+const SHORT_PAGE: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Scan {
@@ -43,7 +45,10 @@ impl Scan {
         if self.is_done() || !is_next {
             return 0;
         }
-        self.width = if cut.is_some() { 1 } else { WIDEST.min(self.width + 2) };
+        // A popular listing may lie in many small segments, and a short page should not take a round for every few.
+        let missing = self.need.limit - self.seen.live;
+        let likely = if missing <= SHORT_PAGE { 2 * missing / (rows.len() + 1) } else { 0 };
+        self.width = if cut.is_some() { 1 } else { WIDEST.min(likely.max(self.width + 2)) };
         let seen = &mut self.seen;
         // A key that is missing may have been deleted as late as this, after the read's mark.
         seen.newest = seen.newest.max(swept);

@@ -166,7 +166,8 @@ impl Pull {
                     cx.events.add(Event::BytesCopied, bytes);
                     let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
                     throttle.spend(cx, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
-                    self.rest_until = cx.now + chunk.rest.min(GIVE_UP_AFTER);
+                    // The way there and back is part of the source's rest.
+                    self.rest_until = asked_at + chunk.rest.min(GIVE_UP_AFTER);
                     if self.absorb(cx, local, key, *chunk)? {
                         return Poll::Ready(Ok(()));
                     }

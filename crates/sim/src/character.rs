@@ -96,6 +96,7 @@ fn shrink_sizes(tuning: &mut Tuning, dice: &mut Dice) {
     tuning.min_segment_bytes = dice.magnitude(64.0, 400.0) as u64;
     tuning.max_segment_bytes = tuning.min_segment_bytes * dice.one_of([4, 8, 32]);
     tuning.light_work = tuning.min_segment_bytes / 16;
+    tuning.crowded_packets = tuning.min_segment_bytes / 2;
 }
 
 fn shorten_timings(tuning: &mut Tuning, dice: &mut Dice) {

@@ -17,8 +17,6 @@ pub enum Event {
     CommitRecovered,
     IntentExpired,
     CommitStamped,
-    /// A manager heard of a commit from the other managers, ahead of its coordinator.
-    CommitLearned,
     SnapshotQuiet,
     SnapshotStamped,
     /// The view that stamped was none of those that were read.

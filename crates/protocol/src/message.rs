@@ -98,12 +98,6 @@ pub(crate) enum Message {
         packet: Bytes,
     },
     Relayed(Bytes),
-
-    /// Between managers: the sender has logged the coordinator's votes.
-    Accepted {
-        home: SegmentRef,
-        id: TxnId,
-    },
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.
@@ -164,8 +158,6 @@ pub(crate) enum Request {
         id: TxnId,
         ballot: Ballot,
         votes: Arc<Votes>,
-        /// Readers are waiting and the coordinator is far away, so the managers are to tell each other.
-        is_urgent: bool,
     },
 
     PromiseView {

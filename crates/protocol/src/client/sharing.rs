@@ -16,7 +16,7 @@ use crate::message::{Reply, Request};
 use crate::runtime::{Call, Caller, Context};
 use crate::time::Instant;
 
-const GATHERING: Duration = Duration::from_millis(5);
+const GATHERING: Duration = Duration::from_millis(8);
 /// How long a page counts as popular after it was last seen to be.
 const POPULAR_FOR: Duration = Duration::from_secs(10);
 const MAX_POPULAR: usize = 8;

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::Duration;
 
 use super::finisher::Part;
 use super::locking::Held;
@@ -19,9 +18,6 @@ use crate::message::{Reply, Request};
 use crate::replica::TxnId;
 use crate::runtime::{Ballot, Call, Context};
 use crate::time::{Instant, Timestamp};
-
-/// From this round trip on, the time that managers save by telling each other is worth their messages.
-const FAR: Duration = Duration::from_millis(32);
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -146,8 +142,6 @@ impl Commit {
                         id: self.id,
                         ballot: Ballot::default(),
                         votes: Arc::new(self.votes.clone()),
-                        is_urgent: self.locked.shares[0].prepare.stamper.is_some()
-                            && cx.detector.distance_of_majority(&view) >= FAR,
                     };
                     Stage::Relaying(Some(
                         Call::everyone(cx, &view, &self.home, request).patient(cx.tuning.commit_patience),

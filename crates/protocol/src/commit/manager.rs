@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::learner::Learner;
 use super::{Decision, Votes};
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
@@ -68,7 +67,6 @@ pub(crate) struct Manager {
     open: BTreeMap<TxnId, OpenDocket>,
     /// Ballot 0 is refused for ids at or below this.
     floor: Timestamp,
-    pub learner: Learner,
 }
 
 impl Manager {
@@ -87,11 +85,6 @@ impl Manager {
     /// Oldest first.
     pub fn open_dockets(&self) -> impl ExactSizeIterator<Item = (TxnId, &OpenDocket)> {
         self.open.iter().map(|(&id, docket)| (id, docket))
-    }
-
-    pub(super) fn coordinators_votes(&self, id: TxnId) -> Option<Arc<Votes>> {
-        let (ballot, votes) = self.open.get(&id)?.acceptor.accepted.as_ref()?;
-        (*ballot == Ballot::default()).then(|| votes.clone())
     }
 
     pub fn floor(&self) -> Timestamp {

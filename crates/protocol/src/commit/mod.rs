@@ -8,7 +8,6 @@
 
 mod coordinator;
 mod finisher;
-mod learner;
 mod locking;
 mod manager;
 mod recovery;

@@ -87,8 +87,7 @@ impl Recovery {
             match std::mem::replace(&mut self.phase, Phase::Idle { until: cx.now }) {
                 Phase::Promise(_, ballot) if !superseded => {
                     let votes = found.map(|(_, votes)| votes).unwrap_or_default();
-                    let request =
-                        Request::AcceptVotes { id: self.id, ballot, votes: votes.clone(), is_urgent: false };
+                    let request = Request::AcceptVotes { id: self.id, ballot, votes: votes.clone() };
                     self.phase = Phase::Accept(Call::everyone(cx, &view, &self.home, request), votes);
                 }
                 Phase::Accept(_, votes) if !superseded => {

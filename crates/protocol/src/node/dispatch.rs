@@ -13,7 +13,7 @@ use crate::identity::Sender;
 use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Reply, Request};
-use crate::runtime::{Ballot, Caller, Context, Haste, Output};
+use crate::runtime::{Caller, Context, Haste, Output};
 use crate::segment::{Contents, Origin, SegmentRef, View};
 use crate::upkeep;
 
@@ -34,7 +34,6 @@ impl Node {
                 }
                 self.run(call.task, Some((call, from, reply)));
             }
-            Message::Accepted { home, id } => local.on_accepted(cx, from.peer.id, home, id),
             Message::Finished { id, home, decision } => {
                 if let Some(holding) =
                     local.holdings.get_mut(&home).filter(|holding| holding.contents != Contents::Nothing)
@@ -101,21 +100,18 @@ impl Node {
             }
             local.measure(cx, &touched);
             local.replica.on_view_change(cx, &mut local.holdings);
-            local.manager.learner.on_view_change();
             self.upkeep.on_view_change(cx, local, &mut self.ring, &touched);
             self.tasks.wake(self.upkeep_task);
         }
     }
 
     fn serve(&mut self, caller: Caller, segment: &SegmentRef, request: Request) {
-        let Self { cx, local: Local { holdings, replica, manager }, .. } = self;
+        let Self { cx, local: Local { holdings, replica, .. }, .. } = self;
         let mut has_applied = false;
         match &request {
             // A decision is true in every epoch. Only the confirmation must come from this one.
             Request::Decide { id, scope, decision, writes } => {
-                has_applied = replica.resolve(cx, holdings, *id, scope, decision)
-                    || writes.is_some()
-                    || manager.learner.has_applied(*id, scope);
+                has_applied = replica.resolve(cx, holdings, *id, scope, decision) || writes.is_some();
                 if **decision == Decision::Abort {
                     return;
                 }
@@ -186,15 +182,9 @@ impl Node {
             Request::PromiseVotes { id, ballot } => {
                 manager.on_ballot(cx, holding, (id, &segment.key), ballot, None)
             }
-            Request::AcceptVotes { id, ballot, votes, is_urgent } => {
+            Request::AcceptVotes { id, ballot, votes } => {
                 replica.raise_frontier(cx, votes.timestamp().unwrap_or_default());
-                let reply = manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes));
-                if is_urgent && ballot == Ballot::default() && matches!(reply, Reply::AcceptedVotes) {
-                    for peer in holding.view.peers() {
-                        cx.send_synced(peer, Message::Accepted { home: segment.clone(), id });
-                    }
-                }
-                reply
+                manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes))
             }
 
             Request::PromiseView { ballot } => upkeep::on_ballot(cx, holding, ballot, None),

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use crate::identity::{Incarnation, NodeId, Peer, Sender};
 use crate::runtime::{Context, Health, Shed};
@@ -161,13 +160,6 @@ impl Detector {
     /// A round trip that few take longer than.
     pub fn slow_round_trip(&self) -> Duration {
         self.slow_round_trip
-    }
-
-    /// The round trip to the farthest of the nearest majority, as far as it is known.
-    pub fn distance_of_majority(&self, view: &View) -> Duration {
-        let floor = |peer: Peer| self.round_trip(peer.id).map_or(Duration::ZERO, |trip| trip.floor);
-        let mut floors: SmallVec<[Duration; 7]> = view.peers().map(floor).collect();
-        *floors.select_nth_unstable(view.majority() - 1).1
     }
 
     /// How long to wait for a peer before asking another.

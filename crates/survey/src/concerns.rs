@@ -52,7 +52,7 @@ impl Survey {
 fn concerns(survey: &Survey) -> Vec<Concern> {
     let only = |text| strangers(survey).chain([Concern { gravity: NeedsPerson, text }]).collect();
     let Some(charter) = survey.nodes[0].charter else {
-        return only("This node has not reached its ring yet. Check the addresses in its --join.".into());
+        return only("This node has not reached its ring yet. Its log may say why. Check the addresses that it joins, and the firewall.".into());
     };
     let (nodes, replicas) = (survey.nodes.len(), usize::from(charter.replicas));
     if survey.segments.is_empty() && survey.silent.is_empty() && nodes < replicas {
@@ -60,7 +60,21 @@ fn concerns(survey: &Survey) -> Vec<Concern> {
             "The ring has {nodes} of the {replicas} nodes that it needs to begin. Start more."
         ));
     }
-    strangers(survey).chain(flawed_ranges(survey, replicas)).chain(fullness(survey)).collect()
+    let flaws = flawed_ranges(survey, replicas).chain(fullness(survey));
+    strangers(survey).chain(cut_off(survey)).chain(flaws).collect()
+}
+
+/// The ring replaces such nodes as it does dead ones, so only somebody who asks at one of them has to act.
+fn cut_off(survey: &Survey) -> Option<Concern> {
+    let nodes = Vec::from_iter(survey.nodes.iter().filter(|node| survey.is_cut_off(node)));
+    let gravity =
+        nodes.iter().map(|node| if node.peer.id == survey.entrance { NeedsPerson } else { Well }).max()?;
+    let names = name_some(nodes.iter().map(|node| node.client_address.to_string()).collect(), NODES_NAMED);
+    let text = format!(
+        "The torc at {names} runs, but hears from no other node. Its peer port is blocked, or its invitation \
+         has expired or been revoked."
+    );
+    Some(Concern { gravity, text })
 }
 
 /// One concern for each pair of releases that cannot talk.
@@ -121,7 +135,10 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
         (
             "Replicas share a host for",
             ranges(&|segment| most_sharing(segment, host) > 1),
-            mended_given(hosts.len(), "Add nodes on other hosts."),
+            mended_given(
+                hosts.len(),
+                "Add nodes on other hosts; if their names are alike, give each its own --host.",
+            ),
         ),
         (
             "One site holds too many replicas of",
@@ -180,7 +197,7 @@ fn name_some(names: Vec<String>, most: usize) -> String {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::report::Report;
+    use torc_protocol::report::{ContactReport, Report};
 
     use super::*;
     use crate::fixtures::{node, seat, survey};
@@ -203,6 +220,20 @@ mod tests {
         check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves"]);
         check([1, 2, 4], &[1, 2, 3, 4], Mending, &["One site"]);
         check([1, 4, 7], &[1, 2, 4, 7], Mending, &["One site"]);
+    }
+
+    #[test]
+    fn names_a_node_that_hears_nobody_and_calls_for_a_person_only_there() {
+        let verdict = |entrance: usize, suspect: u16| {
+            let Report { peer, client_address, .. } = node(suspect, []);
+            let contacts = vec![ContactReport { peer, client_address, suspected: true }];
+            let mut nodes = Vec::from_iter((1..=3).map(|at| node(at, [seat("", "", 1, [1, 2, 3])])));
+            nodes.push(Report { contacts, ..node(4, []) });
+            nodes.swap(0, entrance - 1);
+            let Verdict { gravity, concerns, .. } = survey(nodes).verdict();
+            (gravity, concerns.len())
+        };
+        assert_eq!([verdict(1, 2), verdict(4, 2), verdict(4, 9)], [(Well, 1), (NeedsPerson, 1), (Well, 0)]);
     }
 
     #[test]

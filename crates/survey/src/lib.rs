@@ -100,6 +100,13 @@ impl Survey {
         Self { entrance, reports: nodes.len(), nodes, silent, segments, uncovered }
     }
 
+    /// Whether `node` takes all of its contacts for dead, although some of them answered: it is behind a
+    /// firewall, or has been revoked.
+    pub fn is_cut_off(&self, node: &Report) -> bool {
+        let answered = |contact: &ContactReport| self.nodes.iter().any(|other| other.peer == contact.peer);
+        node.contacts.iter().all(|contact| contact.suspected) && node.contacts.iter().any(answered)
+    }
+
     /// The index of the segment that holds `key`.
     pub fn segment_at(&self, key: &[u8]) -> Option<usize> {
         let index = self.segments.partition_point(|segment| !segment.range.end.is_above(key));

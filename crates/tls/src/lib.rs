@@ -13,6 +13,7 @@ mod connector;
 mod credentials;
 mod files;
 mod invitation;
+mod refusal;
 mod revocations;
 mod stream;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use certificate::{Certificate, Name, Role};
 pub use connector::{Connector, Flags};
 pub use credentials::{Acceptor, Credentials, Dialler, Protocol};
 pub use invitation::Invitation;
+pub use refusal::explain_refusal;
 pub use revocations::Revocations;
 pub use stream::Stream;
 pub use visit::Visit;

@@ -8,6 +8,8 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::timeout;
 use torc_tls::{Authority, Certificate, Name, Revocations, Role};
 
+use crate::flags;
+
 const LONGEST_LIFETIME: Duration = Duration::from_hours(20 * 366 * 24);
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -48,7 +50,7 @@ enum Action {
         #[arg(long)]
         keep_newest: bool,
         /// The client address of any node, which tells all the others
-        #[arg(long, value_name = "IP:PORT")]
+        #[arg(long, value_name = "HOST:PORT", value_parser = flags::endpoint)]
         endpoint: Option<String>,
     },
     /// Show every certificate, and when it expires

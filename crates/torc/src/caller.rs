@@ -1,5 +1,6 @@
 //! Calls to a node's operator routes. None of them waits long for a dead node.
 
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tokio::time::timeout;
 use torc_node::Loss;
 use torc_protocol::report::{ContactReport, Report};
 use torc_survey::Survey;
-use torc_tls::{Connector, Flags};
+use torc_tls::{Connector, Flags, explain_refusal};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -25,15 +26,15 @@ impl Caller {
     }
 
     /// Asks every node itself, so the picture is fresh and does not depend on what one node can reach.
-    pub async fn survey(&self, entrance: SocketAddr) -> Result<Survey> {
+    pub async fn survey(&self, entrance: impl Display) -> Result<Survey> {
         self.look(entrance, false).await
     }
 
-    pub async fn look(&self, entrance: SocketAddr, only_once: bool) -> Result<Survey> {
-        let first = self
-            .report(entrance)
-            .await
-            .map_err(|error| anyhow!("no torc node answers at {entrance}: {}", error.root_cause()))?;
+    pub async fn look(&self, entrance: impl Display, only_once: bool) -> Result<Survey> {
+        let first = self.report(&entrance).await.map_err(|error| match explain_refusal(&error) {
+            Some(why) => anyhow!("cannot talk with {entrance}: {why}"),
+            None => anyhow!("no torc node answers at {entrance}: {}", error.root_cause()),
+        })?;
         let ask = |contact: &ContactReport| {
             let (caller, node) = (self.clone(), contact.client_address);
             async move { caller.report(node).await.ok() }
@@ -43,7 +44,7 @@ impl Caller {
         Ok(survey)
     }
 
-    async fn report(&self, node: SocketAddr) -> Result<Report> {
+    async fn report(&self, node: impl Display) -> Result<Report> {
         Ok(serde_json::from_slice(&soon(self.0.get(node, "/node")).await?)?)
     }
 

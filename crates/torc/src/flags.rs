@@ -1,16 +1,21 @@
 //! Flags and values that several commands share.
 
-use std::net::SocketAddr;
-
 pub const DEFAULT_REPLICAS: u8 = 5;
 
 #[derive(clap::Args)]
 pub struct Entrance {
     /// The client address of any node of the ring
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:2379")]
-    pub endpoint: SocketAddr,
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:2379", value_parser = endpoint)]
+    pub endpoint: String,
     #[command(flatten)]
     pub certificates: torc_tls::Flags,
+}
+
+/// Takes what `etcdctl` takes. The certificates decide about TLS, so a scheme means nothing.
+pub fn endpoint(text: &str) -> Result<String, &'static str> {
+    let address = text.split_once("://").map_or(text, |(_, address)| address).trim_end_matches('/');
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+    port.filter(|_| !address.contains(',')).map(|_| address.to_owned()).ok_or("it must be one HOST:PORT")
 }
 
 pub fn replicas(text: &str) -> Result<u8, &'static str> {

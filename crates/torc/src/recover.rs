@@ -37,7 +37,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
-    let survey = caller.survey(args.entrance.endpoint).await?;
+    let survey = caller.survey(&args.entrance.endpoint).await?;
     let stuck: Vec<_> = survey.segments.iter().filter(|segment| !segment.serves()).collect();
     for range in &survey.uncovered {
         println!("Keys {range:?}: no reachable node holds them, so there is nothing to recover them from.\n");
@@ -128,7 +128,7 @@ async fn declare_until_served(caller: &Caller, args: &Args, stuck: &[&Segment], 
         }
         sleep(POLL_INTERVAL).await;
 
-        let survey = caller.survey(args.entrance.endpoint).await?;
+        let survey = caller.survey(&args.entrance.endpoint).await?;
         let waiting: Vec<_> =
             survey.segments.iter().filter(|it| !it.serves() && was_stuck(&it.range)).collect();
         if waiting.is_empty() && !survey.uncovered.iter().any(was_stuck) {
@@ -146,7 +146,7 @@ async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Res
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     let is_confirmed = |range: &KeyRange| confirmed.iter().any(|it| it.covers(range));
     loop {
-        let survey = caller.survey(args.entrance.endpoint).await?;
+        let survey = caller.survey(&args.entrance.endpoint).await?;
         let empty: Vec<_> = survey.uncovered.iter().filter(|range| is_confirmed(range)).collect();
         if empty.is_empty() && survey.segments.iter().all(|it| it.serves() || !is_confirmed(&it.range)) {
             return Ok(());

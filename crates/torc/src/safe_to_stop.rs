@@ -28,7 +28,7 @@ pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     loop {
-        match caller.survey(args.entrance.endpoint).await.and_then(|survey| judge(&survey)) {
+        match caller.survey(&args.entrance.endpoint).await.and_then(|survey| judge(&survey)) {
             Ok(()) => break,
             Err(obstacle) if Instant::now() >= deadline => return Err(obstacle.context("it is not safe")),
             Err(_) => sleep(POLL_INTERVAL).await,

@@ -32,7 +32,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let survey = Caller::new(&args.entrance.certificates)?.look(args.entrance.endpoint, args.once).await?;
+    let survey = Caller::new(&args.entrance.certificates)?.look(&args.entrance.endpoint, args.once).await?;
     let text = match args.locate {
         Some(key) => format!("{}\n\n{}", verdict(&survey), replicas_of(&survey, &key.into_vec().into())),
         None if args.json => format!("{:#}", as_json(&survey)),

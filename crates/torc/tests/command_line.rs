@@ -33,6 +33,8 @@ fn wrong_flags() {
         (&format!("node --data data --listen 127.0.0.1:0 --client {taken} --found"), "cannot listen"),
         ("up --nodes 4", "at least 5 nodes"),
         ("status --endpoint 127.0.0.1:1", "no torc node answers"),
+        ("status --endpoint http://localhost:1/", "no torc node answers at localhost:1:"),
+        ("status --endpoint localhost", "HOST:PORT"),
     ] {
         assert_refused(dir.path(), line, complaint);
     }

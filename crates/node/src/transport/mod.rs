@@ -31,10 +31,9 @@ use torc_tls::Stream;
 
 use crate::door::{Door, Guest, HANDSHAKE_PATIENCE, Trust, log_failure, while_valid};
 use connection::Agreement;
-use notices::Notice;
 use outbox::Outbox;
 use strangers::Strangers;
-use wire::Hello;
+use wire::{Hello, Notice};
 
 const INBOX_PACKETS: usize = 1024;
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(20);

@@ -9,21 +9,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::outbox::Outbox;
+use super::wire::Notice;
 use super::{Payload, Transport};
 use crate::door::Trust;
 
 /// After a renewal, connections are replaced one at a time, so that the handshakes stall nothing.
 const REPLACE_EVERY: Duration = Duration::from_millis(5);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Notice {
-    Edition(u64),
-    List(String),
-}
 
 impl Notice {
     pub fn edition(trust: &Trust) -> Self {

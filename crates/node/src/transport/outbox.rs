@@ -6,8 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use torc_protocol::formats::Versioned;
 
-use super::notices::Notice;
-use super::wire;
+use super::wire::{self, Notice};
 
 /// One packet may overshoot this, so that even the largest can be sent.
 pub const FULL_AT_BYTES: usize = 32 << 20;

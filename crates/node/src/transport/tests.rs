@@ -144,16 +144,21 @@ async fn nonsense_closes_only_its_own_connection() {
     let (a, mut b) = (Peer::new(), Peer::new());
     let after_hello =
         |frame: &[u8]| [&Hello { versions: Plain::VERSIONS, port: 1, bulk: false }.encode(), frame].concat();
+    let greeting = Hello { versions: Plain::VERSIONS, port: b.address().port(), bulk: false }.encode();
     for nonsense in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         b"torc\xff\xff\0\x01\0".to_vec(),
+        after_hello(&[0; 4]),
         after_hello(&[0xff; 4]),
         after_hello(&[0, 0, 0, 3, 1, 9, 0]),
         after_hello(&[0, 0, 0, 3, 1, 0, 0]),
     ] {
         let mut stranger = TcpStream::connect(b.address()).await.unwrap();
         stranger.write_all(&nonsense).await.unwrap();
-        _ = soon(stranger.read_to_end(&mut Vec::new())).await;
+        let mut answer = Vec::new();
+        _ = soon(stranger.read_to_end(&mut answer)).await;
+        // A hello earns a hello, which a reset may swallow, and nothing more.
+        assert!(answer.is_empty() || nonsense.starts_with(b"torc") && answer == greeting, "{answer:?}");
         a.send(b.address(), "still here");
         assert_eq!(b.receive().await, "still here");
     }

@@ -12,10 +12,9 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use torc_protocol::formats::{Versioned, Versions};
-
-use super::notices::Notice;
 
 const MAGIC: [u8; 4] = *b"torc";
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -26,6 +25,13 @@ pub enum Frame<P> {
     Packet(P),
     Notice(Notice),
     InAnotherVersion,
+}
+
+/// About the list of revocations: which edition a node has, or the list itself.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Edition(u64),
+    List(String),
 }
 
 #[derive(Clone, Copy, Debug)]

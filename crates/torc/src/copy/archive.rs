@@ -13,7 +13,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::pager::MAX_PAGE_BYTES;
+use super::store::MAX_PAGE_BYTES;
 use super::{Pair, Tally};
 
 const MAGIC: &str = "torc backup ";

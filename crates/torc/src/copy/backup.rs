@@ -68,7 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn copy(args: &Args, file: &mut File) -> Result<Summary> {
     let caller = Caller::new(&args.entrance.certificates)?;
-    let survey = caller.survey(args.entrance.endpoint).await?;
+    let survey = caller.survey(&args.entrance.endpoint).await?;
     let ring = Store::of_ring(&caller.0, &survey)?;
     let revision = choose_revision(&ring, &survey).await.context("cannot establish a snapshot")?;
     tokio::select! {

@@ -45,7 +45,7 @@ pub struct Loader {
 impl Loader {
     pub async fn connect(args: &Args) -> Result<Self> {
         let caller = Caller::new(&args.entrance.certificates)?;
-        let ring = Store::of_ring(&caller.0, &caller.survey(args.entrance.endpoint).await?)?;
+        let ring = Store::of_ring(&caller.0, &caller.survey(&args.entrance.endpoint).await?)?;
         ensure!(
             args.missing_only
                 || glance(&ring, &KeyRange::ALL).await.context("cannot read the ring")?.keys == 0,

@@ -8,8 +8,6 @@ use torc_protocol::keys::{KeyRange, successor};
 
 use super::store::{Store, is_compacted};
 
-/// A larger answer is refused unread, and asked for again in smaller pages.
-pub const MAX_PAGE_BYTES: usize = 32 << 20;
 const PAGE_BYTES: usize = 1 << 20;
 const MOST_KEYS: usize = 8192;
 const FIRST_KEYS: usize = 32;

@@ -7,7 +7,7 @@ use std::error::Error;
 use std::iter;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Response, Status};
@@ -16,8 +16,8 @@ use torc_protocol::api::HOLD_LASTS;
 use torc_survey::Survey;
 use torc_tls::Connector;
 
-use super::pager::MAX_PAGE_BYTES;
-
+/// A larger answer is refused unread, and asked for again in smaller pages.
+pub const MAX_PAGE_BYTES: usize = 32 << 20;
 /// Enough to spread the work and to outlast a day's churn.
 const MOST_NODES: usize = 64;
 const CALL_PATIENCE: Duration = Duration::from_secs(10);
@@ -48,7 +48,8 @@ impl Store {
     }
 
     pub fn of_ring(connector: &Connector, survey: &Survey) -> Result<Self> {
-        let mut nodes = Vec::from_iter(&survey.nodes);
+        let mut nodes = Vec::from_iter(survey.nodes.iter().filter(|node| !survey.is_cut_off(node)));
+        ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
         // Ids are random, so the first few are spread over hosts and sites.
         nodes.sort_by_key(|node| node.peer.id);
         let addresses = nodes.iter().take(MOST_NODES).map(|node| node.client_address.to_string());

@@ -1,0 +1,24 @@
+//! Says in plain words why a handshake failed, for the failures that a person can mend.
+
+use std::io;
+
+use rustls::{AlertDescription, CertificateError, Error, InvalidMessage};
+
+/// `None` if `error` is not about TLS, or has no usual cause.
+pub fn explain_refusal(error: &anyhow::Error) -> Option<&'static str> {
+    let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
+    Some(match cause? {
+        Error::AlertReceived(AlertDescription::CertificateExpired) => "your certificate has expired",
+        Error::AlertReceived(AlertDescription::CertificateRevoked) => "your certificate has been revoked",
+        Error::AlertReceived(AlertDescription::UnknownCA) => "your certificate is of another ring",
+        Error::AlertReceived(AlertDescription::NoApplicationProtocol) => "that is not a client port",
+        Error::InvalidCertificate(CertificateError::UnknownIssuer) => "it is of another ring than yours",
+        Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
+            "it was not invited by that name; give its IP address"
+        }
+        Error::InvalidMessage(InvalidMessage::InvalidContentType) => {
+            "it speaks plain text; leave out --cacert, --cert and --key, and their variables"
+        }
+        _ => return None,
+    })
+}

@@ -4,8 +4,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::caller::{Caller, Reception, Right, await_hang_up, routes};
-use crate::support::etcdctl;
 use crate::support::fleet::{Fleet, eventually};
+use crate::support::{etcdctl, torc};
 
 /// The peer port's complaint about [`NONSENSE`], which shows that it has been read.
 const WAS_READ: &str = "not a torc peer";
@@ -102,4 +102,20 @@ async fn each_role_has_its_rights_and_no_more() {
     assert!(run(&flags[0], "put colour red").ends_with("etcdserver: permission denied\n"));
     assert_eq!(run(&flags[0], "get colour"), "colour\ngreen\n");
     assert!(run(&flags[0], "member list").contains(&format!("https://{node}")));
+}
+
+#[tokio::test]
+async fn a_command_says_why_it_is_refused() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let (clients, peers) = (fleet[0].client, fleet[0].peer);
+    fleet.authority("create --dir elsewhere");
+    fleet.authority("invite foreign --dir elsewhere");
+    for (node, invitation, why) in [
+        (clients, "foreign.invitation", "it is of another ring"),
+        (peers, "node0.invitation", "not a client port"),
+    ] {
+        let line = format!("status --endpoint https://{node} --cert {invitation}");
+        let output = torc().current_dir(fleet.folder()).args(line.split(' ')).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(why), "{output:?}");
+    }
 }

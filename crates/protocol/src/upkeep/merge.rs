@@ -27,6 +27,8 @@ use crate::store::{Table, decode};
 use crate::time::{Instant, Timestamp};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A hot home opens thousands of dockets a second, and a distant newcomer must fetch them much faster than that.
+const DOCKETS_PER_ROW: usize = 12;
 
 /// What a possible source says about its copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -100,7 +102,7 @@ pub(crate) fn on_ledger(cx: &Context, holding: &Holding, replica: &Replica, curs
                 until: Timestamp::MAX,
             };
             let stopped_at = dockets.scan(cx.disk.store(), start, |row| {
-                if page.dockets.len() >= cx.tuning.chunk_rows {
+                if page.dockets.len() >= DOCKETS_PER_ROW * cx.tuning.chunk_rows {
                     return ControlFlow::Break(());
                 }
                 page.dockets.push(decode(row.value));

@@ -8,7 +8,7 @@ use clap::value_parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::prelude::*;
 
-use crate::store::Store;
+use crate::store::{Node, Store};
 use crate::table::Table;
 
 const REPLICAS: u64 = 5;
@@ -43,6 +43,27 @@ enum Place {
     Tail,
 }
 
+enum Visit {
+    Read(u64),
+    Append(u64),
+}
+
+impl Visit {
+    /// Fails only on a wrong answer.
+    async fn is_on_time(self, mut node: Node, table: Table, due: Instant) -> Result<bool> {
+        match self {
+            Self::Append(entry) => {
+                Ok(node.put(table.append(entry)).await.is_ok() && due.elapsed() <= WRITE_WITHIN)
+            }
+            Self::Read(item) => {
+                let Ok(answer) = node.range(Table::get(item)).await else { return Ok(false) };
+                table.check(item..item + 1, &answer.into_inner().kvs)?;
+                Ok(due.elapsed() <= READ_WITHIN)
+            }
+        }
+    }
+}
+
 pub async fn offer(store: &Store, table: Table, &Args { place, rate, seconds }: &Args) -> Result<()> {
     let hot_rate = match place {
         Place::Nowhere => 0,
@@ -60,24 +81,19 @@ pub async fn offer(store: &Store, table: Table, &Args { place, rate, seconds }: 
         }
         (number, due)
     });
-    let is_on_time = async |(number, due): (u64, Instant)| -> Result<bool> {
+    let visit = |(number, due)| {
         let (any, middle) = (rand::rng().random_range(..table.items), table.items / 2);
-        let item = match place {
-            _ if rand::rng().random_range(..total_rate) < rate => any,
-            Place::Nowhere | Place::Key => middle,
-            Place::Range => (middle + any / 2 / store.nodes()) % table.items,
-            Place::Tail => {
-                let is_answered = store.any().put(table.append(first_entry + number)).await.is_ok();
-                return Ok(is_answered && due.elapsed() <= WRITE_WITHIN);
-            }
+        let visit = match place {
+            _ if rand::rng().random_range(..total_rate) < rate => Visit::Read(any),
+            Place::Nowhere | Place::Key => Visit::Read(middle),
+            Place::Range => Visit::Read(middle + any / 2 / store.nodes()),
+            Place::Tail => Visit::Append(first_entry + number),
         };
-        let Ok(answer) = store.any().range(Table::get(item)).await else { return Ok(false) };
-        table.check(item..item + 1, &answer.into_inner().kvs)?;
-        Ok(due.elapsed() <= READ_WITHIN)
+        tokio::spawn(visit.is_on_time(store.any(), table, due))
     };
-    let (mut outcomes, mut on_time) = (pin!(arrivals.map(is_on_time).buffer_unordered(MAX_IN_FLIGHT)), 0u64);
+    let (mut outcomes, mut on_time) = (pin!(arrivals.map(visit).buffer_unordered(MAX_IN_FLIGHT)), 0u64);
     while let Some(was_on_time) = outcomes.try_next().await? {
-        on_time += u64::from(was_on_time);
+        on_time += u64::from(was_on_time?);
     }
     let share = 100.0 * on_time as f64 / (total_rate * seconds) as f64;
     println!("{rate} even and {hot_rate} hot operations a second for {seconds} s: {share:.3}% on time");

@@ -45,7 +45,17 @@ enum Load {
     Heat(heat::Args),
 }
 
-pub async fn run(args: Args) -> Result<()> {
+const THREADS: usize = 4;
+
+pub fn run(args: Args) -> Result<()> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(THREADS)
+        .enable_all()
+        .build()?
+        .block_on(stress(args))
+}
+
+async fn stress(args: Args) -> Result<()> {
     let store = Store::connect(&args.endpoints_file, &args.certificates.connector()?)?;
     let table = Table { items: args.items, value_bytes: args.value_bytes as usize };
     match args.load {

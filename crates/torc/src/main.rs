@@ -84,7 +84,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Restore(args) => block_on(copy::restore::run(args))?,
         Command::Import(args) => block_on(copy::import::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
-        Command::Stress(args) => block_on(torc_stress::run(args))?,
+        Command::Stress(args) => torc_stress::run(args)?,
         Command::Drill(args) => return torc_drill::run(args),
         Command::Completions { shell } => print_completions(shell)?,
     }

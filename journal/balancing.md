@@ -4,88 +4,101 @@
 
 Keys are not hashed, so bytes and traffic pile up, and seldom in the same place: Tallgrass has most of its bytes in
 articles and most of its work in small listings. A node has one thread, so the busiest sets the ring's capacity.
-The first balancer weighed bytes alone and passed one segment at a time to a neighbour.
 
-Figures are from `torc-sim balance` (see `docs/simulator.md`) on 25 nodes at three sites, unless they say otherwise.
-**Peak** is the highest node over the mean. **Copied** is a multiple of all the bytes that the ring holds: 0.8 is the
-least that can spread five nodes' data over 25. Ranges are over two or three seeds, so small differences mean nothing.
+Two balancers came before this one, and both kept each node's seats in one stretch: borders shifted, and light nodes left
+and rejoined where the load was. That is what made them dear. Load can only flow along a chain of neighbours, each link is a
+copy, and the rule for sites closes links. Nor can one stretch have its share of the bytes and of the work at once.
+Ten nodes joining 25 cost 10 to 12 GB of copying for 5 GB held, and an import into 1,000 did not settle.
 
-## The design
+## The choice
 
-- **One weight.** Work counts 1 for a key read, 5 for a key written and 1 + rows/10 for a page. These are estimates, not
-  fitted to a profile. The mean bytes weigh an eighth of the mean work, or `light_work` if that is more, so an idle ring
-  balances bytes and a busy one work. Nothing moves until some node is above the mean by more than a slack.
-- **Recruiting.** A heavy node picks one that is worth less where it is, a spare above all, and gives it whole shares of
-  its stretch; up to four recruits copy at once. The recruit takes its new seats first and returns its old ones
-  afterwards, so relief does not wait for cold bytes, and nobody leaves on a rumour. Worth is what a node takes off the
-  sum of squares among its three neighbours on each side. The same number evens out the nodes between arcs.
-- **Shifting** a border does the fine work. It moves what must cross there in the end, within 40 to 75% of the step.
-- **Cutting to size.** Each replica keeps small samples of recent keys. A gift uses an existing border if one is within
-  20%, which aligns the arcs, and otherwise cuts at the shortest key that is near enough, which keeps listings whole.
-- **Spots.** If a quarter of a new sample falls in one gap of an older one, that is a tail or a popular key. Busy
-  neighbours are cut away from it, its segment may grow to a whole share before its past is cut off, a tail is not moved
-  unless its node has two, and a spot that is more than a node's share is left out of the mean.
-- **Disks.** Balance fills a node to 80% of `--max-data-gib`, from 90% it sheds, and at 100% it refuses even repairs.
+**Any seat may go to any node**, as virtual servers do in Chord. A node keeps one seat as its position on the ring, and
+announces the others to the owners of theirs, as stand-ins already did. Recruiting, shifting and returning are gone.
+[Scale](../docs/scale.md) has the rules. Some of their reasons:
 
-## Results
+- **Bytes and work are weighed apart**, and ranked: far too many bytes, then work, then bytes. A move for one never brings
+  about a higher one, which is why moves end.
+- **The taker has the last word.** An invitation names the most that it may have with the seat, since many givers pick the
+  same light node from the same stale card.
+- **Work must be steady, and pay for its moves.** A rate leaves out the busiest third of the last nine seconds, and extra work
+  is saved up against the price of a copy. Without both, the benchmark's audit set off 5 GB of copying on an overloaded ring.
+- **Spots.** If a quarter of a new sample of keys falls in one gap of an older one, that is a tail or a popular key. Other
+  listings are cut away from it, it may grow to a whole share before its past is cut off, and a tail never moves.
+- **Crumbs are gathered** onto their neighbour's members and joined, but only by a node that holds little else.
+- Work counts 1 for a key read, 1 + rows/10 for a page, 5 for a key written and 10 more if it is stamped. These are estimates
+  from counting messages, not fitted to a profile.
 
-| | first balancer | now |
+**The price** is more partners and more groups. An idle node tells 20 to 30 partners where it stands, not 8, so it now probes
+only four of them a beat unless one falls silent. And in the model, five replicas on fast links
+[lose a majority two to three times as often](repair-layout.md#since-seats-stay).
+
+## In the simulator
+
+`torc-sim balance`, at three sites, one seed a cell, taken as the design was being finished. **Peak** is the highest node over the
+mean. **Copied** is a multiple of all that the ring holds: 0.8 spreads five nodes' data over 25 once it is all there.
+
+| 25 nodes | stretches | any seat |
 |---|---|---|
-| sorted import: peak bytes as it ends | 4.5 to 4.6 | 1.7 to 2.1 |
-| 60 s later | 2.3 to 2.4 | 1.2 to 1.3, at rest |
-| copied | 1.2 to 1.4 after 120 s, and still moving | 1.4 to 2.0 |
-| skewed keys: peak bytes 60 s after the load | 1.8 to 2.1 | 1.2 to 1.3, at rest |
-| copied | 0.8 to 1.0 | 1.0 to 1.4 |
-| a range at 20 times the rest: peak work after 20 s, 60 s | 6.6, 4.7 | 1.9 to 2.2, 1.4 to 1.5 |
-| copied for that; seats moved from then on | 0.6; 8 in 20 s | 0.9 to 1.0; 1 in 40 s |
+| sorted import: peak bytes as it ends, and 10 s later; copied | 2.2, 2.1; 1.9 | 1.9, 1.2; 1.0 |
+| skewed keys: the same | 1.6, 1.5; 0.9 | 1.2, 1.2; 0.6 |
+| a range at 20 times: peak work after 20 s; peak bytes; copied for it in 90 s | 1.7; 2.6; 1.3 | 1.2; 1.3; 0.14 |
+| its moves in the last 30 s of those | 118 | 1 |
 
-Part of the gain is a faster copy: the first balancer used an eighth of the bandwidth.
+- Tallgrass's mix on 100 nodes: peak bytes are 1.35 as the load ends, for 0.38 copied. Traffic costs 0.13 more, nearly all within
+  20 s. The tail's five nodes then hold nothing else, and no other has more than 576 work against their 3,900 to 4,500.
+- Ten nodes joining 25 under that traffic, while the tail's nodes shed too, cost 0.8 where about 0.5 must move.
+- A range at 20 times on 100 nodes is at 2.2 after 20 s and 1.4 after 60 s, for 0.02 copied. 0.2% of the calls were late, most of
+  them in the first 20 s: a read that is turned away across distant sites misses 90 ms.
+IMPORT1000
 
-On 100 nodes an import is at a peak of 1.3 and at rest 100 s after it ends, having copied 1.8. The busy range is down to
-2.1 in 20 s, and 1.5 in 60 s, for another 1.05 copied; it then still moves two seats a second. On 1,000 nodes the trial imports far faster
-than the founders can send: 80 s after it the peak had fallen from 160 to 52, but 40 s later it was back at 83, with
-seven nodes in eight in use. The cause is not known; a large refused gift that is then returned to a heavy neighbour would
-do it. That run was not followed to its end.
+`torc-sim lookups`, with very skewed keys. With a warm cache none of 2,000 reads needed a lookup.
 
-With 25 real processes, 50,000 articles and 3,000 operations a second, on twelve cores shared with other work, peak work
-was 1.1 to 1.5 from 20 s after the load on, recent changes lay in one segment, and 1.9 GB had been copied for 1.3 GB held.
-In a second run the cores were so crowded that only 6% were on time. Measured work then swung widely, and the balancer
-chased it and copied 5 GB. Since then a node that turns requests away takes no gifts; that has not been measured.
+| nodes | hops: mean, worst | allowed | idle packets a second from a node |
+|--:|---|---|--:|
+| 10 | 1.0, 1 | 3.2, 5 | 31 |
+| 100 | 2.0, 4 | 4.8, 8 | 60 |
+| 1,000 | 3.5, 7 | 6.5, 11 | 55 |
 
-## Options tried
+10,000 has not been run to its end.
 
-| choice | one way | the other |
-|---|---|---|
-| recruits at once: peak as an import ends; copied | **four**: 1.7 to 2.1; 1.8 to 1.9 | one: 3.2 to 3.7; 1.6 to 1.9 |
-| a full copy, when another arc changes the view: copied | **goes on**: 1.6 to 2.1 | starts again: 2.2 to 2.4 |
-| what bytes weigh under `site` traffic: peak bytes; peak work | **1/8**: 2.6 to 3.3; 1.3 to 1.6 | 1/4: 2.6 to 2.8; 1.3 to 1.6 |
-| a node that has been still for 30 s: copied when one node joins, in mean loads, over 40 seeds | **is heavy only from 1.3 slacks**: 0.7 on average, 2.8 at worst | keeps its slack: 1.9 on average, 21 at worst |
+## On real processes
 
-What bytes weigh is a draw at the light load that can be simulated. An eighth stays because it bounds the uneven work more
-tightly on paper. Giving any segment to any light node would copy least of all, but gives up the stretch that lookups
-rely on, and was not tried.
+Single runs of development builds, on 14 cores that were shared with much other work: the load average was 40 to 140. **No share
+on time means anything here**; they ranged from 0 to 100% whether or not anything was moving. No run had a wrong answer.
+
+| trial | result |
+|---|---|
+| 200,000 articles into 25 nodes | peak bytes 1.2 as the load ends, with 1.5 GB copied for 5.2 held; 0.13 GB more in 90 s of traffic, before a stamp counted as work |
+| ten nodes join those, overloaded throughout | 6.0 GB copied, of which about 1 GB is the tail's nodes shedding; each newcomer ends with 173 to 191 MB |
+| a million sorted keys into 100 nodes | peak bytes 1.24 within 15 s of the end, then no move; 1.3 to 2.0 copied, over ten runs |
+| a range at 20 times, on 100 nodes | peak work 2.5 after 20 s and 1.4 after 60 s; 24 MB copied of 763 |
+| one key with a tenth of the reads | peak work 2.9, and 2.0 after 60 s; 36 MB copied |
+| a tail at 20 times, for 4 minutes | 70 MB copied in the first 30 s; then 36 MB while 60 were appended, replicas included |
+| hops with cold caches: mean, worst | 1.2, 2 on 10 nodes; 2.9, 5 on 100, before lookups could pass through partners |
+| an idle node with 8 MB of data, one of 100 | 91 packets a second, 1.2% of a core, 90 MB (PSS) |
+| 25 million keys a node: 18.9 GB, 3.1 on disk | **1.02 to 1.08 GB of memory at most**, importing and scanning, with a block cache of 192 MiB that has since shrunk to 48 |
+| its restart after `kill -9` | serves after 4 s, and **votes in all 47 segments after 16.5 s** |
+| its repair by a single heir | **never ended**: see below |
+DELETE
 
 ## Wrong guesses
 
-- **Halve, and halve again.** Bytes were copied several times, and an amount agreed early in an import was stale by the
-  time it had moved: one node gave away all but a sliver. A gift is now a fixed range of keys.
-- **A tail can move like anything else.** A copy never caught up with an import, and the ring stood at a peak of 4.9.
-- **Traffic beside a spot is other traffic.** Late requests made the tail's own trail look busy, and a listing was cut
-  every few seconds. A border must now divide the last eight samples alike.
-- **A verdict survives a split.** A tail that had once been missed was cut so often that it never again had an old sample
-  to be recognised by.
-- **A newcomer's chain of moves comes from its going to the wrong node.** Leaving it to the very heaviest hardly helped. The
-  cause was that it lowers the mean, and so tips over every node that had come to rest just inside the slack. Widening the
-  whole slack cured that, but left overfull disks with no move that counted as worthwhile; only "heavy" is widened.
-- **Bandwidth is the right brake.** An eighth of it was slow for large values and no brake at all for small rows.
+- **More copies at once are faster.** Sixteen sharing one uplink each took so long that their segments were split, or their offers
+  ran out, first. Only three seconds' worth may be under way, and a segment that is on offer is not split.
+- **A tail can move like anything else.** A copy never catches up, and one that was offered before it was recognised blocked
+  its node for good. A gift is dropped when its seat outgrows it.
+- **Pointers do not mind moves.** A long pointer rests on hundreds of short ones, and three nodes a second changing places made
+  lookups on 1,000 nodes take 9.4 hops, and 23 at worst. A node now gives its home seat away last, and partners serve as pointers too.
+- **Measured work is demand.** Readers avoid an overloaded node, so the others look busy. They now sit that out.
+- **Traffic beside a spot is other traffic.** Late requests made the tail's own trail look busy, and a listing was cut every few
+  seconds. A border must divide the last eight samples alike, or part keys that have far less in common.
 
 ## What is still wrong
 
-- Readers prefer near replicas, so a seat's work depends on the site that holds it, and changes when another arc moves.
-  Together with borders that placement closes, that leaves peak work at 1.3 to 1.6 across real distances. Under `site`
-  traffic one seed of two was still moving more than a seat a second after two minutes.
-- A stand-in stays one for as long as placement bars both neighbours and it cannot give up its own stretch.
-- When traffic stops the weights are bytes again, and the ring may copy to even those out.
-- Writes are never refused for room, so a ring that is full everywhere outgrows its limits. Old versions are not counted.
-- Balance yields to repair at the giver and the taker, but shares a source's uplink with it on equal terms.
-- One popular key is only isolated. Its reads are not shared out.
+- **An heir that is offered more than 32 segments refuses the rest, and each refusal suspends all its offers**, so long copies lapse
+  and start again. It takes a small ring of large nodes to meet this.
+- A copy that fails starts again from its first key.
+- Readers prefer near replicas, so a seat's work depends on the site that holds it, which the giver cannot know.
+- A sudden hot range is split more finely than it needs, and partly joined again. Each time, every coordinator is turned away once.
+- A scan that stays in one large segment for long looks like a tail, and can earn its nodes a move.
+- Old versions are not counted as bytes.

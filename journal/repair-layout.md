@@ -1,5 +1,7 @@
 # The layout of repair
 
+*Seats no longer return: see [the last section but one](#since-seats-stay). The rest is as it was decided first.*
+
 ## The problem
 
 400 machines hold 19 GB each, and 10% of them depart every hour. A group loses its majority when three
@@ -110,15 +112,33 @@ Nearly all of it flatters the result.
 
 The tests hold the model to the closed form for lost majorities, and to the bytes that must move.
 
+## Since seats stay
+
+[The balancer](balancing.md) now gives any seat to any light node, so stand-ins keep what they get and newcomers are filled
+from everywhere (`--stand-ins level`, now the default). That makes seven times as many groups, and repairs them sooner. Calls a
+year, over 3 months a cell, with the figure for *return* from above in brackets:
+
+| mix | f=5, 100 Mbit/s | f=5, 1 Gbit/s | f=7, 100 Mbit/s | f=7, 1 Gbit/s |
+|---|---|---|---|---|
+| 0/0/100 | 1,402 (2,023) | 37 (16) | 42 (251) | 0.12 (0.24) |
+| 0/50/50 | 746 (670) | 29 (11) | 13 (44) | 0.10 (0.15) |
+| 0/90/10 | 167 (87) | 8.2 (3.1) | 2.5 (3.8) | 0.032 (0.011) |
+| 80/15/5 | 3.1 (3.1) | 0.15 (0.055) | 0.003 (0.018) | 0.0001 (none) |
+
+**So f=5 on fast links is two to three times worse**, f=5 on slow ones about the same, and f=7 mostly better. The old figures
+assumed an ideal return that the old balancer did not achieve, so the true price is lower, by an unknown amount. At 1 Gbit/s
+and 0/50/50, fetching 4 MiB a round trip would bring 29 down to 14, and beginning repairs after 2 s as well to 11. Neither has
+been tried on real nodes, where a larger chunk holds clients up for longer.
+
 ## To reproduce
 
 A row of 12 months takes about a minute of CPU.
 
 ```sh
-fleet() { cargo run --release -p torc-fleet -- --link-mbit 1000,100 "$@"; }
+fleet() { cargo run --release -p torc-fleet -- --link-mbit 1000,100 --stand-ins "${STAND_INS:-return}" "$@"; }
 early() { fleet --order lowest-arc "$@"; }
 early --chunk-kib 512 --borders aligned,staggered --heirs one,scattered
-early --chunk-kib 512 --stand-ins stay
+STAND_INS=stay early --chunk-kib 512
 early --chunk-kib 512 --max-segment-mib 128,2048
 early --chunk-kib 512 --mix 0/50/50,0/90/10 --repair-after 1,4,30,120,600
 fleet --chunk-kib 512 --source random,same-site --order lowest-arc,longest-absent
@@ -126,4 +146,5 @@ early --chunk-kib 2048
 early --chunk-kib 187 --months 6 --borders aligned,staggered --heirs one,scattered
 fleet --months 6 --churn 1
 fleet --months 6 --replicas 5,7 --mix 0/0/100,0/50/50,0/90/10,80/15/5
+STAND_INS=level fleet --months 3 --replicas 5,7 --mix 0/0/100,0/50/50,0/90/10,80/15/5
 ```

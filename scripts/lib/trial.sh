@@ -17,7 +17,7 @@ fail() {
 
 clean_up() {
     # On SIGTERM a node would first hand its ranges over.
-    kill -KILL "${joined[@]}" 2>/dev/null || true
+    { kill -KILL "${joined[@]}" && wait "${joined[@]}"; } 2>/dev/null || true
     jobs -pr | xargs -r kill || true
     wait 2>/dev/null
     rm -rf "$data"

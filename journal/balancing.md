@@ -49,7 +49,8 @@ mean. **Copied** is a multiple of all that the ring holds: 0.8 spreads five node
 - Ten nodes joining 25 under that traffic, while the tail's nodes shed too, cost 0.8 where about 0.5 must move.
 - A range at 20 times on 100 nodes is at 2.2 after 20 s and 1.4 after 60 s, for 0.02 copied. 0.2% of the calls were late, most of
   them in the first 20 s: a read that is turned away across distant sites misses 90 ms.
-IMPORT1000
+- A sorted import of 200,000 keys into 1,000 nodes ends at a peak of 5.3, and is at 1.26 ten seconds later, for 1.65 copied. The
+  next ten seconds moved 4 seats of 13,000.
 
 `torc-sim lookups`, with very skewed keys. With a warm cache none of 2,000 reads needed a lookup.
 
@@ -64,13 +65,13 @@ IMPORT1000
 ## On real processes
 
 Single runs of development builds, on 14 cores that were shared with much other work: the load average was 40 to 140. **No share
-on time means anything here**; they ranged from 0 to 100% whether or not anything was moving. No run had a wrong answer.
+on time means anything here**; they ranged from 0 to 100%, and were often low while nothing moved. None showed a wrong answer.
 
 | trial | result |
 |---|---|
 | 200,000 articles into 25 nodes | peak bytes 1.2 as the load ends, with 1.5 GB copied for 5.2 held; 0.13 GB more in 90 s of traffic, before a stamp counted as work |
 | ten nodes join those, overloaded throughout | 6.0 GB copied, of which about 1 GB is the tail's nodes shedding; each newcomer ends with 173 to 191 MB |
-| a million sorted keys into 100 nodes | peak bytes 1.24 within 15 s of the end, then no move; 1.3 to 2.0 copied, over ten runs |
+| a million sorted keys into 100 nodes | peak bytes 1.24 within 15 s of the end, then no move; 1.3 to 2.0 copied, over eight runs |
 | a range at 20 times, on 100 nodes | peak work 2.5 after 20 s and 1.4 after 60 s; 24 MB copied of 763 |
 | one key with a tenth of the reads | peak work 2.9, and 2.0 after 60 s; 36 MB copied |
 | a tail at 20 times, for 4 minutes | 70 MB copied in the first 30 s; then 36 MB while 60 were appended, replicas included |
@@ -78,8 +79,9 @@ on time means anything here**; they ranged from 0 to 100% whether or not anythin
 | an idle node with 8 MB of data, one of 100 | 91 packets a second, 1.2% of a core, 90 MB (PSS) |
 | 25 million keys a node: 18.9 GB, 3.1 on disk | **1.02 to 1.08 GB of memory at most**, importing and scanning, with a block cache of 192 MiB that has since shrunk to 48 |
 | its restart after `kill -9` | serves after 4 s, and **votes in all 47 segments after 16.5 s** |
+| a scan of them all at one revision | memory stayed flat, but it outlasted the five minutes of history |
 | its repair by a single heir | **never ended**: see below |
-DELETE
+| deleting 3 million of those keys, 2,000 a call | 176 s, and **1.4 GB of memory at most** with the smaller cache; a read across all the fresh tombstones then got no answer in 10 s |
 
 ## Wrong guesses
 

@@ -36,17 +36,18 @@ pub async fn scan(store: &Store, table: Table) -> Result<()> {
 
 pub async fn delete(store: &Store, table: Table) -> Result<()> {
     in_pieces("deleted", table, ITEMS_PER_PAGE, AT_ONCE, async |items| {
-        let (key, range_end) = (Table::key(items.start).into(), Table::key(items.end).into());
-        let request = DeleteRangeRequest { key, range_end, ..Default::default() };
-        store.persist(async |mut node| node.delete_range(request.clone()).await).await.map(drop)
+        let read = RangeRequest { range_end: Table::key(items.end).into(), ..Table::get(items.start) };
+        let request = DeleteRangeRequest {
+            key: read.key.clone(),
+            range_end: read.range_end.clone(),
+            ..Default::default()
+        };
+        store.persist(async |mut node| node.delete_range(request.clone()).await).await?;
+        let left = store.persist(async |mut node| node.range(read.clone()).await).await?;
+        ensure!(left.kvs.is_empty(), "some of the deleted items {items:?} are still there");
+        Ok(())
     })
-    .await?;
-    let rest = RangeRequest { range_end: Table::key(table.items).into(), limit: 1, ..Table::get(0) };
-    let began = Instant::now();
-    let left = store.persist(async |mut node| node.range(rest.clone()).await).await?;
-    ensure!(left.kvs.is_empty(), "a deleted item is still there");
-    println!("found the table empty in {:.1?}", began.elapsed());
-    Ok(())
+    .await
 }
 
 async fn in_pieces(

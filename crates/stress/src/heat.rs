@@ -49,8 +49,8 @@ enum Visit {
 }
 
 impl Visit {
-    /// Fails only on a wrong answer.
-    async fn is_on_time(self, mut node: Node, table: Table, due: Instant) -> Result<bool> {
+    /// Says whether it was on time, and fails only on a wrong answer.
+    async fn pay(self, mut node: Node, table: Table, due: Instant) -> Result<bool> {
         match self {
             Self::Append(entry) => {
                 Ok(node.put(table.append(entry)).await.is_ok() && due.elapsed() <= WRITE_WITHIN)
@@ -89,7 +89,7 @@ pub async fn offer(store: &Store, table: Table, &Args { place, rate, seconds }: 
             Place::Range => Visit::Read(middle + any / 2 / store.nodes()),
             Place::Tail => Visit::Append(first_entry + number),
         };
-        tokio::spawn(visit.is_on_time(store.any(), table, due))
+        tokio::spawn(visit.pay(store.any(), table, due))
     };
     let (mut outcomes, mut on_time) = (pin!(arrivals.map(visit).buffer_unordered(MAX_IN_FLIGHT)), 0u64);
     while let Some(was_on_time) = outcomes.try_next().await? {

@@ -80,7 +80,7 @@ on time means anything here**; they ranged from 0 to 100%, and were often low wh
 | 25 million keys a node: 18.9 GB, 3.1 on disk | **1.02 to 1.08 GB of memory at most**, importing and scanning, with a block cache of 192 MiB that has since shrunk to 48 |
 | its restart after `kill -9` | serves after 4 s, and **votes in all 47 segments after 16.5 s** |
 | a scan of them all at one revision | memory stayed flat, but it outlasted the five minutes of history |
-| its repair by a single heir | **never ended**: see below |
+| its repair by a single heir | at first it never ended (see below); now 517 s, for 23.8 GB copied: 80 MB/s of the 105 allowed at first, and half that when the cores were most crowded |
 | deleting 3 million of those keys, 2,000 a call | 176 s, and **1.4 GB of memory at most** with the smaller cache; a read across all the fresh tombstones then got no answer in 10 s |
 
 ## Wrong guesses
@@ -91,14 +91,15 @@ on time means anything here**; they ranged from 0 to 100%, and were often low wh
   its node for good. A gift is dropped when its seat outgrows it.
 - **Pointers do not mind moves.** A long pointer rests on hundreds of short ones, and three nodes a second changing places made
   lookups on 1,000 nodes take 9.4 hops, and 23 at worst. A node now gives its home seat away last, and partners serve as pointers too.
+- **A refusal is about the node.** An heir that was offered 47 segments refused those beyond 32, each refusal suspended all its
+  offers, and the long copies lapsed and began again for ever. A refusal now names its segment, and an heir takes on only 16
+  seconds' worth at once, so that the first groups are whole early.
 - **Measured work is demand.** Readers avoid an overloaded node, so the others look busy. They now sit that out.
 - **Traffic beside a spot is other traffic.** Late requests made the tail's own trail look busy, and a listing was cut every few
   seconds. A border must divide the last eight samples alike, or part keys that have far less in common.
 
 ## What is still wrong
 
-- **An heir that is offered more than 32 segments refuses the rest, and each refusal suspends all its offers**, so long copies lapse
-  and start again. It takes a small ring of large nodes to meet this.
 - A copy that fails starts again from its first key.
 - Readers prefer near replicas, so a seat's work depends on the site that holds it, which the giver cannot know.
 - A sudden hot range is split more finely than it needs, and partly joined again. Each time, every coordinator is turned away once.

@@ -86,7 +86,7 @@ pub(crate) enum Message {
 
     Standings(Vec<Standing>),
     Invite(Invitation),
-    Decline(Arc<Card>),
+    Decline(Key, Arc<Card>),
 
     /// From a node that draws the ring.
     Enquiry,

@@ -19,12 +19,16 @@ const VICTIM: MachineId = MachineId(4);
 
 /// Each segment takes seconds to copy. All is at one site, so that any node may be an heir.
 fn filled_ring(nodes: usize) -> Scenario {
+    filled_ring_of(nodes, 6 * BANDWIDTH)
+}
+
+fn filled_ring_of(nodes: usize, segment_bytes: u64) -> Scenario {
     let tuning = Tuning {
         copy_bandwidth: BANDWIDTH,
         chunk_rows: 1,
         sample_bytes: VALUE_BYTES,
-        min_segment_bytes: 6 * BANDWIDTH,
-        max_segment_bytes: 6 * BANDWIDTH,
+        min_segment_bytes: segment_bytes,
+        max_segment_bytes: segment_bytes,
         ..Tuning::default()
     };
     let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(nodes, 5) }, tuning);
@@ -118,4 +122,20 @@ fn each_heir_repairs_its_weakest_groups_first() {
     repaired.unwrap();
     assert!(joined.values().any(|order| order.contains(&3) && order.contains(&4)), "no heir had a choice");
     assert!(joined.values().all(|order| order.is_sorted()), "{joined:?}");
+}
+
+#[test]
+fn a_lone_heir_takes_more_segments_than_it_can_copy_at_once_and_copies_each_once() {
+    const SECONDS: u64 = KEYS * VALUE_BYTES / BANDWIDTH;
+    let mut ring = filled_ring_of(5, 2 * BANDWIDTH);
+    assert!(Survey::of(&ring).groups.len() > 40);
+    let before = ring.events().get(Event::BytesCopied);
+    ring.destroy(VICTIM);
+    ring.add_machine();
+    let repaired = ring.await_that(Duration::from_secs(SECONDS * 10 / 7 + 10), |world| {
+        let survey = Survey::of(world);
+        survey.groups.iter().try_for_each(|group| survey.demand_replicas(group, 5))
+    });
+    repaired.unwrap();
+    assert!(ring.events().get(Event::BytesCopied) - before < KEYS * VALUE_BYTES * 11 / 10);
 }

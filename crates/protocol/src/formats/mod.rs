@@ -10,7 +10,7 @@ use crate::Packet;
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
 /// one node at a time.
-pub const WIRE: Versions = Versions { oldest: 4, newest: 4 };
+pub const WIRE: Versions = Versions { oldest: 5, newest: 5 };
 /// Of everything in a data folder.
 pub const DISK: u32 = 2;
 

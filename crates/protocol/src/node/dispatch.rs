@@ -65,8 +65,8 @@ impl Node {
                 self.upkeep.on_invite(&mut self.cx, &mut self.local, &self.ring.card, from, invitation);
                 self.tasks.wake(self.upkeep_task);
             }
-            Message::Decline(card) => {
-                self.upkeep.shun(cx, card.peer.id);
+            Message::Decline(key, card) => {
+                self.upkeep.withdraw_offer(cx, &key, card.peer.id);
                 ring.learn(cx, [card]);
             }
 

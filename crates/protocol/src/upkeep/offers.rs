@@ -10,13 +10,16 @@ use super::desk::{Chore, Desk, Offer};
 use super::handoff::{Handoff, Invitation, Proposal, Reason};
 use super::steward::{Candidates, is_steward, vacancy};
 use crate::identity::{NodeId, Sender};
+use crate::keys::Key;
 use crate::local::Local;
 use crate::message::Message;
-use crate::ring::{Card, Ring};
+use crate::ring::{Card, Load, Ring};
 use crate::runtime::Context;
 use crate::segment::{Holding, Joining};
 
 const MAX_HANDOFFS: usize = 32;
+/// Copies share the bandwidth and end together, so a node takes on only so many seconds' worth at once.
+const BACKLOG_SECONDS: u64 = 16;
 /// In probe intervals: how long a node that said no is left alone, and how long one that said
 /// nothing gets, beyond what its copy should take.
 const SHUN_FOR: u32 = 4;
@@ -98,7 +101,7 @@ impl Upkeep {
         let slowest_copy =
             Duration::from_secs(MAX_HANDOFFS as u64 * holding.bytes / cx.tuning.copy_bandwidth.max(1));
         if cx.now - offer.since > cx.tuning.probe_interval * OFFER_PATIENCE + slowest_copy {
-            return self.shun(cx, candidate.id);
+            return self.withdraw_offer(cx, &holding.range.start, candidate.id);
         }
         // The sources take turns, so that no single survivor has to send everything. For balance it is
         // the giver, whose seat is the only one that is sure to outlast the copy.
@@ -112,7 +115,10 @@ impl Upkeep {
         );
     }
 
-    pub fn shun(&mut self, cx: &Context, node: NodeId) {
+    /// The node gets no new offers for a while. Those that it has taken up stand, or their copies would be lost.
+    pub fn withdraw_offer(&mut self, cx: &Context, key: &Key, node: NodeId) {
+        self.desks.get_mut(key).and_then(|desk| desk.offer.take_if(|offer| offer.candidate.id == node));
+        self.balancer.withdraw(key, node);
         self.shunned.insert(node, cx.now + cx.tuning.probe_interval * SHUN_FOR);
     }
 
@@ -130,8 +136,14 @@ impl Upkeep {
         if holding.view != invitation.view || !holding.is_intact() {
             return cx.send(from.peer, Message::Views(vec![holding.view.clone()]));
         }
-        let handoffs = self.desks.values().filter(|desk| matches!(desk.chore, Some(Chore::Handoff(_))));
+        let handoffs = self.desks.values().filter_map(|desk| match &desk.chore {
+            Some(Chore::Handoff(handoff)) => Some(&handoff.invitation),
+            _ => None,
+        });
+        let ahead =
+            handoffs.clone().filter(|other| other.reason <= invitation.reason).map(|other| other.load);
         let is_wanted = handoffs.count() < MAX_HANDOFFS
+            && ahead.sum::<Load>().bytes / BACKLOG_SECONDS < cx.tuning.copy_bandwidth
             && self.balancer.welcomes(cx, &local.holdings, &key, invitation.load, invitation.ceiling);
         let is_possible = arc < holding.view.members.len() && holding.view.arc_of(cx.me.peer.id).is_none();
         let desk = self.desks.entry(key.clone()).or_insert_with(|| Desk::new(cx.now));
@@ -142,7 +154,7 @@ impl Upkeep {
             None if is_wanted && is_possible && !card.leaving => {
                 desk.chore = Some(Chore::Handoff(Box::new(Handoff::new(cx.now, invitation.clone()))))
             }
-            _ => return cx.send(from.peer, Message::Decline(card.clone())),
+            _ => return cx.send(from.peer, Message::Decline(key, card.clone())),
         }
         self.balancer.expect(cx, key.clone(), invitation.load);
         local

@@ -28,8 +28,9 @@ pub(super) struct Candidates<'a> {
 }
 
 impl<'a> Candidates<'a> {
+    /// Of one who may go on with what it has begun.
     pub fn card_of(&self, peer: Peer) -> Option<&'a Arc<Card>> {
-        self.willing.iter().copied().find(|card| card.peer == peer)
+        self.live.iter().copied().find(|card| card.peer == peer && !card.leaving)
     }
 
     pub fn outside(&self, view: &View) -> impl Iterator<Item = &'a Arc<Card>> {
@@ -68,13 +69,20 @@ pub(super) fn vacancy<'a>(
     if healthy < view.majority() || matches!(view.joining, Joining::Pledged(_)) {
         return None;
     }
+    // Whoever has begun to copy keeps the offer, even if someone better has turned up.
+    let heir_to = |arc| {
+        let begun = desk.offer.filter(|offer| offer.arc == arc);
+        begun
+            .and_then(|offer| candidates.card_of(offer.candidate))
+            .or_else(|| candidates.heir(cx, holding, arc))
+    };
     let arcs = || 0..view.members.len();
     // The longest absent first, so that a second failure does not undo a copy that is under way.
     let mut absent: Vec<_> =
         arcs().filter_map(|arc| Some((absent_since(cx, view, desk, arc)?, arc))).collect();
     absent.sort();
     let repair = absent.into_iter().find_map(|(absent_since, arc)| {
-        let heir = candidates.heir(cx, holding, arc)?;
+        let heir = heir_to(arc)?;
         // A whole site that is away usually comes back, and copying it all elsewhere is not free.
         let site = &view.members[arc].location.site;
         let site_is_away = *site != view.member(cx.me.peer.id)?.location.site
@@ -85,12 +93,12 @@ pub(super) fn vacancy<'a>(
     });
     let leave = || {
         let arc = arcs().find(|&arc| is_leaving(view.members[arc].peer.id))?;
-        Some((arc, Reason::Leave, candidates.heir(cx, holding, arc)?))
+        Some((arc, Reason::Leave, heir_to(arc)?))
     };
     let placement = || {
         let shortfall = Some(Shortfall::of_view(view))
             .filter(|now| *now != Shortfall::default() && healthy == view.members.len())?;
-        let moves = arcs().filter_map(|arc| Some((arc, candidates.heir(cx, holding, arc)?)));
+        let moves = arcs().filter_map(|arc| Some((arc, heir_to(arc)?)));
         let rate = |(arc, heir): &(usize, &Arc<Card>)| {
             (Shortfall::with(view, *arc, &heir.location), !heir.is_spare())
         };
@@ -98,10 +106,7 @@ pub(super) fn vacancy<'a>(
         Some((arc, Reason::Placement, heir))
     };
     let (arc, reason, heir) = repair.or_else(leave).or_else(placement)?;
-    // Whoever has begun to copy keeps the offer, even if someone better has turned up.
-    let begun =
-        desk.offer.filter(|offer| offer.arc == arc).and_then(|offer| candidates.card_of(offer.candidate));
-    Some(Proposal { holding, arc, reason, ceiling: None, to: begun.unwrap_or(heir).peer })
+    Some(Proposal { holding, arc, reason, ceiling: None, to: heir.peer })
 }
 
 /// Since when a member has been gone, if that is long enough to replace it. One that answers probes

@@ -21,7 +21,7 @@ use super::desk::Desk;
 use super::handoff::{INVITATION_LIFETIME, Proposal, Reason};
 use super::placement::fits;
 use super::steward::Candidates;
-use crate::identity::Peer;
+use crate::identity::{NodeId, Peer};
 use crate::keys::{Key, KeyRange};
 use crate::ring::{Card, Load, Terms};
 use crate::runtime::{Context, Shed};
@@ -135,6 +135,10 @@ impl Balancer {
         let is_quick =
             self.gifts.iter().map(|gift| gift.load.bytes).sum::<u64>() / 3 < cx.tuning.copy_bandwidth;
         self.gifts.len() < *if is_quick { GIFTS.end() } else { GIFTS.start() }
+    }
+
+    pub fn withdraw(&mut self, key: &Key, taker: NodeId) {
+        self.gifts.retain(|gift| (&gift.range.start, gift.taker.id) != (key, taker));
     }
 
     pub fn is_giving(&self, range: &KeyRange) -> bool {

@@ -1,5 +1,10 @@
 //! The versions of what nodes say and store. `docs/upgrades.md` says how to change either.
 
+#[cfg(test)]
+mod golden;
+#[cfg(test)]
+mod shapes;
+
 use std::fmt;
 
 use serde::de::DeserializeOwned;

@@ -30,7 +30,7 @@ enum Founding {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Identity {
+pub(crate) struct Identity {
     pub id: NodeId,
     pub charter: Option<Charter>,
     founding: Founding,

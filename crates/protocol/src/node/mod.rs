@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::task::Poll;
 use std::time::Duration;
 
-use membership::Identity;
+pub(crate) use membership::Identity;
 use tasks::{Span, Task, Tasks};
 use watchdog::Watchdog;
 

@@ -26,6 +26,8 @@ pub(crate) use fences::{FenceId, FenceToken};
 pub(crate) use fetch::Newest;
 use intents::Intents;
 pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId, Write};
+#[cfg(test)]
+pub(crate) use page::Packer;
 pub(crate) use page::Page;
 pub(crate) use prepare::Prepared;
 use read::Parked;

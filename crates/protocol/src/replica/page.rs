@@ -49,7 +49,7 @@ impl Page {
     }
 }
 
-pub(super) struct Packer {
+pub(crate) struct Packer {
     heads: Vec<u8>,
     values: Vec<u8>,
     expected_rows: usize,

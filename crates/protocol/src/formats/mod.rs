@@ -17,7 +17,7 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// one node at a time.
 pub const WIRE: Versions = Versions { oldest: 5, newest: 5 };
 /// Of everything in a data folder.
-pub const DISK: u32 = 2;
+pub const DISK: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Versions {

@@ -55,4 +55,4 @@ to 6.4 ms, against the baseline's 2.6 to 3.1.
 
 An operation gets cheaper as batches fill: about 1,000 µs at 8,500 a second, 676 at 17,000 and 548 at 25,000. A ring of five
 needs about 260 µs. So much of the cost on 25 nodes still goes with the number of packets and turns, not with the work in them.
-That is where to look next.
+The longest period has since become 5 ms, for a node that is half busy: see [the way to peak](peak.md).

@@ -1,0 +1,65 @@
+# The way to peak
+
+Peak is 85,000 operations a second, with 99.9% on time. **It is carried now, but at 98.9%.** Every figure here is from
+a 32-core virtual machine (AMD EPYC) that ran nothing but the ring and `torc bench`, with 25 nodes, 200,000 articles, five
+replicas and real syncs, unless it says otherwise. No run had a wrong answer.
+
+## The steps
+
+```
+scripts/measure 25 --articles 200000 --rate 85000 --warm-up SECONDS --duration SECONDS
+```
+
+| commit | what had changed | reads on time at peak | server CPU, µs |
+|---|---|---|---|
+| `221de06` | | 44, 55, 43% | 735, 564, 482 |
+| `848d3bc` | [a log and a cache](storage.md), packed pages, [gRPC on `h2`](front-end.md) | 68, 65, 23% | 413, 512, 547 |
+| `58d389d` | [a crowded tail](hot-listing.md), [the new balancer](balancing.md), [a limit under overload](overload-and-pacing.md) | 94.6, 95.6, 99.0% | 285, 285, 269 |
+| the same | with turns of 4 ms, not 2 | 95.5, 97.4, 90.9% | 254, 259, 261 |
+| `c839490` | turns of 5 ms, old versions written once, less compression, whole-program optimisation | 99.0% | 206 |
+
+The first two rows were timed alternately, and so were the next two. Those four are short runs straight after the load, and the
+last is five minutes after a warm-up, so it is not quite comparable.
+
+The second row is the lesson. Storage had been half of the profile, and taking it out changed little, because two other things
+were collapsing. The balancer copied 10 to 17 GB for 5 GB of data while the traffic ran, and each reader of the newest page
+walked every pending writer. **A profile of a healthy run does not show what ends an unhealthy one.**
+
+The later steps in brief:
+
+- **Longer turns.** A packet costs a system call at each end, and a sync about 130 µs in wake-ups. From 2 to 4 ms the packets fell by a third.
+  Only a node that is half busy waits that long. It makes a read at peak take 18 ms, of its 90.
+- **Old versions** were rewritten twice by compactions, because each fold overlaps the last second of the one before. Their values
+  now lie in blob files. Compressing them, and RocksDB's first level, gained a fifth in size on the benchmark's text and cost
+  a tenth of the CPU, so only what stays is compressed. Five minutes of history at peak now take about 26 GB over all the nodes.
+
+## Where it stands
+
+On `c839490`, one run each:
+
+| | the aim | measured |
+|---|---|---|
+| peak for five minutes | 99.9% | **98.877%**; p50 / p99 of 18 / 90 ms for a read, 66 / 569 ms for an edit |
+| the same with TLS, 25 s | | 99.273%, at 200 µs against 206: no cost that one run can show |
+| peak on 32 nodes, straight after the load | | 96.9%; all but a handful of the misses in the first 15 s |
+| 80% of peak, a replica of the tail paused for 30 s and another killed | every second 99%, no key stalled for 1 s | **worst second 71%**; longest stall 887 ms |
+| 20,000 appends and 2,000 newest pages a second | on time | 100.000%, with a p99 of 74 and 71 ms |
+| 255,000 a second for 15 s | 80% of capacity on time, normal within 5 s | **11,000 to 89,000 a second, 35,000 on average**, of about 95,000; normal after 2 s |
+| 1,000 nodes at 8,500 a second | 99.9% | **0%** |
+
+- **Peak.** Over half of the 300 seconds had no miss at all, and seven seconds had over half of the misses. The host held the machine's cores back
+  for 162 s in all, which may be some of that. The cause of the bursts is not established. Rows that have left the cache are read on the
+  node's own thread, and the compactions of 25 nodes tend to fall together.
+- **Failures.** The worst second came 14 s after the pause; the run does not say whether the repair or such a burst caused it.
+  On 12 nodes at 16,000 a second, with more slack, the worst second was 100%.
+- **Overload.** Refusing 160,000 requests a second, and sending them, takes most of the machine by itself.
+- **1,000 nodes.** The machine was saturated by nodes that were still spreading the load, at 8 ms of CPU an operation, and the benchmark's
+  own thread sent 10 s late. What they can hold was not found.
+- On a shared machine, 10% of the reads on one article and 30% of the edits on one gave 99.996% at 15,000 a second on 7 nodes.
+  Transactions of 100 keys cost about 19 ms of CPU each, nearly all of it cache misses in the store.
+
+## The profile
+
+Of about 160 µs on ten nodes: the store's cache 25, folds and compactions 25, syncs 9, peers' sockets and the runtime 25, encoding 11, the
+client's port 15, and the protocol itself 40. No function has more than 7%, and the largest are `memcmp`, `memmove` and `malloc` waiting for memory.
+The aim of 90 µs needs fewer touches, not faster code: an edit is still 25 shares of work and 120 messages.

@@ -139,3 +139,21 @@ fn a_lone_heir_takes_more_segments_than_it_can_copy_at_once_and_copies_each_once
     repaired.unwrap();
     assert!(ring.events().get(Event::BytesCopied) - before < KEYS * VALUE_BYTES * 11 / 10);
 }
+
+/// To scale: more commits in a round trip between sites than a chunk has rows, as at the tail of a busy listing.
+#[test]
+fn a_newcomer_catches_up_with_a_segment_that_commits_all_the_time() {
+    const COMMITS_PER_SECOND: u32 = 200;
+    let tuning = Tuning { chunk_rows: 4, light_work: 1 << 20, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    ring.settle();
+    ring.add_machine_at(2);
+    ring.destroy(VICTIM);
+    for number in 0..30 * COMMITS_PER_SECOND {
+        let put = Step::Put { key: format!("k{number:05}"), value: number.to_string(), previous: false };
+        ring.submit(MachineId(0), number as usize, Request::of([put]), SECOND);
+        ring.run_for(SECOND / COMMITS_PER_SECOND);
+    }
+    let survey = Survey::of(&ring);
+    assert_eq!(survey.demand_replicas(survey.group_of("k"), 5), Ok(()));
+}

@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [A log and a cache in front of RocksDB](storage.md) | Why half of the CPU was storage, and what took its place |
 | [The two ends of a call](front-end.md) | gRPC straight on `h2`, and a benchmark that keeps up |
 | [Balancing](balancing.md) | Spreading bytes and work without hashing |
+| [What 400 nodes changed](fleet.md) | Shared pages, funnels, and what only showed between sites |
 | [Libraries](libraries.md) | Where the first choice was left |
 
 **Being looked after**

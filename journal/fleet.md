@@ -1,0 +1,58 @@
+# What 400 nodes changed
+
+The figures of record are in [the results](../docs/results.md). This is how they came about. Each line is one run on
+virtual machines whose speed varies, most of them under a minute long, and often more than one thing changed between two.
+
+## The problem
+
+On 25 nodes a packet carries many messages. On 400, a node sends each peer about seven a second, so nothing shares a
+packet: peak is 1.2 million packets a second. And one group, the tail of recent changes, hears from every edit.
+
+| ring | what was new | offered | on time |
+|---|---|--:|--:|
+| 60 nodes, 6 machines | nothing; only edits and newest pages, at their peak rates | 7,000 | 2.5% |
+| 400 nodes, 60 machines | a reader's wait costs little and ends at its page; distances by ping | 60,000 | 70 to 90% by site |
+| 400 nodes, 132 machines | shared pages, early cuts, `Applied` rides on other packets | 85,000 | 94.7% |
+| the same | funnels, and Cubic | 85,000 | 98.4%; 99.0% once warm |
+| the same | managers learn from each other | 85,000 | 97.2% |
+| the same, loaded afresh | without that; `1f535fd` | 85,000 | see the results |
+
+## What was chosen
+
+**Shared pages** (`client/sharing.rs`). The newest page cost the tail's replicas three rounds for each of 2,000 readers a
+second, and by the profile nearly half of their time. Now a replica at each site reads it once for all who came within 8 ms:
+about 100 times a second. Sharing only the timestamp would have left each reader a round of its own, and the scan.
+
+**Funnels** (`ring/funnels.rs`). A replica of the tail still took in 22,000 packets a second and sent 18,000. Its machine's
+network queued, which made the other nodes on that machine late too. With eight neighbours bundling for it, those fell to
+4,500 and 5,000, its CPU from 0.82 to 0.64 of a core, and the median of the newest page from 383 to 191 ms. The price is a
+hop inside the site each way. A second thread for its sockets would have done nothing for the network.
+
+**Early cuts.** A page of a busy category is stamped by the tail, which takes four rounds: 184 ms from the far site, of the
+200 allowed. The first round only names the stamper, so it now ends at the first reply that does, as a rule a local one.
+
+**Distance by ping.** A peer that had never been measured counted as the nearest, and its first round trip included a TLS
+handshake, after which it might never be asked again. Now such a peer comes last and is pinged, and a round trip that had to
+wait for a connection is not counted. This was found by reading, and its effect was not measured apart.
+
+## What lost
+
+**Managers that learn from each other**, `8dc8b20`. The newest page waits for the writers at the far site, whose decision comes
+a round trip after the managers have it between them. Telling each other saves that. On rings of 36 and 108 nodes the page's
+median was 79 to 115 ms with it. At peak on 400 the tail's replicas needed 0.55 to 0.80 of a core, against 0.43 to 0.63, began to
+refuse requests, and fewer were on time. So it was taken out. The comparison is not clean: the listing's past had meanwhile been
+cut into a dozen segments, and half-way through a replica of the tail was killed. It deserves another trial.
+
+## Wrong guesses
+
+- *Pages are late because TCP paces them.* With no writers at all, 2.7% of the far site's pages took five rounds or more.
+  The kernel's BBR was blamed, and nodes now ask for Cubic. The cause was the balancer, which had cut the most read history
+  into 15 segments of a few rows. A short page now asks for enough segments in its second round. Cubic stayed, since every later
+  run has it, but no run shows that it helps.
+- *Sixty machines of six cores are plenty.* They were 40 to 50% idle, but at 19,000 packets a second each, a round trip
+  between two of them took the kernel 9 to 23 ms, against 2 between idle ones. The same nodes on 132 smaller machines were far faster.
+- *A large ring can take a large import at once.* All keys begin on five nodes. With 800 batches in flight three of them
+  gathered 310 to 400 segments each, were suspected by everybody, and the load gave up at 62%. After half a minute with 9 to 27
+  batches in flight the ring has spread, and takes 3.4 million articles in 45 s.
+- *Copying the data is what a repair has to outrun.* At the tail it is the dockets. A merge fetched 256 in a round trip while
+  the tail opened 5,000 a second, so between sites it never ended. No test on one machine could show that.

@@ -11,16 +11,16 @@ packet: peak is 1.2 million packets a second. And one group, the tail of recent 
 | ring | what was new | offered | on time |
 |---|---|--:|--:|
 | 60 nodes, 6 machines | nothing; only edits and newest pages, at their peak rates | 7,000 | 2.5% |
-| 400 nodes, 60 machines | a reader's wait costs little and ends at its page; distances by ping | 60,000 | 70 to 90% by site |
+| 400 nodes, 60 machines | a reader's wait costs little and ends at its page; distances by ping | 60,000 | 79 to 90%, by site |
 | 400 nodes, 132 machines | shared pages, early cuts, `Applied` rides on other packets | 85,000 | 94.7% |
 | the same | funnels, and Cubic | 85,000 | 98.4%; 99.0% once warm |
 | the same | managers learn from each other | 85,000 | 97.2% |
-| the same, loaded afresh | without that; `1f535fd` | 85,000 | see the results |
+| the same, loaded afresh | without that; `1f535fd` | 85,000 | 99.4%, until a replica of the tail died |
 
 ## What was chosen
 
 **Shared pages** (`client/sharing.rs`). The newest page cost the tail's replicas three rounds for each of 2,000 readers a
-second, and by the profile nearly half of their time. Now a replica at each site reads it once for all who came within 8 ms:
+second, and by the profile some 40% of their time. Now a replica at each site reads it once for all who came within 8 ms:
 about 100 times a second. Sharing only the timestamp would have left each reader a round of its own, and the scan.
 
 **Funnels** (`ring/funnels.rs`). A replica of the tail still took in 22,000 packets a second and sent 18,000. Its machine's
@@ -55,4 +55,5 @@ cut into a dozen segments, and half-way through a replica of the tail was killed
   gathered 310 to 400 segments each, were suspected by everybody, and the load gave up at 62%. After half a minute with 9 to 27
   batches in flight the ring has spread, and takes 3.4 million articles in 45 s.
 - *Copying the data is what a repair has to outrun.* At the tail it is the dockets. A merge fetched 256 in a round trip while
-  the tail opened 5,000 a second, so between sites it never ended. No test on one machine could show that.
+  the tail opened 5,000 a second, so between sites it never ended. It spoilt the 20-minute run, and was mended after that had
+  begun (`b0629d5`). The simulator shows it once the chunks are made to scale (`crates/sim/tests/repair.rs`).

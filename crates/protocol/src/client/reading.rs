@@ -24,7 +24,7 @@ use crate::identity::Peer;
 use crate::keys::{Direction, KeyRange};
 use crate::message::{Reply, Request};
 use crate::replica::{Moment, Query};
-use crate::runtime::{Call, Context};
+use crate::runtime::{Call, Context, Hold};
 use crate::segment::{Member, SegmentRef, Tile, View};
 use crate::time::{Instant, Timestamp};
 
@@ -116,6 +116,7 @@ impl Reading {
                         return Poll::Ready(Ok((self.scans.drain(..).map(Scan::finish).collect(), at)));
                     }
                     None => {
+                        self.hold_if_slow(cx);
                         let asks = ready!(self.plan(cx));
                         self.ask(cx, asks)
                     }
@@ -173,6 +174,17 @@ impl Reading {
                     }
                 },
             };
+        }
+    }
+
+    /// A snapshot that takes longer to read than history is kept would otherwise begin anew for ever.
+    fn hold_if_slow(&self, cx: &mut Context) {
+        let history = cx.tuning.history;
+        if let (Consistency::Snapshot, Some(at)) = (self.consistency, self.at)
+            && cx.now - self.began > history / 4
+        {
+            let until = cx.timestamp() + history;
+            cx.holds.add(Hold { at, until });
         }
     }
 

@@ -5,6 +5,8 @@ failed on the way are in [the simulator's journal](simulator.md) and [the holes]
 
 ## Speed, on one machine
 
+[The way to peak](peak.md) has the present figures, and [Results](../docs/results.md) those of 400 nodes. The earlier ones follow.
+
 `ab83402`, on the quiet 32-core machine of [the baseline](baseline.md), which has etcd's figures. 25 nodes, 200,000 articles.
 
 ```
@@ -44,16 +46,15 @@ torc drill --nodes NODES --duration 30m --seed SEED
 | `b813f43` | 100 | 102 | 143 | 803,935 | 1,015 | 0.85 s | 4,479 | (507) | passed |
 | `6a2863e` | 9 | 201 | 228 | 748,933 | 2,101 | 0.96 s | 3,656 | 435 | passed |
 | `6a2863e` | 100 | 202 | 161 | 816,256 | 891 | 1.5 s | 2,185 | **295** | **failed** |
+| `4a0e4b3` | 9 | 201 | 204 | 922,528 | 2,817 | 0.74 s | 3,081 | 2,128 | passed |
+| `4a0e4b3` | 100 | 202 | 158 | 1,028,489 | 1,516 | 4.6 s | 5,655 | 1,906 | passed |
 
 The figures in brackets are of an earlier, looser counter, which took any change of view for a handoff.
 
-The last run kept every promise, but the drill also demands 300 commits that straddle a handoff. **So no drill on 100 nodes has
-passed with the strict counter yet.** Probably the same load is spread over so many segments that few handoffs meet a commit.
-The cure is a drill that aims commits at the segments that are moving, not a lower demand or another seed.
-
-It [now does](../docs/testing-drill.md). Five-minute runs, which demand 50, counted 501 on 9 nodes and 633 on 100. They shared their cores
-with much else, and slow commits straddle more: a run on 100 nodes without the aimed commits counted 262 there. With the later balancer, which
-moves far fewer seats, the same runs on `1b8649b` counted 298 and 181.
+The run that failed kept every promise, but the drill also demands 300 commits that straddle a handoff, and on 100 nodes few
+handoffs met a commit. The demand and the seeds have stayed, and the drill now [aims further commits](../docs/testing-drill.md) at the segments
+that are moving. Those are judged with the rest, but they are uncontended, so the count no longer proves that the contended mix straddled
+anything. The later runs also shared their cores with much else, and slow commits straddle more.
 
 ## Seeds
 

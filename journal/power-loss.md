@@ -1,6 +1,6 @@
 # Cutting the power on separate machines
 
-Four runs on nine virtual machines lost no acknowledged write and gave no wrong answer, and the ring came back by
+Five runs on nine virtual machines lost no acknowledged write and gave no wrong answer, and the ring came back by
 itself every time. One way to lose everything was found by construction, and is fixed. Some faults cost more time
 than they should.
 
@@ -49,6 +49,11 @@ to nothing.
 A fourth run, on `6a2863e` with `--suspect-rate 0.005`, cut one node twice, a site twice and all nodes three times in 200 s.
 The drill judged 42,795 calls with 12,361 acknowledged commits, and the benchmark 400,669 operations and 165,467 keys; neither
 found anything. With the power off for 2 s, commits paused for 3.6 to 4.2 s.
+
+A fifth, on `0f4efdb`, tested [the store's own log](storage.md). Under 8,000 operations a second, a quarter of them edits, each node wrote
+2.8 to 4.5 GB of log, so files were being folded and recycled throughout. One node lost power twice, a site twice and all nodes four
+times, two of those 8 s apart. The drill judged 34,541 calls with 9,282 acknowledged commits, the benchmark audited 885,394 keys, and
+neither found anything. No store was set aside. With the power off for 2 s, commits paused for 3.3 to 3.8 s.
 
 ## What failed
 

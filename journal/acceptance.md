@@ -58,12 +58,12 @@ anything. The later runs also shared their cores with much else, and slow commit
 
 ## Seeds
 
-On `830a7e7`, seeds 0 to 100,007 pass. So do 288 on 100 nodes and 36 on 1,000. On `f9e4295` the same seeds passed, and 150,000
+On `245b986`, seeds 0 to 100,019 pass. So do 480 on 100 nodes and 60 on 1,000. On `f9e4295` the first 100,008 passed, and 150,000
 others. There the first 100,008 counted about 135,000 commits that straddled a handoff, 55,000 evictions of live nodes and
 150,000 rival claims to a range.
 
 ```
-cargo run -p torc-sim -- run --seeds 100008
+cargo run -p torc-sim -- run --seeds 100020
 ```
 
 ## Wrong suspicion
@@ -72,6 +72,9 @@ cargo run -p torc-sim -- run --seeds 100008
 suspicions led to no eviction, no copy and no error, and 99.959% were on time. The next packet clears a suspicion long before
 a repair would begin. The balancer meanwhile moved 349 MB of 1.59 GB for reasons of its own. In a simulated hour, one
 operation of 7,200 missed and nothing was copied.
+
+Three runs of 150 s on `0f4efdb`, each on a machine of its own, had 100.000% on time. About 230 wrong suspicions in each led to no
+eviction and no repair. The balancer moved one seat, of 1 to 2 MB.
 
 ## Elsewhere
 

@@ -33,6 +33,18 @@ The later steps in brief:
   now lie in blob files. Compressing them, and RocksDB's first level, gained a fifth in size on the benchmark's text and cost
   a tenth of the CPU, so only what stays is compressed. Five minutes of history at peak now take about 26 GB over all the nodes.
 
+## Against the baseline
+
+`6ed7632` and `b0629d5`, timed alternately with the same benchmark, 20 s each after a warm-up:
+
+| | on time | server CPU, µs | median read, ms |
+|---|---|---|---|
+| baseline, 8,500 a second | 37.7, 99.998, 97.4% | 1,579, 1,496, 1,755 | 116, 4.0, 3.7 |
+| now, 8,500 | 100.000% each | 731, 754, 851 | 3.6, 3.6, 4.6 |
+| now, 68,000 | 99.988, 99.956, 99.992% | 213, 193, 224 | 16, 15, 19 |
+
+A lightly loaded ring still costs far more an operation, since little shares a packet or a wake-up.
+
 ## Where it stands
 
 On `c839490`, one run each:

@@ -48,6 +48,8 @@ torc drill --nodes NODES --duration 30m --seed SEED
 | `6a2863e` | 100 | 202 | 161 | 816,256 | 891 | 1.5 s | 2,185 | **295** | **failed** |
 | `4a0e4b3` | 9 | 201 | 204 | 922,528 | 2,817 | 0.74 s | 3,081 | 2,128 | passed |
 | `4a0e4b3` | 100 | 202 | 158 | 1,028,489 | 1,516 | 4.6 s | 5,655 | 1,906 | passed |
+| `0f4efdb` | 9 | 201 | 205 | 935,881 | 2,414 | 1.7 s | 3,271 | 2,250 | passed |
+| `0f4efdb` | 100 | 202 | 169 | 1,142,522 | 1,215 | 2.9 s | 2,775 | 1,984 | passed |
 
 The figures in brackets are of an earlier, looser counter, which took any change of view for a handoff.
 
@@ -55,6 +57,13 @@ The run that failed kept every promise, but the drill also demands 300 commits t
 handoffs met a commit. The demand and the seeds have stayed, and the drill now [aims further commits](../docs/testing-drill.md) at the segments
 that are moving. Those are judged with the rest, but they are uncontended, so the count no longer proves that the contended mix straddled
 anything. The later runs also shared their cores with much else, and slow commits straddle more.
+
+## A check from outside
+
+A recorder and a checker that share nothing with the project's own made 2,176,104 calls through the JSON gateway, on rings of up to 12
+nodes and on five commits up to `245b986`. There were 198 faults: partitions, pauses, wiped and rolled-back disks, floods, and 31 kills of
+the whole ring. No answer was wrong, and no refused write had an effect. In 27 trials the keys of a coordinator that was struck in mid-commit
+could be read and written again within 1.9 s. All 21 backups matched the record. It did not cover gRPC, lost power or damaged disks.
 
 ## Seeds
 

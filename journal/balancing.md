@@ -83,6 +83,17 @@ on time means anything here**; they ranged from 0 to 100%, and were often low wh
 | its repair by a single heir | at first it never ended (see below); now 517 s, for 23.8 GB copied: 80 MB/s of the 105 allowed at first, and half that when the cores were most crowded |
 | deleting 3 million of those keys, 2,000 a call | 176 s, and **1.4 GB of memory at most** with the smaller cache; a read across all the fresh tombstones then got no answer in 10 s |
 
+### With the machine to itself
+
+`0f4efdb`, 32 cores, one run each.
+
+- **A range at 20 times the average load, 100 nodes** (`scripts/scale range 100`): 100.000% on time. The busiest node did 7.6 times the mean
+  work after 10 s, 2.8 after 20 and 1.6 after 30, for 21 MB moved. The minute before, straight after the import, had 99.62%.
+- **1,000 nodes, 8,000 reads and 200 edits a second**, for 40 s after 100 s of warm-up and without churn: 100.000% on time, at 2.3 ms of CPU
+  an operation. The fullest node had 1.25 times the mean bytes about 40 s after the load, which had copied 10.5 GB for 5.2 GB. While that
+  went on, lookups took up to 23 hops.
+- **`torc drill --nodes 1000 --seed 301`** passed its three minutes: 30 faults, most of them replacements, and 114,197 calls.
+
 ## Wrong guesses
 
 - **More copies at once are faster.** Sixteen sharing one uplink each took so long that their segments were split, or their offers

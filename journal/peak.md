@@ -45,6 +45,22 @@ The later steps in brief:
 
 A lightly loaded ring still costs far more an operation, since little shares a packet or a wake-up.
 
+## Beside etcd
+
+`245b986` and the tuned five-member etcd of `scripts/etcd-cluster`, in turn on one machine: 25 s for torc and 15 s for etcd, after a warm-up.
+
+| | offered | on time | on time a second | server CPU, µs |
+|---|--:|--:|--:|--:|
+| etcd | 8,500 | 68.5% | 5,800 | 2,045 |
+| torc | 85,000 | 99.130% | 84,200 | 203 |
+| etcd | 12,000 | 97.0% | 11,600 | 1,531 |
+| torc | 85,000 | 97.201% | 82,500 | 190 |
+| etcd | 17,000 | 41.7% | 7,100 | 1,676 |
+| torc | 85,000 | 99.979% | 84,900 | 194 |
+
+That is seven times etcd's best, at an eighth of its CPU. The host held cores back during the first two runs. Others have measured etcd
+at 18,700 a second and 640 µs on a similar mix; against that it would be four and a half times the operations, at three tenths of the CPU.
+
 ## Where it stands
 
 On `c839490`, one run each:

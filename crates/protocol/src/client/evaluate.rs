@@ -155,6 +155,14 @@ impl Transaction {
         is_plain.then_some(Share { scope: KeyRange::ALL, reads, writes })
     }
 
+    /// All that it does, if that is one read.
+    pub(super) fn only_read(&self) -> Option<&Read> {
+        match (&self.conditions[..], &self.then[..]) {
+            ([], [Operation::Read(read)]) => Some(read),
+            _ => None,
+        }
+    }
+
     /// Roughly what it touches.
     pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let operations = self.then.iter().filter_map(|operation| match operation {

@@ -8,7 +8,7 @@ use std::task::{Poll, ready};
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::api::{Answer, Detail, Effect, Entry, Operation, Outcome, Page, Read, Refusal, Transaction};
+use crate::api::{Answer, Detail, Effect, Entry, Outcome, Page, Read, Refusal, Transaction};
 use crate::events::Event;
 use crate::keys::Key;
 use crate::message::{Reply, Request};
@@ -28,9 +28,7 @@ pub(crate) struct Fetch {
 impl Fetch {
     /// Gives nothing if the transaction does more than read one key's present value.
     pub fn of(request: RequestId, transaction: &Transaction, deadline: Instant) -> Option<Self> {
-        let ([], [Operation::Read(read)]) = (&transaction.conditions[..], &transaction.then[..]) else {
-            return None;
-        };
+        let read = transaction.only_read()?;
         let Read { range, detail: Detail::Values, at: None, limit: None | Some(1..), .. } = read else {
             return None;
         };

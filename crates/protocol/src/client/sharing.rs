@@ -39,10 +39,7 @@ impl PopularPages {
 
 /// All that the transaction does, if that is to read one page as it is now.
 pub(super) fn only_page(transaction: &Transaction) -> Option<&Read> {
-    match (&transaction.conditions[..], &transaction.then[..]) {
-        ([], [api::Operation::Read(read @ Read { at: None, limit: Some(_), .. })]) => Some(read),
-        _ => None,
-    }
+    transaction.only_read().filter(|read| read.at.is_none() && read.limit.is_some())
 }
 
 /// The caller's side.

@@ -151,7 +151,7 @@ impl Intents {
     }
 
     pub fn of(&self, id: TxnId) -> impl Iterator<Item = &Intent> {
-        self.from((id, Key::new())).take_while(move |intent| intent.id == id)
+        self.intents.range(of(id)).map(|(_, intent)| intent)
     }
 
     pub fn mark_expired(&mut self, id: TxnId) {

@@ -98,7 +98,7 @@ pub(crate) struct Intent {
     pub epoch: Epoch,
     pub share: Share,
     pub stamper: Stamper,
-    /// As in its [`Lock`]s.
+    /// The original of [`Lock::earliest`], for the locks that are made anew when the intent is cut.
     #[serde(skip)]
     pub earliest: Timestamp,
     #[serde(skip)]

@@ -5,6 +5,7 @@
 //! and whatever is prepared afterwards proposes a later one.
 
 mod activity;
+mod company;
 mod fences;
 mod fetch;
 pub(crate) mod history;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::company::Company;
 use super::locks::ids;
 use super::page::Packer;
 use super::versions::{parse, scan_current, size_of_row};
@@ -97,37 +98,23 @@ impl Replica {
         with_values: bool,
     ) {
         self.mark(cx, query.at);
-        let ranges = || query.slices.iter().map(|slice| &slice.range);
-        let writers = || ranges().flat_map(|range| self.intents.writers_in(range));
-        if let Moment::Quiet { but_for } = &query.moment {
-            let is_tolerated =
-                |stamper: Option<&SegmentRef>| stamper.is_some() && stamper == but_for.as_ref();
-            let mut last = &None;
-            let changes = writers().enumerate().filter(|&(index, writer)| {
-                std::mem::replace(&mut last, &writer.stamper) != &writer.stamper || index == 0
-            });
-            let pending = changes.map(|(_, writer)| writer.stamper.as_deref());
-            let mut stampers =
-                pending.chain(ranges().flat_map(|range| self.activity.stampers_after(range, since)));
-            if let Some(first) = stampers.find(|&stamper| !is_tolerated(stamper)) {
-                holding.contention.note_meeting(cx.now);
-                if let Some(stamper) =
-                    first.filter(|_| but_for.is_none() && stampers.all(|other| other == first))
-                {
-                    let (stamper, frontier) = (stamper.clone(), self.frontier);
-                    return cx.reply(caller, Reply::Stamping { stamper, frontier });
-                }
-                drop(stampers);
-                // Those under the newest stamp are likely to be the next attempt's only company.
-                let newest =
-                    writers().max_by_key(|writer| writer.id).and_then(|writer| writer.stamper.as_ref());
-                let awaited =
-                    ids(writers().filter(|writer| newest.is_none() || writer.stamper.as_ref() != newest));
-                return self.answer_when_decided(cx, holding, caller, Owed::Disturbed { query }, awaited);
+        let (owed, awaited) = match self.company(&query, since) {
+            Company::Nobody if query.moment == Moment::Latest => {
+                let writers = ids(self.writers_in(&query));
+                (Owed::Read { query, with_values }, writers)
             }
-        }
-        let awaited = if query.moment == Moment::Latest { ids(writers()) } else { Vec::new() };
-        self.answer_when_decided(cx, holding, caller, Owed::Read { query, with_values }, awaited);
+            Company::Nobody => (Owed::Read { query, with_values }, Vec::new()),
+            Company::StampedBy(stamper) => {
+                holding.contention.note_meeting(cx.now);
+                return cx.reply(caller, Reply::Stamping { stamper, frontier: self.frontier });
+            }
+            Company::Mixed => {
+                holding.contention.note_meeting(cx.now);
+                let writers = self.in_the_way_of_a_retry(&query);
+                (Owed::Disturbed { query }, writers)
+            }
+        };
+        self.answer_when_decided(cx, holding, caller, owed, awaited);
     }
 
     pub(super) fn answer_when_decided(
@@ -190,8 +177,8 @@ impl Replica {
                 cx.reply(caller, Reply::Settled { clock });
             }
             Owed::Disturbed { query } => {
-                let mut writers = query.slices.iter().flat_map(|slice| self.intents.writers_in(&slice.range));
-                cx.reply(caller, Reply::Disturbed { busy: writers.any(|writer| writer.stamper.is_none()) });
+                let busy = self.writers_in(&query).any(|writer| writer.stamper.is_none());
+                cx.reply(caller, Reply::Disturbed { busy });
             }
             Owed::Read { query, .. }
                 if query.moment != Moment::Latest && query.at < holding.progress.horizon =>

@@ -27,6 +27,17 @@ pub struct Transaction {
     pub otherwise: Vec<Operation>,
 }
 
+impl Transaction {
+    /// A write counts even in a branch that would not run.
+    pub fn may_write(&self) -> bool {
+        self.then.iter().chain(&self.otherwise).any(|operation| match operation {
+            Operation::Read(_) => false,
+            Operation::Nested(nested) => nested.may_write(),
+            Operation::Put { .. } | Operation::Touch { .. } | Operation::Delete { .. } => true,
+        })
+    }
+}
+
 impl From<Operation> for Transaction {
     fn from(operation: Operation) -> Self {
         Self { then: vec![operation], ..Self::default() }

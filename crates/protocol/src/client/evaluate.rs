@@ -172,14 +172,6 @@ impl Transaction {
         });
         self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
     }
-
-    pub(super) fn may_write(&self) -> bool {
-        self.then.iter().chain(&self.otherwise).any(|operation| match operation {
-            Operation::Read(_) => false,
-            Operation::Nested(nested) => nested.may_write(),
-            Operation::Put { .. } | Operation::Touch { .. } | Operation::Delete { .. } => true,
-        })
-    }
 }
 
 struct Run<'a> {

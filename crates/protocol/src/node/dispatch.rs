@@ -74,7 +74,7 @@ impl Node {
                 let report = Box::new(self.report());
                 self.cx.send(from.peer, Message::Report(report));
             }
-            Message::Report(report) => self.reports.push(Output::Report(report)),
+            Message::Report(report) => self.notices.push(Output::Report(report)),
         }
     }
 

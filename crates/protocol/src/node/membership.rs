@@ -13,7 +13,7 @@ use crate::events::Event;
 use crate::identity::{Charter, Gathering, NodeId, RingId};
 use crate::keys::KeyRange;
 use crate::message::{Message, Packet};
-use crate::runtime::{Disk, Stop, SyncTicket};
+use crate::runtime::{Disk, Output, Stop, SyncTicket};
 use crate::segment::{Holding, View};
 use crate::store::{Change, Table};
 use crate::time::Instant;
@@ -101,7 +101,7 @@ impl Node {
                 if only_probes {
                     cx.send(packet.from.peer, Message::ForeignRing);
                 } else if self.unconfirmed_seeds.contains(&address) {
-                    self.stop = Some(Stop::ForeignRing(address));
+                    self.notices.push(Output::Stop(Stop::ForeignRing(address)));
                 }
                 false
             }

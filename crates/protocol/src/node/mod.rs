@@ -54,7 +54,8 @@ pub struct Node {
     /// Reads of one key that have come in this turn, and begin together at its end.
     fetches: Vec<Fetch>,
     answers: Vec<(RequestId, Result<Answer, Refusal>)>,
-    reports: Vec<Output>,
+    /// Reports and the word to stop, for the driver.
+    notices: Vec<Output>,
 
     /// Nothing is sent until this has been synced, so that nobody relies on an identity that a crash undoes.
     started: SyncTicket,
@@ -63,7 +64,6 @@ pub struct Node {
     /// The seeds given at the start, until one of them has answered from the right ring.
     unconfirmed_seeds: Vec<SocketAddr>,
     farewell_beats: u32,
-    stop: Option<Stop>,
 }
 
 impl Node {
@@ -110,12 +110,11 @@ impl Node {
             requests: 0,
             fetches: Vec::new(),
             answers: Vec::new(),
-            reports: Vec::new(),
+            notices: Vec::new(),
             next_beat: Instant::NEVER,
             watchdog: Watchdog::default(),
             unconfirmed_seeds: seeds,
             farewell_beats: 0,
-            stop: None,
         }
     }
 
@@ -254,8 +253,7 @@ impl Node {
             });
             outputs.push(Output::Answer { request, result });
         }
-        outputs.append(&mut self.reports);
-        outputs.extend(self.stop.take().map(Output::Stop));
+        outputs.append(&mut self.notices);
     }
 
     pub fn next_wake(&self) -> Instant {
@@ -299,7 +297,8 @@ impl Node {
             let is_done = self.is_idle();
             // One more beat lets the last probes tell everyone, and a seat that was just won turn up.
             if self.farewell_beats > if is_done { 1 } else { FAREWELL_BEATS } {
-                self.stop = Some(if self.owes_founding() { Stop::NobodyToTakeOver } else { stop });
+                let stop = if self.owes_founding() { Stop::NobodyToTakeOver } else { stop };
+                self.notices.push(Output::Stop(stop));
             }
         }
     }

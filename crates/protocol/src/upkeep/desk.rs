@@ -4,10 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::change::Change;
+use super::chore::Chore;
 use super::handoff::Handoff;
-use super::level::Levelling;
-use super::merge::Merge;
 use super::sweep::Sweeper;
 use crate::identity::{NodeId, Peer, Sender};
 use crate::runtime::{Ballot, Context};
@@ -17,14 +15,6 @@ use crate::time::{Instant, Timestamp};
 /// In probe intervals: how long a standing says something about its sender's health.
 const STANDING_LIFETIME: u32 = 4;
 const PIN_LIFETIME: Duration = Duration::from_secs(10);
-
-#[derive(Debug)]
-pub(super) enum Chore {
-    Change(Change),
-    Merge(Merge),
-    Level(Levelling),
-    Handoff(Box<Handoff>),
-}
 
 #[derive(Debug)]
 struct Heard {
@@ -59,6 +49,13 @@ pub(super) struct Desk {
 impl Desk {
     pub fn new(now: Instant) -> Self {
         Self { opened: now, last_busy: now, ..Self::default() }
+    }
+
+    pub fn handoff(&self) -> Option<&Handoff> {
+        match &self.chore {
+            Some(Chore::Handoff(handoff)) => Some(handoff),
+            _ => None,
+        }
     }
 
     pub fn hear(&mut self, now: Instant, from: Sender, standing: Standing) {

@@ -8,11 +8,10 @@ use std::task::{Poll, ready};
 use serde::{Deserialize, Serialize};
 
 use super::change::{Change, Wish};
+use super::intake::Intake;
 use super::placement::fits;
-use super::pull::{Pull, Throttle};
+use super::pull::Pull;
 use crate::identity::{Peer, Sender, Tenure};
-use crate::keys::Key;
-use crate::local::Local;
 use crate::report::{CopyReport, Purpose};
 use crate::ring::{Card, Load};
 use crate::runtime::{Ballot, Context};
@@ -125,19 +124,18 @@ impl Handoff {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        local: &mut Local,
-        key: &Key,
-        (card, rival): (&Card, Ballot),
-        throttle: &mut Throttle,
+        intake: &mut Intake,
+        card: &Card,
+        rival: Ballot,
     ) -> Poll<Option<Ballot>> {
-        if self.change.is_none() && ready!(self.pull.advance(cx, local, key, throttle)).is_ok() {
+        if self.change.is_none() && ready!(self.pull.advance(cx, intake)).is_ok() {
             let evicted = matches!(self.invitation.reason, Reason::Repair { .. });
             let wish = Wish::Replace {
                 arc: self.invitation.arc.into(),
                 newcomer: Member::new(cx, card, Origin::Excused),
                 evicted,
             };
-            self.change = Change::begin(cx, &local.holdings, key, rival, wish);
+            self.change = Change::begin(cx, &intake.local.holdings, intake.key, rival, wish);
         }
         self.change.as_mut().map_or(Poll::Ready(None), |change| change.advance(cx))
     }

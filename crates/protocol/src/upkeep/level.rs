@@ -5,10 +5,9 @@
 
 use std::task::{Poll, ready};
 
-use super::pull::{Failed, Pull, Throttle};
+use super::intake::{Failed, Intake};
+use super::pull::Pull;
 use crate::identity::Sender;
-use crate::keys::Key;
-use crate::local::Local;
 use crate::replica::layout::whole_buckets;
 use crate::replica::{Replica, TxnId};
 use crate::runtime::Context;
@@ -49,17 +48,12 @@ impl Levelling {
         (is_behind || !expired.is_empty()).then_some(Self { pulls, level, expired })
     }
 
-    pub fn advance(
-        &mut self,
-        cx: &mut Context,
-        local: &mut Local,
-        key: &Key,
-        throttle: &mut Throttle,
-    ) -> Poll<Result<(), Failed>> {
+    pub fn advance(&mut self, cx: &mut Context, intake: &mut Intake) -> Poll<Result<(), Failed>> {
         while let Some(pull) = self.pulls.last_mut() {
-            ready!(pull.advance(cx, local, key, throttle))?;
+            ready!(pull.advance(cx, intake))?;
             self.pulls.pop();
         }
+        let Intake { local, key, .. } = intake;
         let holding = local.holdings.get_mut(key).ok_or(Failed)?;
         holding.raise_level(cx, self.level);
         let range = holding.range.clone();

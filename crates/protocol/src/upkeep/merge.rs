@@ -5,30 +5,25 @@
 //! Failing that they are everyone, since any two of five disks may be old copies.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::pull::{Failed, Pull, Throttle};
-use crate::commit::{DocketRow, Manager};
+use super::intake::{Failed, Intake};
+use super::ledger::Inheritance;
+use super::pull::Pull;
+use crate::commit::Manager;
 use crate::config::Bug;
 use crate::events::Event;
 use crate::identity::{NodeId, Sender, Tenure};
-use crate::keys::Key;
-use crate::local::Local;
 use crate::message::{Reply, Request};
-use crate::replica::layout::Timeline;
-use crate::replica::{Intent, IntentKey, Replica};
+use crate::replica::Replica;
 use crate::runtime::{Call, Context};
 use crate::segment::{Contents, Holding, Member, Origin, Progress, View};
-use crate::store::{Table, decode};
 use crate::time::{Instant, Timestamp};
 
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A hot home opens thousands of dockets a second, and a distant newcomer must fetch them much faster than that.
-const DOCKETS_PER_ROW: usize = 12;
 
 /// What a possible source says about its copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,21 +36,6 @@ pub(crate) struct Survey {
     floor: Timestamp,
     /// Above every mark and floor of its own, those of earlier runs too.
     clock: Timestamp,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum LedgerCursor {
-    Intents(IntentKey),
-    Dockets(Vec<u8>),
-}
-
-/// Part of a source's commit state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LedgerPage {
-    pub intents: Vec<Intent>,
-    dockets: Vec<DocketRow>,
-    forgotten: Timestamp,
-    next: Option<LedgerCursor>,
 }
 
 pub(crate) fn on_survey(cx: &mut Context, holding: &Holding, replica: &Replica, manager: &Manager) -> Reply {
@@ -71,55 +51,12 @@ pub(crate) fn on_survey(cx: &mut Context, holding: &Holding, replica: &Replica, 
     })
 }
 
-pub(crate) fn on_ledger(cx: &Context, holding: &Holding, replica: &Replica, cursor: &LedgerCursor) -> Reply {
-    let forgotten = holding.progress.forgotten;
-    let mut page = LedgerPage { intents: Vec::new(), dockets: Vec::new(), forgotten, next: None };
-    match cursor {
-        _ if !holding.is_source() => return Reply::NotServing,
-        LedgerCursor::Intents(first) => {
-            // What was prepared in this epoch found its majority without the newcomer.
-            let is_owed = |intent: &&Intent| {
-                intent.epoch < holding.view.epoch && intent.share.scope.overlaps(&holding.range)
-            };
-            let mut bytes = 0;
-            page.next = Some(LedgerCursor::Dockets(Vec::new()));
-            for intent in replica.intents.from(first.clone()).filter(is_owed) {
-                // A cursor names a whole transaction, since its pieces may be cut anew in between.
-                let is_new = page.intents.last().is_some_and(|last: &Intent| last.id != intent.id);
-                if is_new && bytes >= cx.tuning.chunk_bytes {
-                    page.next = Some(LedgerCursor::Intents((intent.id, Key::new())));
-                    break;
-                }
-                bytes += intent.share.weight();
-                page.intents.push(intent.within(&holding.range));
-            }
-        }
-        LedgerCursor::Dockets(start) => {
-            let dockets = Timeline {
-                table: Table::Dockets,
-                range: &holding.range,
-                after: forgotten,
-                until: Timestamp::MAX,
-            };
-            let stopped_at = dockets.scan(cx.disk.store(), start, |row| {
-                if page.dockets.len() >= DOCKETS_PER_ROW * cx.tuning.chunk_rows {
-                    return ControlFlow::Break(());
-                }
-                page.dockets.push(decode(row.value));
-                ControlFlow::Continue(())
-            });
-            page.next = stopped_at.map(LedgerCursor::Dockets);
-        }
-    }
-    Reply::LedgerPage(page)
-}
-
 #[derive(Debug)]
 enum Step {
     /// Comes first because it may wipe the range, and with it a commit that an inherited intent led to.
     HeadStart(Pull),
     /// Intents come before versions, or a commit could slip between the two.
-    Ledger(Sender, LedgerCursor, Option<(Call, Instant)>),
+    Ledger(Inheritance),
     Versions(Pull),
 }
 
@@ -147,32 +84,24 @@ impl Merge {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        cx: &mut Context,
-        local: &mut Local,
-        key: &Key,
-        throttle: &mut Throttle,
-    ) -> Poll<Result<(), Failed>> {
+    pub fn advance(&mut self, cx: &mut Context, intake: &mut Intake) -> Poll<Result<(), Failed>> {
         if let Some((call, deadline)) = &mut self.survey {
             if call.poll(cx).is_err() || cx.reached(*deadline) {
                 return Poll::Ready(Err(Failed));
             }
             let Some((sources, is_roll_call)) = choose_sources(cx, call) else { return Poll::Pending };
             (self.survey, self.sources, self.is_roll_call) = (None, sources, is_roll_call);
+            let Intake { local, key, .. } = intake;
             self.plan(cx, local.holdings.get_mut(key).ok_or(Failed)?, &mut local.replica);
         }
         while let Some(step) = self.steps.last_mut() {
             match step {
-                Step::HeadStart(pull) | Step::Versions(pull) => {
-                    ready!(pull.advance(cx, local, key, throttle))?
-                }
-                Step::Ledger(source, cursor, call) => {
-                    ready!(inherit_ledger(cx, local, key, *source, cursor, call))?
-                }
+                Step::HeadStart(pull) | Step::Versions(pull) => ready!(pull.advance(cx, intake))?,
+                Step::Ledger(inheritance) => ready!(inheritance.advance(cx, intake))?,
             }
             self.steps.pop();
         }
+        let Intake { local, key, .. } = intake;
         let holding = local.holdings.get_mut(key).ok_or(Failed)?;
         for (_, survey) in &self.sources {
             local.manager.raise_floor(cx, survey.floor);
@@ -205,13 +134,9 @@ impl Merge {
             }
             _ => {}
         }
-        self.steps.extend(
-            others
-                .iter()
-                .map(|(source, _)| Step::Ledger(*source, LedgerCursor::Intents(Default::default()), None)),
-        );
-        self.steps
-            .extend(others.iter().map(|(source, _)| Step::Versions(Pull::recent(*source, Timestamp::MAX))));
+        let sources = others.iter().map(|&&(source, _)| source);
+        self.steps.extend(sources.clone().map(|source| Step::Ledger(Inheritance::of(source))));
+        self.steps.extend(sources.map(|source| Step::Versions(Pull::recent(source, Timestamp::MAX))));
         self.steps.reverse();
     }
 }
@@ -253,52 +178,4 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, b
     };
     let accounted: Vec<bool> = view.members.iter().map(is_accounted_for).collect::<Option<_>>()?;
     (accounted.into_iter().filter(|&is_there| is_there).count() >= view.majority()).then_some((surveys, true))
-}
-
-fn inherit_ledger(
-    cx: &mut Context,
-    local: &mut Local,
-    key: &Key,
-    source: Sender,
-    cursor: &mut LedgerCursor,
-    asking: &mut Option<(Call, Instant)>,
-) -> Poll<Result<(), Failed>> {
-    loop {
-        let view = local.holdings.get(key).ok_or(Failed)?.view.clone();
-        let (call, deadline) = asking.get_or_insert_with(|| {
-            (Call::each(cx, &view, key, [(source.peer, Request::Ledger(cursor.clone()))]), cx.now + PATIENCE)
-        });
-        if cx.reached(*deadline) {
-            return Poll::Ready(Err(Failed));
-        }
-        ready!(call.poll_count(cx, 1)).map_err(|_| Failed)?;
-        let answered = asking.take().and_then(|(call, _)| call.into_answers().next());
-        let page = match answered
-            .filter(|answered| answered.from.incarnation == source.incarnation)
-            .ok_or(Failed)?
-            .reply
-        {
-            Reply::LedgerPage(page) => page,
-            _ => return Poll::Ready(Err(Failed)),
-        };
-        local.raise_forgotten(cx, key, page.forgotten);
-        let holding = local.holdings.get_mut(key).ok_or(Failed)?;
-        for intent in page.intents {
-            cx.count(Event::IntentInherited);
-            // Its decision may have passed by already, so hearing from its coordinator is no reason to wait.
-            let intent = Intent {
-                coordinator: None,
-                arrived: cx.now,
-                earliest: Timestamp::ZERO,
-                expired: false,
-                ..intent
-            };
-            local.replica.intents.insert(cx, intent);
-        }
-        page.dockets.into_iter().for_each(|row| local.manager.inherit(cx, holding, row));
-        match page.next {
-            Some(next) => *cursor = next,
-            None => return Poll::Ready(Ok(())),
-        }
-    }
 }

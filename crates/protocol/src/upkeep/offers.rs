@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::Upkeep;
 use super::balance::{Scale, gathering};
 use super::change::{Change, Wish};
-use super::desk::{Chore, Desk, Offer};
+use super::chore::Chore;
+use super::desk::{Desk, Offer};
 use super::handoff::{Handoff, Invitation, Proposal, Reason};
 use super::steward::{Candidates, is_steward, vacancy};
 use crate::identity::{NodeId, Sender};
@@ -136,14 +137,11 @@ impl Upkeep {
         if holding.view != invitation.view || !holding.is_intact() {
             return cx.send(from.peer, Message::Views(vec![holding.view.clone()]));
         }
-        let handoffs = self.desks.values().filter_map(|desk| match &desk.chore {
-            Some(Chore::Handoff(handoff)) => Some(&handoff.invitation),
-            _ => None,
-        });
-        let ahead =
-            handoffs.clone().filter(|other| other.reason <= invitation.reason).map(|other| other.load);
-        let is_wanted = handoffs.count() < MAX_HANDOFFS
-            && ahead.sum::<Load>().bytes / BACKLOG_SECONDS < cx.tuning.copy_bandwidth
+        let others = self.handoffs().map(|handoff| &handoff.invitation);
+        let ahead: Load =
+            others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).sum();
+        let is_wanted = self.handoffs().count() < MAX_HANDOFFS
+            && ahead.bytes / BACKLOG_SECONDS < cx.tuning.copy_bandwidth
             && self.balancer.welcomes(cx, &local.holdings, &key, invitation.load, invitation.ceiling);
         let is_possible = arc < holding.view.members.len() && holding.view.arc_of(cx.me.peer.id).is_none();
         let desk = self.desks.entry(key.clone()).or_insert_with(|| Desk::new(cx.now));

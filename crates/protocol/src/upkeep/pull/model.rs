@@ -1,7 +1,7 @@
 //! Copies of two segments take versions in any order, pull from each other and sweep, a small step at a time.
 //! Each must read like the true history wherever it claims to, and keep nothing but the live keys in the end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
@@ -10,12 +10,13 @@ use fastrand::Rng;
 use super::*;
 use crate::config::Tuning;
 use crate::identity::{Incarnation, NodeId, Peer};
-use crate::keys::Value;
-use crate::replica::Version;
+use crate::keys::{Direction, KeyRange, Value};
 use crate::replica::layout::whole_buckets;
+use crate::replica::{Version, history, versions};
 use crate::runtime::{Disk, TaskId};
 use crate::segment::{Epoch, Joining, View};
 use crate::store::memory::Memory;
+use crate::upkeep::intake::Throttle;
 use crate::upkeep::sweep::Sweeper;
 
 const KEYS: [&[u8]; 7] = [b"", b"\0", b"a", b"b", b"b\0", b"b\0\0", b"c"];

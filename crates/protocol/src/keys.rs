@@ -1,7 +1,6 @@
 //! Keys are byte strings in lexicographic order. Nothing is ever hashed.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Bound;
 
@@ -150,78 +149,5 @@ impl Direction {
             Direction::Ascending => a.cmp(b),
             Direction::Descending => b.cmp(a),
         }
-    }
-}
-
-/// Something that covers a range of keys.
-pub(crate) trait Ranged: Clone {
-    fn range(&self) -> &KeyRange;
-    fn set_range(&mut self, range: KeyRange);
-}
-
-/// Items whose ranges do not overlap, in key order.
-#[derive(Debug)]
-pub(crate) struct RangeMap<T>(BTreeMap<Key, T>);
-
-impl<T> Default for RangeMap<T> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-    }
-}
-
-impl<T: Ranged> RangeMap<T> {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.0.values()
-    }
-
-    pub fn get(&self, key: &Key) -> Option<&T> {
-        self.0
-            .range::<Key, _>(..=key)
-            .next_back()
-            .map(|(_, item)| item)
-            .filter(|item| item.range().end.is_above(key))
-    }
-
-    /// The item that holds the keys just below `key`.
-    pub fn below(&self, key: &Key) -> Option<&T> {
-        let (_, item) = self.0.range::<Key, _>(..key).next_back()?;
-        item.range().end.key().is_none_or(|end| end >= key).then_some(item)
-    }
-
-    pub fn get_mut(&mut self, key: &Key) -> Option<&mut T> {
-        let (_, item) = self.0.range_mut::<Key, _>(..=key).next_back()?;
-        item.range().end.is_above(key).then_some(item)
-    }
-
-    pub fn overlapping<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a T> {
-        let first = self.get(&range.start).map_or(&range.start, |item| &item.range().start);
-        self.0.range::<Key, _>(first..).map(|(_, item)| item).take_while(|item| item.range().overlaps(range))
-    }
-
-    /// Removes and returns what lies in `range`. Items that stick out are cut, and the rest stays.
-    pub fn carve(&mut self, range: &KeyRange) -> Vec<T> {
-        let starts: Vec<Key> = self.overlapping(range).map(|item| item.range().start.clone()).collect();
-        let mut carved = Vec::new();
-        for start in starts {
-            let Some(mut item) = self.0.remove(&start) else { continue };
-            for rest in item.range().without(range) {
-                let mut remainder = item.clone();
-                remainder.set_range(rest);
-                self.insert(remainder);
-            }
-            item.set_range(item.range().intersect(range));
-            carved.push(item);
-        }
-        carved
-    }
-
-    /// The item's range must be free.
-    pub fn insert(&mut self, item: T) {
-        debug_assert!(self.overlapping(item.range()).next().is_none());
-        self.0.insert(item.range().start.clone(), item);
     }
 }

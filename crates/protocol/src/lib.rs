@@ -26,6 +26,7 @@ mod commit;
 mod local;
 mod message;
 mod node;
+mod range_map;
 mod replica;
 mod ring;
 mod runtime;

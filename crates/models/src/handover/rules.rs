@@ -1,5 +1,5 @@
 //! Who votes, which views may be drafted, and which sources suffice: the protocol's
-//! `segment/holdings.rs`, `upkeep/change.rs` and `upkeep/merge.rs`.
+//! `segment/holding.rs`, `upkeep/change.rs` and `upkeep/merge.rs`.
 
 use std::ops::Range;
 use std::sync::Arc;

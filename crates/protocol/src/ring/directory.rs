@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use crate::keys::{End, Key, KeyRange, RangeMap};
+use crate::keys::{End, Key, KeyRange};
+use crate::range_map::RangeMap;
 use crate::runtime::{Context, Shed, TaskId};
 use crate::segment::{Epoch, Heat, Tile, View};
 use crate::time::Instant;

@@ -5,11 +5,13 @@
 //! Haridi, 2013).
 
 mod contention;
+mod holding;
 mod holdings;
 mod traffic;
 mod view;
 
 pub(crate) use contention::Heat;
-pub(crate) use holdings::{Contents, Holding, Holdings, Progress, Standing};
+pub(crate) use holding::{Contents, Holding, Progress, Standing};
+pub(crate) use holdings::Holdings;
 pub(crate) use traffic::Spot;
 pub(crate) use view::{Epoch, Joining, Member, Origin, SegmentRef, Tile, View};

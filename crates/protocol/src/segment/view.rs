@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Incarnation, Location, NodeId, Peer, Tenure};
-use crate::keys::{Key, KeyRange, Ranged};
+use crate::keys::{Key, KeyRange};
+use crate::range_map::Ranged;
 use crate::time::Timestamp;
 
 /// Of two views that share a key, the later has the higher epoch. The first view's is 1.

@@ -56,7 +56,8 @@ struct Scribe {
     /// Of the newest file.
     weight: usize,
     begun: Instant,
-    folding: Option<JoinHandle<()>>,
+    /// Gives back what it has read, whose memory the next one can use.
+    folding: Option<JoinHandle<Volume>>,
 }
 
 struct Tables {
@@ -119,6 +120,8 @@ impl Disk {
         let _ = scribe.mark.set(scribe.appender.start..scribe.appender.end);
 
         let is_old = scribe.begun.elapsed() > PATIENCE_WITH_A_FILE;
+        // A node that has gone quiet has no use for the last fold's memory.
+        scribe.folding.take_if(|folding| is_old && folding.is_finished()).map(JoinHandle::join);
         let is_full = scribe.weight >= self.sizes.log_file / if is_old { A_LITTLE_FULL } else { 1 };
         // The file after an empty one would have the same name, and be removed by its fold.
         if is_full && scribe.appender.end > scribe.appender.start {
@@ -136,13 +139,13 @@ impl Disk {
 
     /// Waits for the last fold. That holds syncs back, and so the writers, when the engine cannot keep up.
     fn begin_next_file(&self, scribe: &mut Scribe, is_busy: bool) -> io::Result<()> {
-        scribe.await_fold();
+        let last = scribe.await_fold();
         let Appender { start, end, .. } = scribe.appender;
         scribe.appender = Appender::create(&self.folder().store(), end)?;
         // Replicas take the same writes, and should not all fold at the same moment.
         (scribe.weight, scribe.begun) = (fastrand::usize(..=self.sizes.log_file / 4), Instant::now());
         let tables = self.tables.clone();
-        let fold = move || tables.or_stop("write", tables.fold(start, end, is_busy));
+        let fold = move || tables.or_stop("write", tables.fold(last, start, end, is_busy));
         scribe.folding = Some(thread::Builder::new().name("fold".into()).spawn(fold)?);
         Ok(())
     }
@@ -157,21 +160,22 @@ impl Drop for Disk {
 }
 
 impl Scribe {
-    fn await_fold(&mut self) {
-        self.folding.take().into_iter().for_each(|folding| folding.join().expect("a fold does not panic"));
+    fn await_fold(&mut self) -> Volume {
+        self.folding.take().map(|folding| folding.join().expect("a fold does not panic")).unwrap_or_default()
     }
 }
 
 impl Tables {
-    fn fold(&self, start: Position, end: Position, is_busy: bool) -> Result<(), OpenError> {
-        let volume = Volume::read(&self.folder.store(), start)?;
+    fn fold(&self, last: Volume, start: Position, end: Position, is_busy: bool) -> Result<Volume, OpenError> {
+        let volume = last.replace(&self.folder.store(), start)?;
         if volume.end != end {
             return Err(OpenError::Damaged(format!("its log cannot be read beyond position {}", volume.end)));
         }
         self.engine.fold(&volume)?;
         self.folded.store(end, Ordering::Release);
         let store = self.folder.store();
-        Ok(if is_busy { log::recycle(&store, start) } else { fs::remove_file(log::path(&store, start)) }?)
+        if is_busy { log::recycle(&store, start) } else { fs::remove_file(log::path(&store, start)) }?;
+        Ok(volume)
     }
 
     fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {

@@ -10,7 +10,7 @@
 //! Numbers are little-endian. A checksum covers the rest of its frame, and the frame's position.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut};
@@ -113,6 +113,7 @@ impl Appender {
 }
 
 /// One file of the log, up to its first flaw.
+#[derive(Default)]
 pub struct Volume {
     bytes: Vec<u8>,
     pub end: Position,
@@ -122,7 +123,16 @@ pub struct Volume {
 
 impl Volume {
     pub fn read(folder: &Path, start: Position) -> io::Result<Self> {
-        let (mut bytes, mut sound) = (fs::read(path(folder, start))?, 0);
+        Self::default().replace(folder, start)
+    }
+
+    /// Reads a file into the memory of the last one. Fresh pages cost more than all the rest of a fold.
+    pub fn replace(self, folder: &Path, start: Position) -> io::Result<Self> {
+        let (mut bytes, mut sound) = (self.bytes, 0);
+        let mut file = File::open(path(folder, start))?;
+        bytes.clear();
+        bytes.reserve_exact((file.metadata()?.len() as usize).next_multiple_of(8 << 20));
+        file.read_to_end(&mut bytes)?;
         let is_sound = |frame: &&[u8], at| frame.starts_with(&checksum(frame, start + at as u64));
         let frame_at = |at| bytes[at..].get(..frame_size(&bytes[at..])?);
         while let Some(frame) = frame_at(sound).filter(|frame| is_sound(frame, sound)) {

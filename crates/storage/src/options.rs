@@ -69,7 +69,8 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
         // Each fold spans all the keys, so merging more of them at once rewrites the rest less often.
-        options.set_level_zero_file_num_compaction_trigger(12);
+        // Nodes that began together must not compact together: several at once stall a disk that they share.
+        options.set_level_zero_file_num_compaction_trigger(fastrand::i32(10..=20));
         options.set_level_zero_slowdown_writes_trigger(30);
         options.set_level_zero_stop_writes_trigger(48);
         // Only what will stay for a while is worth compressing. A negative level is LZ4's acceleration.

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use crate::keys::{Key, KeyRange};
 use crate::time::{Instant, Timestamp};
 
@@ -14,7 +16,8 @@ const MAX_KEYS_READ: usize = 64;
 
 #[derive(Debug, Default)]
 struct Generation {
-    keys: BTreeMap<Key, Timestamp>,
+    /// Most keys lie in the tree itself, so that a search follows no pointers to them.
+    keys: BTreeMap<SmallVec<[u8; 56]>, Timestamp>,
     ranges: Vec<(KeyRange, Timestamp)>,
     top: Timestamp,
 }
@@ -22,9 +25,11 @@ struct Generation {
 impl Generation {
     fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
         let has_key = || match range.only_key() {
-            Some(key) => self.keys.get(key).is_some_and(|&at| at > since),
+            Some(key) => self.keys.get(&key[..]).is_some_and(|&at| at > since),
             None => {
-                let mut keys = self.keys.range::<Key, _>(range.bounds()).rev().enumerate();
+                let (start, end) = range.bounds();
+                let bounds = (start.map(|key| &key[..]), end.map(|key| &key[..]));
+                let mut keys = self.keys.range::<[u8], _>(bounds).rev().enumerate();
                 keys.any(|(read, (_, &at))| at > since || read >= MAX_KEYS_READ)
             }
         };
@@ -43,7 +48,7 @@ pub(super) struct Watermarks {
 
 impl Watermarks {
     pub fn raise_key(&mut self, now: Instant, key: &Key, to: Timestamp) {
-        self.young_at(now, to).keys.insert(key.clone(), to);
+        self.young_at(now, to).keys.insert(SmallVec::from_slice(key), to);
     }
 
     pub fn raise(&mut self, now: Instant, range: &KeyRange, to: Timestamp) {

@@ -3,9 +3,10 @@
 //! It also knows where there are no rows, so it can answer scans and misses. Wherever it knows
 //! nothing, nothing has changed since the last fold, and the engine has the truth.
 
+mod index;
+
 use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::iter::successors;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use torc_protocol::keys::Direction;
 use torc_protocol::store::Visitor;
 
 use crate::log::Position;
+use index::Index;
 
 const LEAF_SLOTS: usize = 32;
 /// What a row costs besides its key and its value.
@@ -49,11 +51,10 @@ struct Slot {
 }
 
 pub struct Cache {
-    /// Runs of slots, by the key of the first. The very first has the empty key.
-    leaves: BTreeMap<Key, Vec<Slot>>,
+    leaves: Index<Vec<Slot>>,
     bytes: usize,
     allowance: usize,
-    /// The leaf at which eviction goes on.
+    /// In the leaf at which eviction goes on.
     hand: Key,
     /// How often the hand has gone round since the last fold, or since it had learned a fair number of bytes.
     rounds: u8,
@@ -120,12 +121,12 @@ impl Cache {
             changed_at: 0,
             was_read: false.into(),
         };
-        let (bytes, leaves) = (first.bytes(), [(Key::new(), vec![first])].into());
+        let (bytes, leaves) = (first.bytes(), Index::new(vec![first]));
         Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, folded: 0, learned: 0 }
     }
 
     pub fn get(&self, key: &[u8]) -> Row {
-        let leaf = self.leaf(key);
+        let leaf = &self.leaves[self.leaves.find(key)];
         let slot = &leaf[floor(leaf, key)];
         if slot.key[..] == *key {
             slot.was_read.set(true);
@@ -150,10 +151,10 @@ impl Cache {
     }
 
     fn ascend(&self, span: &Span, visit: Visitor) -> Option<Key> {
-        let leaf = self.leaf(&span.start);
-        let later =
-            std::iter::once_with(|| self.leaves.range::<[u8], _>((Excluded(&leaf[0].key[..]), Unbounded)));
-        let slots = leaf[floor(leaf, &span.start)..].iter().chain(later.flatten().flat_map(|(_, leaf)| leaf));
+        let first = self.leaves.find(&span.start);
+        let slots = successors(Some(first), |&place| self.leaves.after(place))
+            .flat_map(|place| &self.leaves[place])
+            .skip(floor(&self.leaves[first], &span.start));
         for (index, slot) in slots.take_while(|slot| span.reaches(&slot.key)).enumerate() {
             if (index > 0 || slot.key == span.start)
                 && let ControlFlow::Break(is_known) = slot.offer(visit)
@@ -168,9 +169,9 @@ impl Cache {
     }
 
     fn descend(&self, span: &Span, visit: Visitor) -> Option<Option<Key>> {
-        let top = span.end.as_deref().map_or(Unbounded, Excluded);
-        let slots =
-            self.leaves.range::<[u8], _>((Unbounded, top)).rev().flat_map(|(_, leaf)| leaf.iter().rev());
+        let last = span.end.as_ref().map_or(self.leaves.last(), |end| self.leaves.find(end));
+        let slots = successors(Some(last), |&place| self.leaves.before(place))
+            .flat_map(|place| self.leaves[place].iter().rev());
         let mut above = span.end.as_ref();
         for slot in slots.skip_while(|slot| !span.reaches(&slot.key)) {
             if !slot.is_gap_known && above != Some(&successor(&slot.key)) {
@@ -215,7 +216,8 @@ impl Cache {
     }
 
     pub fn delete(&mut self, key: &[u8], at: Position) {
-        let leaf = leaf_mut(&mut self.leaves, key);
+        let place = self.leaves.find(key);
+        let leaf = &mut self.leaves[place];
         let index = floor(leaf, key);
         if let [.., before, slot] = &mut leaf[..=index]
             && slot.key[..] == *key
@@ -242,10 +244,12 @@ impl Cache {
         if self.bytes <= self.allowance || self.rounds > 2 {
             return;
         }
-        let Some((_, leaf)) = self.leaves.range_mut::<Key, _>(&self.hand..).next() else {
-            (self.hand, self.rounds) = (Key::new(), self.rounds + 1);
-            return;
-        };
+        let place = self.leaves.find(&self.hand);
+        match self.leaves.after(place) {
+            Some(next) => self.hand = self.leaves[next][0].key.clone(),
+            None => (self.hand, self.rounds) = (Key::new(), self.rounds + 1),
+        }
+        let leaf = &mut self.leaves[place];
         leaf.dedup_by(|slot, before| {
             let is_needless = before.is_gap_known && slot.is_known_empty();
             if is_needless {
@@ -261,35 +265,35 @@ impl Cache {
             true
         });
         leaf.shrink_to(leaf.len() + LEAF_SLOTS / 4);
-        let first = leaf[0].key.clone();
-        self.hand = successor(&first);
         // Only by joining the one before can a leaf give up its first slot.
-        let mut backwards = self.leaves.range_mut::<Key, _>(..=&first).rev().map(|(_, leaf)| leaf);
-        if let (Some(leaf), Some(before)) = (backwards.next(), backwards.next())
-            && before.len() + leaf.len() <= LEAF_SLOTS / 2
+        if let Some(before) = self.leaves.before(place)
+            && self.leaves[before].len() + self.leaves[place].len() <= LEAF_SLOTS / 2
         {
-            before.append(leaf);
-            self.leaves.remove(&first);
+            let mut leaf = self.leaves.remove(place);
+            self.leaves[before].append(&mut leaf);
         }
     }
 
     /// Makes every gap in `span` known, and has `change` settle every slot.
     fn cover(&mut self, span: &Span, change: impl Fn(&mut Slot)) {
         [&span.start].into_iter().chain(&span.end).for_each(|border| self.edit(border, |_| ()));
-        let first = self.leaf(&span.start)[0].key.clone();
-        let slots = self.leaves.range_mut(first..).flat_map(|(_, leaf)| leaf);
-        for slot in slots.skip_while(|slot| slot.key < span.start).take_while(|slot| span.reaches(&slot.key))
-        {
-            self.bytes -= slot.bytes();
-            change(slot);
-            slot.is_gap_known = true;
-            self.bytes += slot.bytes();
+        let mut next = Some(self.leaves.find(&span.start));
+        while let Some(place) = next.filter(|&place| span.reaches(&self.leaves[place][0].key)) {
+            let slots = self.leaves[place].iter_mut().skip_while(|slot| slot.key < span.start);
+            for slot in slots.take_while(|slot| span.reaches(&slot.key)) {
+                self.bytes -= slot.bytes();
+                change(slot);
+                slot.is_gap_known = true;
+                self.bytes += slot.bytes();
+            }
+            next = self.leaves.after(place);
         }
     }
 
     /// Changes the slot of `key`, which is made if need be.
     fn edit<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Slot) -> T) -> T {
-        let leaf = leaf_mut(&mut self.leaves, key);
+        let place = self.leaves.find(key);
+        let leaf = &mut self.leaves[place];
         let mut index = floor(leaf, key);
         if leaf[index].key[..] == *key {
             self.bytes -= leaf[index].bytes();
@@ -302,20 +306,10 @@ impl Cache {
         if leaf.len() >= LEAF_SLOTS {
             // Keys that come in order leave full leaves behind.
             let upper = leaf.split_off(index.max(LEAF_SLOTS / 2));
-            self.leaves.insert(upper[0].key.clone(), upper);
+            self.leaves.insert_after(place, upper[0].key.clone(), upper);
         }
         outcome
     }
-
-    fn leaf(&self, key: &[u8]) -> &[Slot] {
-        self.leaves.range::<[u8], _>((Unbounded, Included(key))).next_back().expect(HAS_FIRST).1
-    }
-}
-
-const HAS_FIRST: &str = "the first leaf begins at the empty key";
-
-fn leaf_mut<'a>(leaves: &'a mut BTreeMap<Key, Vec<Slot>>, key: &[u8]) -> &'a mut Vec<Slot> {
-    leaves.range_mut::<[u8], _>((Unbounded, Included(key))).next_back().expect(HAS_FIRST).1
 }
 
 /// The last slot at or below `key`.

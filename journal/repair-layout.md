@@ -7,7 +7,7 @@
 400 machines hold 19 GB each, and 10% of them depart every hour. A group loses its majority when three
 of five members stop within one repair. That happens at a rate of about *distinct groups × repair time²*,
 and the two pull against each other: a repair is fast when many machines share it, and that mixes the
-groups. The message-level simulator cannot run for a month, so `crates/fleet` models only segments, seats
+groups. The message-level simulator cannot run for a month, so `crates/durability` models only segments, seats
 and links, second by second, under the rules of `crates/protocol/src/upkeep`.
 
 Below, **lost** is lost majorities a year and **calls** is calls for an operator a year. One departure
@@ -115,7 +115,7 @@ The tests hold the model to the closed form for lost majorities, and to the byte
 ## Since seats stay
 
 [The balancer](balancing.md) now gives any seat to any light node, so stand-ins keep what they get and newcomers are filled
-from everywhere (`--stand-ins level`, now the default). That makes seven times as many groups, and repairs them sooner. Calls a
+from everywhere. That makes seven times as many groups, and repairs them sooner. Calls a
 year, over 3 months a cell, with the figure for *return* from above in brackets:
 
 | mix | f=5, 100 Mbit/s | f=5, 1 Gbit/s | f=7, 100 Mbit/s | f=7, 1 Gbit/s |
@@ -132,19 +132,12 @@ been tried on real nodes, where a larger chunk holds clients up for longer.
 
 ## To reproduce
 
-A row of 12 months takes about a minute of CPU.
+A row of 12 months takes about a minute of CPU. The last table is:
 
 ```sh
-fleet() { cargo run --release -p torc-fleet -- --link-mbit 1000,100 --stand-ins "${STAND_INS:-return}" "$@"; }
-early() { fleet --order lowest-arc "$@"; }
-early --chunk-kib 512 --borders aligned,staggered --heirs one,scattered
-STAND_INS=stay early --chunk-kib 512
-early --chunk-kib 512 --max-segment-mib 128,2048
-early --chunk-kib 512 --mix 0/50/50,0/90/10 --repair-after 1,4,30,120,600
-fleet --chunk-kib 512 --source random,same-site --order lowest-arc,longest-absent
-early --chunk-kib 2048
-early --chunk-kib 187 --months 6 --borders aligned,staggered --heirs one,scattered
-fleet --months 6 --churn 1
-fleet --months 6 --replicas 5,7 --mix 0/0/100,0/50/50,0/90/10,80/15/5
-STAND_INS=level fleet --months 3 --replicas 5,7 --mix 0/0/100,0/50/50,0/90/10,80/15/5
+cargo run --release -p torc-durability -- --months 3 --link-mbit 100,1000 --replicas 5,7 \
+    --mix 0/0/100,0/50/50,0/90/10,80/15/5
 ```
+
+The layouts that lost have since been taken out of the model. That dealt the seeds anew: at f=5 and 0/50/50 it now gives
+746 ± 20 and 28 ± 1. For the earlier tables, check out `85901ab`, where this page has their commands.

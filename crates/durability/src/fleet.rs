@@ -26,8 +26,6 @@ pub(crate) enum Status {
 pub(crate) struct Machine {
     pub status: Status,
     pub holds: Vec<SegmentId>,
-    /// The seats of its own stretch, each a segment and an arc.
-    pub stretch: Vec<(SegmentId, usize)>,
 }
 
 #[derive(Debug)]
@@ -52,8 +50,8 @@ pub(crate) struct Fleet {
     pub machines: Vec<Machine>,
     pub segments: Vec<Segment>,
     pub links: Links,
-    /// Machines that may have seats out with stand-ins, or too few.
-    pub owed: BTreeSet<MachineId>,
+    /// Machines that may have too few seats.
+    pub light: BTreeSet<MachineId>,
     /// Segments with a bare majority.
     pub on_the_brink: BTreeSet<SegmentId>,
     pub incident: Incident,
@@ -72,13 +70,12 @@ pub fn simulate(scenario: Scenario, days: u32, seed: u64) -> Outcome {
 
 impl Fleet {
     fn found(scenario: Scenario, seed: u64) -> Self {
-        let mut machines = vec![Machine::default(); scenario.fleet_size()];
+        let mut machines = vec![Machine::default(); scenario.machines];
         let found_segment = |id| {
             let seat = |arc| {
-                let owner = scenario.owner(id, arc);
-                machines[owner].holds.push(id);
-                machines[owner].stretch.push((id, arc));
-                Seat { machine: owner, owner, presence: Presence::Voting }
+                let machine = scenario.first_holder(id, arc);
+                machines[machine].holds.push(id);
+                Seat { machine, presence: Presence::Voting }
             };
             Segment { seats: (0..scenario.replicas).map(seat).collect(), offer: None, is_stalled: false }
         };
@@ -89,7 +86,7 @@ impl Fleet {
             segments: (0..scenario.segments()).map(found_segment).collect(),
             machines,
             links: Links::new(scenario),
-            owed: BTreeSet::new(),
+            light: BTreeSet::new(),
             on_the_brink: BTreeSet::new(),
             incident: Incident::default(),
             outcome: Outcome::default(),
@@ -107,7 +104,7 @@ impl Fleet {
         let (moved, complete) = self.links.carry();
         self.outcome.bytes_copied += moved;
         complete.into_iter().for_each(|segment| self.seat_heir(segment));
-        self.fetch_back();
+        self.balance();
         for event in self.agenda.remove(&self.now).unwrap_or_default() {
             match event {
                 Event::Review(segments) => self.review_all(&segments),

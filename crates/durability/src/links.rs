@@ -10,7 +10,7 @@ use crate::{MachineId, Scenario, SegmentId};
 pub(crate) enum Reason {
     Repair { voters: u8 },
     Leave,
-    Return,
+    Balance,
 }
 
 impl Reason {
@@ -18,7 +18,7 @@ impl Reason {
         match self {
             Self::Repair { voters } => voters,
             Self::Leave => u8::MAX - 1,
-            Self::Return => u8::MAX,
+            Self::Balance => u8::MAX,
         }
     }
 }
@@ -45,7 +45,7 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn new(scenario: Scenario) -> Self {
-        let machines = scenario.fleet_size();
+        let machines = scenario.machines;
         Self {
             scenario,
             copies: Vec::new(),
@@ -55,7 +55,7 @@ impl Links {
         }
     }
 
-    pub fn begin(&mut self, segment: SegmentId, Offer { source, heir, .. }: Offer, reason: Reason) {
+    pub fn begin(&mut self, segment: SegmentId, Offer { source, heir, reason, .. }: Offer) {
         let (bytes_left, fastest) = (self.scenario.segment_bytes(), self.scenario.fastest_copy(source, heir));
         self.copies.push(Copy { segment, source, heir, rank: reason.rank(), bytes_left, fastest });
     }
@@ -80,7 +80,7 @@ impl Links {
         self.receiving[heir] > 0
     }
 
-    /// Lets a second pass. Returns the bytes moved, and the segments whose copy is complete.
+    /// Lets a second pass. Balances the bytes moved, and the segments whose copy is complete.
     pub fn carry(&mut self) -> (f64, Vec<SegmentId>) {
         self.most_urgent.fill(u8::MAX);
         self.sending.fill(0);
@@ -115,7 +115,7 @@ mod tests {
         let scenario = Scenario { link_mbit: 10, ..Scenario::default() };
         let (mut links, mut ends) = (Links::new(scenario), vec![0.0; copies.len()]);
         for (segment, &(source, heir, reason)) in copies.iter().enumerate() {
-            links.begin(segment, Offer { arc: 0, heir, source, steward: source }, reason);
+            links.begin(segment, Offer { arc: 0, heir, source, reason, steward: source });
         }
         for second in 1..2000 {
             for segment in links.carry().1 {

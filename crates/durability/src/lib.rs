@@ -14,7 +14,7 @@ mod steward;
 
 pub use fleet::simulate;
 pub use outcome::{Estimate, Outcome};
-pub use scenario::{Borders, Heirs, Mix, Order, Scenario, Source, StandIns};
+pub use scenario::{Mix, Scenario};
 
 type Seconds = u32;
 type MachineId = usize;

@@ -1,9 +1,7 @@
-//! What is simulated: the fleet, its churn, and the choices that the protocol could make.
+//! What is simulated: the fleet, its churn, and the protocol's settings.
 
 use std::str::FromStr;
 
-use clap::ValueEnum;
-use strum::Display;
 use torc_protocol::config::Tuning;
 
 use crate::{MachineId, Seconds, SegmentId};
@@ -21,7 +19,6 @@ const HANDOVER: Seconds = 1;
 /// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
-    /// Give or take a few, to suit the borders.
     pub machines: usize,
     pub replicas: usize,
     /// One copy of everything.
@@ -30,60 +27,10 @@ pub struct Scenario {
     pub link_mbit: u32,
     pub departing_percent_an_hour: f64,
     pub mix: Mix,
-    pub borders: Borders,
-    pub heirs: Heirs,
-    pub stand_ins: StandIns,
-    pub source: Source,
-    pub order: Order,
     pub max_segment_mib: u32,
     /// What one copy fetches in a round trip, if not as the protocol scales it.
     pub chunk_kib: Option<u32>,
     pub repair_after: Seconds,
-}
-
-/// Where the stretches of different arcs begin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Borders {
-    /// At the same keys, so that a machine shares all its segments with the same few others.
-    Aligned,
-    Staggered,
-}
-
-/// Who takes the seats of a machine that has gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Heirs {
-    /// The spare that replaces it, or else its neighbour.
-    One,
-    Scattered,
-}
-
-/// What becomes of a seat that repair has moved out of its stretch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
-#[strum(serialize_all = "kebab-case")]
-pub enum StandIns {
-    Return,
-    Stay,
-    /// It stays, and nobody has a stretch: a machine with few seats takes some from those with many.
-    Level,
-}
-
-/// Which voter a newcomer copies from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Source {
-    Random,
-    /// One at its own site, if there is any.
-    SameSite,
-}
-
-/// Which of a segment's empty seats is repaired first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Display)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Order {
-    LowestArc,
-    LongestAbsent,
 }
 
 /// How machines depart, in percent. Written `graceful/restart/loss`.
@@ -128,11 +75,6 @@ impl Default for Scenario {
             link_mbit: 1000,
             departing_percent_an_hour: 10.0,
             mix: Mix { graceful: 0, restart: 50, loss: 50 },
-            borders: Borders::Staggered,
-            heirs: Heirs::Scattered,
-            stand_ins: StandIns::Level,
-            source: Source::Random,
-            order: Order::LongestAbsent,
             max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,
             chunk_kib: None,
             repair_after: tuning.repair_after.as_secs() as Seconds,
@@ -141,11 +83,6 @@ impl Default for Scenario {
 }
 
 impl Scenario {
-    /// Equal stretches align if the arcs divide the machines evenly. One machine more staggers them.
-    pub(crate) fn fleet_size(&self) -> usize {
-        self.machines / self.replicas * self.replicas + usize::from(self.borders == Borders::Staggered)
-    }
-
     /// Segments halve at the limit, so they average three quarters of it.
     pub fn segments(&self) -> usize {
         (self.data_gb * 1e9 / (0.75 * f64::from(self.max_segment_mib) * f64::from(1 << 20))).ceil() as usize
@@ -188,11 +125,11 @@ impl Scenario {
 
     /// Each site has a third of the ring, which is less than a majority of the arcs.
     pub(crate) fn site(&self, machine: MachineId) -> usize {
-        machine * SITES / self.fleet_size()
+        machine * SITES / self.machines
     }
 
-    /// The machine in whose stretch a seat lies.
-    pub(crate) fn owner(&self, segment: SegmentId, arc: usize) -> MachineId {
-        (arc * self.segments() + segment) * self.fleet_size() / (self.replicas * self.segments())
+    /// Who has a seat at the start, when each machine holds one stretch of the ring.
+    pub(crate) fn first_holder(&self, segment: SegmentId, arc: usize) -> MachineId {
+        (arc * self.segments() + segment) * self.machines / (self.replicas * self.segments())
     }
 }

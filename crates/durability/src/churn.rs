@@ -41,7 +41,7 @@ impl Fleet {
             Status::Up
         };
         self.links.bound_for(machine).into_iter().for_each(|segment| self.withdraw_offer(segment));
-        self.owed.insert(machine);
+        self.light.insert(machine);
         self.finish_leave(machine);
         self.review_all(&touched);
         self.schedule(self.scenario.patience(), Event::Review(touched));

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use crate::fleet::{Event, Fleet, Status};
 use crate::links::Reason;
 use crate::segment::{Offer, Presence, Seat, Segment};
-use crate::{Heirs, MachineId, Order, SegmentId, Source, StandIns};
+use crate::{MachineId, SegmentId};
 
 /// In shares of the seats: a machine below the first is given more, and one above the second is seldom an heir.
 const SMALL: f64 = 0.7;
@@ -49,8 +49,8 @@ impl Fleet {
                 && segment.voters().any(|voter| voter == offer.source);
             match vacancy {
                 Some((arc, reason)) if is_intact && arc == offer.arc => return self.links.renew(id, reason),
-                None if self.may_return(id, offer.arc) && offer.heir == segment.seats[offer.arc].owner => {
-                    return self.links.renew(id, Reason::Return);
+                None if offer.reason == Reason::Balance && self.may_move(id, offer.arc, offer.heir) => {
+                    return self.links.renew(id, Reason::Balance);
                 }
                 _ => self.withdraw_offer(id),
             }
@@ -66,11 +66,7 @@ impl Fleet {
         let segment = &self.segments[id];
         let absences =
             segment.seats.iter().enumerate().filter_map(|(arc, seat)| Some((seat.absent_since()?, arc)));
-        let mut overdue = absences.filter(|(since, _)| self.now - since >= self.scenario.patience());
-        let empty = match self.scenario.order {
-            Order::LowestArc => overdue.next(),
-            Order::LongestAbsent => overdue.min(),
-        };
+        let empty = absences.filter(|(since, _)| self.now - since >= self.scenario.patience()).min();
         let is_leaving =
             |seat: &Seat| !seat.is_lost() && self.machines[seat.machine].status == Status::Leaving;
         let repair = empty.map(|(_, arc)| (arc, Reason::Repair { voters: segment.voters().count() as u8 }));
@@ -79,15 +75,9 @@ impl Fleet {
 
     /// If nobody is found, the segment is looked at again later.
     fn heir(&mut self, id: SegmentId, arc: usize) -> Option<MachineId> {
-        let (owner, fleet) = (self.segments[id].seats[arc].owner, self.machines.len());
-        for step in 0..fleet {
-            let candidate = match self.scenario.heirs {
-                Heirs::One => (owner + step) % fleet,
-                Heirs::Scattered => self.rng.random_range(0..fleet),
-            };
-            let is_spared = self.scenario.stand_ins == StandIns::Level
-                && step < CONTACTS
-                && self.fullness(candidate) > BUSY;
+        for step in 0..self.machines.len() {
+            let candidate = self.rng.random_range(0..self.machines.len());
+            let is_spared = step < CONTACTS && self.fullness(candidate) > BUSY;
             if !is_spared && self.may_hold(id, arc, candidate) {
                 return Some(candidate);
             }
@@ -96,46 +86,27 @@ impl Fleet {
         None
     }
 
-    /// Distinct machines, and no majority at one site. Nobody takes a seat that would bar it from its own.
+    /// Distinct machines, and no majority at one site.
     fn may_hold(&self, id: SegmentId, arc: usize, machine: MachineId) -> bool {
         let segment = &self.segments[id];
-        let others = || segment.seats.iter().enumerate().filter(|(at, _)| *at != arc).map(|(_, seat)| seat);
+        let others = segment.seats.iter().enumerate().filter(|(at, _)| *at != arc).map(|(_, seat)| seat);
         let site = self.scenario.site(machine);
         self.machines[machine].status == Status::Up
             && !segment.seats.iter().any(|seat| seat.is_held_by(machine))
-            && others().all(|seat| seat.owner != machine)
-            && others().filter(|seat| self.scenario.site(seat.machine) == site).count() + 1
-                < segment.majority()
+            && others.filter(|seat| self.scenario.site(seat.machine) == site).count() + 1 < segment.majority()
     }
 
-    fn may_return(&self, id: SegmentId, arc: usize) -> bool {
-        let seats = &self.segments[id].seats;
-        self.scenario.stand_ins != StandIns::Stay
-            && seats.iter().all(Seat::is_voting)
-            && self.may_hold(id, arc, seats[arc].owner)
+    /// For balance, which waits for a whole group.
+    fn may_move(&self, id: SegmentId, arc: usize, taker: MachineId) -> bool {
+        self.segments[id].seats.iter().all(Seat::is_voting) && self.may_hold(id, arc, taker)
     }
 
-    /// Each owner that copies nothing else asks for one of its seats back.
-    pub fn fetch_back(&mut self) {
+    /// Each machine that has too few seats, and copies nothing else, takes one from a machine with many.
+    pub fn balance(&mut self) {
         let is_idle =
-            |&owner: &MachineId| self.machines[owner].status == Status::Up && !self.links.is_receiving(owner);
-        let idle: Vec<MachineId> = self.owed.iter().copied().filter(is_idle).collect();
-        for owner in idle {
-            if self.scenario.stand_ins == StandIns::Level {
-                self.fill_up(owner);
-                continue;
-            }
-            let stretch = self.machines[owner].stretch.iter().copied();
-            let mut away =
-                stretch.filter(|&(id, arc)| !self.segments[id].seats[arc].is_held_by(owner)).peekable();
-            if self.scenario.stand_ins == StandIns::Stay || away.peek().is_none() {
-                self.owed.remove(&owner);
-            } else if let Some((id, arc)) =
-                away.find(|&(id, arc)| self.segments[id].offer.is_none() && self.may_return(id, arc))
-            {
-                self.offer(id, arc, owner, Reason::Return);
-            }
-        }
+            |&taker: &MachineId| self.machines[taker].status == Status::Up && !self.links.is_receiving(taker);
+        let idle: Vec<MachineId> = self.light.iter().copied().filter(is_idle).collect();
+        idle.into_iter().for_each(|taker| self.fill_up(taker));
     }
 
     fn fullness(&self, machine: MachineId) -> f64 {
@@ -145,33 +116,27 @@ impl Fleet {
 
     fn fill_up(&mut self, taker: MachineId) {
         if self.fullness(taker) >= SMALL {
-            self.owed.remove(&taker);
+            self.light.remove(&taker);
             return;
         }
         let giver = self.rng.random_range(0..self.machines.len());
         let seats = self.machines[giver].holds.iter().filter_map(|&id| {
             let Segment { seats, offer, .. } = &self.segments[id];
             let arc = seats.iter().position(|seat| seat.is_held_by(giver))?;
-            (offer.is_none() && seats.iter().all(Seat::is_voting) && self.may_hold(id, arc, taker))
-                .then_some((id, arc))
+            (offer.is_none() && self.may_move(id, arc, taker)).then_some((id, arc))
         });
         if self.fullness(giver) > 1.0
             && let Some(&(id, arc)) = seats.collect::<Vec<_>>().choose(&mut self.rng)
         {
-            self.segments[id].seats[arc].owner = taker;
-            self.offer(id, arc, taker, Reason::Return);
+            self.offer(id, arc, taker, Reason::Balance);
         }
     }
 
     fn offer(&mut self, id: SegmentId, arc: usize, heir: MachineId, reason: Reason) {
-        let (segment, scenario) = (&mut self.segments[id], &self.scenario);
-        let is_preferred = |&voter: &MachineId| {
-            scenario.source == Source::SameSite && scenario.site(voter) == scenario.site(heir)
-        };
-        let preferred = segment.voters().filter(is_preferred).choose(&mut self.rng);
-        let source = preferred.or_else(|| segment.voters().choose(&mut self.rng));
+        let segment = &mut self.segments[id];
+        let source = segment.voters().choose(&mut self.rng);
         let (source, steward) = source.zip(segment.voters().next()).expect("only a majority makes offers");
-        self.links.begin(id, *segment.offer.insert(Offer { arc, heir, source, steward }), reason);
+        self.links.begin(id, *segment.offer.insert(Offer { arc, heir, source, reason, steward }));
     }
 
     pub fn withdraw_offer(&mut self, id: SegmentId) {
@@ -191,18 +156,13 @@ impl Fleet {
 
     fn reseat(&mut self, id: SegmentId, arc: usize, heir: MachineId) {
         let seat = &mut self.segments[id].seats[arc];
-        let before = std::mem::replace(seat, Seat { machine: heir, presence: Presence::Voting, ..*seat });
+        let before = std::mem::replace(seat, Seat { machine: heir, presence: Presence::Voting });
         if !before.is_lost() {
             self.machines[before.machine].holds.retain(|&held| held != id);
             self.finish_leave(before.machine);
         }
         self.machines[heir].holds.push(id);
-        if self.scenario.stand_ins == StandIns::Level {
-            self.segments[id].seats[arc].owner = heir;
-            self.owed.insert(before.machine);
-        } else {
-            self.owed.insert(before.owner);
-        }
+        self.light.insert(before.machine);
     }
 
     /// The operator comes at once, and gives up everyone who is not voting.

@@ -1,5 +1,6 @@
 //! One group's seats, and the rules for who may vote.
 
+use crate::links::Reason;
 use crate::{MachineId, Seconds};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,8 +23,6 @@ pub(crate) enum Presence {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Seat {
     pub machine: MachineId,
-    /// The machine in whose stretch the seat lies. Anyone else is a stand-in.
-    pub owner: MachineId,
     pub presence: Presence,
 }
 
@@ -54,6 +53,8 @@ pub(crate) struct Offer {
     pub arc: usize,
     pub heir: MachineId,
     pub source: MachineId,
+    /// Why it was first made.
+    pub reason: Reason,
     /// The only member who knows of the offer.
     pub steward: MachineId,
 }
@@ -100,7 +101,7 @@ mod tests {
     #[test]
     fn a_restart_needs_a_majority_of_voters_or_everyone() {
         let voters_after = |presences: [Presence; 5]| {
-            let seats = presences.map(|presence| Seat { machine: 0, owner: 0, presence }).to_vec();
+            let seats = presences.map(|presence| Seat { machine: 0, presence }).to_vec();
             let mut segment = Segment { seats, offer: None, is_stalled: false };
             segment.readmit(0);
             segment.voters().count()

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use clap::{Parser, value_parser};
 use rayon::prelude::*;
-use torc_fleet::{Borders, Estimate, Heirs, Mix, Order, Outcome, Scenario, Source, StandIns, simulate};
+use torc_durability::{Estimate, Mix, Outcome, Scenario, simulate};
 
 const DAYS_A_MONTH: u32 = 30;
 const MEASURES: [&str; 7] = [
@@ -36,16 +36,6 @@ struct Args {
     /// Percent of departures that are graceful/restart/loss [default: 0/50/50]
     #[arg(long, value_delimiter = ',')]
     mix: Vec<Mix>,
-    #[arg(long, value_delimiter = ',')]
-    borders: Vec<Borders>,
-    #[arg(long, value_delimiter = ',')]
-    heirs: Vec<Heirs>,
-    #[arg(long, value_delimiter = ',')]
-    stand_ins: Vec<StandIns>,
-    #[arg(long, value_delimiter = ',')]
-    source: Vec<Source>,
-    #[arg(long, value_delimiter = ',')]
-    order: Vec<Order>,
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(16..=16384))]
     max_segment_mib: Vec<u32>,
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
@@ -112,11 +102,6 @@ fn main() {
         .vary("f", &args.replicas, |scenario, value| scenario.replicas = value)
         .vary("% an hour", &args.churn, |scenario, value| scenario.departing_percent_an_hour = value.into())
         .vary("mix", &args.mix, |scenario, value| scenario.mix = value)
-        .vary("borders", &args.borders, |scenario, value| scenario.borders = value)
-        .vary("heirs", &args.heirs, |scenario, value| scenario.heirs = value)
-        .vary("stand-ins", &args.stand_ins, |scenario, value| scenario.stand_ins = value)
-        .vary("source", &args.source, |scenario, value| scenario.source = value)
-        .vary("order", &args.order, |scenario, value| scenario.order = value)
         .vary("segment, MiB", &args.max_segment_mib, |scenario, value| scenario.max_segment_mib = value)
         .vary("chunk, KiB", &args.chunk_kib, |scenario, value| scenario.chunk_kib = Some(value))
         .vary("repair after, s", &args.repair_after, |scenario, value| scenario.repair_after = value);

@@ -1,6 +1,6 @@
 //! Checks the model against what can be worked out on paper.
 
-use torc_fleet::{Borders, Mix, Outcome, Scenario, StandIns, simulate};
+use torc_durability::{Mix, Outcome, Scenario, simulate};
 
 const DAYS: u32 = 20;
 
@@ -14,7 +14,6 @@ fn slow_to_notice(mix: &str) -> Scenario {
         chunk_kib: Some(1 << 20),
         repair_after: 1200,
         mix: mix.parse().unwrap(),
-        borders: Borders::Aligned,
         ..Scenario::default()
     }
 }
@@ -28,7 +27,7 @@ fn assert_near(what: &str, measured: f64, expected: f64, tolerance: f64) {
 
 #[test]
 fn lost_majorities_match_the_closed_form() {
-    let scenario = Scenario { stand_ins: StandIns::Stay, data_gb: 8.0, ..slow_to_notice("0/0/100") };
+    let scenario = Scenario { data_gb: 8.0, ..slow_to_notice("0/0/100") };
     let outcome = simulate(scenario, 10 * DAYS, 1);
     // One of five goes, and before it is replaced two of the other four.
     let (rate, window) = (0.1 / 3600.0, f64::from(scenario.repair_after));
@@ -40,13 +39,11 @@ fn lost_majorities_match_the_closed_form() {
 }
 
 #[test]
-fn a_lost_byte_is_copied_once_or_twice_if_it_returns() {
+fn a_loss_costs_a_repair_and_the_filling_of_its_replacement() {
     let lost_mbit = 5.0 * 40e3 * 8.0 * 0.1 / 3600.0 / 100.0;
     let scenario = Scenario { repair_after: 4, ..slow_to_notice("0/0/100") };
-    for (stand_ins, copies) in [(StandIns::Stay, 1.0), (StandIns::Return, 2.0)] {
-        let outcome = simulate(Scenario { stand_ins, ..scenario }, DAYS, 2);
-        assert_near("traffic", outcome.mean_mbit(), copies * lost_mbit, 0.1);
-    }
+    // The replacement is filled to 0.7 of a share.
+    assert_near("traffic", simulate(scenario, DAYS, 2).mean_mbit(), 1.7 * lost_mbit, 0.1);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -22,7 +23,9 @@ use crate::census::is_crowded_json;
 use crate::deadline;
 use crate::error::{Invalid, answer_withheld, too_slow, unimplemented};
 use crate::memory::{BODY_PATIENCE, Charge, Tab};
+use crate::pb;
 use crate::service::{ETCD_VERSION, Reply, Service};
+use crate::translate::Call;
 
 /// Room for the largest request in base64, with its field names.
 const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES;
@@ -30,16 +33,10 @@ const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 /// The routes have no fallback, so they can be merged with any other router.
 pub fn routes<B: Backend>(backend: B) -> Router {
     let calls = Router::new()
-        .route(
-            "/kv/range",
-            endpoint(async |node: B, call, timeout| Service(&node).range(call, timeout).await),
-        )
-        .route("/kv/put", endpoint(async |node: B, call, timeout| Service(&node).put(call, timeout).await))
-        .route(
-            "/kv/deleterange",
-            endpoint(async |node: B, call, timeout| Service(&node).delete_range(call, timeout).await),
-        )
-        .route("/kv/txn", endpoint(async |node: B, call, timeout| Service(&node).txn(call, timeout).await))
+        .route("/kv/range", endpoint(transact::<B, pb::RangeRequest>))
+        .route("/kv/put", endpoint(transact::<B, pb::PutRequest>))
+        .route("/kv/deleterange", endpoint(transact::<B, pb::DeleteRangeRequest>))
+        .route("/kv/txn", endpoint(transact::<B, pb::TxnRequest>))
         .route(
             "/kv/compaction",
             endpoint(async |node: B, call, timeout| Service(&node).compact(call, timeout).await),
@@ -60,6 +57,10 @@ pub fn routes<B: Backend>(backend: B) -> Router {
         .fold(Router::new(), |router, prefix| router.nest(prefix, calls.clone()))
         .route("/version", get(version))
         .with_state(backend)
+}
+
+async fn transact<B: Backend, C: Call + Message>(node: B, call: C, timeout: Duration) -> Reply<C::Response> {
+    Service(&node).transact(call, timeout).await
 }
 
 /// Has `route` answer any request that is not gRPC, with both bodies on the connection's `tab`.

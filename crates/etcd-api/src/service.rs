@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use prost::Message;
 use tonic::Status;
-use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal, Transaction};
+use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
@@ -27,12 +27,13 @@ pub type Reply<T> = Result<T, Status>;
 pub struct Service<'a, B>(pub &'a B);
 
 impl<B: Backend> Service<'_, B> {
-    async fn run<C: Call + Message>(&self, call: C, timeout: Duration) -> Reply<C::Response> {
+    /// `Range`, `Put`, `DeleteRange` or `Txn`.
+    pub async fn transact<C: Call + Message>(self, call: C, timeout: Duration) -> Reply<C::Response> {
         if call.encoded_len() > MAX_REQUEST_BYTES {
             return Err(Invalid::RequestTooLarge.into());
         }
         let transaction = call.transaction()?;
-        if !self.0.may_write() && !only_reads(&transaction) {
+        if !self.0.may_write() && transaction.may_write() {
             return Err(permission_denied());
         }
         let Answer { timestamp, outcome } = self.0.execute(transaction, timeout).await.map_err(refused)?;
@@ -53,26 +54,6 @@ impl<B: Backend> Service<'_, B> {
             revision: revision.0.cast_signed(),
             raft_term: TERM,
         }
-    }
-
-    pub async fn range(self, request: pb::RangeRequest, timeout: Duration) -> Reply<pb::RangeResponse> {
-        self.run(request, timeout).await
-    }
-
-    pub async fn put(self, request: pb::PutRequest, timeout: Duration) -> Reply<pb::PutResponse> {
-        self.run(request, timeout).await
-    }
-
-    pub async fn delete_range(
-        self,
-        request: pb::DeleteRangeRequest,
-        timeout: Duration,
-    ) -> Reply<pb::DeleteRangeResponse> {
-        self.run(request, timeout).await
-    }
-
-    pub async fn txn(self, request: pb::TxnRequest, timeout: Duration) -> Reply<pb::TxnResponse> {
-        self.run(request, timeout).await
     }
 
     /// History expires by age alone, so this checks the revision as etcd would, and does nothing more.
@@ -120,12 +101,4 @@ impl<B: Backend> Service<'_, B> {
         let header = Some(self.header(Timestamp::default()));
         Ok(pb::MemberListResponse { header, members: members.collect() })
     }
-}
-
-/// As in etcd, a write counts even in a branch that would not run.
-fn only_reads(transaction: &Transaction) -> bool {
-    transaction.then.iter().chain(&transaction.otherwise).all(|operation| match operation {
-        Operation::Nested(nested) => only_reads(nested),
-        other => matches!(other, Operation::Read(_)),
-    })
 }

@@ -23,6 +23,7 @@ use crate::census::is_crowded_txn;
 use crate::deadline;
 use crate::error::{Invalid, answer_withheld, too_slow, unimplemented};
 use crate::memory::{BODY_PATIENCE, Tab};
+use crate::pb;
 use crate::service::Service;
 pub use cork::{Cork, Corked};
 use message::Unreadable;
@@ -99,13 +100,13 @@ async fn dispatch(
     body: Bytes,
 ) -> Result<Bytes, Status> {
     match method {
-        Method::Range => unary(body, |call| api.range(call, timeout)).await,
-        Method::Put => unary(body, |call| api.put(call, timeout)).await,
-        Method::DeleteRange => unary(body, |call| api.delete_range(call, timeout)).await,
+        Method::Range => unary(body, |call: pb::RangeRequest| api.transact(call, timeout)).await,
+        Method::Put => unary(body, |call: pb::PutRequest| api.transact(call, timeout)).await,
+        Method::DeleteRange => unary(body, |call: pb::DeleteRangeRequest| api.transact(call, timeout)).await,
         Method::Txn if is_crowded_txn(&body).map_err(Unreadable::from)? => {
             Err(Invalid::TooManyOperations.into())
         }
-        Method::Txn => unary(body, |call| api.txn(call, timeout)).await,
+        Method::Txn => unary(body, |call: pb::TxnRequest| api.transact(call, timeout)).await,
         Method::Compact => unary(body, |call| api.compact(call, timeout)).await,
         Method::Alarm => unary(body, async |call| api.alarm(call)).await,
         Method::Status => unary(body, |call| api.status(call, timeout)).await,

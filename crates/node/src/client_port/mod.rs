@@ -31,7 +31,7 @@ use tokio::time::timeout;
 use torc_etcd_api::{Backend, Budget, Tab, json};
 use torc_tls::Stream;
 
-use crate::door::{Door, Guest, Seat};
+use crate::door::{Door, Guest, Slot};
 use crate::driver::Handle;
 pub use operator::Loss;
 
@@ -50,12 +50,12 @@ pub async fn serve(door: Door, node: Handle) {
         .merge(door.trust().map(access::revocations).unwrap_or_default());
     let parting = node.parting();
     let (by_role, budget) = (Mutex::new(HashMap::new()), Budget::default());
-    let host = move |Guest { stream, role, seat, .. }| {
+    let host = move |Guest { stream, role, slot, .. }| {
         let node = node.on_behalf_of(role);
         let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), role);
         let routes = by_role.lock().entry(role).or_insert_with(build).clone();
         let parting = node.parting();
-        Client { node, routes, seat, tab: budget.open_tab() }.attend(stream, parting)
+        Client { node, routes, slot, tab: budget.open_tab() }.attend(stream, parting)
     };
     tokio::select! {
         () = door.serve(host) => {}
@@ -67,7 +67,7 @@ pub async fn serve(door: Door, node: Handle) {
 struct Client<B> {
     node: B,
     routes: Router,
-    seat: Arc<Seat>,
+    slot: Arc<Slot>,
     tab: Tab,
 }
 
@@ -106,7 +106,7 @@ impl<B: Backend> Client<B> {
 
     /// Answers anything but gRPC.
     async fn route(&self, request: Request<Body>) -> Response<Bytes> {
-        self.seat.mark_used();
+        self.slot.mark_used();
         let routes = TowerToHyperService::new(self.routes.clone());
         json::serve(&self.tab, request, |request| routes.call(request).map(IntoResponse::into_response)).await
     }

@@ -4,9 +4,9 @@
 //! have not got in yet, and those that have, are each bounded in number, at the cost of whoever has the most.
 
 mod log;
-mod pace;
-mod seats;
+mod slots;
 mod trust;
+mod turnstile;
 
 use std::io;
 use std::net::SocketAddr;
@@ -20,9 +20,9 @@ use torc_tls::{Certificate, Role, Stream};
 
 use crate::listener::Listener;
 pub use log::log_failure;
-use pace::Pace;
-pub use seats::{Seat, Seats};
+pub use slots::{Slot, Slots};
 pub use trust::Trust;
+use turnstile::Turnstile;
 
 pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 const WAITING_CONNECTIONS: u64 = 1024;
@@ -42,7 +42,7 @@ pub struct Guest {
     pub from: SocketAddr,
     /// None in plain text, where anybody may do anything.
     pub role: Option<Role>,
-    pub seat: Arc<Seat>,
+    pub slot: Arc<Slot>,
 }
 
 pub struct Door {
@@ -54,9 +54,9 @@ pub struct Door {
 struct Porter {
     port: Port,
     trust: Option<Arc<Trust>>,
-    waiting: Arc<Seats>,
-    inside: Arc<Seats>,
-    pace: Pace,
+    waiting: Arc<Slots>,
+    inside: Arc<Slots>,
+    turnstile: Turnstile,
 }
 
 impl Door {
@@ -64,9 +64,9 @@ impl Door {
         // The two doors together leave an eighth of the descriptors to the disk, and a quarter for dialling.
         let descriptors = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
         let inside = if port == Port::Peers { PEER_CONNECTIONS } else { CLIENT_CONNECTIONS };
-        let waiting = Seats::new(WAITING_CONNECTIONS.min(descriptors / 16) as usize);
-        let inside = Seats::new(inside.min(descriptors / 4) as usize);
-        Self { listener, porter: Porter { port, trust, waiting, inside, pace: Pace::new() } }
+        let waiting = Slots::new(WAITING_CONNECTIONS.min(descriptors / 16) as usize);
+        let inside = Slots::new(inside.min(descriptors / 4) as usize);
+        Self { listener, porter: Porter { port, trust, waiting, inside, turnstile: Turnstile::new() } }
     }
 
     /// None in plain text.
@@ -104,24 +104,24 @@ impl Porter {
         host: impl Fn(Guest) -> Stay,
     ) -> io::Result<()> {
         let (stream, certificate) = {
-            let seat = self.waiting.take(from.ip());
+            let slot = self.waiting.take(from.ip());
             // Boxed, so that a connection does not keep the handshake's memory for life.
-            seat.hold(timeout(HANDSHAKE_PATIENCE, Box::pin(self.admit(socket, &seat)))).await???
+            slot.hold(timeout(HANDSHAKE_PATIENCE, Box::pin(self.admit(socket, &slot)))).await???
         };
-        let seat = Arc::new(self.inside.take(from.ip()));
+        let slot = Arc::new(self.inside.take(from.ip()));
         let role = certificate.as_ref().map(|certificate| certificate.role);
-        let stay = Box::pin(host(Guest { stream, from, role, seat: seat.clone() }));
-        seat.hold(while_valid(self.trust.as_deref().zip(certificate), stay)).await?
+        let stay = Box::pin(host(Guest { stream, from, role, slot: slot.clone() }));
+        slot.hold(while_valid(self.trust.as_deref().zip(certificate), stay)).await?
     }
 
-    async fn admit(&self, socket: TcpStream, seat: &Seat) -> io::Result<(Stream, Option<Certificate>)> {
+    async fn admit(&self, socket: TcpStream, slot: &Slot) -> io::Result<(Stream, Option<Certificate>)> {
         if socket.peek(&mut [0]).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let Some(trust) = &self.trust else { return Ok((Stream::plain(socket), None)) };
-        self.pace.wait(seat.queue()).await;
+        self.turnstile.wait(slot.queue()).await;
         let (stream, certificate) = trust.accept(self.port, socket).await?;
-        self.pace.refund();
+        self.turnstile.refund();
         Ok((stream, Some(certificate)))
     }
 }

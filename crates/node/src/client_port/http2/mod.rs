@@ -47,7 +47,7 @@ async fn take_calls(
     client: &Client<impl Backend>,
     parting: impl Future<Output = ()>,
 ) -> Result<(), h2::Error> {
-    let streams = STREAMS_PER_CONNECTION.min(STREAMS_TO_SHARE.div_ceil(client.seat.crowd()));
+    let streams = STREAMS_PER_CONNECTION.min(STREAMS_TO_SHARE.div_ceil(client.slot.crowd()));
     let mut connection = Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
@@ -87,7 +87,7 @@ async fn take_calls(
 async fn answer(client: &Client<impl Backend>, request: Request<RecvStream>, respond: SendResponse<Bytes>) {
     // Failing to answer means that the client has gone away, and there is nobody to tell.
     if grpc::is_call(&request) {
-        client.seat.mark_used();
+        client.slot.mark_used();
         let _ = grpc::serve(&client.node, &client.tab, request, respond).await;
     } else {
         let _ = Box::pin(route(client, request, respond)).await;

@@ -13,7 +13,7 @@ use torc_protocol::api::{Answer, Effect, Entry, MAX_REQUEST_BYTES, Outcome, Page
 use torc_protocol::time::Timestamp;
 
 use super::*;
-use crate::door::Seats;
+use crate::door::Slots;
 
 const VALUE_BYTES: usize = 100_000;
 
@@ -64,9 +64,9 @@ impl Caller {
     async fn connect(open: bool) -> Self {
         let gate = Gate { open: watch::Sender::new(open), calls: watch::Sender::new(0) };
         let (near, far) = tokio::io::duplex(700);
-        let (seat, tab) =
-            (Seats::new(1).take(Ipv4Addr::LOCALHOST.into()).into(), Budget::default().open_tab());
-        let client = Client { node: gate.clone(), routes: json::routes(gate.clone()), seat, tab };
+        let (slot, tab) =
+            (Slots::new(1).take(Ipv4Addr::LOCALHOST.into()).into(), Budget::default().open_tab());
+        let client = Client { node: gate.clone(), routes: json::routes(gate.clone()), slot, tab };
         let (stays, parting) = oneshot::channel();
         tokio::spawn(async move { serve(far, &client, parting.map(drop)).await });
         let mut settings = h2::client::Builder::new();

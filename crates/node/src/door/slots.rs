@@ -1,5 +1,5 @@
-//! A bound on connections that shuts nobody out. A newcomer always gets a seat. If there is none left, the
-//! source with the most seats loses the one that it has not used for longest.
+//! A bound on connections that shuts nobody out. A newcomer always gets a slot. If there is none left, the
+//! source with the most slots loses the one that it has not used for longest.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::pace::Queue;
+use super::turnstile::Queue;
 
-pub struct Seats {
+pub struct Slots {
     capacity: usize,
-    /// Ticks whenever a seat is taken or used.
+    /// Ticks whenever a slot is taken or used.
     clock: AtomicU64,
     taken: Mutex<Taken>,
 }
@@ -27,7 +27,7 @@ struct Taken {
 
 #[derive(Default)]
 struct Source {
-    seats: BTreeMap<u64, Arc<Occupant>>,
+    slots: BTreeMap<u64, Arc<Occupant>>,
     queue: Arc<Queue>,
 }
 
@@ -37,20 +37,20 @@ struct Occupant {
 }
 
 /// Free again once it is dropped.
-pub struct Seat {
-    seats: Arc<Seats>,
+pub struct Slot {
+    slots: Arc<Slots>,
     source: IpAddr,
     number: u64,
     occupant: Arc<Occupant>,
     queue: Arc<Queue>,
 }
 
-impl Seats {
+impl Slots {
     pub fn new(capacity: usize) -> Arc<Self> {
         Arc::new(Self { capacity, clock: AtomicU64::new(0), taken: Mutex::default() })
     }
 
-    pub fn take(self: &Arc<Self>, address: IpAddr) -> Seat {
+    pub fn take(self: &Arc<Self>, address: IpAddr) -> Slot {
         let mut taken = self.taken.lock();
         if taken.count >= self.capacity {
             taken.evict();
@@ -58,24 +58,24 @@ impl Seats {
         let (source, number) = (source_of(address), self.clock.fetch_add(1, Relaxed));
         let occupant = Arc::new(Occupant { last_used: number.into(), evicted: Notify::new() });
         taken.count += 1;
-        let Source { seats, queue } = taken.sources.entry(source).or_default();
-        seats.insert(number, occupant.clone());
-        Seat { seats: self.clone(), source, number, occupant, queue: queue.clone() }
+        let Source { slots, queue } = taken.sources.entry(source).or_default();
+        slots.insert(number, occupant.clone());
+        Slot { slots: self.clone(), source, number, occupant, queue: queue.clone() }
     }
 }
 
 impl Taken {
     fn evict(&mut self) -> Option<()> {
-        let (&source, Source { seats, .. }) = self.sources.iter().max_by_key(|(_, it)| it.seats.len())?;
-        let (&number, occupant) = seats.iter().min_by_key(|(_, it)| it.last_used.load(Relaxed))?;
+        let (&source, Source { slots, .. }) = self.sources.iter().max_by_key(|(_, it)| it.slots.len())?;
+        let (&number, occupant) = slots.iter().min_by_key(|(_, it)| it.last_used.load(Relaxed))?;
         occupant.evicted.notify_one();
         self.free(source, number)
     }
 
     fn free(&mut self, source: IpAddr, number: u64) -> Option<()> {
-        let seats = &mut self.sources.get_mut(&source)?.seats;
-        seats.remove(&number)?;
-        if seats.is_empty() {
+        let slots = &mut self.sources.get_mut(&source)?.slots;
+        slots.remove(&number)?;
+        if slots.is_empty() {
             self.sources.remove(&source);
         }
         self.count -= 1;
@@ -83,8 +83,8 @@ impl Taken {
     }
 }
 
-impl Seat {
-    /// Runs `stay`, unless the seat goes to somebody else first.
+impl Slot {
+    /// Runs `stay`, unless the slot goes to somebody else first.
     pub async fn hold<T>(&self, stay: impl Future<Output = T>) -> io::Result<T> {
         tokio::select! {
             biased;
@@ -95,24 +95,24 @@ impl Seat {
         }
     }
 
-    /// How many seats are taken, which is at least this one.
+    /// How many slots are taken, which is at least this one.
     pub fn crowd(&self) -> usize {
-        self.seats.taken.lock().count.max(1)
+        self.slots.taken.lock().count.max(1)
     }
 
     pub fn mark_used(&self) {
-        self.occupant.last_used.store(self.seats.clock.fetch_add(1, Relaxed), Relaxed);
+        self.occupant.last_used.store(self.slots.clock.fetch_add(1, Relaxed), Relaxed);
     }
 
-    /// Shared by all seats of one source.
+    /// Shared by all slots of one source.
     pub(super) fn queue(&self) -> &Queue {
         &self.queue
     }
 }
 
-impl Drop for Seat {
+impl Drop for Slot {
     fn drop(&mut self) {
-        self.seats.taken.lock().free(self.source, self.number);
+        self.slots.taken.lock().free(self.source, self.number);
     }
 }
 
@@ -131,10 +131,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_greediest_source_loses_its_idlest_seat() {
-        let seats = Seats::new(4);
-        let take = |address: &str| seats.take(address.parse().unwrap());
-        let is_lost = |seat: &Seat| seat.hold(std::future::pending::<()>()).now_or_never().is_some();
+    fn the_greediest_source_loses_its_idlest_slot() {
+        let slots = Slots::new(4);
+        let take = |address: &str| slots.take(address.parse().unwrap());
+        let is_lost = |slot: &Slot| slot.hold(std::future::pending::<()>()).now_or_never().is_some();
         let held = [take("192.0.2.1"), take("2001:db8::1"), take("2001:db8::2"), take("2001:db8::3")];
         held[1].mark_used();
         drop(take("192.0.2.2"));

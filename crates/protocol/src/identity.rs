@@ -64,7 +64,7 @@ pub(crate) struct Sender {
 }
 
 /// What a node shares its fate with.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     pub site: Arc<str>,
     pub host: Arc<str>,

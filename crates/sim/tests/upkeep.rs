@@ -159,3 +159,19 @@ fn segments_stay_in_proportion_through_churn_and_deletes() {
         read_and_judge(&mut ring);
     });
 }
+
+/// There is no node to spare, so no seat can move to make the views true.
+#[test]
+fn seats_follow_a_restart_under_another_host_name() {
+    let layout = Layout { sites: &[0], nodes_per_host: 5, ..Layout::even(5, 5) };
+    let mut ring = Scenario::calm(1, layout, Tuning::default());
+    for id in ring.running() {
+        ring.crash(id);
+        ring.set_host(id, id.0);
+    }
+    ring.machines().into_iter().for_each(|id| ring.start(id));
+    ring.settle();
+    for (peer, location) in &ring.report(MachineId(0)).unwrap().seats[0].members {
+        assert_eq!(*location, ring.location(MachineId::at(peer.address)));
+    }
+}

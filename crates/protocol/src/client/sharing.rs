@@ -56,7 +56,7 @@ impl Errand {
         let read = only_page(transaction).filter(|read| cx.popular_pages.contains(cx.now, read))?.clone();
         let Poll::Ready(tiles) = cx.tile(&read.range) else { return None };
         let tile = if read.direction == Direction::Ascending { tiles.first() } else { tiles.last() }?;
-        let local = tile.view.members.iter().filter(|member| member.location.site == cx.site);
+        let local = tile.view.members.iter().filter(|member| member.location.site == cx.location.site);
         let sharer =
             local.map(|member| member.peer).find(|peer| !cx.detector.is_doubtful(cx.now, peer.id))?;
         let patience = cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip();

@@ -77,7 +77,7 @@ impl Node {
         let upkeep_task = tasks.spawn(Task::Upkeep);
         disk.sync_by(now);
         let mut cx = Context::new(me, tuning, rng, disk, upkeep_task, now, wall);
-        cx.site = location.site.clone();
+        cx.location = location.clone();
         let local = Local::load(&mut cx);
         for holding in local.holdings.iter() {
             cx.directory.learn(&holding.view);

@@ -197,7 +197,7 @@ impl Context {
             }
             let distance = match trip {
                 Some(trip) => (trip.floor.as_micros() / NEARNESS_STEP.as_micros()) as u32,
-                None if member.location.site == self.site => 0,
+                None if member.location.site == self.location.site => 0,
                 None => u32::MAX,
             };
             (self.detector.is_doubtful(self.now, node), self.health_of(node), is_other, distance)

@@ -11,7 +11,6 @@ mod outbox;
 mod pressure;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use admission::Admission;
@@ -27,7 +26,7 @@ use crate::api::{Answer, Refusal};
 use crate::client::PopularPages;
 use crate::config::{Bug, Tuning};
 use crate::events::{Event, Events};
-use crate::identity::{Incarnation, Peer, Sender};
+use crate::identity::{Incarnation, Location, Peer, Sender};
 use crate::message::{Message, Packet, Reply};
 use crate::report::Report;
 use crate::ring::{Detector, Directory};
@@ -103,7 +102,7 @@ pub(crate) struct Turn {
 pub(crate) struct Context {
     pub now: Instant,
     pub me: Sender,
-    pub site: Arc<str>,
+    pub location: Location,
     pub tuning: Tuning,
     pub rng: fastrand::Rng,
     pub clock: Clock,
@@ -135,7 +134,7 @@ impl Context {
         Self {
             now,
             me,
-            site: Default::default(),
+            location: Location::default(),
             tuning,
             rng,
             clock: Clock::new(now, wall),

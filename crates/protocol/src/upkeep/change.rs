@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::events::Event;
-use crate::identity::{Incarnation, NodeId, Sender, Tenure};
+use crate::identity::{Incarnation, Location, NodeId, Sender, Tenure};
 use crate::keys::{Key, KeyRange};
 use crate::message::{Message, Reply, Request};
 use crate::runtime::{Ballot, Call, Context};
@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) struct ViewPromise {
     voter: bool,
     complete: bool,
+    /// A restart may have changed it.
+    location: Location,
     accepted: Option<(Ballot, Vec<Arc<View>>)>,
 }
 
@@ -64,7 +66,12 @@ pub(crate) fn on_ballot(
     holding.promised = ballot;
     let (voter, complete) = (holding.is_voter(cx.me), holding.is_complete(cx.me));
     let reply = match next {
-        None => Reply::PromisedView(ViewPromise { voter, complete, accepted: holding.accepted.clone() }),
+        None => Reply::PromisedView(ViewPromise {
+            voter,
+            complete,
+            location: cx.location.clone(),
+            accepted: holding.accepted.clone(),
+        }),
         Some(next) => {
             holding.accepted = Some((ballot, next));
             Reply::AcceptedView { voter }
@@ -255,6 +262,7 @@ impl Change {
             let member = &mut next.members[arc];
             if member.incarnation != from.incarnation {
                 (member.peer, member.incarnation) = (from.peer, from.incarnation);
+                member.location = promise.location.clone();
                 match &mut member.origin {
                     origin if promise.complete => *origin = Origin::Established,
                     Origin::Relieves { has_gap, .. } => *has_gap = true,

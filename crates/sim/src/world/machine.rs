@@ -45,6 +45,7 @@ impl fmt::Debug for MachineId {
 
 pub(super) struct Machine {
     site: u8,
+    host: usize,
     /// Only the first disk of the first machine may found a ring.
     founder: bool,
     seeds: Vec<MachineId>,
@@ -72,8 +73,13 @@ impl World {
     }
 
     pub fn location(&self, id: MachineId) -> Location {
-        let (site, host) = (self.site(id), id.0 / self.blueprint.nodes_per_host);
+        let Machine { site, host, .. } = self.machines[id.0];
         Location { site: format!("s{site}").into(), host: format!("s{site}h{host}").into() }
+    }
+
+    /// Takes effect when the node next starts.
+    pub fn set_host(&mut self, id: MachineId, host: usize) {
+        self.machines[id.0].host = host;
     }
 
     pub fn report(&self, id: MachineId) -> Option<Report> {
@@ -101,6 +107,7 @@ impl World {
         let id = MachineId(self.machines.len());
         self.machines.push(Machine {
             site,
+            host: id.0 / self.blueprint.nodes_per_host,
             founder: id.0 == 0,
             seeds: Vec::new(),
             disk: Some(Disk::default()),

@@ -16,7 +16,7 @@ const AT_ONCE: usize = 8;
 const ITEMS_PER_PAGE: u64 = 2000;
 
 pub async fn import(store: &Store, table: Table) -> Result<()> {
-    in_pieces("imported", table, ITEMS_PER_WRITE, AT_ONCE, async |items| {
+    in_pieces("imported", table, ITEMS_PER_WRITE, async |items| {
         let puts = items.map(|item| RequestOp { request: Some(Request::RequestPut(table.put(item))) });
         let request = TxnRequest { success: puts.collect(), ..Default::default() };
         store.persist(async |mut node| node.txn(request.clone()).await).await.map(drop)
@@ -25,7 +25,7 @@ pub async fn import(store: &Store, table: Table) -> Result<()> {
 }
 
 pub async fn scan(store: &Store, table: Table) -> Result<()> {
-    in_pieces("scanned", table, ITEMS_PER_PAGE, AT_ONCE, async |items| {
+    in_pieces("scanned", table, ITEMS_PER_PAGE, async |items| {
         let (range_end, limit) = (Table::key(table.items).into(), ITEMS_PER_PAGE as i64);
         let request = RangeRequest { range_end, limit, ..Table::get(items.start) };
         let page = store.persist(async |mut node| node.range(request.clone()).await).await?;
@@ -35,7 +35,7 @@ pub async fn scan(store: &Store, table: Table) -> Result<()> {
 }
 
 pub async fn delete(store: &Store, table: Table) -> Result<()> {
-    in_pieces("deleted", table, ITEMS_PER_PAGE, AT_ONCE, async |items| {
+    in_pieces("deleted", table, ITEMS_PER_PAGE, async |items| {
         let read = RangeRequest { range_end: Table::key(items.end).into(), ..Table::get(items.start) };
         let request = DeleteRangeRequest {
             key: read.key.clone(),
@@ -54,11 +54,10 @@ async fn in_pieces(
     done: &str,
     table: Table,
     size: u64,
-    at_once: usize,
     work: impl AsyncFn(Range<u64>) -> Result<()>,
 ) -> Result<()> {
     let began = Instant::now();
-    stream::iter(table.pieces(size)).map(|items| work(items)).buffered(at_once).try_collect::<()>().await?;
+    stream::iter(table.pieces(size)).map(|items| work(items)).buffered(AT_ONCE).try_collect::<()>().await?;
     let seconds = began.elapsed().as_secs_f64();
     println!("{done} {} items in {seconds:.1} s: {:.0} a second", table.items, table.items as f64 / seconds);
     Ok(())

@@ -3,7 +3,8 @@
 The protocol's rules had been argued on paper and run against random faults. Then they were read line by line, by
 someone who had not written them and wanted them to fail. That found ten holes. Nine are scripts in
 `crates/sim/tests/holes`, each of which failed before its fix. Most lie where two sound rules meet.
-A second reading, after votes were relayed and timestamps chosen last, found three more: 11 to 13.
+A second reading, after votes were relayed and timestamps chosen last, found three more: 11 to 13. A third, of shared
+pages, funnels, fetches, early cuts, holds, the balancer's moves and the store, found no wrong answer.
 
 ## Wrong answers
 
@@ -118,7 +119,7 @@ These are arguments, except where a model is named.
   A quiet reader's is its beginning, and a fenced one's the start of the last round. Each of them misses only
   writers that lock after its instant, or that its own stamper has put above its cut.
 - **A stamper that changes or splits.** Before the stamp, that aborts the commit. After it, votes accepted in a later view
-  imply that the earlier is sealed, so no cut begins there. Inherited and reloaded intents count as unstamped, and as
+  imply that the earlier is sealed, so no cut begins there. Inherited and reloaded intents keep their stamper, and count as
   possibly below any timestamp.
 - **Late and duplicate prepares.** A blind one can lock a key again after its decision. Its reply goes unheard, and the
   intent is finished or expires like any other. Until then that one replica holds up the key.
@@ -127,12 +128,20 @@ These are arguments, except where a model is named.
 - **Forgetting.** A commit keeps a docket open at a majority until it is applied (`commit`). Without restarts, a
   majority's word would even do in place of everyone's.
 - **Expired intents.** What was forgotten was applied by a majority or never committed, and merges keep that majority.
+- **Shared rounds.** A shared page, a shared fence and a shared fetch each begin after the last of their callers has come.
+- **A fetch that hears "nothing above".** A replica says so only of writes that it locked, and every write has such a replica
+  in the majority. A newcomer, and one that drops an intent, takes every key to have been written just now.
+- **An early cut** skips only the rest of the first round. The second asks a whole majority about all that happened since the first began.
+- **A copy that outlasts its view** keeps the same source in the same run and tenure, and is followed by a merge like any other.
+- **The cache.** A row or a gap that has changed stays until its fold has ended, so a fold under way alters nothing that is read from RocksDB.
 - **Odd messages.** Reading turned up no request or peer message that panics a release build; this was not fuzzed.
   A peer that lies can do any harm, since donors are trusted.
 
 ## Left open
 
 - A newest log file that has been cut short passes for an old copy, not for damage, since a copy of a running node looks the same.
+- A funnelled packet names no wire version. That is harmless while there is one, and [must change](../docs/upgrades.md#changing-a-format)
+  before releases with different oldest versions share a ring.
 - A roll call cannot tell if more than a minority of the disks are old, and then may answer wrongly.
 
 ## The models

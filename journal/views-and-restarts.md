@@ -49,7 +49,6 @@ offer comes first because a joined segment has one set of floors, and both halve
 
 ## Still open
 
-- A founder whose disk is rolled back to before the first view, and who then meets only brand-new nodes, founds a second
-  ring under the same id.
-- If every disk of a group is lost, `torc recover` says so but cannot give the range back empty.
+A second founding under one id, and a range without any disk, have been dealt with: [holes](holes-found-by-attack.md) 16 and 17.
+
 - A dead member that cannot be replaced, as in a ring of exactly five, makes the next whole restart wait for an operator.

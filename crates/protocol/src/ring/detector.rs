@@ -1,5 +1,5 @@
 //! What this node has noticed about its peers: who seems dead, who is near, who is slow.
-//! All of it may be wrong, and none of it decides whether an answer is right.
+//! All of that may be wrong. Only [`Detector::clock_of`] has a part in whether an answer is right.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

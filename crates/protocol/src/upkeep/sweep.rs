@@ -1,6 +1,6 @@
 //! Deletes what nobody can need any more: old versions, tombstones, journal entries and dockets.
 //!
-//! A floor in the holding's [`Progress`](crate::segment::Progress) rises first, and the deleting follows
+//! A floor in the holding's [`Progress`] rises first, and the deleting follows
 //! in small steps. Tombstones and dockets go only by the word of every member, since a single one
 //! who lags could otherwise bring a deleted key or an aborted transaction back to life.
 

@@ -42,7 +42,7 @@ pub struct Tuning {
     pub chunk_bytes: usize,
     /// The most rows in one reply to a copy, each of which has to be written.
     pub chunk_rows: usize,
-    /// The most rows in one reply to a read, tombstones included.
+    /// The most rows that one reply to a read goes through, tombstones included.
     pub page_rows: usize,
     /// Sizes are estimated from one key in about this many bytes.
     pub sample_bytes: u64,
@@ -117,8 +117,12 @@ pub enum Bug {
     FenceReopens,
     /// A fence counts as having held without asking the replicas that set it.
     SkipFenceConfirmation,
-    /// Replicas leave tombstones out of pages.
+    /// Replicas leave tombstones out of pages, and do not say so.
     PageWithoutTombstones,
+    /// A replica that lacks a key, and has left out a later tombstone, is taken to have deleted it.
+    DoubtMeansDeleted,
+    /// The same replica is taken to have missed the write.
+    DoubtMeansAlive,
     /// Merged pages are not cut where the shortest reply ends.
     PageWithoutCut,
     /// A range is validated by its highest timestamp instead of key by key.

@@ -31,6 +31,8 @@ pub enum Event {
     /// So was a page, at one of its replicas.
     PageShared,
     ValueRefetched,
+    /// A reader had to ask for tombstones, to settle a key on which the replicas differed.
+    PageInDoubt,
     Hedged,
     /// A packet from or to a crowded node went by way of a third.
     Funnelled,

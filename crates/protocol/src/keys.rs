@@ -44,6 +44,7 @@ pub struct KeyRange {
 
 impl KeyRange {
     pub const ALL: KeyRange = KeyRange { start: Bytes::new(), end: End::Open };
+    pub const NONE: KeyRange = KeyRange { start: Bytes::new(), end: End::Before(Bytes::new()) };
 
     pub fn new(start: impl Into<Key>, end: impl Into<Key>) -> Self {
         Self { start: start.into(), end: End::Before(end.into()) }
@@ -92,9 +93,8 @@ impl KeyRange {
 
     /// What is left of this range below and above `other`, which overlaps it.
     pub fn without(&self, other: &KeyRange) -> impl Iterator<Item = KeyRange> + use<> {
-        let below = KeyRange::new(self.start.clone(), other.start.clone());
-        let above = other.end.key().map(|end| KeyRange { start: end.clone(), end: self.end.clone() });
-        [Some(below), above].into_iter().flatten().filter(|rest| !rest.is_empty())
+        let (below, above) = self.around(other, Direction::Ascending);
+        [below, above].into_iter().filter(|rest| !rest.is_empty())
     }
 
     /// The smallest range that covers both.
@@ -117,6 +117,14 @@ impl KeyRange {
                 (above, below)
             }
         }
+    }
+
+    /// What a walk covers before it comes to `other`, which overlaps this range, and after. Either may be empty.
+    pub(crate) fn around(&self, other: &KeyRange, direction: Direction) -> (KeyRange, KeyRange) {
+        let below = KeyRange::new(self.start.clone(), other.start.clone());
+        let above =
+            other.end.key().map_or(Self::NONE, |end| KeyRange { start: end.clone(), end: self.end.clone() });
+        if direction == Direction::Ascending { (below, above) } else { (above, below) }
     }
 
     /// For `BTreeMap::range`, which panics if the end lies below the start.
@@ -143,6 +151,10 @@ pub enum Direction {
 }
 
 impl Direction {
+    pub fn reversed(self) -> Self {
+        if self == Direction::Ascending { Direction::Descending } else { Direction::Ascending }
+    }
+
     /// Which of two keys a walk in this direction meets first.
     pub fn order(self, a: &[u8], b: &[u8]) -> Ordering {
         match self {

@@ -1,8 +1,9 @@
-//! A map from ranges of keys, for holdings and for cached views.
+//! A map from ranges of keys, for holdings, cached views and voids.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
-use crate::keys::{Key, KeyRange};
+use crate::keys::{Direction, Key, KeyRange};
 
 /// Something that covers a range of keys.
 pub(crate) trait Ranged: Clone {
@@ -51,6 +52,14 @@ impl<T: Ranged> RangeMap<T> {
     pub fn overlapping<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a T> {
         let first = self.get(&range.start).map_or(&range.start, |item| &item.range().start);
         self.0.range::<Key, _>(first..).map(|(_, item)| item).take_while(|item| item.range().overlaps(range))
+    }
+
+    /// The items that overlap `range`, as a walk in `direction` meets them.
+    pub fn along<'a>(&'a self, range: &'a KeyRange, direction: Direction) -> impl Iterator<Item = &'a T> {
+        let first = self.get(&range.start).map_or(&range.start, |item| &item.range().start);
+        let mut items = self.0.range::<Key, _>((Bound::Included(first), range.bounds().1));
+        let next = move || if direction == Direction::Ascending { items.next() } else { items.next_back() };
+        std::iter::from_fn(next).map(|(_, item)| item).take_while(|item| item.range().overlaps(range))
     }
 
     /// Removes and returns what lies in `range`. Items that stick out are cut, and the rest stays.

@@ -46,7 +46,7 @@ impl Need {
 pub(super) struct Seen {
     /// As much of the range as was read before the limit was reached.
     pub covered: KeyRange,
-    /// In the need's direction, tombstones included. Empty if only a count was needed.
+    /// In the need's direction, with any tombstones that were listed. Empty if only a count was needed.
     pub rows: Vec<Row>,
     pub live: usize,
     pub newest: Timestamp,

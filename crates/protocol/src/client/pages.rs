@@ -1,8 +1,9 @@
 //! Merges a majority's pages of one slice into what is true of it.
 
 use crate::config::Bug;
+use crate::events::Event;
 use crate::keys::Key;
-use crate::replica::{Account, Page, Readout, Row, Slice};
+use crate::replica::{Account, Page, Readout, Row, Slice, Version};
 use crate::runtime::Context;
 use crate::time::Timestamp;
 
@@ -14,16 +15,47 @@ pub(super) struct Witness {
     level: Timestamp,
 }
 
-/// What is true of a slice, up to and including the key at which it is cut.
+/// What is true of a slice, as far as it is known.
 pub(super) struct Rows {
     pub rows: Vec<Row>,
-    pub cut: Option<Key>,
+    pub end: Ending,
 }
 
-struct Testimony<P> {
-    page: P,
+#[derive(PartialEq, Eq)]
+pub(super) enum Ending {
+    Whole,
+    After(Key),
+    /// Just before this key, which one replica has alive and another may have a later tombstone for.
+    InDoubtOf(Key),
+}
+
+struct Testimony {
+    page: Page,
     with_values: bool,
     swept: Timestamp,
+    level: Timestamp,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Silence {
+    Doubtful,
+    Deleted,
+}
+
+impl Testimony {
+    /// What it means if the page lacks a key that another shows at `version`. Gives nothing if this
+    /// replica can only have missed that write.
+    fn meaning_of_silence(&self, version: Version) -> Option<Silence> {
+        // One reply may come from before a deletion reached that replica, and another from after the
+        // tombstone was swept.
+        let may_have_tombstone = version.at <= self.swept || version.at < self.page.omitted;
+        let has_had_it = version.at <= self.swept.max(self.level);
+        (version.is_live() && may_have_tombstone).then_some(if has_had_it {
+            Silence::Deleted
+        } else {
+            Silence::Doubtful
+        })
+    }
 }
 
 pub(super) enum Merged {
@@ -41,13 +73,18 @@ impl From<Readout> for Witness {
     }
 }
 
-pub(super) fn merge_next(cx: &Context, slice: &Slice, witnesses: &mut [Witness]) -> Merged {
+pub(super) fn merge_next(cx: &mut Context, slice: &Slice, witnesses: &mut [Witness]) -> Merged {
     let (mut testimonies, mut level, mut needed_level) = (Vec::new(), None, Timestamp::ZERO);
     for Witness { accounts, with_values, swept, level: theirs } in witnesses.iter_mut() {
         match accounts.next() {
             Some(Account::Page(page)) => {
                 level = level.max(Some(*theirs));
-                testimonies.push(Testimony { page, with_values: *with_values, swept: *swept });
+                testimonies.push(Testimony {
+                    page,
+                    with_values: *with_values,
+                    swept: *swept,
+                    level: *theirs,
+                });
             }
             Some(Account::NothingAbove(written)) => needed_level = needed_level.max(written),
             None => return Merged::NotReached,
@@ -60,45 +97,47 @@ pub(super) fn merge_next(cx: &Context, slice: &Slice, witnesses: &mut [Witness])
 
 /// The newest version of each key, as far as every page is complete.
 /// Gives nothing if a value is wanted and its newest version came without it.
-fn merge(cx: &Context, slice: &Slice, mut testimonies: Vec<Testimony<Page>>) -> Option<Rows> {
+fn merge(cx: &mut Context, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option<Rows> {
     testimonies.sort_by_key(|testimony| !testimony.with_values);
-    let unpack = |Testimony { page, with_values, swept }: &Testimony<Page>| {
-        let page = Rows { rows: page.unpack(*with_values)?, cut: page.cut.clone() };
-        Some(Testimony { page, with_values: *with_values, swept: *swept })
-    };
+    let unpack = |testimony: &Testimony| testimony.page.unpack(testimony.with_values);
     let (first, others) = testimonies.split_first()?;
     if first.with_values && others.iter().all(|other| other.page.agrees_with(&first.page)) {
-        return unpack(first).map(|testimony| testimony.page);
+        return Some(Rows {
+            rows: unpack(first)?,
+            end: first.page.cut.clone().map_or(Ending::Whole, Ending::After),
+        });
     }
 
-    let mut testimonies: Vec<_> = testimonies.iter().map(unpack).collect::<Option<_>>()?;
+    let pages: Vec<Vec<Row>> = testimonies.iter().map(unpack).collect::<Option<_>>()?;
     let order = |a: &Key, b: &Key| slice.direction.order(a, b);
     let cuts = testimonies.iter().filter_map(|testimony| testimony.page.cut.clone());
     let cut = if cx.planted(Bug::PageWithoutCut) { cuts.max_by(order) } else { cuts.min_by(order) };
-    for testimony in &mut testimonies {
-        let rows = &mut testimony.page.rows;
-        rows.truncate(
-            rows.partition_point(|row| cut.as_ref().is_none_or(|cut| order(&row.key, cut).is_le())),
-        );
-    }
-    let mut rows: Vec<(&Row, bool)> = testimonies
-        .iter()
-        .flat_map(|testimony| testimony.page.rows.iter().map(|row| (row, testimony.with_values)))
+    let mut newest: Vec<(&Row, bool)> = (pages.iter().zip(&testimonies))
+        .flat_map(|(rows, testimony)| rows.iter().map(|row| (row, testimony.with_values)))
+        .filter(|(row, _)| cut.as_ref().is_none_or(|cut| order(&row.key, cut).is_le()))
         .collect();
-    rows.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
-    rows.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
-    // One reply may come from before a deletion reached that replica, and another from after the
-    // tombstone was swept. The tombstone itself stays: whoever still has it will validate against it.
-    rows.retain(|(row, _)| {
-        let lacks_it = |testimony: &Testimony<Rows>| {
-            testimony.page.rows.binary_search_by(|other| order(&other.key, &row.key)).is_err()
-        };
-        let is_swept_by =
-            |testimony: &Testimony<Rows>| row.version.at <= testimony.swept && lacks_it(testimony);
-        !row.version.is_live() || !testimonies.iter().any(is_swept_by)
-    });
-    let usable = |&(row, with_value): &(&Row, bool)| {
-        (with_value || !slice.values || !row.version.is_live()).then(|| row.clone())
-    };
-    Some(Rows { rows: rows.iter().map(usable).collect::<Option<_>>()?, cut })
+    newest.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
+    newest.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
+
+    let mut rows = Vec::with_capacity(newest.len());
+    for (row, with_value) in newest {
+        let lacks_it = |rows: &[Row]| rows.binary_search_by(|other| order(&other.key, &row.key)).is_err();
+        let verdicts = pages.iter().zip(&testimonies).filter_map(|(rows, testimony)| {
+            testimony.meaning_of_silence(row.version).filter(|_| lacks_it(rows))
+        });
+        match verdicts
+            .max()
+            .filter(|verdict| *verdict == Silence::Deleted || !cx.planted(Bug::DoubtMeansAlive))
+        {
+            Some(Silence::Deleted) => {}
+            Some(Silence::Doubtful) if cx.planted(Bug::DoubtMeansDeleted) => {}
+            Some(Silence::Doubtful) => {
+                cx.count(Event::PageInDoubt);
+                return Some(Rows { rows, end: Ending::InDoubtOf(row.key.clone()) });
+            }
+            None if with_value || !slice.values || !row.version.is_live() => rows.push(row.clone()),
+            None => return None,
+        }
+    }
+    Some(Rows { rows, end: cut.map_or(Ending::Whole, Ending::After) })
 }

@@ -1,9 +1,9 @@
 //! The progress of reading one range, page by page.
 
 use super::evaluate::{Need, Seen};
-use super::pages::Rows;
+use super::pages::{Ending, Rows};
 use crate::api::Detail;
-use crate::keys::{Direction, End, Key, KeyRange};
+use crate::keys::{Direction, KeyRange};
 use crate::replica::Slice;
 use crate::time::Timestamp;
 
@@ -17,13 +17,15 @@ pub(super) struct Scan {
     pub unread: KeyRange,
     /// How many segments to ask for rows at once. It grows while they keep fitting in one reply each.
     pub width: usize,
+    /// The replicas differ on the first unread key, and only its tombstones can tell who is right.
+    is_in_doubt: bool,
     seen: Seen,
 }
 
 impl Scan {
     pub fn new(need: Need) -> Self {
         let seen = Seen { covered: need.range.clone(), rows: Vec::new(), live: 0, newest: Timestamp::ZERO };
-        Self { unread: need.range.clone(), need, width: 1, seen }
+        Self { unread: need.range.clone(), need, width: 1, is_in_doubt: false, seen }
     }
 
     pub fn is_done(&self) -> bool {
@@ -33,11 +35,12 @@ impl Scan {
     /// What to ask of `range`. Only the segments that come next are asked for rows.
     pub fn slice(&self, range: KeyRange, rank: usize) -> Slice {
         let limit = if rank < self.width { self.need.limit - self.seen.live } else { 0 };
-        Slice { range, direction: self.need.direction, limit, values: self.need.detail == Detail::Values }
+        let (values, tombstones) = (self.need.detail == Detail::Values, self.is_in_doubt && rank == 0);
+        Slice { range, direction: self.need.direction, limit, values, tombstones }
     }
 
     /// Takes in a slice's page, if that is what comes next. Returns the bytes that it now holds in addition.
-    pub fn extend(&mut self, slice: &Slice, Rows { mut rows, mut cut }: Rows, swept: Timestamp) -> usize {
+    pub fn extend(&mut self, slice: &Slice, Rows { mut rows, mut end }: Rows, swept: Timestamp) -> usize {
         let is_next = match slice.direction {
             Direction::Ascending => slice.range.start == self.unread.start,
             Direction::Descending => slice.range.end == self.unread.end,
@@ -48,7 +51,7 @@ impl Scan {
         // A popular listing may lie in many small segments, and a short page should not take a round for every few.
         let missing = self.need.limit - self.seen.live;
         let likely = if missing <= SHORT_PAGE { 2 * missing / (rows.len() + 1) } else { 0 };
-        self.width = if cut.is_some() { 1 } else { WIDEST.min(likely.max(self.width + 2)) };
+        self.width = if end != Ending::Whole { 1 } else { WIDEST.min(likely.max(self.width + 2)) };
         let seen = &mut self.seen;
         // A key that is missing may have been deleted as late as this, after the read's mark.
         seen.newest = seen.newest.max(swept);
@@ -59,13 +62,14 @@ impl Scan {
         });
         if let Some(last) = last_wanted {
             rows.truncate(last + 1);
-            cut = Some(rows[last].key.clone());
+            end = Ending::After(rows[last].key.clone());
         }
-        let rest = match cut {
-            Some(cut) => Some(self.unread.split_after(&cut, slice.direction).1),
-            None => self.unread.without(&slice.range).next(),
+        self.is_in_doubt = matches!(end, Ending::InDoubtOf(_));
+        self.unread = match end {
+            Ending::Whole => self.unread.without(&slice.range).next().unwrap_or(KeyRange::NONE),
+            Ending::After(key) => self.unread.split_after(&key, slice.direction).1,
+            Ending::InDoubtOf(key) => self.unread.split_after(&key, slice.direction.reversed()).0,
         };
-        self.unread = rest.unwrap_or(KeyRange { start: Key::new(), end: End::Before(Key::new()) });
         if self.need.detail == Detail::Count {
             return 0;
         }

@@ -49,7 +49,7 @@ fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
 fn packets_are_as_their_version_says() {
     let mut packer = Packer::new(1, true);
     packer.push(b"key", VERSION, b"value", 100);
-    let page = postcard::to_stdvec(&packer.finish(None)).unwrap();
+    let page = postcard::to_stdvec(&packer.finish(None, Timestamp::ZERO)).unwrap();
     let shapes = Shapes::default().with::<Packet>().into_lines();
     check("wire", WIRE.newest.into(), shapes.chain([format!("a page: {page:02x?}")]));
 }

@@ -16,6 +16,7 @@ mod page;
 mod prepare;
 mod read;
 pub(crate) mod versions;
+mod voids;
 mod watermarks;
 
 use std::time::Duration;
@@ -35,6 +36,7 @@ use read::Parked;
 pub(crate) use read::{Account, Moment, Query, Readout, Slice};
 use versions::Place;
 pub(crate) use versions::{Row, Version};
+use voids::Voids;
 
 use crate::keys::KeyRange;
 use crate::message::Reply;
@@ -54,6 +56,7 @@ pub(crate) struct Replica {
     /// The highest timestamp that this run has accepted as a manager, or been told that a reader cuts at.
     pub frontier: Timestamp,
     fences: Fences,
+    voids: Voids,
     parked: Vec<Parked>,
     ceiling: Timestamp,
     /// The ceiling before the last raise, and the write that raised it.
@@ -70,6 +73,7 @@ impl Replica {
             activity: Activity::default(),
             frontier: Timestamp::ZERO,
             fences: Fences::default(),
+            voids: Voids::new(&cx.tuning),
             parked: Vec::new(),
             ceiling,
             former_ceiling: (Timestamp::ZERO, cx.disk.unsynced().unwrap_or_default()),
@@ -96,6 +100,7 @@ impl Replica {
         if holding.contents == Contents::Whole && row.version.at > holding.progress.level {
             self.mark(cx, row.version.at);
             versions::apply(cx, holding, row);
+            self.voids.note_stored(cx.disk.store(), &holding.range, std::slice::from_ref(row));
         }
     }
 
@@ -111,6 +116,7 @@ impl Replica {
             versions::store(cx, holding, row, place, &mut batch);
         }
         cx.disk.write(batch);
+        self.voids.note_stored(cx.disk.store(), &holding.range, rows);
     }
 
     /// Deletes every version in a holding, together with the record that says so.

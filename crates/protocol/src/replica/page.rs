@@ -7,19 +7,21 @@ use serde::{Deserialize, Serialize};
 
 use super::{Row, Version};
 use crate::keys::{Key, Value};
+use crate::time::Timestamp;
 
 /// Room is made for this many rows at most before they have been seen.
 const EXPECTED_ROWS: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Page {
-    /// For each row the lengths of its key and its value, its version and its key. Tombstones too:
-    /// another replica may still hold what they delete.
+    /// For each row the lengths of its key and its value, its version and its key.
     heads: Bytes,
     /// Empty if another replica sends them.
     values: Bytes,
     /// The page says nothing of keys beyond this one.
     pub cut: Option<Key>,
+    /// No tombstone that it leaves out is later. Another replica may still hold what they delete.
+    pub omitted: Timestamp,
 }
 
 impl Page {
@@ -77,7 +79,7 @@ impl Packer {
         }
     }
 
-    pub fn finish(self, cut: Option<Key>) -> Page {
-        Page { heads: self.heads.into(), values: self.values.into(), cut }
+    pub fn finish(self, cut: Option<Key>, omitted: Timestamp) -> Page {
+        Page { heads: self.heads.into(), values: self.values.into(), cut, omitted }
     }
 }

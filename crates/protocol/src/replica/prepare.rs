@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::versions::{newest, parse, scan_current};
-use super::{Intent, Observation, Replica, TxnId, Version, Write};
+use super::versions::{newest, parse};
+use super::voids::Voids;
+use super::{Intent, Observation, Replica, Row, TxnId, Version, Write};
 use crate::commit::{Decision, Prepare};
 use crate::config::Bug;
 use crate::events::Event;
@@ -50,7 +51,7 @@ impl Replica {
             return cx.reply(caller, Reply::NoRoom);
         }
         if self.intents.blocks(id, &share)
-            || !(is_blind || share.reads.iter().all(|read| still_holds(cx, holding, read)))
+            || !(is_blind || share.reads.iter().all(|read| still_holds(cx, holding, &mut self.voids, read)))
         {
             return cx.reply(caller, Reply::Conflict);
         }
@@ -131,24 +132,29 @@ impl Replica {
     }
 }
 
-/// Whether this replica knows of nothing newer than what was read. It may well know less.
-fn still_holds(cx: &Context, holding: &Holding, read: &Observation) -> bool {
+/// Whether this replica knows of nothing that would have changed what was read. It may well know less.
+fn still_holds(cx: &Context, holding: &Holding, voids: &mut Voids, read: &Observation) -> bool {
     let seen = |key: &[u8]| match cx.planted(Bug::ValidateByHighestTimestamp) {
         false => {
             read.rows.binary_search_by(|row| row.key[..].cmp(key)).ok().map(|index| read.rows[index].version)
         }
         true => read.rows.iter().map(|row| row.version).max_by_key(|version| version.at),
     };
-    // A key that was read alive and is simply not here may have been deleted and swept since.
-    let must_be_here = |version: Version| version.is_live() && version.at <= holding.progress.swept;
-    let mut unaccounted = read.rows.iter().filter(|row| must_be_here(row.version)).count();
-    let mut unchanged = true;
-    scan_current(cx.disk.store(), &read.range, Direction::Ascending, |key, record| {
-        match seen(key).filter(|seen| seen.at >= parse(record).0.at) {
-            Some(seen) => unaccounted = unaccounted.saturating_sub(must_be_here(seen).into()),
-            None => unchanged = false,
+    let (mut is_all_seen, mut still_alive) = (true, 0);
+    voids.scan(cx.disk.store(), &read.range, Direction::Ascending, Timestamp::MAX, |key, record| {
+        let here = parse(record).0;
+        match here.is_live().then(|| seen(key).filter(|seen| seen.at >= here.at)) {
+            Some(Some(seen)) => still_alive += usize::from(seen.is_live()),
+            Some(None) => is_all_seen = false,
+            None => {}
         }
-        if unchanged { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        if is_all_seen { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    unchanged && unaccounted == 0
+    let mut seen_alive = read.rows.iter().filter(|row| row.version.is_live());
+    // A key that was read alive and is simply not here may have been deleted and swept since.
+    let is_not_deleted = |row: &Row| match newest(cx, &row.key) {
+        Some(here) => here.at <= row.version.at,
+        None => row.version.at > holding.progress.swept,
+    };
+    is_all_seen && (still_alive == seen_alive.clone().count() || seen_alive.all(is_not_deleted))
 }

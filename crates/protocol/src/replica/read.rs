@@ -10,6 +10,7 @@ use super::company::Company;
 use super::locks::ids;
 use super::page::Packer;
 use super::versions::{parse, scan_current, size_of_row};
+use super::voids::Voids;
 use super::{Page, Replica, Stamper, TxnId, history};
 use crate::config::Bug;
 use crate::keys::{Direction, Key, KeyRange};
@@ -47,6 +48,8 @@ pub(crate) struct Slice {
     /// Live rows wanted. With none, the slice only takes part in the snapshot.
     pub limit: usize,
     pub values: bool,
+    /// Whether to list them. Otherwise a page only says how late they may be.
+    pub tombstones: bool,
 }
 
 /// One page for each slice with a limit, as far as the reply had room.
@@ -216,7 +219,7 @@ impl Replica {
         ids(writers.filter(|writer| writer.earliest <= query.at))
     }
 
-    fn read_out(&self, cx: &Context, holding: &mut Holding, query: &Query, with_values: bool) -> Readout {
+    fn read_out(&mut self, cx: &Context, holding: &mut Holding, query: &Query, with_values: bool) -> Readout {
         let at = if query.moment == Moment::Latest { Timestamp::MAX } else { query.at };
         let mut room = Room { rows: cx.tuning.page_rows, bytes: cx.tuning.chunk_bytes };
         let mut pages = Vec::with_capacity(query.slices.len());
@@ -233,7 +236,15 @@ impl Replica {
                 pages.push(Account::NothingAbove(common));
                 continue;
             }
-            pages.push(Account::Page(read_page(cx, holding, slice, at, with_values, &mut room)));
+            pages.push(Account::Page(read_page(
+                cx,
+                holding,
+                &mut self.voids,
+                slice,
+                at,
+                with_values,
+                &mut room,
+            )));
         }
         Readout {
             pages,
@@ -265,35 +276,47 @@ impl Room {
 fn read_page(
     cx: &Context,
     holding: &mut Holding,
+    voids: &mut Voids,
     slice: &Slice,
     at: Timestamp,
     with_values: bool,
     room: &mut Room,
 ) -> Page {
     let (store, is_one_key) = (cx.disk.store(), slice.range.only_key().is_some());
+    let lists_tombstones = (slice.tombstones || is_one_key) && !cx.planted(Bug::PageWithoutTombstones);
     let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, with_values);
     let (mut first, mut cut, mut rows, mut live) = (None, None, 0, 0);
     let mut past = history::Past::new(store, &slice.range, at);
-    scan_current(store, &slice.range, slice.direction, |key, newest| {
+    let mut omitted = Timestamp::ZERO;
+    let visit = |key: &[u8], newest: &[u8]| {
         first.get_or_insert_with(|| Key::copy_from_slice(key));
         let written = parse(newest).0.at;
         let older = (written > at).then(|| past.version_of(key, written));
         match older.as_ref().map_or(Some(newest), Option::as_deref).map(parse) {
-            Some((version, value)) if version.is_live() || !cx.planted(Bug::PageWithoutTombstones) => {
+            Some((version, value)) if version.is_live() || lists_tombstones => {
                 // Values count even where another replica sends them, so that all cut at the same key.
                 let value = if slice.values { value } else { &[] };
                 packer.push(key, version, value, room.bytes);
                 room.take(key, value);
                 (rows, live) = (rows + 1, live + usize::from(version.is_live()));
             }
-            _ => room.take(key, &[]),
+            passed => {
+                omitted = omitted.max(passed.map(|(tombstone, _)| tombstone.at).unwrap_or_default());
+                room.take(key, &[]);
+            }
         }
         if (live < slice.limit && !room.is_used_up()) || is_one_key {
             return ControlFlow::Continue(());
         }
         cut = Some(Key::copy_from_slice(key));
         ControlFlow::Break(())
-    });
+    };
+    if lists_tombstones {
+        scan_current(store, &slice.range, slice.direction, visit);
+    } else {
+        let hopped = voids.scan(store, &slice.range, slice.direction, at, visit);
+        omitted = if cx.planted(Bug::PageWithoutTombstones) { Timestamp::ZERO } else { omitted.max(hopped) };
+    }
     holding.traffic.note_read(first.as_ref().unwrap_or(&slice.range.start), rows);
-    packer.finish(cut)
+    packer.finish(cut, omitted)
 }

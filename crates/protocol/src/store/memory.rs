@@ -1,4 +1,4 @@
-//! A store for unit tests, which scans only upwards.
+//! A store for unit tests.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -20,12 +20,15 @@ impl Store for Memory {
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
-        assert_eq!(direction, Direction::Ascending);
         self.reads.update(|reads| reads + 1);
         let onward = self.rows.range((table, start.to_vec())..);
         let mut rows =
             onward.take_while(|((of, key), _)| *of == table && end.is_none_or(|end| key[..] < *end));
-        let _ = rows.try_for_each(|((_, key), value)| visit(key, value));
+        let visit = |((_, key), value): (&(Table, Vec<u8>), &Value)| visit(key, value);
+        let _ = match direction {
+            Direction::Ascending => rows.try_for_each(visit),
+            Direction::Descending => Vec::from_iter(rows).into_iter().rev().try_for_each(visit),
+        };
     }
 
     fn write(&mut self, batch: Vec<Change>) {

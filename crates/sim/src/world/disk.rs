@@ -46,6 +46,7 @@ struct Platter {
     durable: Image,
     durable_batches: usize,
     unsynced: VecDeque<Vec<Change>>,
+    keys_scanned: usize,
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +69,11 @@ impl Disk {
     pub fn batches_written(&self) -> usize {
         let platter = self.platter();
         platter.durable_batches + platter.unsynced.len()
+    }
+
+    /// How many newest versions all scans so far have gone through.
+    pub fn keys_scanned(&self) -> usize {
+        self.platter().keys_scanned
     }
 
     /// Makes the first `batches` that were ever written durable.
@@ -107,11 +113,13 @@ impl Store for Mounted {
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
         let _alone = self.scanning[table as usize].borrow_mut();
-        let mut rows = self.visible.rows(table, start, end);
+        let mut visited = 0;
+        let mut rows = self.visible.rows(table, start, end).inspect(|_| visited += 1);
         let _: ControlFlow<()> = match direction {
             Direction::Ascending => rows.try_for_each(|(key, value)| visit(key, value)),
             Direction::Descending => rows.rev().try_for_each(|(key, value)| visit(key, value)),
         };
+        self.disk.platter().keys_scanned += if table == Table::Current { visited } else { 0 };
     }
 
     fn write(&mut self, batch: Vec<Change>) {

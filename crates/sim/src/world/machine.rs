@@ -175,6 +175,11 @@ impl World {
         self.note(format_args!("{id:?} has its disk wiped"));
     }
 
+    /// How many newest versions have been scanned, on all the disks that still exist.
+    pub fn keys_scanned(&self) -> usize {
+        self.machines.iter().filter_map(|machine| machine.disk.as_ref()).map(Disk::keys_scanned).sum()
+    }
+
     pub fn copy_disk(&self, id: MachineId) -> Option<Image> {
         self.machines[id.0].disk.as_ref().map(Disk::image)
     }

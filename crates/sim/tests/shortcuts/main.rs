@@ -34,6 +34,8 @@ fn story(bug: Bug) -> fn(Casting) -> Stage {
         Bug::CutsMayRetreat => stamps::a_later_reader_cuts_lower,
         Bug::SkipFenceConfirmation => snapshots::the_fence_lapses_unnoticed,
         Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
+        Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_nobody_is_level,
+        Bug::DoubtMeansDeleted => pages::one_replica_missed_a_put_but_not_a_later_delete,
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
         Bug::ValidateByHighestTimestamp => commits::a_write_slips_in_below_the_newest,
         Bug::ForgottenMeansAborted => commits::the_coordinator_asks_too_late,

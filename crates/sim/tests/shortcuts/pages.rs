@@ -12,6 +12,27 @@ pub fn one_replica_missed_a_delete(casting: Casting) -> Stage {
     stage
 }
 
+pub fn one_replica_missed_a_delete_and_nobody_is_level(casting: Casting) -> Stage {
+    let (mut stage, [a, b, c], _) = casting.trio(|_| {});
+    stage.lose(|packet| packet.carries("Pull"));
+    stage.put(a, "k");
+    stage.without(c, |stage| stage.delete(a, "k"));
+    stage.without(b, |stage| _ = stage.ask(a, Request::of([scan()])));
+    stage
+}
+
+/// c's page looks just as a's does in the story above, but here the key is alive.
+pub fn one_replica_missed_a_put_but_not_a_later_delete(casting: Casting) -> Stage {
+    let (mut stage, [a, b, c], _) = casting.trio(|_| {});
+    stage.lose(|packet| packet.carries("Pull"));
+    stage.without(c, |stage| ["k1", "k2"].into_iter().for_each(|key| stage.put(a, key)));
+    stage.without(b, |stage| {
+        stage.delete(a, "k2");
+        stage.ask(a, Request::of([scan()]));
+    });
+    stage
+}
+
 /// a's page ends at k2, and c's at k5. Nobody has spoken for k3.
 pub fn two_pages_end_at_different_keys(casting: Casting) -> Stage {
     let (mut stage, [a, b, c], _) = casting.trio(|tuning| tuning.page_rows = 2);

@@ -4,11 +4,15 @@
 //! Reading it covers every transaction and every other cut that had taken effect when the read began.
 //! Writing it back makes this cut take effect: all that it covers holds its locks by then, and no
 //! later reader can miss it, although it may not be decided yet.
+//!
+//! A member that has reported the highest frontier needs no telling. That is mostly the farthest, who was
+//! asked last, so the write-back seldom leaves the reader's site.
 
 use std::task::{Poll, ready};
 
+use crate::identity::NodeId;
 use crate::message::{Reply, Request};
-use crate::runtime::{Call, Context};
+use crate::runtime::{Answered, Call, Context};
 use crate::segment::SegmentRef;
 use crate::time::{Instant, Timestamp};
 
@@ -16,7 +20,8 @@ use crate::time::{Instant, Timestamp};
 pub(super) struct Cut {
     pub stamper: SegmentRef,
     at: Timestamp,
-    covers_frontier: bool,
+    /// Once a majority has been read: those whose frontiers are at `at` already.
+    abreast: Option<Vec<NodeId>>,
     call: Option<Call>,
     /// The ranges may be readable although their stamper is out of reach.
     gives_up_at: Instant,
@@ -30,46 +35,55 @@ impl Cut {
         at: Timestamp,
         mut calls: impl Iterator<Item = &'a Call>,
     ) -> Self {
-        let frontier = calls.find(|call| call.view().name() == stamper).map(frontier);
-        Self {
-            stamper,
-            at: at.max(frontier.unwrap_or_default()),
-            covers_frontier: frontier.is_some(),
-            call: None,
-            gives_up_at: cx.now + cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip(),
-        }
+        let gives_up_at = cx.now + cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip();
+        let first_round = calls.find(|call| call.view().name() == stamper);
+        let mut cut = Self { stamper, at, abreast: None, call: None, gives_up_at };
+        first_round.inspect(|call| cut.cover(call));
+        cut
     }
 
     /// Gives nothing if the view is over, or silent.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
         while !cx.reached(self.gives_up_at) {
             if let Some(call) = &mut self.call {
-                if ready!(call.poll_majority(cx)).is_err() || call.view().name() != self.stamper {
+                let needed = call.view().majority() - self.abreast.as_ref().map_or(0, Vec::len);
+                if ready!(call.poll_count(cx, needed)).is_err() || call.view().name() != self.stamper {
                     break;
                 }
-                if self.covers_frontier || frontier(call) <= self.at {
+                if self.abreast.is_some() {
                     return Poll::Ready(Some(self.at));
                 }
-                (self.at, self.covers_frontier, self.call) = (frontier(call), true, None);
+                self.call.take().inspect(|call| self.cover(call));
             }
             let view = ready!(cx.view_of(&self.stamper.key));
+            let abreast = self.abreast.as_deref().unwrap_or_default();
             if view.epoch > self.stamper.epoch {
                 break;
+            } else if abreast.len() >= view.majority() {
+                return Poll::Ready(Some(self.at));
             }
             // If our view is older than the stamper's, the answers will bring the newer one.
             let members = cx.nearest_first(&view, self.at.0 as usize % view.members.len());
-            let targets = members.iter().map(|member| (member.peer, Request::Mark { at: self.at }));
-            self.call = Some(Call::hedged(cx, &view, &self.stamper.key, targets, view.majority()));
+            let behind = members.iter().filter(|member| !abreast.contains(&member.peer.id));
+            let targets = behind.map(|member| (member.peer, Request::Mark { at: self.at }));
+            self.call =
+                Some(Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - abreast.len()));
         }
         Poll::Ready(None)
     }
+
+    /// Rises to the frontiers of a majority of the stamper.
+    fn cover(&mut self, call: &Call) {
+        self.at = call.answers().map(frontier).fold(self.at, Timestamp::max);
+        let abreast = call.answers().filter(|answered| frontier(answered) == self.at);
+        self.abreast = Some(abreast.map(|answered| answered.from.peer.id).collect());
+    }
 }
 
-fn frontier(call: &Call) -> Timestamp {
-    let reported = |reply: &Reply| match reply {
+fn frontier(answered: &Answered) -> Timestamp {
+    match &answered.reply {
         Reply::Stamping { frontier, .. } | Reply::Marked { frontier } => *frontier,
         Reply::Readout(readout) => readout.frontier,
         _ => Timestamp::ZERO,
-    };
-    call.replies().map(reported).max().unwrap_or_default()
+    }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::Operation;
 use crate::api::{self, Answer, Effect, Outcome, Page, Read, Transaction};
 use crate::events::Event;
+use crate::identity::NodeId;
 use crate::keys::Direction;
 use crate::message::{Reply, Request};
 use crate::runtime::{Call, Caller, Context};
@@ -23,17 +24,25 @@ const MAX_POPULAR: usize = 8;
 
 /// The pages that this node has lately read from the segment that stamps their writers.
 #[derive(Debug, Default)]
-pub(crate) struct PopularPages(Vec<(Read, Instant)>);
+pub(crate) struct PopularPages {
+    pages: Vec<(Read, Instant)>,
+    /// Follows the slower of the errands for them.
+    usual_wait: Option<Duration>,
+}
 
 impl PopularPages {
     pub fn note(&mut self, now: Instant, read: &Read) {
-        self.0.retain(|(known, _)| known != read);
-        self.0.insert(0, (read.clone(), now));
-        self.0.truncate(MAX_POPULAR);
+        self.pages.retain(|(known, _)| known != read);
+        self.pages.insert(0, (read.clone(), now));
+        self.pages.truncate(MAX_POPULAR);
+    }
+
+    fn note_wait(&mut self, wait: Duration) {
+        self.usual_wait = Some(self.usual_wait.map_or(wait, |usual| wait.max((usual * 15 + wait) / 16)));
     }
 
     fn contains(&self, now: Instant, read: &Read) -> bool {
-        self.0.iter().any(|(known, noted)| known == read && now - *noted < POPULAR_FOR)
+        self.pages.iter().any(|(known, noted)| known == read && now - *noted < POPULAR_FOR)
     }
 }
 
@@ -46,23 +55,30 @@ pub(super) fn only_page(transaction: &Transaction) -> Option<&Read> {
 #[derive(Debug)]
 pub(super) struct Errand {
     read: Read,
+    sharer: NodeId,
     call: Call,
+    began: Instant,
     gives_up_at: Instant,
 }
 
 impl Errand {
-    /// Gives nothing unless the page is popular, and has a replica at this site.
+    /// Gives nothing unless the page is popular.
     pub fn begin(cx: &mut Context, transaction: &Transaction) -> Option<Self> {
-        let read = only_page(transaction).filter(|read| cx.popular_pages.contains(cx.now, read))?.clone();
+        let read = only_page(transaction).filter(|read| cx.popular_pages.contains(cx.now, read))?;
+        Self::ask(cx, read.clone(), cx.now + patience(cx))
+    }
+
+    /// All at one site ask the same replica. Even a distant one is better than each reading for itself.
+    fn ask(cx: &mut Context, read: Read, gives_up_at: Instant) -> Option<Self> {
         let Poll::Ready(tiles) = cx.tile(&read.range) else { return None };
         let tile = if read.direction == Direction::Ascending { tiles.first() } else { tiles.last() }?;
+        let nearest = cx.nearest_first(&tile.view, 0);
         let local = tile.view.members.iter().filter(|member| member.location.site == cx.location.site);
         let sharer =
-            local.map(|member| member.peer).find(|peer| !cx.detector.is_doubtful(cx.now, peer.id))?;
-        let patience = cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip();
+            local.chain(nearest).find(|member| !cx.detector.is_doubtful(cx.now, member.peer.id))?.peer;
         let call =
             Call::each(cx, &tile.view, &tile.range.start, [(sharer, Request::SharePage(read.clone()))]);
-        Some(Self { read, call: call.patient(patience), gives_up_at: cx.now + patience })
+        Some(Self { read, sharer: sharer.id, call: call.patient(patience(cx)), began: cx.now, gives_up_at })
     }
 
     /// Gives nothing if the caller has to read for itself after all.
@@ -70,19 +86,40 @@ impl Errand {
         if cx.reached(self.gives_up_at) || self.call.poll(cx).is_err() {
             return Poll::Ready(None);
         }
-        match self.call.replies().next() {
-            Some(&Reply::SharedPage { at, ref page, had_company }) => {
-                if had_company {
-                    cx.popular_pages.note(cx.now, &self.read);
-                }
-                let outcome =
-                    Outcome { conditions_held: true, effects: vec![Effect::Read(Page::clone(page))] };
-                Poll::Ready(Some(Answer { timestamp: at, outcome }))
+        if let Some(&Reply::SharedPage { at, ref page, had_company }) = self.call.replies().next() {
+            cx.popular_pages.note_wait(cx.now - self.began);
+            if had_company {
+                cx.popular_pages.note(cx.now, &self.read);
             }
-            _ if self.call.heard_from().next().is_some() => Poll::Ready(None),
-            _ => Poll::Pending,
+            let outcome = Outcome { conditions_held: true, effects: vec![Effect::Read(Page::clone(page))] };
+            return Poll::Ready(Some(Answer { timestamp: at, outcome }));
         }
+        if self.call.heard_from().next().is_some() {
+            return Poll::Ready(None);
+        }
+        if !self.is_deserted(cx) {
+            return Poll::Pending;
+        }
+        match Self::ask(cx, self.read.clone(), self.gives_up_at) {
+            Some(errand) => *self = errand,
+            None => return Poll::Ready(None),
+        }
+        self.advance(cx)
     }
+
+    /// Whether the sharer is overdue, and has been silent for a while. One that is merely slow keeps its callers.
+    fn is_deserted(&self, cx: &mut Context) -> bool {
+        let Some(wait) = cx.popular_pages.usual_wait.map(|usual| usual + GATHERING) else { return false };
+        let is_overdue = cx.reached(self.began + wait) && self.sharer != cx.me.peer.id;
+        if is_overdue {
+            cx.detector.note_waiting(cx.now, self.sharer, self.began + wait / 4);
+        }
+        is_overdue && cx.detector.is_doubtful(cx.now, self.sharer)
+    }
+}
+
+fn patience(cx: &Context) -> Duration {
+    cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip()
 }
 
 /// The replica's side.
@@ -95,8 +132,7 @@ pub(crate) struct SharedPage {
 
 impl SharedPage {
     pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
-        let deadline = cx.now + cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip();
-        let operation = Operation::for_peers(api::Operation::Read(read).into(), deadline);
+        let operation = Operation::for_peers(api::Operation::Read(read).into(), cx.now + patience(cx));
         Self { callers: vec![caller], begins_at: cx.now + GATHERING, operation }
     }
 

@@ -7,7 +7,6 @@ use super::tasks::Task;
 use crate::api::Read;
 use crate::client::{SharedPage, SharedSnapshots};
 use crate::commit::Decision;
-use crate::config::Bug;
 use crate::events::Event;
 use crate::identity::Sender;
 use crate::keys::KeyRange;
@@ -141,11 +140,7 @@ impl Node {
                 return replica.on_read(cx, holding, caller, query, since, with_values);
             }
             Request::Mark { at } => {
-                if cx.planted(Bug::CutsMayRetreat) {
-                    replica.mark(cx, at);
-                } else {
-                    replica.raise_frontier(cx, at);
-                }
+                replica.note_cut(cx, at);
                 return cx.reply(caller, Reply::Marked { frontier: replica.frontier });
             }
             Request::SharePage(read) => return self.share_page(caller, read),

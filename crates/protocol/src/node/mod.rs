@@ -49,8 +49,6 @@ pub struct Node {
     /// The shared pages that may still admit callers.
     gathering: Vec<TaskId>,
     finishing: BTreeSet<TxnId>,
-    /// Taken in, and not yet handed back to the driver.
-    requests: usize,
     /// Reads of one key that have come in this turn, and begin together at its end.
     fetches: Vec<Fetch>,
     answers: Vec<(RequestId, Result<Answer, Refusal>)>,
@@ -107,7 +105,6 @@ impl Node {
             snapshots: BTreeMap::new(),
             gathering: Vec::new(),
             finishing: BTreeSet::new(),
-            requests: 0,
             fetches: Vec::new(),
             answers: Vec::new(),
             notices: Vec::new(),
@@ -151,9 +148,12 @@ impl Node {
     pub fn submit(&mut self, now: Instant, request: RequestId, transaction: Transaction, timeout: Duration) {
         self.cx.now = now;
         self.cx.pressure.note_input(now);
-        let open = self.requests - self.answers.len();
-        self.requests += 1;
-        if open >= self.cx.tuning.max_requests || !self.cx.admission.admits(open) {
+        let open = self.cx.backlog.len() - self.answers.len();
+        self.cx.backlog.begin(now, request);
+        if open >= self.cx.tuning.max_requests
+            || !self.cx.admission.admits(open.saturating_sub(self.cx.backlog.stuck()))
+            || self.cx.is_backed_up(transaction.ranges())
+        {
             self.answers.push((request, Err(Refusal::Overloaded)));
         } else if self.farewell_beats > 1 || self.cx.is_stopping {
             self.answers.push((request, Err(Refusal::Unavailable)));
@@ -244,8 +244,8 @@ impl Node {
         cx.outbox.flush(now, &blank, outputs);
         outputs.extract_if(first.., |output| self.funnels.divert(cx, output)).for_each(drop);
         cx.outbox.flush(now, &blank, outputs);
-        self.requests -= self.answers.len();
         for (request, result) in self.answers.drain(..) {
+            cx.backlog.end(request);
             cx.count(match result {
                 Ok(_) => Event::RequestAnswered,
                 Err(Refusal::Overloaded) => Event::RequestShed,
@@ -272,7 +272,7 @@ impl Node {
 
     /// Whether it could vanish now without leaving a request unanswered or a commit for others to finish.
     pub fn is_idle(&self) -> bool {
-        self.requests == 0 && self.finishing.is_empty()
+        self.cx.backlog.len() == 0 && self.finishing.is_empty()
     }
 
     pub fn events(&self) -> &Events {
@@ -288,6 +288,7 @@ impl Node {
         upkeep.beat(cx, local, ring);
         ring.beat(cx);
         self.funnels.beat(cx, ring);
+        cx.backlog.beat(cx.now);
         cx.directory.forget_old_lookups(cx.now);
         local.replica.forget_stale_readers(cx.now);
         self.tasks.wake(self.upkeep_task);

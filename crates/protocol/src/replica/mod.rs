@@ -38,6 +38,7 @@ use versions::Place;
 pub(crate) use versions::{Row, Version};
 use voids::Voids;
 
+use crate::config::Bug;
 use crate::keys::KeyRange;
 use crate::message::Reply;
 use crate::runtime::{Caller, Context, SyncTicket};
@@ -168,6 +169,11 @@ impl Replica {
     pub fn raise_frontier(&mut self, cx: &mut Context, at: Timestamp) {
         self.mark(cx, at);
         self.frontier = self.frontier.max(at);
+    }
+
+    /// A reader means to cut at `at`.
+    pub fn note_cut(&mut self, cx: &mut Context, at: Timestamp) {
+        if cx.planted(Bug::CutsMayRetreat) { self.mark(cx, at) } else { self.raise_frontier(cx, at) }
     }
 
     /// Replies once the mark at `at` would survive a restart.

@@ -114,6 +114,9 @@ impl Replica {
         if !intents.is_empty() || !deferred.is_empty() {
             self.stop_waiting_for(cx, holdings, id);
         }
+        if let Decision::Commit { at, .. } = *decision {
+            self.note_commit(cx, holdings, at, &intents);
+        }
         shares.any(|share| share.scope.covers(scope))
     }
 

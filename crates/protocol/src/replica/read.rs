@@ -11,7 +11,7 @@ use super::locks::ids;
 use super::page::Packer;
 use super::versions::{parse, scan_current, size_of_row};
 use super::voids::Voids;
-use super::{Page, Replica, Stamper, TxnId, history};
+use super::{Intent, Page, Replica, Stamper, TxnId, history};
 use crate::config::Bug;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
@@ -22,6 +22,8 @@ use crate::time::{Instant, Timestamp};
 const MAX_PARKED: usize = 4096;
 /// By then the reader has asked again or given up.
 const MAX_PARKED_FOR: Duration = Duration::from_secs(5);
+/// In commits.
+const FEWEST_BETWEEN_LOOKS: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Query {
@@ -88,6 +90,19 @@ pub(super) struct Parked {
     /// In order.
     awaited: Vec<TxnId>,
     since: Instant,
+    /// How many commits have added to its page meanwhile.
+    landed: usize,
+}
+
+impl Parked {
+    /// Half a page of new rows may well have pushed the slowest of the awaited off its end.
+    fn is_worth_another_look(&mut self, at: Timestamp, intents: &[Intent]) -> bool {
+        let Owed::Read { query, .. } = &self.owed else { return false };
+        let [Slice { range, limit: limit @ 1.., .. }] = &query.slices[..] else { return false };
+        let adds_to_it = |intent: &Intent| intent.share.writes_in(std::slice::from_ref(range));
+        self.landed += usize::from(at <= query.at && intents.iter().any(adds_to_it));
+        query.moment != Moment::Latest && self.landed > (limit / 2).max(FEWEST_BETWEEN_LOOKS)
+    }
 }
 
 impl Replica {
@@ -109,6 +124,9 @@ impl Replica {
             Company::Nobody => (Owed::Read { query, with_values }, Vec::new()),
             Company::StampedBy(stamper) => {
                 holding.contention.note_meeting(cx.now);
+                if stamper == holding.view.name() {
+                    self.note_cut(cx, query.at);
+                }
                 return cx.reply(caller, Reply::Stamping { stamper, frontier: self.frontier });
             }
             Company::Mixed => {
@@ -131,7 +149,8 @@ impl Replica {
         if awaited.is_empty() {
             self.answer(cx, holding, caller, owed);
         } else if self.parked.len() < MAX_PARKED && self.parked.iter().all(|parked| parked.caller != caller) {
-            self.parked.push(Parked { caller, segment: holding.segment(), owed, awaited, since: cx.now });
+            let segment = holding.segment();
+            self.parked.push(Parked { caller, segment, owed, awaited, since: cx.now, landed: 0 });
         }
     }
 
@@ -151,13 +170,30 @@ impl Replica {
         }
     }
 
+    /// A transaction has committed at `at`, and its `intents` are applied.
+    pub(super) fn note_commit(
+        &mut self,
+        cx: &mut Context,
+        holdings: &mut Holdings,
+        at: Timestamp,
+        intents: &[Intent],
+    ) {
+        let due = self.parked.extract_if(.., |parked| parked.is_worth_another_look(at, intents)).collect();
+        self.answer_each(cx, holdings, due);
+    }
+
     pub(super) fn answer_parked(
         &mut self,
         cx: &mut Context,
         holdings: &mut Holdings,
         due: impl Fn(&Parked, &Holdings) -> bool,
     ) {
-        for parked in self.parked.extract_if(.., |parked| due(parked, holdings)).collect::<Vec<_>>() {
+        let due = self.parked.extract_if(.., |parked| due(parked, holdings)).collect();
+        self.answer_each(cx, holdings, due);
+    }
+
+    fn answer_each(&mut self, cx: &mut Context, holdings: &mut Holdings, due: Vec<Parked>) {
+        for parked in due {
             match holdings.admit(cx, &parked.segment, true) {
                 Ok(holding) => self.answer(cx, holding, parked.caller, parked.owed),
                 Err(reply) => cx.reply(parked.caller, reply),
@@ -318,5 +354,9 @@ fn read_page(
         omitted = if cx.planted(Bug::PageWithoutTombstones) { Timestamp::ZERO } else { omitted.max(hopped) };
     }
     holding.traffic.note_read(first.as_ref().unwrap_or(&slice.range.start), rows);
+    if let Some(first) = first.filter(|_| rows > 1) {
+        let last = cut.as_ref().map_or_else(|| slice.range.clone(), |cut| KeyRange::single(cut));
+        holding.traffic.note_page(KeyRange { start: first, end: last.end });
+    }
     packer.finish(cut, omitted)
 }

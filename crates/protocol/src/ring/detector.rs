@@ -19,6 +19,8 @@ const NEARNESS_STEP: Duration = Duration::from_millis(6);
 const LATE_FOR: Duration = Duration::from_secs(1);
 /// Nobody asks a peer that seems far away, so only a ping can show that it is not.
 const REMEASURE_AFTER: Duration = Duration::from_secs(30);
+/// The same for one that has been much nearer, and was probably just busy.
+const RECHECK_AFTER: Duration = Duration::from_secs(2);
 const MAX_UNMEASURED: usize = 32;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
@@ -40,9 +42,17 @@ struct Observations {
 struct RoundTrip {
     /// Follows the fastest samples, and so the distance.
     floor: Duration,
+    shortest: Duration,
     /// Follows the slowest, and so the queues on the way.
     peak: Duration,
     measured_at: Instant,
+}
+
+impl RoundTrip {
+    fn is_stale(&self, now: Instant) -> bool {
+        let has_receded = self.floor > self.shortest + 2 * NEARNESS_STEP;
+        now - self.measured_at > if has_receded { RECHECK_AFTER } else { REMEASURE_AFTER }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -102,7 +112,8 @@ impl Detector {
         if let Some(peer) = self.peers.get_mut(&node).filter(is_telling) {
             let (floor, peak) = peer.round_trip.map_or((sample, sample), |trip| (trip.floor, trip.peak));
             let floor = sample.min((floor * 63 + sample) / 64);
-            peer.round_trip = Some(RoundTrip { floor, peak: follow_peak(peak), measured_at: now });
+            let shortest = peer.round_trip.map_or(sample, |trip| trip.shortest.min(sample));
+            peer.round_trip = Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now });
             self.slow_round_trip = follow_peak(self.slow_round_trip);
         }
     }
@@ -157,6 +168,11 @@ impl Detector {
         clock.filter(|(run, _)| *run == member.incarnation).map_or(Timestamp::ZERO, |(_, reading)| reading)
     }
 
+    /// The shortest round trip to a peer so far.
+    pub fn distance(&self, node: NodeId) -> Duration {
+        self.round_trip(node).map_or(Duration::ZERO, |trip| trip.shortest)
+    }
+
     /// A round trip that few take longer than.
     pub fn slow_round_trip(&self) -> Duration {
         self.slow_round_trip
@@ -191,7 +207,7 @@ impl Context {
         members.sort_by_cached_key(|member| {
             let node = member.peer.id;
             let (is_other, trip) = (node != self.me.peer.id, self.detector.round_trip(node));
-            let is_stale = trip.is_none_or(|trip| self.now - trip.measured_at > REMEASURE_AFTER);
+            let is_stale = trip.is_none_or(|trip| trip.is_stale(self.now));
             if is_other && is_stale && self.detector.unmeasured.len() < MAX_UNMEASURED {
                 self.detector.unmeasured.insert(member.peer);
             }

@@ -106,6 +106,10 @@ impl Directory {
         }
     }
 
+    pub fn views_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a View> {
+        self.tiles.overlapping(range).map(|tile| &*tile.view)
+    }
+
     pub fn forget_old_lookups(&mut self, now: Instant) {
         self.looked_up.retain(|_, at| now - *at < LOOKUP_INTERVAL);
     }

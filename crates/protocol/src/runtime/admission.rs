@@ -32,11 +32,12 @@ impl Admission {
         self.limit.is_none_or(|limit| in_progress < limit)
     }
 
-    /// A majority has answered a round that involves no disk.
-    pub fn note_round(&mut self, began: Instant, now: Instant, is_strained: bool) {
+    /// A majority has answered a round that involves no disk. The `distance` to the farthest of them is no
+    /// queue, and grows for every round at once when a site is lost.
+    pub fn note_round(&mut self, began: Instant, distance: Duration, now: Instant, is_strained: bool) {
         // Earlier ones say nothing of the present limit.
         if began >= self.window_began || self.limit.is_none() {
-            self.rounds.push(now - began);
+            self.rounds.push((now - began).saturating_sub(distance));
         }
         if self.rounds.len() < FEWEST_ROUNDS || now - self.window_began < WINDOW {
             return;
@@ -76,7 +77,7 @@ mod tests {
             let admitted = (0..offered).take_while(|&open| admission.admits(open)).count();
             round = Duration::from_micros(1000 * distance + 100 * admitted as u64);
             let began = std::mem::replace(now, *now + round);
-            (0..admitted).for_each(|_| admission.note_round(began, *now, admitted > 500));
+            (0..admitted).for_each(|_| admission.note_round(began, Duration::ZERO, *now, admitted > 500));
         }
         round.as_millis() as u64
     }

@@ -195,9 +195,13 @@ impl Call {
         if self.answers().count() < count {
             return Poll::Pending;
         }
+        if count >= self.view.majority() {
+            cx.backlog.note_majority(&self.view);
+        }
         if std::mem::take(&mut self.gauges_queues) {
-            let is_strained = cx.knows_of_strain();
-            cx.admission.note_round(self.began, cx.now, is_strained);
+            let distances = self.answers().map(|answered| cx.detector.distance(answered.from.peer.id));
+            let (distance, is_strained) = (distances.max().unwrap_or_default(), cx.knows_of_strain());
+            cx.admission.note_round(self.began, distance, cx.now, is_strained);
         }
         Poll::Ready(Ok(()))
     }
@@ -261,6 +265,14 @@ impl Call {
         self.timed = false;
         for target in self.targets.iter().filter(|target| matches!(target.state, State::Asked)) {
             cx.detector.note_waiting(cx.now, target.peer.id, self.began);
+        }
+        let is_missing = |target: &&Target| match target.state {
+            State::Asked => cx.detector.is_doubtful(cx.now, target.peer.id),
+            State::Declined => true,
+            State::InReserve | State::Answered(_) => false,
+        };
+        if self.targets.iter().filter(is_missing).count() > self.view.slack() {
+            cx.backlog.note_stall(cx.now, &self.view);
         }
         let is_deserted = self.targets.iter().all(|target| {
             cx.detector.is_doubtful(cx.now, target.peer.id) || matches!(target.state, State::InReserve)

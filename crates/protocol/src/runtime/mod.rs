@@ -4,6 +4,7 @@
 //! runs whenever a reply for it arrives or a deadline that it named has come.
 
 mod admission;
+mod backlog;
 mod call;
 mod disk;
 mod holds;
@@ -14,7 +15,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub(crate) use admission::Admission;
-pub(crate) use call::Call;
+use backlog::Backlog;
+pub(crate) use call::{Answered, Call};
 pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
 pub(crate) use holds::{Hold, Holds};
@@ -111,6 +113,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub pressure: Pressure,
     pub admission: Admission,
+    pub backlog: Backlog,
     pub is_stopping: bool,
     pub detector: Detector,
     pub directory: Directory,
@@ -142,6 +145,7 @@ impl Context {
             outbox: Outbox::new(me.peer.id),
             pressure: Default::default(),
             admission: Default::default(),
+            backlog: Default::default(),
             is_stopping: false,
             detector: Default::default(),
             directory: Default::default(),

@@ -24,6 +24,10 @@ const SAMPLES_KEPT: usize = 8;
 /// Chance alone hardly ever puts this share of one sample between two neighbours in another.
 const SPOT_SHARE: f64 = 0.25;
 
+/// No border is drawn through more than so many of the latest pages.
+const PAGES_KEPT: usize = 32;
+const PAGES_CROSSED: usize = 2;
+
 /// Work that no border could divide: it falls on one key, or on a place that moves on all the time,
 /// as the end of a log does.
 #[derive(Clone, Debug)]
@@ -43,6 +47,8 @@ pub(crate) struct Traffic {
     /// Whether the samples have ever sufficed to look for a spot.
     is_surveyed: bool,
     spot: Option<Spot>,
+    /// What the latest reads of several rows have covered.
+    pages: VecDeque<KeyRange>,
 
     total: u64,
     total_at_beat: u64,
@@ -55,6 +61,16 @@ pub(crate) struct Traffic {
 impl Traffic {
     pub fn note_read(&mut self, first: &Key, rows: usize) {
         self.note(first, 1 + rows as u64 / ROWS_PER_WORK);
+    }
+
+    pub fn note_page(&mut self, covered: KeyRange) {
+        self.pages.truncate(PAGES_KEPT - 1);
+        self.pages.push_front(covered);
+    }
+
+    /// Whether a border here would have many readers visit both sides, which is more work and not less.
+    pub fn is_read_across(&self, border: &Key) -> bool {
+        self.pages.iter().filter(|page| page.start < *border && page.contains(border)).count() > PAGES_CROSSED
     }
 
     pub fn note_write(&mut self, key: &Key) {
@@ -198,6 +214,16 @@ mod tests {
         assert!(traffic.is_charted() && traffic.spot().is_none());
         traffic.narrow(&KeyRange::new("000", "250"));
         assert!((900.0..1600.0).contains(&traffic.rate()), "{}", traffic.rate());
+    }
+
+    #[test]
+    fn a_popular_page_has_borders_only_around_it() {
+        let mut traffic = Traffic::default();
+        (0..100).for_each(|n| traffic.note_page(KeyRange::new("b", format!("c{n:02}"))));
+        assert_eq!(
+            ["a", "b", "c", "d"].map(|key| traffic.is_read_across(&key.into())),
+            [false, false, true, false]
+        );
     }
 
     #[test]

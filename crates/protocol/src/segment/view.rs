@@ -20,7 +20,7 @@ impl Epoch {
 }
 
 /// Names a view: the one that held `key` in `epoch`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SegmentRef {
     pub key: Key,
     pub epoch: Epoch,

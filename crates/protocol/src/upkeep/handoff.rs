@@ -81,6 +81,7 @@ impl Handoff {
 
     pub fn renew(&mut self, now: Instant, reason: Reason) {
         (self.renewed, self.invitation.reason) = (now, reason);
+        self.pull.is_leisurely = reason == Reason::Balance;
     }
 
     /// Whether the copy goes on under the segment's next view. All arcs tend to move the same segment

@@ -55,8 +55,9 @@ pub(crate) fn on_survey(cx: &mut Context, holding: &Holding, replica: &Replica, 
 enum Step {
     /// Comes first because it may wipe the range, and with it a commit that an inherited intent led to.
     HeadStart(Pull),
-    /// Intents come before versions, or a commit could slip between the two.
-    Ledger(Inheritance),
+    /// Intents come before versions, or a commit could slip between the two. A hot home's ledger is long, so
+    /// all the sources are asked at once.
+    Ledgers(Vec<Inheritance>),
     Versions(Pull),
 }
 
@@ -97,7 +98,16 @@ impl Merge {
         while let Some(step) = self.steps.last_mut() {
             match step {
                 Step::HeadStart(pull) | Step::Versions(pull) => ready!(pull.advance(cx, intake))?,
-                Step::Ledger(inheritance) => ready!(inheritance.advance(cx, intake))?,
+                Step::Ledgers(inheritances) => {
+                    for index in (0..inheritances.len()).rev() {
+                        if inheritances[index].advance(cx, intake)?.is_ready() {
+                            inheritances.remove(index);
+                        }
+                    }
+                    if !inheritances.is_empty() {
+                        return Poll::Pending;
+                    }
+                }
             }
             self.steps.pop();
         }
@@ -135,7 +145,7 @@ impl Merge {
             _ => {}
         }
         let sources = others.iter().map(|&&(source, _)| source);
-        self.steps.extend(sources.clone().map(|source| Step::Ledger(Inheritance::of(source))));
+        self.steps.push(Step::Ledgers(sources.clone().map(Inheritance::of).collect()));
         self.steps.extend(sources.map(|source| Step::Versions(Pull::recent(source, Timestamp::MAX))));
         self.steps.reverse();
     }

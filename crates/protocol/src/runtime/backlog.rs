@@ -1,0 +1,71 @@
+//! Keeps a segment that has lost its majority from taking the rest of the ring with it.
+//!
+//! Its requests wait until their deadlines. Under load that would be tens of thousands, which would crowd out all
+//! others at the door, and fall on the segment together when it is back. So they are counted apart, and once a
+//! node has a few, it refuses more. Those few also find out when the segment serves again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{Context, RequestId};
+use crate::keys::KeyRange;
+use crate::segment::{SegmentRef, View};
+use crate::time::Instant;
+
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+const MOST_STUCK: usize = 16;
+/// Longer than a call waits between its repeats.
+const STALLED_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Backlog {
+    /// When each request came, until it counts as stuck.
+    moving: FxHashMap<RequestId, Instant>,
+    stuck: usize,
+    /// When a call last missed a majority of each.
+    stalled: BTreeMap<SegmentRef, Instant>,
+}
+
+impl Backlog {
+    pub fn begin(&mut self, now: Instant, request: RequestId) {
+        self.moving.insert(request, now);
+    }
+
+    pub fn end(&mut self, request: RequestId) {
+        self.stuck -= usize::from(self.moving.remove(&request).is_none());
+    }
+
+    pub fn len(&self) -> usize {
+        self.moving.len() + self.stuck
+    }
+
+    pub fn stuck(&self) -> usize {
+        self.stuck
+    }
+
+    pub fn beat(&mut self, now: Instant) {
+        self.stuck += self.moving.extract_if(|_, came| now - *came >= STUCK_AFTER).count();
+        self.stalled.retain(|_, noted| now - *noted < STALLED_FOR);
+    }
+
+    pub(super) fn note_stall(&mut self, now: Instant, view: &View) {
+        self.stalled.insert(view.name(), now);
+    }
+
+    pub(super) fn note_majority(&mut self, view: &View) {
+        if !self.stalled.is_empty() {
+            self.stalled.remove(&view.name());
+        }
+    }
+}
+
+impl Context {
+    /// Whether a new request for these ranges would only join enough others in waiting.
+    pub fn is_backed_up(&self, mut ranges: impl Iterator<Item = KeyRange>) -> bool {
+        let is_stalled = |view: &View| self.backlog.stalled.contains_key(&view.name());
+        self.backlog.stuck >= MOST_STUCK
+            && ranges.any(|range| self.directory.views_in(&range).any(is_stalled))
+    }
+}

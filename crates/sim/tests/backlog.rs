@@ -1,0 +1,33 @@
+//! Requests for a segment without a majority do not pile up, and it serves again as soon as it has one.
+
+use torc_checker::Request;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const PER_SECOND: u32 = 100;
+
+/// Gives the share that was refused at the door.
+fn flood(ring: &mut Scenario, name: &str, seconds: u32) -> f64 {
+    let before = ring.events().get(Event::RequestShed);
+    for number in 0..seconds * PER_SECOND {
+        let request = Request::of([put(&format!("{name}{number:04}"), format!("{name} {number}"))]);
+        ring.submit(MachineId(0), number as usize, request, PROMISE);
+        ring.run_for(SECOND / PER_SECOND);
+    }
+    (ring.events().get(Event::RequestShed) - before) as f64 / f64::from(seconds * PER_SECOND)
+}
+
+#[test]
+fn only_a_few_wait_for_a_segment_that_is_out_of_reach() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    assert_eq!(flood(&mut ring, "before", 2), 0.0);
+    lose(&mut ring, |envelope| (envelope.from < MachineId(2)) != (envelope.to < MachineId(2)));
+    flood(&mut ring, "early", 2);
+    assert_eq!(flood(&mut ring, "late", 4), 1.0);
+    heal(&mut ring);
+    flood(&mut ring, "healing", 2);
+    assert_eq!(flood(&mut ring, "after", 2), 0.0);
+}

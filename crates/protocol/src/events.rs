@@ -17,6 +17,8 @@ pub enum Event {
     CommitRecovered,
     IntentExpired,
     CommitStamped,
+    /// The named replicas did not get the votes through, and the coordinator gathered stamps itself.
+    StampTakenOver,
     SnapshotQuiet,
     SnapshotStamped,
     /// The view that stamped was none of those that were read.

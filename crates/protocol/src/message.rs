@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::api::{Page, Read};
-use crate::commit::{Decision, Prepare, Votes};
+use crate::commit::{Baton, Decision, Prepare, Votes};
 use crate::identity::{Charter, NodeId, Peer, Sender};
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Account, FenceId, FenceToken, Newest, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::report::Report;
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
-use crate::runtime::{Ballot, CallId, Health, Holds};
+use crate::runtime::{Ballot, CallId, Caller, Health, Holds};
 use crate::segment::{SegmentRef, Standing, View};
 use crate::time::Timestamp;
 use crate::upkeep::{Chunk, Invitation, LedgerCursor, LedgerPage, PullCursor, Survey, ViewPromise};
@@ -46,7 +46,7 @@ impl Packet {
     /// The names of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = &'static str> {
         self.messages.iter().map(|message| match message {
-            Message::Request { request, .. } => request.into(),
+            Message::Request { request, .. } | Message::Forwarded { request, .. } => request.into(),
             Message::Reply { reply, .. } => reply.into(),
             other => other.into(),
         })
@@ -57,6 +57,12 @@ impl Packet {
 pub(crate) enum Message {
     Request {
         call: CallId,
+        segment: SegmentRef,
+        request: Request,
+    },
+    /// A request from one member to another, whose reply goes to a third.
+    Forwarded {
+        caller: Caller,
         segment: SegmentRef,
         request: Request,
     },
@@ -140,8 +146,10 @@ pub(crate) enum Request {
     },
 
     Prepare(Arc<Prepare>),
-    Stamp {
+    Stamp(Baton),
+    PromiseAndStamp {
         id: TxnId,
+        votes: Arc<Votes>,
     },
     /// `writes` follow only for a replica that has said it lacks them.
     Decide {
@@ -223,11 +231,16 @@ pub(crate) enum Reply {
     Conflict,
     /// A member of the segment holds all that its donor allows.
     NoRoom,
-    Stamped(Timestamp),
+    Stamped {
+        stamp: Timestamp,
+        accepted: Option<Arc<Votes>>,
+    },
     Applied,
     Missing,
     Promised(Option<(Ballot, Arc<Votes>)>),
-    AcceptedVotes,
+    AcceptedVotes {
+        at: Timestamp,
+    },
     Closed(Decision),
     Forgotten,
 

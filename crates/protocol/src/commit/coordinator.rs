@@ -1,6 +1,6 @@
 //! The second half of a commit: the coordinator relays the votes to the managers.
 //!
-//! If the home is hot, it first asks it for a stamp. Since every lock is held by then, the stamp is
+//! If the home is hot, they take a stamp on the way. Since every lock is held by then, the stamp is
 //! above the timestamp of every stamped transaction that could have come before this one. That lets
 //! the home's readers cut its writes by timestamp alone, without holding any writer back.
 
@@ -10,6 +10,7 @@ use std::task::{Poll, ready};
 use super::finisher::Part;
 use super::locking::Held;
 use super::recovery::{Recovered, Recovery};
+use super::stamping::{Chain, ChainEnd, Takeover};
 use super::{Decision, Finisher, Lineage, Locked, Prepare, Vote, Votes};
 use crate::config::Bug;
 use crate::events::Event;
@@ -17,7 +18,8 @@ use crate::keys::Key;
 use crate::message::{Reply, Request};
 use crate::replica::TxnId;
 use crate::runtime::{Ballot, Call, Context};
-use crate::time::{Instant, Timestamp};
+use crate::segment::View;
+use crate::time::Timestamp;
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -29,9 +31,9 @@ pub(crate) enum Failure {
 
 #[derive(Debug)]
 enum Stage {
-    /// One call for each share that was promised a stamp.
-    Stamping(Vec<(usize, Call)>, Instant),
-    Relaying(Option<Call>),
+    Stamping(Chain, Arc<View>),
+    TakingOver(Takeover),
+    Relaying(Ballot, Option<Call>),
     Recovering(Box<Recovery>),
 }
 
@@ -40,7 +42,7 @@ pub(crate) struct Commit {
     id: TxnId,
     home: Key,
     locked: Locked,
-    votes: Votes,
+    votes: Arc<Votes>,
     stage: Stage,
 }
 
@@ -55,23 +57,12 @@ impl Commit {
             let lineages = lineages.iter().filter(|lineage| scope.contains(&lineage.key)).cloned().collect();
             Vote { scope, at: held.proposal(), lineages }
         };
-        let votes = Votes(shares.iter().map(vote).collect());
-        let ask_for_stamp = |(index, held): (usize, &Held)| {
-            let mut members = cx.nearest_first(&held.view, 0);
-            members.sort_by_key(|member| held.holders.iter().all(|(holder, _)| *holder != member.peer));
-            let targets = members.iter().map(|member| (member.peer, Request::Stamp { id }));
-            (
-                index,
-                Call::hedged(cx, &held.view, &held.prepare.share.scope.start, targets, held.view.majority()),
-            )
+        let votes = Arc::new(Votes(shares.iter().map(vote).collect()));
+        let is_stamper = |held: &&Held| held.prepare.stamps_in(&held.view) && held.view.range.contains(&home);
+        let stage = match shares.iter().find(is_stamper) {
+            Some(held) => Stage::Stamping(Chain::begin(cx, id, &home, held, &votes), held.view.clone()),
+            None => Stage::Relaying(Ballot::default(), None),
         };
-        let stamps = shares
-            .iter()
-            .enumerate()
-            .filter(|(_, held)| held.prepare.stamps_in(&held.view))
-            .map(ask_for_stamp)
-            .collect();
-        let stage = Stage::Stamping(stamps, cx.now + cx.tuning.commit_patience * 4);
         Self { id, home, locked, votes, stage }
     }
 
@@ -93,67 +84,49 @@ impl Commit {
             }
         };
         let parts = self.locked.shares.iter().filter(|_| outcome.is_ok()).map(Part::of).collect();
-        let finisher =
-            self.has_relayed().then(|| Finisher::of_decided(self.id, self.home.clone(), decision, parts));
-        Poll::Ready((outcome, finisher))
+        Poll::Ready((outcome, Some(Finisher::of_decided(self.id, self.home.clone(), decision, parts))))
     }
 
-    /// For a coordinator whose client has stopped waiting. Gives a finisher if it may yet commit.
-    pub fn abandon(&self, cx: &mut Context) -> Option<Finisher> {
-        if !self.has_relayed() {
-            self.locked.abort(cx);
-        }
-        self.has_relayed().then(|| Finisher::of_undecided(self.id, self.home.clone()))
-    }
-
-    fn has_relayed(&self) -> bool {
-        !matches!(self.stage, Stage::Stamping(..))
+    /// For a coordinator whose client has stopped waiting. It may yet commit.
+    pub fn abandon(&self) -> Finisher {
+        Finisher::of_undecided(self.id, self.home.clone())
     }
 
     fn decide(&mut self, cx: &mut Context) -> Poll<Option<Decision>> {
+        let recover = || Stage::Recovering(Box::new(Recovery::new(self.id, self.home.clone())));
         loop {
             self.stage = match &mut self.stage {
-                Stage::Stamping(calls, deadline) => {
-                    let polls: Vec<_> = calls.iter_mut().map(|(_, call)| call.poll_majority(cx)).collect();
-                    if polls.iter().any(|poll| matches!(poll, Poll::Ready(Err(_)))) {
-                        return Poll::Ready(Some(Decision::Abort));
+                Stage::Stamping(chain, view) => match ready!(chain.advance(cx)) {
+                    ChainEnd::Chosen(at) => {
+                        cx.count(Event::CommitStamped);
+                        return Poll::Ready(Some(self.votes.commit_at(at)));
                     }
-                    if polls.iter().any(Poll::is_pending) {
-                        return if cx.reached(*deadline) {
-                            Poll::Ready(Some(Decision::Abort))
-                        } else {
-                            Poll::Pending
-                        };
+                    ChainEnd::Broken => {
+                        Stage::TakingOver(Takeover::begin(cx, self.id, &self.home, view, &self.votes))
                     }
-                    for (index, reply) in
-                        calls.iter().flat_map(|(index, call)| call.replies().map(|reply| (*index, reply)))
-                    {
-                        let &Reply::Stamped(stamp) = reply else { return Poll::Ready(Some(Decision::Abort)) };
-                        if !cx.planted(Bug::StampBeforeLocks) {
-                            self.votes.0[index].at = self.votes.0[index].at.max(stamp);
-                        }
+                    ChainEnd::Superseded => recover(),
+                },
+                Stage::TakingOver(takeover) => match ready!(takeover.advance(cx, &self.votes)) {
+                    Some(votes) => {
+                        cx.count(Event::StampTakenOver);
+                        self.votes = votes;
+                        Stage::Relaying(Ballot::TAKEOVER, None)
                     }
-                    cx.events.add(Event::CommitStamped, calls.len() as u64);
-                    Stage::Relaying(None)
-                }
-                Stage::Relaying(None) => {
+                    None => recover(),
+                },
+                &mut Stage::Relaying(ballot, None) => {
                     let view = ready!(cx.view_of(&self.home));
-                    let request = Request::AcceptVotes {
-                        id: self.id,
-                        ballot: Ballot::default(),
-                        votes: Arc::new(self.votes.clone()),
-                    };
-                    Stage::Relaying(Some(
-                        Call::everyone(cx, &view, &self.home, request).patient(cx.tuning.commit_patience),
-                    ))
+                    let request = Request::AcceptVotes { id: self.id, ballot, votes: self.votes.clone() };
+                    let call = Call::everyone(cx, &view, &self.home, request);
+                    Stage::Relaying(ballot, Some(call.patient(cx.tuning.commit_patience)))
                 }
-                Stage::Relaying(Some(call)) => match call.poll_majority(cx) {
-                    _ if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes)) => {
-                        Stage::Recovering(Box::new(Recovery::new(self.id, self.home.clone())))
+                Stage::Relaying(ballot, Some(call)) => match call.poll_majority(cx) {
+                    _ if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes { .. })) => {
+                        recover()
                     }
                     Poll::Pending => return Poll::Pending,
                     Poll::Ready(Ok(())) => return Poll::Ready(Some(self.votes.decision())),
-                    Poll::Ready(Err(_)) => Stage::Relaying(None),
+                    Poll::Ready(Err(_)) => Stage::Relaying(*ballot, None),
                 },
                 Stage::Recovering(recovery) => {
                     return recovery.advance(cx).map(|recovered| match recovered {

@@ -65,7 +65,7 @@ fn save(cx: &mut Context, id: TxnId, home: &Key, docket: Docket) {
 #[derive(Debug, Default)]
 pub(crate) struct Manager {
     open: BTreeMap<TxnId, OpenDocket>,
-    /// Ballot 0 is refused for ids at or below this.
+    /// The ballots that may bring in votes, 0 and the takeover, are refused for ids at or below this.
     floor: Timestamp,
 }
 
@@ -85,6 +85,10 @@ impl Manager {
     /// Oldest first.
     pub fn open_dockets(&self) -> impl ExactSizeIterator<Item = (TxnId, &OpenDocket)> {
         self.open.iter().map(|(&id, docket)| (id, docket))
+    }
+
+    pub fn has_accepted(&self, id: TxnId) -> bool {
+        self.open.get(&id).is_some_and(|docket| docket.acceptor.accepted.is_some())
     }
 
     pub fn floor(&self) -> Timestamp {
@@ -113,7 +117,7 @@ impl Manager {
         ballot: Ballot,
         votes: Option<Arc<Votes>>,
     ) -> Reply {
-        if ballot == Ballot::default() && id.at <= self.floor {
+        if ballot <= Ballot::TAKEOVER && id.at <= self.floor {
             return Reply::Outbid(ballot);
         }
         let docket = match self.docket(cx, holding, id, home) {
@@ -127,8 +131,9 @@ impl Manager {
         let reply = match votes {
             None => Reply::Promised(docket.acceptor.accepted.clone()),
             Some(votes) => {
+                let at = votes.timestamp().unwrap_or_default();
                 docket.acceptor.accepted = Some((ballot, votes));
-                Reply::AcceptedVotes
+                Reply::AcceptedVotes { at }
             }
         };
         save(cx, id, home, Docket::Open(docket.acceptor.clone()));

@@ -11,12 +11,14 @@ mod finisher;
 mod locking;
 mod manager;
 mod recovery;
+mod stamping;
 
 pub(crate) use coordinator::{Commit, Failure};
 pub(crate) use finisher::Finisher;
 pub(crate) use locking::{Locked, Locking, Thwarted};
 pub(crate) use manager::{DocketRow, Manager};
 use serde::{Deserialize, Serialize};
+pub(crate) use stamping::Baton;
 
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Row, Share, Stamper, TxnId, Version, Write};
@@ -71,8 +73,11 @@ impl Votes {
     }
 
     fn decision(&self) -> Decision {
-        let lineages = self.0.iter().flat_map(|vote| &vote.lineages).cloned().collect();
-        self.timestamp().map_or(Decision::Abort, |at| Decision::Commit { at, lineages })
+        self.timestamp().map_or(Decision::Abort, |at| self.commit_at(at))
+    }
+
+    fn commit_at(&self, at: Timestamp) -> Decision {
+        Decision::Commit { at, lineages: self.0.iter().flat_map(|vote| &vote.lineages).cloned().collect() }
     }
 }
 

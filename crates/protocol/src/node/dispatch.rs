@@ -13,7 +13,7 @@ use crate::identity::Sender;
 use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Reply, Request};
-use crate::runtime::{Caller, Context, Haste, Output};
+use crate::runtime::{Ballot, Caller, Context, Haste, Output};
 use crate::segment::{Contents, Origin, SegmentRef, View};
 use crate::upkeep;
 
@@ -27,6 +27,7 @@ impl Node {
             Message::Request { call, segment, request } => {
                 self.serve(Caller { peer: from.peer, call }, &segment, request)
             }
+            Message::Forwarded { caller, segment, request } => self.serve(caller, &segment, request),
             Message::Reply { call, reply } => {
                 if let Reply::Moved(view) = &reply {
                     cx.directory.look_up_beside(cx.now, view);
@@ -163,9 +164,16 @@ impl Node {
             }
 
             Request::Prepare(prepare) => return replica.on_prepare(cx, holding, caller, prepare),
-            Request::Stamp { id } => {
-                let reply = replica.on_stamp(cx, id, &segment.key);
-                return cx.reply(caller, reply);
+            Request::Stamp(baton) => return baton.pass_on(cx, (holding, replica, manager), caller, segment),
+            Request::PromiseAndStamp { id, votes } => {
+                match manager.on_ballot(cx, holding, (id, &segment.key), Ballot::TAKEOVER, None) {
+                    Reply::Promised(accepted) => {
+                        let accepted = accepted.map(|(_, votes)| votes);
+                        let stamp = votes.ask_for_stamp(cx, replica, id, &holding.view.range);
+                        stamp.map_or(Reply::NotServing, |stamp| Reply::Stamped { stamp, accepted })
+                    }
+                    refusal => refusal,
+                }
             }
             Request::Decide { decision, .. } => {
                 let Decision::Commit { at, .. } = *decision else { return };

@@ -10,7 +10,7 @@ use super::{Intent, Observation, Replica, TxnId, Version, Write};
 use crate::commit::{Decision, Prepare};
 use crate::config::Bug;
 use crate::events::Event;
-use crate::keys::{Direction, Key, KeyRange};
+use crate::keys::{Direction, KeyRange};
 use crate::message::Reply;
 use crate::runtime::{Caller, Context};
 use crate::segment::{Heat, Holding, Holdings};
@@ -75,12 +75,6 @@ impl Replica {
         let (swept, heat) =
             (holding.progress.swept, holding.contention.note_writer(cx.now, stamps_here, had_choice));
         cx.reply_synced(caller, Reply::Prepared(Prepared { at, found, swept, heat }));
-    }
-
-    /// Only a replica that holds the intent may stamp it, since its readers must then wait for it.
-    pub fn on_stamp(&mut self, cx: &mut Context, id: TxnId, key: &Key) -> Reply {
-        let stamp = cx.timestamp();
-        if self.intents.note_stamp(id, key, stamp) { Reply::Stamped(stamp) } else { Reply::NotServing }
     }
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.

@@ -92,6 +92,11 @@ pub(crate) struct Ballot {
     proposer: (Incarnation, u64),
 }
 
+impl Ballot {
+    /// Follows ballot 0, and belongs to a transaction's coordinator. Recoveries begin above it.
+    pub const TAKEOVER: Ballot = Ballot { round: 0, proposer: (Incarnation(0), 1) };
+}
+
 /// The task that is running: what woke it, and when it wants to run again.
 #[derive(Debug)]
 pub(crate) struct Turn {

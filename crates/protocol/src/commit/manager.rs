@@ -11,6 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, Votes};
+use crate::identity::NodeId;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::replica::TxnId;
@@ -46,6 +47,7 @@ pub(crate) struct OpenDocket {
     pub home: Key,
     pub opened: Instant,
     acceptor: Acceptor,
+    stamps: BTreeMap<NodeId, Timestamp>,
 }
 
 fn place(id: TxnId, home: &Key) -> Vec<u8> {
@@ -75,7 +77,9 @@ impl Manager {
             Self { floor: cx.disk.load(Table::Meta, FLOOR_KEY).unwrap_or_default(), ..Self::default() };
         cx.disk.store().scan(Table::Dockets, &[], None, Direction::Ascending, &mut |_, record| {
             if let DocketRow { id, home, docket: Docket::Open(acceptor) } = decode(record) {
-                manager.open.insert(id, OpenDocket { home, opened: cx.now, acceptor });
+                manager
+                    .open
+                    .insert(id, OpenDocket { home, opened: cx.now, acceptor, stamps: BTreeMap::new() });
             }
             ControlFlow::Continue(())
         });
@@ -87,8 +91,18 @@ impl Manager {
         self.open.iter().map(|(&id, docket)| (id, docket))
     }
 
-    pub fn has_accepted(&self, id: TxnId) -> bool {
-        self.open.get(&id).is_some_and(|docket| docket.acceptor.accepted.is_some())
+    /// What the named replicas have sent so far.
+    pub fn stamps(
+        &mut self,
+        cx: &Context,
+        holding: &mut Holding,
+        id: TxnId,
+        home: &Key,
+    ) -> Result<&mut BTreeMap<NodeId, Timestamp>, Reply> {
+        if id.at <= self.floor {
+            return Err(Reply::Outbid(Ballot::default()));
+        }
+        Ok(&mut self.docket(cx, holding, id, home)?.stamps)
     }
 
     pub fn floor(&self) -> Timestamp {
@@ -202,7 +216,12 @@ impl Manager {
             return Err(Reply::Closed(decision));
         }
         holding.latest = holding.latest.max(id.at);
-        let blank = || OpenDocket { home: home.clone(), opened: cx.now, acceptor: Acceptor::default() };
+        let blank = || OpenDocket {
+            home: home.clone(),
+            opened: cx.now,
+            acceptor: Acceptor::default(),
+            stamps: BTreeMap::new(),
+        };
         Ok(self.open.entry(id).or_insert_with(blank))
     }
 }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, Votes};
-use crate::identity::NodeId;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::replica::TxnId;
@@ -47,7 +46,6 @@ pub(crate) struct OpenDocket {
     pub home: Key,
     pub opened: Instant,
     acceptor: Acceptor,
-    stamps: BTreeMap<NodeId, Timestamp>,
 }
 
 fn place(id: TxnId, home: &Key) -> Vec<u8> {
@@ -77,9 +75,7 @@ impl Manager {
             Self { floor: cx.disk.load(Table::Meta, FLOOR_KEY).unwrap_or_default(), ..Self::default() };
         cx.disk.store().scan(Table::Dockets, &[], None, Direction::Ascending, &mut |_, record| {
             if let DocketRow { id, home, docket: Docket::Open(acceptor) } = decode(record) {
-                manager
-                    .open
-                    .insert(id, OpenDocket { home, opened: cx.now, acceptor, stamps: BTreeMap::new() });
+                manager.open.insert(id, OpenDocket { home, opened: cx.now, acceptor });
             }
             ControlFlow::Continue(())
         });
@@ -91,18 +87,8 @@ impl Manager {
         self.open.iter().map(|(&id, docket)| (id, docket))
     }
 
-    /// What the named replicas have sent so far.
-    pub fn stamps(
-        &mut self,
-        cx: &Context,
-        holding: &mut Holding,
-        id: TxnId,
-        home: &Key,
-    ) -> Result<&mut BTreeMap<NodeId, Timestamp>, Reply> {
-        if id.at <= self.floor {
-            return Err(Reply::Outbid(Ballot::default()));
-        }
-        Ok(&mut self.docket(cx, holding, id, home)?.stamps)
+    pub fn has_accepted(&self, id: TxnId) -> bool {
+        self.open.get(&id).is_some_and(|docket| docket.acceptor.accepted.is_some())
     }
 
     pub fn floor(&self) -> Timestamp {
@@ -216,12 +202,7 @@ impl Manager {
             return Err(Reply::Closed(decision));
         }
         holding.latest = holding.latest.max(id.at);
-        let blank = || OpenDocket {
-            home: home.clone(),
-            opened: cx.now,
-            acceptor: Acceptor::default(),
-            stamps: BTreeMap::new(),
-        };
+        let blank = || OpenDocket { home: home.clone(), opened: cx.now, acceptor: Acceptor::default() };
         Ok(self.open.entry(id).or_insert_with(blank))
     }
 }

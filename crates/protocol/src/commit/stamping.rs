@@ -1,10 +1,10 @@
 //! The votes of a transaction with a hot home take their stamp on the way to the managers.
 //!
-//! The coordinator names a majority of the home as participants. Each stamps the votes once, and sends
-//! them straight to every manager. A manager accepts all their instances together, at ballot 0, when it
-//! has heard from them all, and answers the coordinator.
+//! The coordinator names a majority of the home, nearest first, and hands the votes to the first. Each
+//! raises their timestamp above its clock and passes them on. The last one proposes them at ballot 0,
+//! once, and the managers answer the coordinator. So stamp and accept share one trip to another site.
 //!
-//! If one of them stays silent, the coordinator takes the next ballot, and gets stamps with its promises.
+//! If that chain breaks, the coordinator takes the next ballot, and gets stamps with its promises.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::locking::Held;
 use super::{Manager, Votes};
 use crate::config::Bug;
-use crate::identity::{NodeId, Peer};
+use crate::identity::Peer;
 use crate::keys::{Key, KeyRange};
 use crate::message::{Message, Reply, Request};
 use crate::replica::{Replica, TxnId};
@@ -22,15 +22,17 @@ use crate::runtime::{Ballot, Call, CallId, Caller, Context};
 use crate::segment::{Holding, SegmentRef, View};
 use crate::time::{Instant, Timestamp};
 
-/// The votes, on their way to a named replica, or with its stamp from there to a manager.
+/// The votes, on their way from one named replica to the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Baton {
     id: TxnId,
     votes: Votes,
-    stamp: Option<(NodeId, Timestamp)>,
+    /// The arcs of those who have yet to stamp, the next one last. They never change for this id.
+    onward: Vec<u8>,
 }
 
 impl Baton {
+    /// At a named replica.
     pub fn pass_on(
         mut self,
         cx: &mut Context,
@@ -38,33 +40,30 @@ impl Baton {
         caller: Caller,
         segment: &SegmentRef,
     ) {
-        let (id, view, me) = (self.id, holding.view.clone(), cx.me.peer.id);
-        let stamps = match manager.stamps(cx, holding, id, &segment.key) {
-            Ok(stamps) => stamps,
-            Err(reply) => return cx.reply(caller, reply),
+        let (id, view) = (self.id, holding.view.clone());
+        let Some(stamp) = self.votes.ask_for_stamp(cx, replica, id, &view.range) else {
+            return cx.reply(caller, Reply::NotServing);
         };
-        // A doubled request would get another stamp. Memory is enough to refuse it: a restart ends the membership.
-        if stamps.contains_key(&self.stamp.map_or(me, |(participant, _)| participant)) {
+        self.votes.take_stamp(cx, &view.range, stamp);
+        let forward = |request| Message::Forwarded { caller, segment: segment.clone(), request };
+        if let Some(next) = self.onward.pop() {
+            let Some(next) = view.members.get(usize::from(next)) else { return };
+            return cx.send(next.peer, forward(Request::Stamp(self)));
+        }
+        // A doubled baton has other stamps. Memory is enough to refuse it: a restart ends the membership.
+        if manager.has_accepted(id) {
             return;
         }
-        if self.stamp.is_none() {
-            let Some(stamp) = self.votes.ask_for_stamp(cx, replica, id, &view.range) else {
-                return cx.reply(caller, Reply::NotServing);
-            };
-            self.stamp = Some((me, stamp));
+        let (ballot, votes) = (Ballot::default(), Arc::new(self.votes));
+        replica.raise_frontier(cx, votes.timestamp().unwrap_or_default());
+        let reply = manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes.clone()));
+        if matches!(reply, Reply::AcceptedVotes { .. }) {
+            let me = cx.me.peer.id;
             for other in view.peers().filter(|peer| peer.id != me) {
-                let request = Request::Stamp(self.clone());
-                cx.send(other, Message::Forwarded { caller, segment: segment.clone(), request });
+                cx.send(other, forward(Request::AcceptVotes { id, ballot, votes: votes.clone() }));
             }
         }
-        stamps.extend(self.stamp);
-        if stamps.len() == view.majority() {
-            stamps.values().for_each(|&stamp| self.votes.take_stamp(cx, &view.range, stamp));
-            replica.raise_frontier(cx, self.votes.timestamp().unwrap_or_default());
-            let votes = Some(Arc::new(self.votes));
-            let reply = manager.on_ballot(cx, holding, (id, &segment.key), Ballot::default(), votes);
-            cx.reply_synced(caller, reply);
-        }
+        cx.reply_synced(caller, reply);
     }
 }
 
@@ -108,14 +107,10 @@ impl Chain {
     /// Names replicas that have just granted their locks, so one that is dead or slow is seldom among them.
     pub fn begin(cx: &mut Context, id: TxnId, home: &Key, held: &Held, votes: &Votes) -> Self {
         let named: Vec<Peer> = holders_first(cx, held).take(held.view.majority()).collect();
-        let request = Request::Stamp(Baton { id, votes: votes.clone(), stamp: None });
+        let onward = named[1..].iter().rev().filter_map(|peer| held.view.arc_of(peer.id));
+        let baton = Baton { id, votes: votes.clone(), onward: onward.map(|arc| arc as u8).collect() };
         let (call, segment) = (cx.new_call_id(), SegmentRef { key: home.clone(), epoch: held.view.epoch });
-        for &participant in &named {
-            cx.send(
-                participant,
-                Message::Request { call, segment: segment.clone(), request: request.clone() },
-            );
-        }
+        cx.send(named[0], Message::Request { call, segment, request: Request::Stamp(baton) });
         let patience = named.iter().map(|peer| cx.detector.patience(cx.now, peer.id)).max();
         let gives_up_at = cx.now + cx.tuning.commit_patience / 8 + patience.unwrap_or_default();
         Self { call, named, accepted: Vec::new(), gives_up_at }

@@ -231,6 +231,8 @@ pub(crate) enum Reply {
     Conflict,
     /// A member of the segment holds all that its donor allows.
     NoRoom,
+    /// The votes have all their stamps, and are on their way to the managers.
+    Proposed,
     Stamped {
         stamp: Timestamp,
         accepted: Option<Arc<Votes>>,

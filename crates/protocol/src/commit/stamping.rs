@@ -58,6 +58,7 @@ impl Baton {
         replica.raise_frontier(cx, votes.timestamp().unwrap_or_default());
         let reply = manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes.clone()));
         if matches!(reply, Reply::AcceptedVotes { .. }) {
+            cx.reply(caller, Reply::Proposed);
             let me = cx.me.peer.id;
             for other in view.peers().filter(|peer| peer.id != me) {
                 cx.send(other, forward(Request::AcceptVotes { id, ballot, votes: votes.clone() }));
@@ -106,13 +107,19 @@ pub(super) struct Chain {
 impl Chain {
     /// Names replicas that have just granted their locks, so one that is dead or slow is seldom among them.
     pub fn begin(cx: &mut Context, id: TxnId, home: &Key, held: &Held, votes: &Votes) -> Self {
-        let named: Vec<Peer> = holders_first(cx, held).take(held.view.majority()).collect();
+        let mut members = cx.nearest_first(&held.view, 0);
+        members.sort_by_key(|member| held.holders.iter().all(|(holder, _)| *holder != member.peer));
+        members.truncate(held.view.majority());
+        members.sort_by_key(|member| member.location.site != cx.site);
+        let named: Vec<Peer> = members.iter().map(|member| member.peer).collect();
         let onward = named[1..].iter().rev().filter_map(|peer| held.view.arc_of(peer.id));
         let baton = Baton { id, votes: votes.clone(), onward: onward.map(|arc| arc as u8).collect() };
         let (call, segment) = (cx.new_call_id(), SegmentRef { key: home.clone(), epoch: held.view.epoch });
         cx.send(named[0], Message::Request { call, segment, request: Request::Stamp(baton) });
-        let patience = named.iter().map(|peer| cx.detector.patience(cx.now, peer.id)).max();
-        let gives_up_at = cx.now + cx.tuning.commit_patience / 8 + patience.unwrap_or_default();
+        // There and back again, and the steps within a site.
+        let patience = named.iter().map(|peer| cx.detector.patience(cx.now, peer.id));
+        let gives_up_at =
+            cx.now + patience.clone().max().unwrap_or_default() + patience.min().unwrap_or_default();
         Self { call, named, accepted: Vec::new(), gives_up_at }
     }
 
@@ -124,6 +131,8 @@ impl Chain {
                     return Poll::Ready(ChainEnd::Chosen(at));
                 }
             }
+            // Now it is only up to the disks, which a takeover would not hurry.
+            Some((_, Reply::Proposed)) => self.gives_up_at = cx.now + cx.tuning.commit_patience,
             Some((from, reply)) if self.named.contains(&from.peer) => {
                 let has_moved = matches!(reply, Reply::Moved(_));
                 return Poll::Ready(if has_moved { ChainEnd::Superseded } else { ChainEnd::Broken });
@@ -163,10 +172,4 @@ impl Takeover {
             _ => Poll::Ready(None),
         }
     }
-}
-
-fn holders_first<'a>(cx: &mut Context, held: &'a Held) -> impl Iterator<Item = Peer> + use<'a> {
-    let mut members = cx.nearest_first(&held.view, 0);
-    members.sort_by_key(|member| held.holders.iter().all(|(holder, _)| *holder != member.peer));
-    members.into_iter().map(|member| member.peer)
 }

@@ -110,7 +110,7 @@ impl Chain {
         let mut members = cx.nearest_first(&held.view, 0);
         members.sort_by_key(|member| held.holders.iter().all(|(holder, _)| *holder != member.peer));
         members.truncate(held.view.majority());
-        members.sort_by_key(|member| member.location.site != cx.site);
+        members.sort_by_key(|member| member.location.site != cx.location.site);
         let named: Vec<Peer> = members.iter().map(|member| member.peer).collect();
         let onward = named[1..].iter().rev().filter_map(|peer| held.view.arc_of(peer.id));
         let baton = Baton { id, votes: votes.clone(), onward: onward.map(|arc| arc as u8).collect() };

@@ -42,7 +42,7 @@ fn a_write_survives_a_seat_that_passes_from_heir_to_heir() {
     check(&flaws, |flaw| exhaust(Handover { members: 3, spares: 2, changes: 2, restarts: 1, flaw }));
 }
 
-const PLAIN: Commit = Commit { recoveries: 1, handoff: false, forgetting: false, flaw: None };
+const PLAIN: Commit = Commit { recoveries: 1, stamped: false, handoff: false, forgetting: false, flaw: None };
 
 #[test]
 fn rival_recoveries_agree() {
@@ -63,4 +63,13 @@ fn a_commit_is_forgotten_only_once_it_is_applied() {
     use commit::Flaw::*;
     let flaws = [CloseBeforeApplied, ForgetWithoutFloor, ForgottenMeansAborted];
     check(&flaws, |flaw| exhaust(Commit { forgetting: true, flaw, ..PLAIN }));
+}
+
+#[test]
+fn stamped_votes_have_one_timestamp_whoever_proposes_them() {
+    use commit::Flaw::*;
+    const STAMPED: Commit = Commit { stamped: true, ..PLAIN };
+    check(&[ProposeTwice, TakeoverIgnoresChain], |flaw| exhaust(Commit { recoveries: 2, flaw, ..STAMPED }));
+    check(&[InheritFromOne], |flaw| exhaust(Commit { handoff: true, flaw, ..STAMPED }));
+    check(&[TakeoverBelowFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..STAMPED }));
 }

@@ -2,6 +2,7 @@
 //!
 //! The home has three replicas, which are the managers. One intent stands for the other segment's
 //! majority. The coordinator relays the votes in either view, or gives up before it has begun to.
+//! Stamped votes are proposed by the last named replica instead, or by the coordinator when it takes over.
 
 mod docket;
 mod steps;
@@ -16,11 +17,16 @@ const MAJORITY: u8 = 2;
 /// In the second view, the newcomer has the leaver's seat.
 const LEAVER: u8 = 0;
 const NEWCOMER: u8 = 3;
+/// The last of the named replicas.
+const PROPOSER: u8 = 1;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Commit {
     #[arg(long, default_value_t = 1)]
     pub recoveries: u8,
+    /// Whether the votes take a stamp. Then the first recovery is the coordinator's takeover.
+    #[arg(long)]
+    pub stamped: bool,
     /// Whether a manager may be replaced.
     #[arg(long)]
     pub handoff: bool,
@@ -41,11 +47,17 @@ pub enum Flaw {
     CloseBeforeApplied,
     ForgetWithoutFloor,
     ForgottenMeansAborted,
+    ProposeTwice,
+    TakeoverIgnoresChain,
+    TakeoverBelowFloor,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Decision {
-    Commit,
+    /// Each round of stamps gives another timestamp.
+    Commit {
+        at: u8,
+    },
     Abort,
 }
 
@@ -74,6 +86,8 @@ pub struct State {
     recoveries: Vec<Recovery>,
     /// For each view, the managers that have accepted ballot 0 in it.
     relayed: [Set; 2],
+    /// How often the named replicas have proposed.
+    proposals: u8,
     has_given_up: bool,
     /// What the other segment has done with its intent. To let it expire is to abort it.
     remote: Option<Decision>,
@@ -83,6 +97,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Relay { manager: u8, epoch: u8 },
+    Propose,
     GiveUp,
     Ask { recovery: u8, manager: u8 },
     Advance { recovery: u8 },
@@ -106,6 +121,7 @@ impl Model for Commit {
             managers,
             recoveries: vec![Recovery::Idle; self.recoveries.into()],
             relayed: Default::default(),
+            proposals: 0,
             has_given_up: false,
             remote: None,
             inherited_from: Set::default(),
@@ -114,7 +130,7 @@ impl Model for Commit {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let recoveries = || 0..self.recoveries;
-        actions.push(Action::GiveUp);
+        actions.push(if self.stamped { Action::Propose } else { Action::GiveUp });
         actions.extend(recoveries().map(|recovery| Action::Advance { recovery }));
         for manager in 0..MANAGERS + u8::from(self.handoff) {
             actions.extend((0..=self.handoff.into()).map(|epoch| Action::Relay { manager, epoch }));
@@ -127,7 +143,7 @@ impl Model for Commit {
                 actions.extend([Action::Settle { manager }, Action::Forget { manager }]);
             }
         }
-        if self.forgetting {
+        if self.forgetting || self.stamped {
             actions.extend(self.verdicts(state).map(Action::TellRemote));
             actions.push(Action::Expire);
         }
@@ -140,15 +156,16 @@ impl Model for Commit {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("all agree on the outcome", |model: &Self, state: &State| {
-                let outcomes = model.verdicts(state).chain(state.remote);
-                outcomes.map(|decision| decision as u8).collect::<Set>().count() <= 1
+            Property::always("all agree on the outcome and its timestamp", |model: &Self, state: &State| {
+                let mut outcomes = model.verdicts(state).chain(state.remote);
+                let first = outcomes.next();
+                outcomes.all(|other| Some(other) == first)
             }),
             Property::sometimes(
                 "a recovery commits, and the docket goes all the way",
                 |model: &Self, state: &State| {
                     let docket = state.manager(if model.handoff { NEWCOMER } else { 0 }).docket;
-                    state.recoveries.contains(&Recovery::Decided(Decision::Commit))
+                    matches!(state.recoveries.last(), Some(Recovery::Decided(Decision::Commit { .. })))
                         && if model.forgetting {
                             docket == Docket::Forgotten
                         } else {

@@ -1,7 +1,8 @@
 //! What each action does, as in the protocol's `commit` module and `upkeep/sweep.rs`.
 
 use super::{
-    Action, Commit, Decision, Docket, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, Recovery, State,
+    Action, Commit, Decision, Docket, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, PROPOSER,
+    Recovery, State,
 };
 use crate::set::Set;
 
@@ -28,6 +29,10 @@ impl Commit {
         self.flaw == Some(flaw)
     }
 
+    fn is_takeover(&self, recovery: u8) -> bool {
+        self.stamped && recovery == 0
+    }
+
     fn has_merged(&self, state: &State) -> bool {
         state.inherited_from.count() >= if self.has(Flaw::InheritFromOne) { 1 } else { MAJORITY }
     }
@@ -45,14 +50,15 @@ impl Commit {
             true => first.union(second).count(),
             false => first.count().max(second.count()),
         };
-        let learned = (accepts >= MAJORITY).then_some(Decision::Commit);
+        let learned = (accepts >= MAJORITY).then_some(Decision::Commit { at: state.proposals });
         let own = state.has_given_up.then_some(Decision::Abort);
         state.recoveries.iter().filter_map(Recovery::verdict).chain(own.or(learned))
     }
 
     /// The decisions that someone has seen through: a commit, once every segment has applied it.
     pub(super) fn finished(&self, state: &State) -> impl Iterator<Item = Decision> {
-        let is_applied = state.remote == Some(Decision::Commit) || self.has(Flaw::CloseBeforeApplied);
+        let is_applied =
+            matches!(state.remote, Some(Decision::Commit { .. })) || self.has(Flaw::CloseBeforeApplied);
         self.verdicts(state).filter(move |&decision| decision == Decision::Abort || is_applied)
     }
 
@@ -60,6 +66,14 @@ impl Commit {
     pub(super) fn take(&self, state: &mut State, action: Action) -> Option<()> {
         match action {
             Action::Relay { manager, epoch } => self.relay(state, manager, epoch)?,
+            Action::Propose => {
+                let is_first =
+                    !matches!(state.manager(PROPOSER).docket, Docket::Open { accepted: Some(_), .. });
+                demand(is_first || self.has(Flaw::ProposeTwice) && state.proposals == 1)?;
+                state.proposals += 1;
+                state.relayed = Default::default();
+                self.relay(state, PROPOSER, 0)?;
+            }
             Action::GiveUp => {
                 demand(state.relayed == [Set::default(); 2] || self.has(Flaw::GiveUpAfterRelaying))?;
                 state.has_given_up = true;
@@ -68,8 +82,10 @@ impl Commit {
                 state.recoveries[usize::from(recovery)] = self.ask(state, recovery, manager)?
             }
             Action::Advance { recovery } => {
+                let own =
+                    if self.is_takeover(recovery) { Decision::Commit { at: 0 } } else { Decision::Abort };
                 let recovery = &mut state.recoveries[usize::from(recovery)];
-                *recovery = recovery.advance()?;
+                *recovery = recovery.advance(own)?;
             }
             Action::Seal { manager } => {
                 let manager = state.manager_mut(manager);
@@ -114,15 +130,21 @@ impl Commit {
     fn relay(&self, state: &mut State, manager: u8, epoch: u8) -> Option<()> {
         let ignores_seal = self.has(Flaw::VoteAfterSeal) && epoch == 0 && manager != NEWCOMER;
         demand(!state.has_given_up && (self.serves(state, manager, epoch) || ignores_seal))?;
+        demand(!self.stamped || state.proposals > 0 && epoch == 0)?;
+        let votes = Decision::Commit { at: state.proposals };
         state.relayed[usize::from(epoch)].add(manager);
         let manager = state.manager_mut(manager);
         let (promised, accepted) = manager.docket.open()?;
         demand(!manager.has_raised_floor && (*promised == 0 || self.has(Flaw::VoteAfterPromise)))?;
-        *accepted = Some((0, Decision::Commit));
+        *accepted = Some((0, votes));
         Some(())
     }
 
     fn ask(&self, state: &mut State, recovery: u8, manager: u8) -> Option<Recovery> {
+        let is_takeover = self.is_takeover(recovery);
+        demand(
+            !(is_takeover && state.manager(manager).has_raised_floor) || self.has(Flaw::TakeoverBelowFloor),
+        )?;
         let (ballot, mut recovery) = (recovery + 1, state.recoveries[usize::from(recovery)]);
         if recovery == Recovery::Idle {
             let epoch = state.manager(manager).epoch;
@@ -140,6 +162,9 @@ impl Commit {
                 return Some(Recovery::Decided(Decision::Abort));
             }
             (docket, Recovery::Accept { value, .. }) => *docket.promise(ballot)? = Some((ballot, *value)),
+            (docket, _) if is_takeover && self.has(Flaw::TakeoverIgnoresChain) => {
+                _ = docket.promise(ballot)?
+            }
             (docket, Recovery::Promise { found, .. }) => *found = (*found).max(*docket.promise(ballot)?),
             _ => return None,
         }
@@ -148,10 +173,11 @@ impl Commit {
 }
 
 impl Recovery {
-    fn advance(self) -> Option<Recovery> {
+    /// It proposes `own` if it has found nothing accepted.
+    fn advance(self, own: Decision) -> Option<Recovery> {
         match self {
             Recovery::Promise { epoch, heard, found } if heard.count() >= MAJORITY => {
-                let value = found.map_or(Decision::Abort, |(_, value)| value);
+                let value = found.map_or(own, |(_, value)| value);
                 Some(Recovery::Accept { epoch, heard: Set::default(), value })
             }
             Recovery::Accept { heard, value, .. } if heard.count() >= MAJORITY => {

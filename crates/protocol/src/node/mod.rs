@@ -1,6 +1,7 @@
 //! One node, as a state machine that a driver feeds.
 
 mod dispatch;
+mod intake;
 mod membership;
 mod reporting;
 mod tasks;
@@ -9,14 +10,13 @@ mod watchdog;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::task::Poll;
-use std::time::Duration;
 
+use intake::Intake;
 pub(crate) use membership::Identity;
 use tasks::{Span, Task, Tasks};
 use watchdog::Watchdog;
 
-use crate::api::{Answer, HOLD_LASTS, Refusal, Transaction};
-use crate::client::{Fetch, Operation};
+use crate::api::{Answer, HOLD_LASTS, Refusal};
 use crate::commit::Finisher;
 use crate::config::Config;
 use crate::events::{Event, Events};
@@ -49,8 +49,7 @@ pub struct Node {
     /// The shared pages that may still admit callers.
     gathering: Vec<TaskId>,
     finishing: BTreeSet<TxnId>,
-    /// Reads of one key that have come in this turn, and begin together at its end.
-    fetches: Vec<Fetch>,
+    intake: Intake,
     answers: Vec<(RequestId, Result<Answer, Refusal>)>,
     /// Reports and the word to stop, for the driver.
     notices: Vec<Output>,
@@ -105,7 +104,7 @@ impl Node {
             snapshots: BTreeMap::new(),
             gathering: Vec::new(),
             finishing: BTreeSet::new(),
-            fetches: Vec::new(),
+            intake: Intake::default(),
             answers: Vec::new(),
             notices: Vec::new(),
             next_beat: Instant::NEVER,
@@ -142,30 +141,6 @@ impl Node {
                     message => self.dispatch(packet.from, message),
                 }
             }
-        }
-    }
-
-    pub fn submit(&mut self, now: Instant, request: RequestId, transaction: Transaction, timeout: Duration) {
-        self.cx.now = now;
-        self.cx.pressure.note_input(now);
-        let open = self.cx.backlog.len() - self.answers.len();
-        self.cx.backlog.begin(now, request);
-        if open >= self.cx.tuning.max_requests
-            || !self.cx.admission.admits(open.saturating_sub(self.cx.backlog.stuck()))
-            || self.cx.is_backed_up(transaction.ranges())
-        {
-            self.answers.push((request, Err(Refusal::Overloaded)));
-        } else if self.farewell_beats > 1 || self.cx.is_stopping {
-            self.answers.push((request, Err(Refusal::Unavailable)));
-        } else if let Some(fetch) = Fetch::of(request, &transaction, now + timeout) {
-            match open > 0 && self.cx.sheds(transaction.ranges()) {
-                true => self.answers.push((request, Err(Refusal::Overloaded))),
-                false => self.fetches.push(fetch),
-            }
-        } else {
-            let operation = Operation::new(request, transaction, now + timeout, open == 0);
-            self.tasks.spawn(Task::Operation(Box::new(operation)));
-            self.run_until_idle();
         }
     }
 
@@ -215,8 +190,7 @@ impl Node {
             self.beat();
         }
         self.local.replica.drop_expired_fences(&mut self.cx);
-        Fetch::share(&mut self.cx, &mut self.fetches);
-        self.fetches.drain(..).for_each(|fetch| _ = self.tasks.spawn(Task::Fetch(fetch)));
+        self.let_requests_in();
         self.run_until_idle();
         self.watch_commits();
         self.run_until_idle();
@@ -260,6 +234,7 @@ impl Node {
         let own = self
             .next_beat
             .min(self.watchdog.next_round)
+            .min(self.intake.next_due())
             .min(self.cx.disk.sync_due())
             .min(self.cx.outbox.next_due());
         own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())

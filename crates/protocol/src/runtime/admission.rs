@@ -1,8 +1,8 @@
 //! Limits the requests in progress while the ring as a whole is offered more than it can do.
 //!
 //! Refusing a share of requests leaves the queues to swing, since the right share is never known in time.
-//! A limit on what is in progress bounds them at once. It applies only after some node has reported
-//! strain, and then shrinks while most rounds take much longer than they used to, and grows while not.
+//! A limit on what is in progress bounds them at once. It is imposed when rounds have become slow and there
+//! is a second sign of overload, and then moves so that they take a little longer than they used to.
 
 use std::time::Duration;
 
@@ -10,59 +10,70 @@ use crate::time::Instant;
 
 /// How much longer than usual a round may take.
 const TOLERABLE_QUEUEING: Duration = Duration::from_millis(18);
-const WINDOW: Duration = Duration::from_millis(20);
+const WINDOW: Duration = Duration::from_millis(40);
 const FEWEST_ROUNDS: usize = 16;
 const LOWEST_LIMIT: usize = 48;
-/// The limit is lifted once it is this many times what is in progress.
-const AMPLE: usize = 8;
+/// So many requests in progress tell of an overload well before any node reports its strain.
+const CROWD: usize = 512;
+/// The limit is lifted once it has held nothing back for this long.
+const CALM: Duration = Duration::from_secs(1);
+/// The usual round rises no more than this in a window, so that the onset of an overload does not pass for usual.
+const DRIFT: Duration = Duration::from_micros(200);
 
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
     limit: Option<usize>,
-    /// Follows the median round while there is no strain, more readily down than up.
+    imposed_at: Instant,
+    held_back_at: Instant,
+    in_progress: usize,
+    /// Follows the slower rounds while there is no limit.
     usual: Duration,
     window_began: Instant,
     rounds: Vec<Duration>,
-    most_in_progress: usize,
 }
 
 impl Admission {
-    pub fn admits(&mut self, in_progress: usize) -> bool {
-        self.most_in_progress = self.most_in_progress.max(in_progress);
-        self.limit.is_none_or(|limit| in_progress < limit)
+    pub fn admits(&mut self, now: Instant, in_progress: usize) -> bool {
+        self.in_progress = in_progress;
+        self.limit.take_if(|_| now - self.held_back_at > CALM);
+        let is_full = self.limit.is_some_and(|limit| in_progress >= limit);
+        if is_full {
+            self.held_back_at = now;
+        }
+        !is_full
     }
 
     /// A majority has answered a round that involves no disk. The `distance` to the farthest of them is no
     /// queue, and grows for every round at once when a site is lost.
     pub fn note_round(&mut self, began: Instant, distance: Duration, now: Instant, is_strained: bool) {
-        // Earlier ones say nothing of the present limit.
-        if began >= self.window_began || self.limit.is_none() {
-            self.rounds.push((now - began).saturating_sub(distance));
+        // The pile from before the limit says nothing of it.
+        self.rounds.extend((began >= self.imposed_at).then(|| (now - began).saturating_sub(distance)));
+        if self.rounds.len() >= FEWEST_ROUNDS && now - self.window_began >= WINDOW {
+            self.adjust(now, is_strained);
+            self.window_began = now;
+            self.rounds.clear();
         }
-        if self.rounds.len() < FEWEST_ROUNDS || now - self.window_began < WINDOW {
-            return;
-        }
-        let middle = self.rounds.len() / 2;
-        let median = *self.rounds.select_nth_unstable(middle).1;
-        let (queueing, in_progress) = (median.saturating_sub(self.usual), self.most_in_progress);
-        self.limit = match self.limit {
-            None if !is_strained => {
-                self.usual = if median < self.usual { median } else { self.usual + queueing / 64 };
-                None
+    }
+
+    fn adjust(&mut self, now: Instant, is_strained: bool) {
+        // The median would hide the busiest replica's queue, which a third of the requests may have to pass.
+        let rank = self.rounds.len() * 4 / 5;
+        let slow = *self.rounds.select_nth_unstable(rank).1;
+        let aim = self.usual + TOLERABLE_QUEUEING;
+        let limit = match self.limit {
+            None if slow <= aim || !(is_strained || self.in_progress >= CROWD) => {
+                return self.usual = ((self.usual * 7 + slow) / 8).min(self.usual + DRIFT);
+            }
+            None => {
+                (self.imposed_at, self.held_back_at) = (now, now);
+                self.in_progress.min(CROWD)
             }
             // So few requests make no queue: the rounds have become longer for another reason.
-            Some(LOWEST_LIMIT) if queueing > TOLERABLE_QUEUEING && !is_strained => {
-                self.usual += queueing / 4;
-                self.limit
-            }
-            limit if queueing > TOLERABLE_QUEUEING => {
-                let share = TOLERABLE_QUEUEING.div_duration_f32(queueing).max(0.25);
-                Some(LOWEST_LIMIT.max((in_progress.min(limit.unwrap_or(usize::MAX)) as f32 * share) as usize))
-            }
-            limit => limit.map(|limit| limit + limit / 8).filter(|&limit| limit < AMPLE * in_progress),
+            Some(LOWEST_LIMIT) if slow > aim && !is_strained => return self.usual += (slow - aim) / 4,
+            // Rounds tell of the limit as it was when they began, so each window makes a part of the correction.
+            Some(limit) => (limit as f32 * aim.div_duration_f32(slow).powf(0.3).clamp(0.7, 1.3)) as usize,
         };
-        (self.window_began, self.most_in_progress) = (now, 0);
-        self.rounds.clear();
+        self.limit = Some(limit.max(LOWEST_LIMIT));
     }
 }
 
@@ -70,12 +81,12 @@ impl Admission {
 mod tests {
     use super::*;
 
-    /// Gives the last round's length, on a ring that takes `distance` and a tenth of a millisecond for each request.
-    fn run(admission: &mut Admission, now: &mut Instant, distance: u64, offered: usize) -> u64 {
+    /// Gives the last round's length, on a ring that takes `delay` and a tenth of a millisecond for each request.
+    fn run(admission: &mut Admission, now: &mut Instant, delay: u64, offered: usize) -> u64 {
         let mut round = Duration::ZERO;
         for _ in 0..200 {
-            let admitted = (0..offered).take_while(|&open| admission.admits(open)).count();
-            round = Duration::from_micros(1000 * distance + 100 * admitted as u64);
+            let admitted = (0..offered).take_while(|&open| admission.admits(*now, open)).count();
+            round = Duration::from_micros(1000 * delay + 100 * admitted as u64);
             let began = std::mem::replace(now, *now + round);
             (0..admitted).for_each(|_| admission.note_round(began, Duration::ZERO, *now, admitted > 500));
         }

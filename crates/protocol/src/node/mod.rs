@@ -1,7 +1,7 @@
 //! One node, as a state machine that a driver feeds.
 
 mod dispatch;
-mod intake;
+mod lobby;
 mod membership;
 mod reporting;
 mod tasks;
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::task::Poll;
 
-use intake::Intake;
+use lobby::Lobby;
 pub(crate) use membership::Identity;
 use tasks::{Span, Task, Tasks};
 use watchdog::Watchdog;
@@ -49,7 +49,7 @@ pub struct Node {
     /// The shared pages that may still admit callers.
     gathering: Vec<TaskId>,
     finishing: BTreeSet<TxnId>,
-    intake: Intake,
+    lobby: Lobby,
     answers: Vec<(RequestId, Result<Answer, Refusal>)>,
     /// Reports and the word to stop, for the driver.
     notices: Vec<Output>,
@@ -104,7 +104,7 @@ impl Node {
             snapshots: BTreeMap::new(),
             gathering: Vec::new(),
             finishing: BTreeSet::new(),
-            intake: Intake::default(),
+            lobby: Lobby::default(),
             answers: Vec::new(),
             notices: Vec::new(),
             next_beat: Instant::NEVER,
@@ -234,7 +234,7 @@ impl Node {
         let own = self
             .next_beat
             .min(self.watchdog.next_round)
-            .min(self.intake.next_due())
+            .min(self.lobby.next_due())
             .min(self.cx.disk.sync_due())
             .min(self.cx.outbox.next_due());
         own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())

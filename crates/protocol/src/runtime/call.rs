@@ -263,7 +263,11 @@ impl Call {
 
     fn nudge(&mut self, cx: &mut Context) {
         self.timed = false;
-        for target in self.targets.iter().filter(|target| matches!(target.state, State::Asked)) {
+        // This node's own reply waits for a writer, and the node is no less near for that.
+        let me = cx.me.peer;
+        for target in
+            self.targets.iter().filter(|target| matches!(target.state, State::Asked) && target.peer != me)
+        {
             cx.detector.note_waiting(cx.now, target.peer.id, self.began);
         }
         let is_missing = |target: &&Target| match target.state {

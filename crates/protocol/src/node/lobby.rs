@@ -26,12 +26,12 @@ struct Arrival {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Intake {
+pub(super) struct Lobby {
     waiting: VecDeque<Arrival>,
     flooded_until: Instant,
 }
 
-impl Intake {
+impl Lobby {
     pub fn next_due(&self) -> Instant {
         self.waiting.front().map_or(Instant::NEVER, |first| first.waits_until)
     }
@@ -46,25 +46,25 @@ impl Node {
             return self.answers.push((request, Err(Refusal::Overloaded)));
         }
         let (deadline, waits_until) = (now + timeout, now + LONGEST_WAIT.min(timeout));
-        self.intake.waiting.push_back(Arrival { request, transaction, deadline, waits_until });
+        self.lobby.waiting.push_back(Arrival { request, transaction, deadline, waits_until });
     }
 
     /// Runs at the end of a turn, so that readers of one key who came in it can share their work.
     pub(super) fn let_requests_in(&mut self) {
-        let Self { cx, intake, answers, tasks, .. } = self;
+        let Self { cx, lobby, answers, tasks, .. } = self;
         let mut fetches = Vec::new();
-        while let Some(first) = intake.waiting.front() {
-            let open = cx.backlog.len() - answers.len() - intake.waiting.len();
+        while let Some(first) = lobby.waiting.front() {
+            let open = cx.backlog.len() - answers.len() - lobby.waiting.len();
             let has_room = cx.admission.admits(cx.now, open.saturating_sub(cx.backlog.stuck()));
-            let is_flooded = cx.now < intake.flooded_until;
+            let is_flooded = cx.now < lobby.flooded_until;
             let may_wait = cx.now < first.waits_until && !is_flooded;
             let Some(Arrival { request, transaction, deadline, .. }) =
-                intake.waiting.pop_front_if(|_| has_room || !may_wait)
+                lobby.waiting.pop_front_if(|_| has_room || !may_wait)
             else {
                 break;
             };
             if !has_room && !is_flooded {
-                intake.flooded_until = cx.now + FLOOD_LASTS;
+                lobby.flooded_until = cx.now + FLOOD_LASTS;
             }
             if !has_room || cx.is_backed_up(transaction.ranges()) {
                 answers.push((request, Err(Refusal::Overloaded)));

@@ -24,12 +24,19 @@ impl Local {
         local
     }
 
-    /// Estimates the size of the holdings in `range` afresh.
+    /// Estimates the size of the holdings in `range` whose borders are new. That reads all of their sample.
     pub fn measure(&mut self, cx: &Context, range: &KeyRange) {
-        let kept = self.holdings.overlapping(range).filter(|holding| holding.contents != Contents::Nothing);
-        for key in kept.map(|holding| holding.range.start.clone()).collect::<Vec<_>>() {
+        let is_due = |holding: &&Holding| !holding.is_measured && holding.contents != Contents::Nothing;
+        for key in self
+            .holdings
+            .overlapping(range)
+            .filter(is_due)
+            .map(|holding| holding.range.start.clone())
+            .collect::<Vec<_>>()
+        {
             if let Some(holding) = self.holdings.get_mut(&key) {
                 holding.bytes = versions::estimate_bytes(cx.disk.store(), &holding.range);
+                holding.is_measured = true;
             }
         }
     }

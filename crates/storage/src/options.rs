@@ -1,7 +1,10 @@
 //! How much memory the store takes, and how RocksDB is tuned. Every size here is a ceiling that is
 //! reached only under load, because a thousand nearly empty nodes may share one machine.
 
-use rocksdb::{BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, LogLevel, Options};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, LogLevel,
+    Options,
+};
 use strum::VariantArray;
 use torc_protocol::store::Table;
 
@@ -9,6 +12,7 @@ const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
 const BLOCK_CACHE: usize = 48 * MIB;
+const DELETED_RUN: usize = 16_384;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Sizes {
@@ -65,6 +69,8 @@ pub fn column_families() -> Vec<ColumnFamilyDescriptor> {
 fn for_table(table: Table, cache: &Cache) -> Options {
     let (mut options, mut blocks) = (Options::default(), BlockBasedOptions::default());
     blocks.set_block_cache(cache);
+    // Whole indexes would stay in memory, and grow with the data. Their parts go through the cache.
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     options.set_compression_type(DBCompressionType::None);
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
@@ -73,6 +79,8 @@ fn for_table(table: Table, cache: &Cache) -> Options {
         options.set_level_zero_file_num_compaction_trigger(fastrand::i32(10..=20));
         options.set_level_zero_slowdown_writes_trigger(30);
         options.set_level_zero_stop_writes_trigger(48);
+        // A scan wades through deleted rows until their file is compacted, so a long run of them calls for that.
+        options.add_compact_on_deletion_collector_factory(DELETED_RUN, DELETED_RUN * 9 / 10, 0.0);
         // Only what will stay for a while is worth compressing. A negative level is LZ4's acceleration.
         options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
         options.set_compression_options(-14, -4, 0, 0);

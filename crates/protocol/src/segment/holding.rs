@@ -70,6 +70,9 @@ pub(crate) struct Holding {
     pub common_level: Timestamp,
     #[serde(skip)]
     pub bytes: u64,
+    /// Whether `bytes` has been counted for this range. From then on every write keeps it up to date.
+    #[serde(skip)]
+    pub is_measured: bool,
     /// Some member is full, so nothing but deletes may be written.
     #[serde(skip)]
     pub lacks_room: bool,
@@ -112,6 +115,7 @@ impl Holding {
             latest: Timestamp::ZERO,
             common_level: Timestamp::ZERO,
             bytes: 0,
+            is_measured: false,
             lacks_room: false,
             traffic: Traffic::default(),
             contention: Contention::default(),
@@ -205,6 +209,7 @@ impl Ranged for Holding {
     fn set_range(&mut self, range: KeyRange) {
         if range != self.range {
             self.traffic.narrow(&range);
+            self.is_measured = false;
         }
         self.range = range;
     }

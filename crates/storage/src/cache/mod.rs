@@ -33,7 +33,7 @@ pub struct Span {
 
 #[derive(Clone, Debug)]
 pub enum Row {
-    /// The slot only marks the end of a known gap.
+    /// The slot only marks a border: of a known gap, or of a leaf.
     Unknown,
     Absent,
     Present(Bytes),
@@ -250,6 +250,15 @@ impl Cache {
             None => (self.hand, self.rounds) = (Key::new(), self.rounds + 1),
         }
         let leaf = &mut self.leaves[place];
+        // The first slot has to stay. Its value need not, and would keep a whole page of freed ones from the allocator.
+        let first = &mut leaf[0];
+        if let Row::Present(value) = &first.row
+            && !first.was_read.take()
+            && first.changed_at <= folded
+        {
+            self.bytes -= value.len();
+            first.row = Row::Unknown;
+        }
         leaf.dedup_by(|slot, before| {
             let is_needless = before.is_gap_known && slot.is_known_empty();
             if is_needless {
@@ -299,6 +308,10 @@ impl Cache {
             self.bytes -= leaf[index].bytes();
         } else {
             index += 1;
+            // Doubling could give it twice the room that a leaf ever needs.
+            if leaf.len() == leaf.capacity() {
+                leaf.reserve_exact(leaf.len().min(LEAF_SLOTS - leaf.len()));
+            }
             leaf.insert(index, leaf[index - 1].followed_by(key));
         }
         let outcome = change(&mut leaf[index]);

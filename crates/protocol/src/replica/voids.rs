@@ -30,7 +30,7 @@ struct Void {
     latest: Timestamp,
     /// The earliest `latest` among the voids that it was joined from.
     earliest: Timestamp,
-    /// How many rows it spares a scan, at most.
+    /// Roughly how many rows it spares a scan. The parts of a cut one share them.
     rows: usize,
 }
 
@@ -40,6 +40,7 @@ impl Ranged for Void {
     }
 
     fn set_range(&mut self, range: KeyRange) {
+        self.rows /= if range == self.range { 1 } else { 2 };
         self.range = range;
     }
 }
@@ -80,26 +81,29 @@ impl Voids {
 
     /// Must be told of every version that is stored, before the next scan.
     pub fn note_stored(&mut self, store: &dyn Store, within: &KeyRange, rows: &[Row]) {
-        rows.iter().for_each(|row| self.cut_at(store, &row.key));
+        rows.iter().for_each(|row| self.cut_at(store, row));
         rows.iter()
             .filter(|row| !row.version.is_live())
             .for_each(|row| self.look_around(store, within, &row.key));
     }
 
     /// Keeps each side of a void that is still long.
-    fn cut_at(&mut self, store: &dyn Store, key: &Key) {
-        let Some(void) = self.known.get(key).cloned() else { return };
-        self.known.carve(&void.range);
-        for side in void.range.without(&KeyRange::single(key)) {
+    fn cut_at(&mut self, store: &dyn Store, Row { key, version, .. }: &Row) {
+        let is_news = |void: &&Void| version.is_live() || version.at > void.latest;
+        let Some(void) = self.known.get(key).filter(is_news).cloned() else { return };
+        let is_long = |side: &KeyRange| {
             let outwards = if side.start > *key { Direction::Ascending } else { Direction::Descending };
             let mut rows = 0;
-            scan_current(store, &side, outwards, |_, _| {
+            scan_current(store, side, outwards, |_, _| {
                 rows += 1;
                 go_on_if(rows < self.long_run)
             });
-            if rows == self.long_run {
-                self.known.insert(Void { range: side, ..void });
-            }
+            rows == self.long_run
+        };
+        let sides: Vec<_> = void.range.without(&KeyRange::single(key)).filter(is_long).collect();
+        self.known.carve(&void.range);
+        for side in &sides {
+            self.known.insert(Void { range: side.clone(), rows: void.rows / sides.len(), ..void });
         }
     }
 
@@ -215,6 +219,23 @@ mod tests {
     use crate::store::memory::Memory;
     use crate::store::{Change, Table};
 
+    fn write(store: &mut Memory, voids: &mut Voids, key: Key, version: Version) {
+        let value = version.to_bytes().to_vec().into();
+        store.write(vec![Change::Put { table: Table::Current, key: key.to_vec(), value }]);
+        voids.note_stored(store, &KeyRange::ALL, &[Row { key, version, value: Key::new() }]);
+    }
+
+    #[test]
+    fn a_void_does_not_grow_by_being_cut_and_joined() {
+        let (mut store, mut voids) = (Memory::default(), Voids { known: RangeMap::default(), long_run: 1 });
+        let tombstone = Version::tombstone(Timestamp(1));
+        (0..9).for_each(|key| write(&mut store, &mut voids, vec![key].into(), tombstone));
+        for version in [Version { generation: 1, ..tombstone }, tombstone].repeat(100) {
+            write(&mut store, &mut voids, vec![4].into(), version);
+        }
+        assert!(voids.known.iter().map(|void| void.rows).sum::<usize>() < 200);
+    }
+
     #[test]
     fn a_scan_passes_over_nothing_but_the_tombstones_that_it_owns_up_to() {
         for seed in 0..200 {
@@ -222,14 +243,16 @@ mod tests {
             let mut voids = Voids { known: RangeMap::default(), long_run: rng.usize(1..5) };
             let any_key = |rng: &mut fastrand::Rng| Key::from([rng.u8(..30), 0][..rng.usize(1..=2)].to_vec());
             for now in 1..400 {
-                let (table, key) = (Table::Current, any_key(&mut rng));
-                let version =
-                    Version { generation: (rng.u8(..8) == 0).into(), ..Version::tombstone(Timestamp(now)) };
-                let value = version.to_bytes().to_vec().into();
-                store.write(vec![Change::Put { table, key: key.to_vec(), value }]);
-                voids.note_stored(&store, &KeyRange::ALL, &[Row { key, version, value: Key::new() }]);
+                let (key, generation) = (any_key(&mut rng), (rng.u8(..8) == 0).into());
+                write(
+                    &mut store,
+                    &mut voids,
+                    key,
+                    Version { generation, ..Version::tombstone(Timestamp(now)) },
+                );
                 if rng.u8(..4) == 0 {
-                    store.write(vec![Change::Delete { table, key: any_key(&mut rng).into() }]);
+                    store
+                        .write(vec![Change::Delete { table: Table::Current, key: any_key(&mut rng).into() }]);
                 }
 
                 let range = KeyRange::new(any_key(&mut rng), any_key(&mut rng));

@@ -17,8 +17,10 @@ pub enum Event {
     CommitRecovered,
     IntentExpired,
     CommitStamped,
-    /// The named replicas did not get the votes through, and the coordinator gathered stamps itself.
-    StampTakenOver,
+    /// It was stamped and proposed by named replicas.
+    CommitChained,
+    /// They did not get the votes through, so the coordinator asked for stamps itself.
+    ChainTakenOver,
     SnapshotQuiet,
     SnapshotStamped,
     /// The view that stamped was none of those that were read.

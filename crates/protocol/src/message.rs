@@ -146,11 +146,13 @@ pub(crate) enum Request {
     },
 
     Prepare(Arc<Prepare>),
-    Stamp(Baton),
-    PromiseAndStamp {
+    /// `keys` name the intents. A coordinator that takes over from a chain needs a promise as well.
+    Stamp {
         id: TxnId,
-        votes: Arc<Votes>,
+        keys: Vec<Key>,
+        takes_over: bool,
     },
+    Baton(Baton),
     /// `writes` follow only for a replica that has said it lacks them.
     Decide {
         id: TxnId,

@@ -197,8 +197,8 @@ impl Operation {
         match &self.stage {
             Stage::Waiting(_) => return Refusal::Overloaded,
             Stage::Locking(locking, _) => locking.abort(cx),
-            Stage::Committing(commit, _) => {
-                finishers.push(commit.abandon());
+            Stage::Committing(commit, _) if let Some(finisher) = commit.abandon(cx) => {
+                finishers.push(finisher);
                 return Refusal::OutcomeUnknown;
             }
             _ => {}

@@ -1,16 +1,17 @@
 //! The second half of a commit: the coordinator relays the votes to the managers.
 //!
-//! If the home is hot, they take a stamp on the way. Since every lock is held by then, the stamp is
+//! If the home is hot, they take a stamp there first. Since every lock is held by then, the stamp is
 //! above the timestamp of every stamped transaction that could have come before this one. That lets
 //! the home's readers cut its writes by timestamp alone, without holding any writer back.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
+use super::chain::{Chain, ChainEnd};
 use super::finisher::Part;
 use super::locking::Held;
 use super::recovery::{Recovered, Recovery};
-use super::stamping::{Chain, ChainEnd, Takeover};
+use super::stamping::Stamping;
 use super::{Decision, Finisher, Lineage, Locked, Prepare, Vote, Votes};
 use crate::config::Bug;
 use crate::events::Event;
@@ -18,7 +19,6 @@ use crate::keys::Key;
 use crate::message::{Reply, Request};
 use crate::replica::TxnId;
 use crate::runtime::{Ballot, Call, Context};
-use crate::segment::View;
 use crate::time::Timestamp;
 
 #[derive(Debug)]
@@ -31,8 +31,9 @@ pub(crate) enum Failure {
 
 #[derive(Debug)]
 enum Stage {
-    Stamping(Chain, Arc<View>),
-    TakingOver(Takeover),
+    /// With the index of the home's share.
+    Chaining(Chain, usize),
+    Stamping(Stamping),
     Relaying(Ballot, Option<Call>),
     Recovering(Box<Recovery>),
 }
@@ -58,9 +59,12 @@ impl Commit {
             Vote { scope, at: held.proposal(), lineages }
         };
         let votes = Arc::new(Votes(shares.iter().map(vote).collect()));
-        let is_stamper = |held: &&Held| held.prepare.stamps_in(&held.view) && held.view.range.contains(&home);
-        let stage = match shares.iter().find(is_stamper) {
-            Some(held) => Stage::Stamping(Chain::begin(cx, id, &home, held, &votes), held.view.clone()),
+        let is_stamper = |held: &Held| held.prepare.stamps_in(&held.view) && held.view.range.contains(&home);
+        let stage = match shares.iter().position(is_stamper) {
+            Some(hot) => match Chain::begin(cx, id, &home, &shares[hot], &votes) {
+                Some(chain) => Stage::Chaining(chain, hot),
+                None => Stage::Stamping(Stamping::begin(cx, id, &home, &shares[hot], &votes, false)),
+            },
             None => Stage::Relaying(Ballot::default(), None),
         };
         Self { id, home, locked, votes, stage }
@@ -84,35 +88,48 @@ impl Commit {
             }
         };
         let parts = self.locked.shares.iter().filter(|_| outcome.is_ok()).map(Part::of).collect();
-        Poll::Ready((outcome, Some(Finisher::of_decided(self.id, self.home.clone(), decision, parts))))
+        let finisher =
+            self.has_relayed().then(|| Finisher::of_decided(self.id, self.home.clone(), decision, parts));
+        Poll::Ready((outcome, finisher))
     }
 
-    /// For a coordinator whose client has stopped waiting. It may yet commit.
-    pub fn abandon(&self) -> Finisher {
-        Finisher::of_undecided(self.id, self.home.clone())
+    /// For a coordinator whose client has stopped waiting. Gives a finisher if it may yet commit.
+    pub fn abandon(&self, cx: &mut Context) -> Option<Finisher> {
+        if !self.has_relayed() {
+            self.locked.abort(cx);
+        }
+        self.has_relayed().then(|| Finisher::of_undecided(self.id, self.home.clone()))
+    }
+
+    fn has_relayed(&self) -> bool {
+        !matches!(&self.stage, Stage::Stamping(stamping) if stamping.ballot == Ballot::default())
     }
 
     fn decide(&mut self, cx: &mut Context) -> Poll<Option<Decision>> {
         let recover = || Stage::Recovering(Box::new(Recovery::new(self.id, self.home.clone())));
         loop {
             self.stage = match &mut self.stage {
-                Stage::Stamping(chain, view) => match ready!(chain.advance(cx)) {
+                Stage::Chaining(chain, hot) => match ready!(chain.advance(cx)) {
                     ChainEnd::Chosen(at) => {
                         cx.count(Event::CommitStamped);
+                        cx.count(Event::CommitChained);
                         return Poll::Ready(Some(self.votes.commit_at(at)));
                     }
                     ChainEnd::Broken => {
-                        Stage::TakingOver(Takeover::begin(cx, self.id, &self.home, view, &self.votes))
+                        cx.count(Event::ChainTakenOver);
+                        let held = &self.locked.shares[*hot];
+                        Stage::Stamping(Stamping::begin(cx, self.id, &self.home, held, &self.votes, true))
                     }
                     ChainEnd::Superseded => recover(),
                 },
-                Stage::TakingOver(takeover) => match ready!(takeover.advance(cx, &self.votes)) {
+                Stage::Stamping(stamping) => match ready!(stamping.advance(cx, &mut self.votes)) {
                     Some(votes) => {
-                        cx.count(Event::StampTakenOver);
+                        cx.count(Event::CommitStamped);
                         self.votes = votes;
-                        Stage::Relaying(Ballot::TAKEOVER, None)
+                        Stage::Relaying(stamping.ballot, None)
                     }
-                    None => recover(),
+                    None if stamping.ballot == Ballot::TAKEOVER => recover(),
+                    None => return Poll::Ready(Some(Decision::Abort)),
                 },
                 &mut Stage::Relaying(ballot, None) => {
                     let view = ready!(cx.view_of(&self.home));

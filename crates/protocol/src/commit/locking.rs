@@ -12,7 +12,7 @@ use crate::keys::{Key, KeyRange};
 use crate::message::{Reply, Request};
 use crate::replica::{Prepared, Share, TxnId, Version};
 use crate::runtime::{Call, Context};
-use crate::segment::{Tile, View};
+use crate::segment::{Member, Tile, View};
 use crate::time::{Instant, Timestamp};
 
 /// Extra patience for large transactions, as if they crawled at this many bytes a second.
@@ -172,6 +172,13 @@ impl Locking {
 }
 
 impl Held {
+    /// The nearest first, but ahead of all those who have just granted their locks, and so are alive.
+    pub fn holders_first(&self, cx: &mut Context) -> Vec<&Member> {
+        let mut members = cx.nearest_first(&self.view, 0);
+        members.sort_by_key(|member| self.holders.iter().all(|(holder, _)| *holder != member.peer));
+        members
+    }
+
     pub fn proposal(&self) -> Timestamp {
         self.holders.iter().map(|(_, prepared)| prepared.at).max().unwrap_or_default()
     }

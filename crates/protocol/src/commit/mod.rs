@@ -1,11 +1,12 @@
 //! Paxos Commit (Gray and Lamport, 2006), with relayed votes.
 //!
 //! Every touched segment is a participant with a Paxos instance of its own. It votes Prepared when a
-//! majority of its replicas has locked and logged its share, and the coordinator, who alone may use
-//! ballot 0, carries the votes to the acceptors. Those are the managers: the replicas of one touched
+//! majority of its replicas has locked and logged its share, and the coordinator, who alone disposes
+//! of ballot 0, sends the votes to the acceptors. Those are the managers: the replicas of one touched
 //! segment, the home. The outcome and the timestamp follow from the chosen values, so anyone can
 //! finish a transaction with a higher ballot.
 
+mod chain;
 mod coordinator;
 mod finisher;
 mod locking;
@@ -13,12 +14,12 @@ mod manager;
 mod recovery;
 mod stamping;
 
+pub(crate) use chain::Baton;
 pub(crate) use coordinator::{Commit, Failure};
 pub(crate) use finisher::Finisher;
 pub(crate) use locking::{Locked, Locking, Thwarted};
 pub(crate) use manager::{DocketRow, Manager};
 use serde::{Deserialize, Serialize};
-pub(crate) use stamping::Baton;
 
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Row, Share, Stamper, TxnId, Version, Write};

@@ -159,13 +159,15 @@ impl Node {
             }
 
             Request::Prepare(prepare) => return replica.on_prepare(cx, holding, caller, prepare),
-            Request::Stamp(baton) => return baton.pass_on(cx, (holding, replica, manager), caller, segment),
-            Request::PromiseAndStamp { id, votes } => {
+            Request::Baton(baton) => return baton.pass_on(cx, (holding, replica, manager), caller, segment),
+            Request::Stamp { id, keys, takes_over: false } => {
+                let reply = replica.on_stamp(cx, id, &keys, None);
+                return cx.reply(caller, reply);
+            }
+            Request::Stamp { id, keys, takes_over: true } => {
                 match manager.on_ballot(cx, holding, (id, &segment.key), Ballot::TAKEOVER, None) {
                     Reply::Promised(accepted) => {
-                        let accepted = accepted.map(|(_, votes)| votes);
-                        let stamp = votes.ask_for_stamp(cx, replica, id, &holding.view.range);
-                        stamp.map_or(Reply::NotServing, |stamp| Reply::Stamped { stamp, accepted })
+                        replica.on_stamp(cx, id, &keys, accepted.map(|(_, votes)| votes))
                     }
                     refusal => refusal,
                 }

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::versions::{newest, parse};
 use super::voids::Voids;
 use super::{Intent, Observation, Replica, Row, TxnId, Version, Write};
-use crate::commit::{Decision, Prepare};
+use crate::commit::{Decision, Prepare, Votes};
 use crate::config::Bug;
 use crate::events::Event;
-use crate::keys::{Direction, KeyRange};
+use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::runtime::{Caller, Context};
 use crate::segment::{Heat, Holding, Holdings};
@@ -76,6 +76,27 @@ impl Replica {
         let (swept, heat) =
             (holding.progress.swept, holding.contention.note_writer(cx.now, stamps_here, had_choice));
         cx.reply_synced(caller, Reply::Prepared(Prepared { at, found, swept, heat }));
+    }
+
+    /// Only a replica that holds the intents at `keys` may stamp them, since its readers must then wait for them.
+    pub fn stamp<'a>(
+        &mut self,
+        cx: &mut Context,
+        id: TxnId,
+        keys: impl IntoIterator<Item = &'a Key>,
+    ) -> Option<Timestamp> {
+        let stamp = cx.timestamp();
+        keys.into_iter().all(|key| self.intents.note_stamp(id, key, stamp)).then_some(stamp)
+    }
+
+    pub fn on_stamp(
+        &mut self,
+        cx: &mut Context,
+        id: TxnId,
+        keys: &[Key],
+        accepted: Option<Arc<Votes>>,
+    ) -> Reply {
+        self.stamp(cx, id, keys).map_or(Reply::NotServing, |stamp| Reply::Stamped { stamp, accepted })
     }
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.

@@ -16,6 +16,8 @@ const MISSED_PROBES: u32 = 3;
 const LEAST_PATIENCE: Duration = Duration::from_millis(8);
 /// Peers whose round trips differ by less than this are equally near, and share the load.
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
+/// A round trip that is no longer within one site.
+const FAR: Duration = Duration::from_millis(12);
 const LATE_FOR: Duration = Duration::from_secs(1);
 /// Nobody asks a peer that seems far away, so only a ping can show that it is not.
 const REMEASURE_AFTER: Duration = Duration::from_secs(30);
@@ -171,6 +173,10 @@ impl Detector {
     /// The shortest round trip to a peer so far.
     pub fn distance(&self, node: NodeId) -> Duration {
         self.round_trip(node).map_or(Duration::ZERO, |trip| trip.shortest)
+    }
+
+    pub fn is_far(&self, node: NodeId) -> bool {
+        self.round_trip(node).is_some_and(|round_trip| round_trip.floor >= FAR)
     }
 
     /// A round trip that few take longer than.

@@ -38,7 +38,7 @@ pub fn only_the_home_hears_the_timestamp(casting: Casting) -> Stage {
 pub fn a_later_reader_cuts_lower(casting: Casting) -> Stage {
     let (mut stage, Ends { fast, stamping, slow: [p, q, _], .. }) = casting.two_ends(|_| {});
     // The coordinator has to gather the stamps itself, so no manager hears of the timestamp yet.
-    stage.lose(move |packet| packet.carries("Stamp") && packet.from == stamping);
+    stage.lose(move |packet| packet.carries("Baton") && packet.from == stamping);
     let votes = stage.hold(move |packet| packet.carries("AcceptVotes") && packet.from == stamping);
     let writing = stage.begin_puts(stamping, ["z1"]);
     stage.await_catch(&votes);

@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [The baseline](baseline.md) | The first version, `6ed7632`, beside etcd |
 | [The way to peak](peak.md) | Each step from 25,000 operations a second to 85,000, and what is still missed |
 | [The hot listing](hot-listing.md) | From direct votes and fences to relayed votes and stamps |
+| [Stamps from named replicas](named-replicas.md) | Two shorter ways to stamp, against the long one and the fence |
 | [Overload and pacing](overload-and-pacing.md) | Refusing early, and working in batches |
 | [A log and a cache in front of RocksDB](storage.md) | Why half of the CPU was storage, and what took its place |
 | [The two ends of a call](front-end.md) | gRPC straight on `h2`, and a benchmark that keeps up |

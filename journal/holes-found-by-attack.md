@@ -147,7 +147,7 @@ These are arguments, except where a model is named.
 ## The models
 
 `crates/models` restates the rules by hand, so it checks the design and not the code. Each test exhausts one
-configuration, and demands that each weakened rule be refuted in it: 18 in all, hole 3 among them.
+configuration, and demands that each weakened rule be refuted in it: 21 in all, hole 3 among them.
 `cargo run -p torc-models --example exhaust -- --help` runs others. Every property held in these:
 
 | model | configuration | states | in the tests |
@@ -162,10 +162,13 @@ configuration, and demands that each weakened rule be refuted in it: 18 in all, 
 | `commit` | 2 recoveries | 8,445 | yes |
 | | a handoff | 26,399 | yes |
 | | forgetting | 11,615 | yes |
+| | a chain, a takeover and a recovery | 7,522 | yes |
+| | a chain, a takeover and a handoff | 10,166 | yes |
+| | a chain, a takeover and forgetting | 3,080 | yes |
 | | 2 recoveries and forgetting | 285,994 | |
 | | 2 recoveries and a handoff | 668,742 | |
 | | a handoff and forgetting | 2,610,567 | |
 
 They say nothing of progress, splits, joins, levels, tombstones, reads of ranges or an operator's recovery, and most of
 the holes were in those. `handover` chooses a view and merges in one step each, and allows a minority of rollbacks
-in the whole run. In `commit` nobody restarts, one intent stands for the other segment, and there are no timestamps.
+in the whole run. In `commit` nobody restarts, one intent stands for the other segment, and timestamps are only told apart.

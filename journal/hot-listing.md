@@ -19,8 +19,8 @@ commit, and every replica talks to every manager.
 locks, asks the hot segment for a timestamp, and carries the votes to the managers. Readers cut between those stamps and
 hold nobody back. The fence remains for ranges with writers that nobody stamped.
 
-A shorter form, in which three named replicas send their stamps straight to the managers, would save part of a round.
-It was not built. It has to wait for those three in particular, which is what a dying replica punishes.
+**Stamps from named replicas** save a round trip. They were built in two forms, `7afc1a8` and `a90dc46`, and
+[run against both of the above](named-replicas.md) with site delays, slow coordinators and a dying replica. The second is kept for use between sites.
 
 ## The numbers
 

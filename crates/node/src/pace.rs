@@ -4,30 +4,47 @@
 //! every packet at once spends most of its time on those, and makes its peers do the same. A node
 //! with little to do is never held up.
 
+use std::fs;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Builder;
 
-/// Over these shares of a core, the time from one wake-up to the next grows to `LONGEST_PERIOD`.
-const BUSY: Range<f64> = 0.08..0.48;
-const LONGEST_PERIOD: Duration = Duration::from_millis(5);
+/// The time from one wake-up to the next grows with the share of a core that the node uses.
+const WHEN_BUSY: Ramp = Ramp { over: 0.08..0.48, to: Duration::from_millis(5) };
+/// It also grows with the time that the node waits for a core, over the time that it has one. Many nodes that
+/// are each a little busy can fill a machine, and then the wait is better spent gathering.
+const WHEN_CROWDED: Ramp = Ramp { over: 0.15..0.65, to: Duration::from_millis(10) };
+/// But no further than this, by its share of a core: a nearly idle node has nothing to gather.
+const WORTH_GATHERING: Ramp = Ramp { over: 0.02..0.12, to: WHEN_CROWDED.to };
 const MEASURED_OVER: Duration = Duration::from_millis(200);
+
+struct Ramp {
+    over: Range<f64>,
+    to: Duration,
+}
+
+impl Ramp {
+    fn at(&self, value: f64) -> Duration {
+        self.to.mul_f64(((value - self.over.start) / (self.over.end - self.over.start)).clamp(0.0, 1.0))
+    }
+}
 
 struct Pace {
     woke: Instant,
     period: Duration,
     measuring_since: Instant,
     worked: Duration,
+    crowding: Crowding,
 }
 
 /// Sleeps when the runtime has run out of work, instead of waiting on the sockets, so that no
 /// sender has to wake it.
 pub fn install(runtime: &mut Builder) -> &mut Builder {
-    let now = Instant::now();
-    let pace = Pace { woke: now, period: Duration::ZERO, measuring_since: now, worked: Duration::ZERO };
-    let pace = std::sync::Arc::new(Mutex::new(pace));
+    let (now, (period, worked, crowding)) = (Instant::now(), Default::default());
+    let pace = Arc::new(Mutex::new(Pace { woke: now, period, measuring_since: now, worked, crowding }));
     let on_waking = pace.clone();
     runtime
         .on_thread_park(move || std::thread::sleep(pace.lock().rest(Instant::now())))
@@ -39,10 +56,31 @@ impl Pace {
         self.worked += now - self.woke;
         if now - self.measuring_since >= MEASURED_OVER {
             let busy = self.worked.div_duration_f64(now - self.measuring_since);
-            self.period =
-                LONGEST_PERIOD.mul_f64(((busy - BUSY.start) / (BUSY.end - BUSY.start)).clamp(0.0, 1.0));
+            let worthwhile = WORTH_GATHERING.at(busy);
+            let crowding = if worthwhile.is_zero() { 0.0 } else { self.crowding.measure().unwrap_or(0.0) };
+            self.period = WHEN_BUSY.at(busy).max(WHEN_CROWDED.at(crowding).min(worthwhile));
             (self.measuring_since, self.worked) = (now, Duration::ZERO);
         }
         self.period.saturating_sub(now - self.woke)
+    }
+}
+
+/// From the kernel's account of this thread, in nanoseconds.
+#[derive(Default)]
+struct Crowding {
+    ran: f64,
+    waited: f64,
+    lately: f64,
+}
+
+impl Crowding {
+    fn measure(&mut self) -> Option<f64> {
+        let account = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+        let mut numbers = account.split(' ').map(str::parse::<f64>);
+        let (ran, waited) = (numbers.next()?.ok()?, numbers.next()?.ok()?);
+        // All the nodes on a machine answer to the same figure, so each does so gently.
+        let latest = ((waited - self.waited) / (ran - self.ran).max(1.0)).min(2.0);
+        *self = Self { ran, waited, lately: (3.0 * self.lately + latest) / 4.0 };
+        Some(self.lately)
     }
 }

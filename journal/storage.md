@@ -52,12 +52,24 @@ loses whole seconds at the other, unread. A read of the past follows the chain b
 
 [Peak](peak.md) has the totals.
 
+## The bursts of misses at peak
+
+Five minutes at peak had a few bad seconds. Logging every turn and sync over 50 ms, on 16 nodes at 54,000 a second, found hardly any long turns.
+The bad seconds were slow syncs, of 200 to 600 ms at all nodes at once. Some came from other users of the disk. The rest came once a minute: nodes that began together
+take the same writes, and so compacted together. Each now draws its own trigger, from 10 to 20 files.
+
+That load writes 480 MB a second: 240 of log, 120 of flushes and 120 of compactions. Logging a value once, and referring to it from then on, would
+save about a fifth of that. It was not built: a fold that a crash cuts short would have to find its sources again, in tables that it has half changed.
+
+Two smaller steps came with it. A fold reads into the memory of the last one, and leaves are found by eight bytes of their keys (`cache/index.rs`).
+jemalloc in place of mimalloc changed nothing (167 µs against 160).
+
 ## Wrong guesses
 
 - *With RocksDB off the path, storage will vanish from the profile.* The first run went from 327 to 304 µs. A miss to memory
   costs well over 100 ns on these machines, and a lookup in any large structure has a dozen. It is still a fifth of the node's thread.
 - *Reading a log file back is nearly free.* Fresh pages are dear in a virtual machine: zeroing the buffer for it was 6% of
-  all CPU. The allocator now keeps freed memory for six seconds.
+  all CPU. Having the allocator keep freed memory for six seconds was taken for the cure, but a later profile still showed 5%.
 
 ## Still open
 

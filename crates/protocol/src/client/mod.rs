@@ -81,6 +81,7 @@ pub(crate) struct Operation {
     basis: Option<Basis>,
     conflicts: u32,
     has_asked_the_time: bool,
+    is_for_peers: bool,
     stage: Stage,
 }
 
@@ -97,13 +98,18 @@ impl Operation {
             basis: None,
             conflicts: 0,
             has_asked_the_time: false,
+            is_for_peers: false,
             stage: Stage::Arriving { may_wait: is_alone },
         }
     }
 
     /// A read that other nodes have admitted already. Its answer goes to them, so it needs no id.
     fn for_peers(transaction: Transaction, deadline: Instant) -> Self {
-        Self { stage: Stage::Evaluating, ..Self::new(RequestId(0), transaction, deadline, false) }
+        Self {
+            stage: Stage::Evaluating,
+            is_for_peers: true,
+            ..Self::new(RequestId(0), transaction, deadline, false)
+        }
     }
 
     /// What is left to do about each commit attempt goes to `finishers`.
@@ -266,11 +272,10 @@ impl Operation {
     fn read_present(&mut self, cx: &mut Context, consistency: Consistency) -> Stage {
         self.facts.retain(|need, _| need.at.is_some());
         let is_implied = |need: &Need| need.with_values().is_some_and(|fuller| self.needs.contains(&fuller));
-        Stage::Reading(Reading::new(
-            cx,
-            consistency,
-            self.needs.iter().filter(|need| !is_implied(need)).cloned(),
-        ))
+        let mut reading =
+            Reading::new(cx, consistency, self.needs.iter().filter(|need| !is_implied(need)).cloned());
+        reading.expects_a_stamper = self.is_for_peers;
+        Stage::Reading(reading)
     }
 
     fn retry(&mut self, cx: &mut Context, thwarted: Thwarted) -> Stage {

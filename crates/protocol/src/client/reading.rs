@@ -60,6 +60,8 @@ enum Stage {
     Planning,
     Resting(Instant),
     Asking(Vec<(Ask, Call)>),
+    /// A first round that has gone only to the view that is expected to stamp.
+    Sounding(Vec<Ask>, Call),
     Cutting(Vec<Ask>, Cut),
     Fencing(Option<(Call, Instant)>),
 }
@@ -69,6 +71,8 @@ pub(super) struct Reading {
     pub consistency: Consistency,
     /// Whether the snapshot was cut among the stamps of a segment in the ranges.
     pub has_read_a_stamper: bool,
+    /// Whether the segment in which it begins is likely to be that. The others then need no first round.
+    pub expects_a_stamper: bool,
     /// Unknown until a snapshot has been established.
     at: Option<Timestamp>,
     scans: Vec<Scan>,
@@ -95,6 +99,7 @@ impl Reading {
         Self {
             consistency,
             has_read_a_stamper: false,
+            expects_a_stamper: false,
             at,
             scans,
             stage: Stage::Planning,
@@ -118,9 +123,28 @@ impl Reading {
                     None => {
                         self.hold_if_slow(cx);
                         let asks = ready!(self.plan(cx));
-                        self.ask(cx, asks)
+                        let is_sounding = std::mem::take(&mut self.expects_a_stamper) && self.at.is_none();
+                        match asks.iter().find(|ask| is_sounding && ask.scans[0] == (0, 0)) {
+                            Some(foremost) if asks.len() > 1 => {
+                                let call = self.call(cx, foremost);
+                                Stage::Sounding(asks, call)
+                            }
+                            _ => self.ask(cx, asks),
+                        }
                     }
                 },
+                Stage::Sounding(asks, call) => {
+                    let name = call.view().name();
+                    let agrees =
+                        |reply: &Reply| matches!(reply, Reply::Stamping { stamper, .. } if *stamper == name);
+                    match ready!(call.poll_majority(cx)).is_ok() && call.replies().all(agrees) {
+                        true => {
+                            let cut = Cut::new(cx, name, asks[0].query.at, [&*call].into_iter());
+                            Stage::Cutting(std::mem::take(asks), cut)
+                        }
+                        false => Stage::Planning,
+                    }
+                }
                 Stage::Resting(until) if cx.reached(*until) => Stage::Planning,
                 Stage::Resting(_) => return Poll::Pending,
                 Stage::Asking(calls) => {
@@ -223,22 +247,27 @@ impl Reading {
     }
 
     fn ask(&self, cx: &mut Context, asks: Vec<Ask>) -> Stage {
-        let call = |ask: Ask| {
-            let majority = ask.view.majority();
-            // Only those who gave a stamp wait for its writer, so a stamper's pages often differ.
-            let is_stamper = matches!(&ask.query.moment, Moment::Quiet { but_for: Some(name) } if *name == ask.view.name());
-            // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
-            let request = |(rank, &(peer, since)): (usize, &(Peer, Timestamp))| {
-                let with_values = rank == 0 || rank >= majority || self.values_from_all || is_stamper;
-                (peer, Request::Read { query: ask.query.clone(), since, with_values })
-            };
-            let targets = ask.members.iter().enumerate().map(request);
-            let call = Call::hedged(cx, &ask.view, &ask.query.slices[0].range.start, targets, majority);
-            // Such replies wait for commits, and say nothing of the network.
-            let call = if ask.is_second_round() { call.twice_as_patient() } else { call };
+        let with_call = |ask: Ask| {
+            let call = self.call(cx, &ask);
             (ask, call)
         };
-        Stage::Asking(asks.into_iter().map(call).collect())
+        Stage::Asking(asks.into_iter().map(with_call).collect())
+    }
+
+    fn call(&self, cx: &mut Context, ask: &Ask) -> Call {
+        let majority = ask.view.majority();
+        // Only those who gave a stamp wait for its writer, so a stamper's pages often differ.
+        let is_stamper =
+            matches!(&ask.query.moment, Moment::Quiet { but_for: Some(name) } if *name == ask.view.name());
+        // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
+        let request = |(rank, &(peer, since)): (usize, &(Peer, Timestamp))| {
+            let with_values = rank == 0 || rank >= majority || self.values_from_all || is_stamper;
+            (peer, Request::Read { query: ask.query.clone(), since, with_values })
+        };
+        let targets = ask.members.iter().enumerate().map(request);
+        let call = Call::hedged(cx, &ask.view, &ask.query.slices[0].range.start, targets, majority);
+        // Such replies wait for commits, and say nothing of the network.
+        if ask.is_second_round() { call.twice_as_patient() } else { call }
     }
 
     /// Decides what a round's majorities have shown.

@@ -17,7 +17,9 @@ use crate::message::{Reply, Request};
 use crate::runtime::{Call, Caller, Context};
 use crate::time::Instant;
 
-const GATHERING: Duration = Duration::from_millis(8);
+/// Between these, callers gather for a third of a round trip: the longer the reading, the less they feel it.
+const SHORTEST_GATHERING: Duration = Duration::from_millis(8);
+const LONGEST_GATHERING: Duration = Duration::from_millis(14);
 /// How long a page counts as popular after it was last seen to be.
 const POPULAR_FOR: Duration = Duration::from_secs(10);
 const MAX_POPULAR: usize = 8;
@@ -109,7 +111,9 @@ impl Errand {
 
     /// Whether the sharer is overdue, and has been silent for a while. One that is merely slow keeps its callers.
     fn is_deserted(&self, cx: &mut Context) -> bool {
-        let Some(wait) = cx.popular_pages.usual_wait.map(|usual| usual + GATHERING) else { return false };
+        let Some(wait) = cx.popular_pages.usual_wait.map(|usual| usual + SHORTEST_GATHERING) else {
+            return false;
+        };
         let is_overdue = cx.reached(self.began + wait) && self.sharer != cx.me.peer.id;
         if is_overdue {
             cx.detector.note_waiting(cx.now, self.sharer, self.began + wait / 4);
@@ -133,7 +137,8 @@ pub(crate) struct SharedPage {
 impl SharedPage {
     pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
         let operation = Operation::for_peers(api::Operation::Read(read).into(), cx.now + patience(cx));
-        Self { callers: vec![caller], begins_at: cx.now + GATHERING, operation }
+        let gathering = (cx.detector.slow_round_trip() / 3).clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
+        Self { callers: vec![caller], begins_at: cx.now + gathering, operation }
     }
 
     pub fn is_gathering(&self, now: Instant) -> bool {

@@ -55,7 +55,11 @@ impl Upkeep {
                 continue;
             };
             if let Some(proposal) = vacancy(cx, holding, desk, &candidates, |node| leaving.contains(&node)) {
-                proposals.push(proposal);
+                let is_free = desk.offer.is_none() && matches!(desk.chore, None | Some(Chore::Level(_)));
+                match scale.border_before_copying(cx, holding).filter(|_| is_free) {
+                    Some(border) => self.propose(cx, local, holding, Wish::Split(border)),
+                    None => proposals.push(proposal),
+                }
             } else if matches!(desk.chore, None | Some(Chore::Level(_)))
                 && desk.offer.is_none()
                 && (desk.all_healthy(cx, &holding.view)

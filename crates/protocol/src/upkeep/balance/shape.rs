@@ -21,6 +21,7 @@ const SPLIT_PATIENCE: u32 = 4;
 /// one below the second is a crumb, which seeks its neighbour out.
 const JOINABLE: f64 = 0.6;
 const CRUMB: f64 = 0.125;
+const QUICK_COPIES_PER_SECOND: u64 = 8;
 
 impl Scale {
     /// Whether a copy that begins now is unlikely to be undone by a split. What has not been split in
@@ -62,6 +63,17 @@ impl Scale {
             None if load.work > self.segment.work => Profile::of_work(holding).middle().filter(spares_pages),
             None => None,
         }
+    }
+
+    /// A tail's rows are small and many, and its dockets pile up for as long as a member is missing. So its
+    /// past is cut off before a seat is handed on, and the end is whole again in a moment.
+    pub(in crate::upkeep) fn border_before_copying(&self, cx: &Context, holding: &Holding) -> Option<Key> {
+        let quickly_copied =
+            (cx.tuning.copy_bandwidth / QUICK_COPIES_PER_SECOND).max(cx.tuning.min_segment_bytes);
+        let is_due =
+            self.has_tail(holding) && holding.bytes > quickly_copied && holding.view.joining == Joining::No;
+        let tail = self.hot_spot(holding).filter(|_| is_due)?;
+        Profile::of_bytes(cx, holding).border_beside(tail, quickly_copied as f64 / 2.0)
     }
 
     /// A join takes three changes of view, which busy keys are better off without.

@@ -28,6 +28,9 @@ pub struct Args {
     /// Changes of the rate, counted from the end of the warm-up, as in 20=255000,40=85000
     #[arg(long, value_name = "TIME=RATE,...", value_delimiter = ',', value_parser = parse_change)]
     pub rate_from: Vec<(Duration, u32)>,
+    /// When --hot-reads and --hot-edits apply, counted in the same way [default: always]
+    #[arg(long, value_names = ["FROM", "TO"], num_args = 2, value_parser = parse_duration)]
+    pub hot_between: Vec<Duration>,
     /// How long to measure: seconds, or with a unit as in 5m
     #[arg(long, default_value = "30", value_parser = parse_span)]
     pub duration: Duration,
@@ -125,6 +128,11 @@ impl Args {
     pub(crate) fn own_rate(&self, elapsed: Option<Duration>) -> f64 {
         let change = self.rate_from.iter().filter(|&&(from, _)| Some(from) <= elapsed).max();
         f64::from(change.map_or(self.rate, |&(_, rate)| rate)) / f64::from(self.sharing.share.count())
+    }
+
+    pub(crate) fn is_hot(&self, elapsed: Option<Duration>) -> bool {
+        let mut spans = self.hot_between.chunks_exact(2).map(|span| Some(span[0])..Some(span[1]));
+        self.hot_between.is_empty() || spans.any(|span| span.contains(&elapsed))
     }
 
     pub(crate) fn threads(&self) -> usize {

@@ -90,7 +90,8 @@ impl Worker {
         let mut in_flight = JoinSet::new();
         let mut due = self.tally.start - args.warm_up;
         loop {
-            let rate = args.own_rate(due.checked_duration_since(self.tally.start)) / threads as f64;
+            let elapsed = due.checked_duration_since(self.tally.start);
+            let rate = args.own_rate(elapsed) / threads as f64;
             due += Duration::from_secs_f64(rng.sample::<f64, _>(Exp1) / rate);
             if due >= self.tally.end {
                 break;
@@ -104,7 +105,8 @@ impl Worker {
             while let Some(done) = in_flight.try_join_next() {
                 done.expect("an operation does not panic");
             }
-            let (operation, node) = (mix.draw(&self.ledger.site, &mut rng), self.pool.choose());
+            let (operation, node) =
+                (mix.draw(&self.ledger.site, args.is_hot(elapsed), &mut rng), self.pool.choose());
             let attempt = Attempt { kind: operation.kind(), node: &node.address, due };
             self.tally.arrived(attempt);
             if in_flight.len() >= max_in_flight {

@@ -142,19 +142,23 @@ impl Mix {
         }
     }
 
-    pub fn draw(&self, site: &Site, rng: &mut impl Rng) -> Operation {
+    pub fn draw(&self, site: &Site, is_hot: bool, rng: &mut impl Rng) -> Operation {
         match Kind::ALL
             .choose_weighted(rng, |&kind| u64::from(self.habits.mix[kind as usize]))
             .expect("a positive weight")
         {
-            Kind::Read if rng.random_bool(self.habits.hot_reads) => Operation::Read { article: self.hot },
+            Kind::Read if is_hot && rng.random_bool(self.habits.hot_reads) => {
+                Operation::Read { article: self.hot }
+            }
             Kind::Read => Operation::Read { article: self.reads.draw(rng) },
             Kind::Page if rng.random_bool(LATER_PAGE_SHARE) => {
                 Operation::LaterPage { otherwise: self.first_page(site, rng) }
             }
             Kind::Page => Operation::FirstPage(self.first_page(site, rng)),
             Kind::Recent => Operation::Recent,
-            Kind::Edit if rng.random_bool(self.habits.hot_edits) => Operation::Edit { article: self.own_hot },
+            Kind::Edit if is_hot && rng.random_bool(self.habits.hot_edits) => {
+                Operation::Edit { article: self.own_hot }
+            }
             Kind::Edit => Operation::Edit { article: self.own_article(rng) },
             Kind::Append => Operation::Append { article: self.own.start },
         }
@@ -196,7 +200,7 @@ mod tests {
         let habits = Habits { mix: parse_weights(PEAK).unwrap(), hot_reads: 0.0, hot_edits: 0.0 };
         let mix = Mix::new(&site, habits, "1/1".parse().unwrap(), rng);
         let mut drawn = [0u32; 4];
-        (0..85_000).for_each(|_| drawn[mix.draw(&site, rng).kind() as usize] += 1);
+        (0..85_000).for_each(|_| drawn[mix.draw(&site, true, rng).kind() as usize] += 1);
         for (drawn, expected) in drawn.into_iter().zip([72_000, 6_000, 2_000, 5_000]) {
             assert!(drawn.abs_diff(expected) < 400, "{drawn} for {expected}");
         }

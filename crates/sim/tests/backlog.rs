@@ -8,15 +8,15 @@ use torc_sim::{Layout, MachineId, Scenario};
 
 const PER_SECOND: u32 = 100;
 
-/// Gives the share that was refused at the door.
+/// Gives the share that was refused at the door: none waits long enough to time out.
 fn flood(ring: &mut Scenario, name: &str, seconds: u32) -> f64 {
-    let before = ring.events().get(Event::RequestShed);
+    let before = ring.events().get(Event::RequestRefused);
     for number in 0..seconds * PER_SECOND {
         let request = Request::of([put(&format!("{name}{number:04}"), format!("{name} {number}"))]);
-        ring.submit(MachineId(0), number as usize, request, PROMISE);
+        ring.submit(MachineId(0), number as usize, request, 60 * SECOND);
         ring.run_for(SECOND / PER_SECOND);
     }
-    (ring.events().get(Event::RequestShed) - before) as f64 / f64::from(seconds * PER_SECOND)
+    (ring.events().get(Event::RequestRefused) - before) as f64 / f64::from(seconds * PER_SECOND)
 }
 
 #[test]

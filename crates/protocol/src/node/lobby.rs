@@ -66,9 +66,10 @@ impl Node {
             if !has_room && !is_flooded {
                 lobby.flooded_until = cx.now + FLOOD_LASTS;
             }
-            if !has_room || cx.is_backed_up(transaction.ranges()) {
+            if !has_room {
                 answers.push((request, Err(Refusal::Overloaded)));
-            } else if self.farewell_beats > 1 || cx.is_stopping {
+            } else if self.farewell_beats > 1 || cx.is_stopping || cx.is_backed_up(transaction.ranges()) {
+                // A node that is cut off must not pass for a busy one, or its clients would stay.
                 answers.push((request, Err(Refusal::Unavailable)));
             } else if let Some(fetch) = Fetch::of(request, &transaction, deadline) {
                 match open > 0 && cx.sheds(transaction.ranges()) {

@@ -113,7 +113,8 @@ impl Pull {
                 if self.until == Timestamp::MAX && !cx.reached(throttle.next_at.max(self.rest_until)) {
                     return Poll::Pending;
                 }
-                let request = Request::Pull(self.cursor(cx, holding)?);
+                let unused = cx.now - throttle.next_at;
+                let request = Request::Pull(self.cursor(cx, holding, unused)?);
                 let call =
                     Call::each(cx, &holding.view, key, [(self.source.peer, request)]).patient(REPEAT_AFTER);
                 self.call = Some((call, cx.now));
@@ -161,16 +162,28 @@ impl Pull {
             (Place::Keys(Key::new(), Timestamp::MAX), None, None);
     }
 
-    fn cursor(&mut self, cx: &mut Context, holding: &Holding) -> Result<PullCursor, Failed> {
+    /// `unused` is for how long the node's bandwidth has lain idle.
+    fn cursor(
+        &mut self,
+        cx: &mut Context,
+        holding: &Holding,
+        unused: Duration,
+    ) -> Result<PullCursor, Failed> {
         if holding.contents != Contents::Whole && matches!(self.place, Place::Journal(_)) {
             if !self.may_replace_disk {
                 return Err(Failed);
             }
             self.begin_full_copy();
         }
-        let in_flight = cx.detector.patience(cx.now, self.source.peer.id).as_secs_f64()
-            * (cx.tuning.copy_bandwidth / if self.is_leisurely { 4 } else { 1 }) as f64;
-        let scale = ((in_flight / cx.tuning.chunk_bytes as f64 / 4.0) as u8).clamp(1, MAX_SCALE);
+        // Several copies usually share the bandwidth. One that leaves it idle has it to itself, or has small rows.
+        let round_trip = cx.detector.patience(cx.now, self.source.peer.id);
+        let sharers = match self.is_leisurely {
+            true => 16,
+            false if self.until == Timestamp::MAX && unused > round_trip / 4 => 1,
+            false => 4,
+        };
+        let in_flight = round_trip.as_secs_f64() * (cx.tuning.copy_bandwidth / sharers) as f64;
+        let scale = ((in_flight / cx.tuning.chunk_bytes as f64) as u8).clamp(1, MAX_SCALE);
         let (from, until, is_leisurely) = (self.place.clone(), self.until, self.is_leisurely);
         let Place::Journal(start) = &from else {
             let after = self.promised_level.unwrap_or(Timestamp::MAX);

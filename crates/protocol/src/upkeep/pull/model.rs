@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
 
@@ -177,7 +178,7 @@ impl Group {
         let Ok([Node { cx, local, copies }, source]) = self.nodes.get_disjoint_mut([node, from]) else {
             return false;
         };
-        let cursor = pull.cursor(cx, local.holdings.get(key).unwrap()).unwrap();
+        let cursor = pull.cursor(cx, local.holdings.get(key).unwrap(), Duration::ZERO).unwrap();
         match on_pull(
             &mut source.cx,
             source.local.holdings.get(key).unwrap(),

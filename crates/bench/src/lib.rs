@@ -31,7 +31,7 @@ use site::{Mix, Site};
 pub fn run(args: Args) -> Result<ExitCode> {
     args.check()?;
     // Opened first, so that a bad path does not cost a whole run.
-    let json = args.output.json.as_deref().map(create).transpose()?;
+    args.output.json.as_deref().map(create).transpose()?;
     let csv = args.output.csv.as_deref().map(create).transpose()?;
     let report = match &args.output.merge[..] {
         [] => measure(&args, csv)?,
@@ -39,10 +39,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             others.iter().try_fold(Report::read(first)?, |sum, other| sum.merged(Report::read(other)?))?
         }
     };
-    if let Some(mut file) = json {
-        serde_json::to_writer(&mut file, &report)?;
-        file.flush().context("cannot write the JSON report")?;
-    }
+    save(&args, &report)?;
     write!(std::io::stdout(), "\n{report}")?;
     Ok(if report.is_correct() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -76,7 +73,7 @@ fn measure(args: &Args, csv: Option<impl Write>) -> Result<Report> {
             args.output.set_apart.as_deref().filter(|path| path.exists()).map(client::read_addresses);
         traffic = Some(tally.traffic(&set_apart.transpose()?.unwrap_or_default(), cpu));
     }
-    Ok(Report {
+    let mut report = Report {
         seed,
         key_prefix,
         articles: args.shape.articles,
@@ -84,9 +81,21 @@ fn measure(args: &Args, csv: Option<impl Write>) -> Result<Report> {
         rate: args.rate,
         duration_seconds: args.duration.as_secs_f64(),
         load_seconds,
-        audit: args.has(Phase::Audit).then(|| phases::audit(args, &ledger)),
+        audit: None,
         traffic,
-    })
+    };
+    if args.has(Phase::Audit) {
+        // A long run's figures should not be lost with an audit that is cut short.
+        save(args, &report)?;
+        report.audit = Some(phases::audit(args, &ledger));
+    }
+    Ok(report)
+}
+
+fn save(args: &Args, report: &Report) -> Result<()> {
+    let Some(mut file) = args.output.json.as_deref().map(create).transpose()? else { return Ok(()) };
+    serde_json::to_writer(&mut file, report)?;
+    file.flush().context("cannot write the JSON report")
 }
 
 fn create(path: &Path) -> Result<BufWriter<File>> {

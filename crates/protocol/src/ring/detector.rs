@@ -34,6 +34,8 @@ struct Observations {
     connected_at: Instant,
     clock: (Incarnation, Timestamp),
     round_trip: Option<RoundTrip>,
+    /// Unlike the floor of the round trip, this does not rise on a machine that stays busy.
+    shortest_trip: Option<Duration>,
     unanswered: u32,
     suspected_since: Option<Instant>,
     late_until: Instant,
@@ -116,6 +118,7 @@ impl Detector {
             let floor = sample.min((floor * 63 + sample) / 64);
             let shortest = peer.round_trip.map_or(sample, |trip| trip.shortest.min(sample));
             peer.round_trip = Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now });
+            peer.shortest_trip = Some(sample.min(peer.shortest_trip.unwrap_or(sample)));
             self.slow_round_trip = follow_peak(self.slow_round_trip);
         }
     }
@@ -176,7 +179,7 @@ impl Detector {
     }
 
     pub fn is_far(&self, node: NodeId) -> bool {
-        self.round_trip(node).is_some_and(|round_trip| round_trip.floor >= FAR)
+        self.peers.get(&node).is_some_and(|peer| peer.shortest_trip >= Some(FAR))
     }
 
     /// A round trip that few take longer than.

@@ -133,8 +133,21 @@ Within one site there is no trip to save, and the chain waits in the replicas' q
 five of those seven rounds. So the coordinator uses **the chain if its majority is 12 ms away or more and it knows of no overload, and
 otherwise the long form**, which it needs anyway to take over from a broken chain.
 
+What is kept, `134e7b8`, side by side with the long form at `3c34d30`, on twelve very busy cores. The commits differ in a few other changes too:
+
+| case | form | commit | edit, with its read | newest page | on time, % | packets | CPU, ms |
+|---|---|---|---|---|---|---|---|
+| plain | long | 99/172, 118/205 | 127/237, 154/279 | 110/206, 128/229 | 99.6, 99.3 | 38, 32 | 5.3, 3.9 |
+| plain | kept | 84/157, 90/189 | 107/205, 126/234 | 84/182, 97/265 | 99.9, 99.5 | 35, 31 | 5.1, 3.7 |
+| slow | long | 138/365, 197/470 | 191/450, 275/530 | 158/682, 238/499 | 90.3, 68.7 | 30, 21 | 4.0, 2.9 |
+| slow | kept | 100/244, 138/389 | 150/307, 209/522 | 113/321, 162/490 | 97.4, 86.1 | 29, 22 | 3.8, 2.8 |
+| kill | long | 178/608, 245/- | 239/864, 382/- | 207/1642, 354/- | 75.8, 40.5 | 26, 17 | 3.3, 3.1 |
+| kill | kept | 149/395, 190/702 | 197/642, 268/1139 | 176/1201, 230/1594 | 88.6, 65.7 | 27, 20 | 3.2, 3.0 |
+
 ## Wrong guesses
 
 - *Named replicas are what a dying replica punishes.* Not if they are named after the locks, and can be taken over from.
 - *A timeout tells a broken chain.* It also fired on slow disks, for hundreds of commits in a run, and added to their syncs.
   Now the last replica says at once that it has proposed.
+- *The floor of the round trips is the distance.* On one starved machine it rose, and 46% of the commits took the chain.
+  With the shortest round trip ever seen, none does.

@@ -2,8 +2,11 @@
 
 use rayon::prelude::*;
 use strum::VariantArray;
-use torc_protocol::events::Event;
-use torc_sim::{Fault, Options, Tally, Trace, Verdict, simulate};
+use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::{Event, Events};
+use torc_sim::script::{PROMISE, SECOND, put};
+use torc_sim::{Fault, Layout, Options, Scenario, Tally, Trace, Verdict, simulate};
 
 fn seeds(per_core: usize) -> impl ParallelIterator<Item = u64> {
     (0..(per_core * rayon::current_num_threads().max(2)) as u64).into_par_iter()
@@ -25,9 +28,28 @@ fn pass(seeds: impl ParallelIterator<Item = u64>, options: Options) -> Tally {
     sum
 }
 
+/// Only about one seed in 500 has two readers want the same page at the same moment. Here they all do.
+fn crowd_at_a_tail() -> Events {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    ring.settle();
+    let newest = Read { limit: Some(3), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
+    for (client, via) in ring.running().into_iter().cycle().take(600).enumerate() {
+        let step = match client % 4 {
+            0 => put(&format!("tail/{client:03}"), client.to_string()),
+            _ => Step::Read(newest.clone()),
+        };
+        ring.submit(via, client, Request::of([step]), PROMISE);
+        ring.run_for(SECOND / 300);
+    }
+    ring.run_for(PROMISE);
+    ring.judge().unwrap();
+    ring.events()
+}
+
 #[test]
 fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
-    let tally = pass(seeds(80), Options::default());
+    let mut tally = pass(seeds(80), Options::default());
+    *tally.entry("node.page_shared".into()).or_default() += crowd_at_a_tail().get(Event::PageShared);
     let events = Event::VARIANTS.iter().map(|&event| format!("node.{}", <&str>::from(event)));
     let faults = Fault::VARIANTS.iter().filter(|fault| fault.strikes()).map(|fault| format!("fault.{fault}"));
     let untried: Vec<_> =

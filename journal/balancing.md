@@ -94,6 +94,29 @@ on time means anything here**; they ranged from 0 to 100%, and were often low wh
   went on, lookups took up to 23 hops.
 - **`torc drill --nodes 1000 --seed 301`** passed its three minutes: 30 faults, most of them replacements, and 114,197 calls.
 
+### A lost node, on separate machines
+
+Five nodes with 3.06 GB each, on virtual machines of 3 cores at three sites, 20, 40 and 60 ms apart, under 1,500 operations a second. One is
+killed and an empty one starts, so a single heir fetches everything. The time runs from the kill, and so includes 6 s of making sure.
+
+| allowed | whole again after | of the bandwidth | on time meanwhile |
+|--:|--:|--:|--:|
+| 50 MiB/s | 79 s | **74%** | 99.75% |
+| 100 MiB/s, the default | between 56 and 66 s | 44 to 52%; 68% until the last segment | 99.59% |
+
+So the aim of 70% is met at 50 MiB/s and not at the default, and neither run kept 99.9% on time. Nearly all the misses were reads at the far
+site, which with one replica left has 60 ms to its majority. The last segment had small rows and crawled at 14 MB/s: one copy gets at most
+3,072 rows in a round trip. Two earlier tries found two defects. A heir that had begun a copy for balance stayed at that half speed when it became a
+repair. And a copy asked for a quarter of what the way can hold even when it was alone; at 50 MiB/s that had 62% of the data in place after 80 s.
+In one of those tries all nodes had just been restarted, perhaps before the first repair was over, and most edits failed throughout. Nothing was kept that
+could explain it, and a restart followed by a kill did not do it again on 18 nodes.
+
+```
+scripts/fleet/machine ring start $IP 1 --site $SITE --insecure --copy-mib-per-second 50 --join $FIRST_IP:7001    # five machines
+torc bench --endpoints $ENDPOINTS --articles 600000 --rate 1500 --duration 90
+scripts/fleet/machine ring stop      # on one, once the traffic runs; start a sixth, and watch `torc status` until all is well
+```
+
 ## Wrong guesses
 
 - **More copies at once are faster.** Sixteen sharing one uplink each took so long that their segments were split, or their offers

@@ -35,6 +35,44 @@ hop inside the site each way. A second thread for its sockets would have done no
 handshake, after which it might never be asked again. Now such a peer comes last and is pinged, and a round trip that had to
 wait for a connection is not counted. This was found by reading, and its effect was not measured apart.
 
+## A shorter newest page
+
+At peak its median was 183 ms of the 200 allowed. Three changes were measured together, on 15 to 18 nodes with the peak's 5,000 edits and 2,000
+newest pages a second. The median at sites a, b and c went from 143, 150 and 170 ms to 95, 99 and 135, though the first ring was also the more loaded.
+
+- **A page waited for writers that were not going to be on it.** A replica worked out whom to wait for from the rows that it had, and then
+  waited for them all. But the near writers commit first and have the newest keys, and they push the far ones off the page's end. So it now looks
+  again after every half page of commits. This helps less on a slower listing, whose page reaches further back.
+- **The write-back stays at home.** The highest frontier is mostly the farthest member's, which was asked last. It needs no telling, so a site
+  with two replicas marks those, and saves a round between sites.
+- **The past is asked once.** A listing that is appended to all day lies in dozens of segments. A sharer's first round goes only to the last. This
+  came later, and its effect was not measured apart.
+
+Other ways were only thought through. Stamps that lie in the future would make the ring's clock run away. Marking and reading in one round lets an
+unstamped writer slip between two replicas' checks.
+
+## A segment without a majority
+
+When a site was cut off and the tail lost its majority, reads failed everywhere, and edits went on failing after the heal. Fifteen nodes showed
+the first half: 2 to 75% of the reads at the other sites were on time, and the ring needed 10 s after the heal to serve edits properly. It did
+not stay down as the large ring had, so that half is explained by reasoning only.
+
+1. Edits and newest pages waited their 10 s for the tail. At peak that is 70,000 requests, each asking again every second.
+2. One strained node let every node limit its requests in progress. With a site gone all rounds were 40 ms longer, which passed for queueing,
+   so the limit fell to its lowest, and the waiting edits filled it. That is why reads were refused.
+3. At the heal they all reached the tail at once, past the door at which overload is refused, and made each other late again.
+
+Now a round's distance does not count as queueing, and requests older than a second do not count against the limit. A node that has 16 of those
+refuses more for a segment that lacks its majority (`runtime/backlog.rs`). At first it said "too many requests". A node that was cut off then
+looked healthy, and drew nine tenths of its clients' traffic; it says "unavailable" now. After the heal, peers that had been slow for a moment
+were taken to be far for 30 s, so one that was once much nearer is measured again after 2 s.
+
+## Replacing a replica of the tail
+
+Under 5,000 edits a second a killed replica was replaced after 42 s. The tail's 400,000 small rows took that long to copy, and meanwhile its dockets
+piled up for the merge. Now its past is cut off first, and a merge asks its three sources at once. On an overloaded ring of 54 the successor was then
+seated after 22 s. The pages of busy categories are the ones that suffer meanwhile: 4 to 13% of all pages were late.
+
 ## What lost
 
 **Managers that learn from each other**, `8dc8b20`. The newest page waits for the writers at the far site, whose decision comes
@@ -47,7 +85,7 @@ cut into a dozen segments, and half-way through a replica of the tail was killed
 
 - *Pages are late because TCP paces them.* With no writers at all, 2.7% of the far site's pages took five rounds or more.
   The kernel's BBR was blamed, and nodes now ask for Cubic. The cause was the balancer, which had cut the most read history
-  into 15 segments of a few rows. A short page now asks for enough segments in its second round. Cubic stayed, since every later
+  into 15 segments of a few rows. A short page now asks for enough segments in its second round, and no border is drawn through a much read one. Cubic stayed, since every later
   run has it, but no run shows that it helps.
 - *Sixty machines of six cores are plenty.* They were 40 to 50% idle, but at 19,000 packets a second each, a round trip
   between two of them took the kernel 9 to 23 ms, against 2 between idle ones. The same nodes on 132 smaller machines were far faster.

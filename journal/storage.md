@@ -75,4 +75,3 @@ jemalloc in place of mimalloc changed nothing (167 µs against 160).
 
 - A value is logged three times: in its intent, as the newest version, and when it is superseded.
 - Rows that are not in the cache are read on the node's own thread.
-- A page still walks the tombstones of the last five minutes that lie among its keys.

@@ -226,6 +226,10 @@ impl Cache {
         {
             before.changed_at = at;
             self.bytes -= leaf.remove(index).bytes();
+            // Only slots are counted, so the room of those that have gone must go too.
+            if leaf.capacity() > 4 * leaf.len() {
+                leaf.shrink_to(leaf.len());
+            }
         } else {
             self.edit(key, |slot| (slot.row, slot.changed_at) = (Row::Absent, at));
         }

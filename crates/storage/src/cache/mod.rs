@@ -18,6 +18,7 @@ use crate::log::Position;
 use index::Index;
 
 const LEAF_SLOTS: usize = 32;
+const FAR_LARGER: usize = 8;
 /// What a row costs besides its key and its value.
 pub const SLOT_BYTES: usize = size_of::<Slot>() * 3 / 2;
 
@@ -48,6 +49,9 @@ struct Slot {
     /// The engine may be wrong about the row and the gap until it has folded the log up to here.
     changed_at: Position,
     was_read: Cell<bool>,
+    /// The size of a far larger value that this one replaced. The allocator can seldom use that memory for
+    /// small things, so it is still counted: otherwise a great delete would fill the cache a second time.
+    ballast: u32,
 }
 
 pub struct Cache {
@@ -85,14 +89,14 @@ pub fn successor(key: &[u8]) -> Key {
 impl Slot {
     fn bytes(&self) -> usize {
         let value = if let Row::Present(value) = &self.row { value.len() } else { 0 };
-        SLOT_BYTES + self.key.len() + value
+        SLOT_BYTES + self.key.len() + value + self.ballast as usize
     }
 
     /// A slot for a key in this one's gap, which says what the gap says.
     fn followed_by(&self, key: &[u8]) -> Slot {
         let (row, changed_at) =
             if self.is_gap_known { (Row::Absent, self.changed_at) } else { (Row::Unknown, 0) };
-        Slot { key: Key::from_slice(key), row, changed_at, was_read: false.into(), ..*self }
+        Slot { key: Key::from_slice(key), row, changed_at, was_read: false.into(), ballast: 0, ..*self }
     }
 
     fn is_known_empty(&self) -> bool {
@@ -120,6 +124,7 @@ impl Cache {
             is_gap_known: false,
             changed_at: 0,
             was_read: false.into(),
+            ballast: 0,
         };
         let (bytes, leaves) = (first.bytes(), Index::new(vec![first]));
         Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, folded: 0, learned: 0 }
@@ -211,6 +216,10 @@ impl Cache {
     pub fn put(&mut self, key: &[u8], value: Bytes, at: Position) -> bool {
         self.edit(key, |slot| {
             slot.changed_at = at;
+            slot.ballast = match &slot.row {
+                Row::Present(old) if old.len() > FAR_LARGER * value.len() => old.len() as u32,
+                _ => 0,
+            };
             matches!(std::mem::replace(&mut slot.row, Row::Present(value)), Row::Absent)
         })
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::keys::{End, Key, KeyRange};
 use crate::range_map::RangeMap;
-use crate::runtime::{Context, Shed, TaskId};
+use crate::runtime::{Context, TaskId};
 use crate::segment::{Epoch, Heat, Tile, View};
 use crate::time::Instant;
 
@@ -145,22 +145,6 @@ impl Context {
         self.directory.waiting.insert(self.turn.task);
         self.reached(self.now + LOOKUP_INTERVAL);
         Poll::Pending
-    }
-
-    /// Whether to refuse a new request for these ranges. A segment is overloaded only as far as its
-    /// least loaded majority is.
-    pub fn sheds(&mut self, ranges: impl Iterator<Item = KeyRange>) -> bool {
-        if !self.knows_of_strain() {
-            return false;
-        }
-        let shed_of = |tile: &Tile| {
-            let mut sheds: Vec<Shed> = tile.view.peers().map(|peer| self.health_of(peer.id).shed).collect();
-            *sheds.select_nth_unstable(tile.view.majority() - 1).1
-        };
-        let worst = ranges
-            .filter_map(|range| self.directory.tiles.overlapping(&range).map(shed_of).max())
-            .fold(self.pressure.shed(), Shed::max);
-        Shed(self.rng.u8(..)) < worst
     }
 
     pub fn view_of(&mut self, key: &Key) -> Poll<Arc<View>> {

@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Context;
+use crate::keys::KeyRange;
+use crate::segment::View;
 use crate::time::Instant;
 
 const TOLERABLE_TURN: f32 = 0.015;
@@ -62,6 +65,24 @@ impl Pressure {
 
     pub fn is_hopeless(&self) -> bool {
         self.strain > ALLOWANCE && self.last_turn.1 > HOPELESS_TURN
+    }
+}
+
+impl Context {
+    /// Whether to refuse a new request for these ranges. A segment is overloaded only as far as its
+    /// least loaded majority is.
+    pub fn sheds(&mut self, ranges: impl Iterator<Item = KeyRange>) -> bool {
+        if !self.knows_of_strain() {
+            return false;
+        }
+        let shed_of = |view: &View| {
+            let mut sheds: Vec<Shed> = view.peers().map(|peer| self.health_of(peer.id).shed).collect();
+            *sheds.select_nth_unstable(view.majority() - 1).1
+        };
+        let worst = ranges
+            .filter_map(|range| self.directory.views_in(&range).map(shed_of).max())
+            .fold(self.pressure.shed(), Shed::max);
+        Shed(self.rng.u8(..)) < worst
     }
 }
 

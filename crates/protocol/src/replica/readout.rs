@@ -9,7 +9,7 @@ use super::versions::{parse, scan_current, size_of_row};
 use super::voids::Voids;
 use super::{Moment, Page, Query, Replica, Slice, history};
 use crate::config::Bug;
-use crate::keys::Key;
+use crate::keys::{Key, KeyRange};
 use crate::runtime::Context;
 use crate::segment::Holding;
 use crate::time::Timestamp;

@@ -12,6 +12,8 @@ use crate::site::{Habits, Shape, Share};
 
 /// What one thread offers with plenty of time to spare.
 const RATE_PER_THREAD: u32 = 25_000;
+/// Requests to so many nodes share no packets, and where those run beside it a thread gets only part of a core.
+const NODES_PER_THREAD: usize = 128;
 const LEAST_IN_FLIGHT: usize = 20_000;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -46,7 +48,7 @@ pub struct Args {
     /// Operations that may be in flight; more are shed, and missed [default: a second's worth, or 20000]
     #[arg(long)]
     pub max_in_flight: Option<NonZero<usize>>,
-    /// Client threads, each with its own part of the nodes [default: enough for the rate]
+    /// Client threads, each with its own part of the nodes [default: enough for the rate and the nodes]
     #[arg(long)]
     pub threads: Option<NonZero<usize>>,
     /// Requests in flight while loading and auditing [default: two for each endpoint, or 32]
@@ -137,8 +139,9 @@ impl Args {
 
     pub(crate) fn threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        self.threads
-            .map_or(cores.min(self.highest_own_rate().div_ceil(RATE_PER_THREAD) as usize), NonZero::get)
+        let for_rate = self.highest_own_rate().div_ceil(RATE_PER_THREAD) as usize;
+        let for_nodes = self.endpoints().list().map_or(0, |nodes| nodes.len() / NODES_PER_THREAD);
+        self.threads.map_or(cores.min(for_rate.max(for_nodes)), NonZero::get)
     }
 
     pub(crate) fn max_in_flight(&self) -> usize {

@@ -52,6 +52,7 @@ impl Local {
             latest: holding.latest,
             is_offering: false,
             is_full: false,
+            is_resting: false,
         }
     }
 

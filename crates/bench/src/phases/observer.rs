@@ -12,6 +12,8 @@ use crate::client::{CpuMeter, own_cpu_time};
 use crate::report::{Cpu, Tally};
 
 const SAMPLE_CPU_EVERY: Duration = Duration::from_secs(2);
+/// Each sample costs its node a millisecond or so, which must not add up to a load of its own.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(30);
 const SHOW_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 
 /// Shows progress and measures CPU time, from the end of the warm-up until the traffic has `finished`.
@@ -33,7 +35,7 @@ pub async fn observe(args: &Args, tally: &Tally, finished: oneshot::Receiver<()>
             client_at_start = own_cpu_time();
             loop {
                 servers.sample().await;
-                sleep(SAMPLE_CPU_EVERY).await;
+                sleep(SAMPLE_CPU_EVERY.max(PAUSE_PER_NODE * servers.seconds().len() as u32)).await;
             }
         } => {}
     }

@@ -58,7 +58,7 @@ pub fn traffic(
                 bookmarks: RefCell::default(),
                 follow_ups: Cell::new(0),
             };
-            Rc::new(worker).offer(args, mix, SmallRng::seed_from_u64(seeds[thread])).await;
+            Rc::new(worker).offer(args, mix, seeds.len(), SmallRng::seed_from_u64(seeds[thread])).await;
             Ok(())
         });
         // Releases the observer even if no thread got as far as starting the clock.
@@ -84,8 +84,7 @@ struct Worker {
 }
 
 impl Worker {
-    async fn offer(self: Rc<Self>, args: &Args, mix: &Mix, mut rng: SmallRng) {
-        let threads = args.threads();
+    async fn offer(self: Rc<Self>, args: &Args, mix: &Mix, threads: usize, mut rng: SmallRng) {
         let max_in_flight = args.max_in_flight().div_ceil(threads);
         let mut in_flight = JoinSet::new();
         let mut due = self.tally.start - args.warm_up;

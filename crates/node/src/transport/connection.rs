@@ -17,7 +17,8 @@ use crate::door::Trust;
 
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
-const LEAST_READ_BYTES: usize = 16 << 10;
+/// In a large ring a node has a thousand connections, and most never carry much at once.
+const LEAST_READ_BYTES: usize = 2 << 10;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 /// The answering side has heard the other's hello already, and the dialling side has not.
@@ -60,7 +61,7 @@ pub async fn run<P: Payload>(
                 }
             }
             discard_front(buffer.len() - unread.len(), &mut buffer);
-            buffer.reserve(LEAST_READ_BYTES);
+            buffer.reserve((2 * count).clamp(LEAST_READ_BYTES, KEPT_BUFFER_BYTES / 2));
         }
         retire();
         io::Result::Ok(())

@@ -36,6 +36,8 @@ const NEIGHBOURS: usize = 3;
 const GOSSIP: usize = 4;
 /// So many partners are probed at each beat although they have been heard from.
 const PARTNERS_IN_TURN: usize = 4;
+/// In probe intervals: how often the members of a resting segment speak.
+pub(crate) const REST: u32 = 4;
 /// In probe intervals: how often to knock at a seed, and to write down whom to try after a restart.
 const SLOW_BEAT: u64 = 20;
 const REMEMBERED_KEY: &[u8] = b"contacts";
@@ -59,6 +61,13 @@ pub(crate) struct ProbeReply {
     gossip: Vec<Arc<Card>>,
 }
 
+/// One who shares a segment with this node, and so speaks to it anyway: at every beat, unless it rests in all.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Partner {
+    pub peer: Peer,
+    pub is_resting: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct Ring {
     pub card: Arc<Card>,
@@ -72,10 +81,10 @@ pub(crate) struct Ring {
     remembered: Vec<SocketAddr>,
     /// Peers to probe at the next beat besides the ring's own choice.
     watched: BTreeMap<NodeId, Peer>,
-    /// Those who share a segment with this node, and so speak to it at every beat anyway.
-    pub partners: BTreeMap<NodeId, Peer>,
+    pub partners: BTreeMap<NodeId, Partner>,
     last_partner: NodeId,
     last_sampled: NodeId,
+    last_rank: usize,
     beats: u64,
     /// The lookups that this node has answered.
     pub lookups_by_hops: [u64; routing::MAX_HOPS as usize],
@@ -98,6 +107,7 @@ impl Ring {
             partners: BTreeMap::new(),
             last_partner: NodeId::default(),
             last_sampled: NodeId::default(),
+            last_rank: 0,
             beats: 0,
             lookups_by_hops: Default::default(),
         }
@@ -128,6 +138,7 @@ impl Ring {
     }
 
     /// Probes the successor, one pointer, one other contact, some partners, and everyone who is being watched.
+    /// While most of its partners rest, the node only asks one of them and one of the first three.
     pub fn beat(&mut self, cx: &mut Context) {
         self.beats += 1;
         self.find_neighbours(cx);
@@ -138,16 +149,20 @@ impl Ring {
                 || pinned.iter().any(|ids| ids.contains(&node))
         });
 
-        self.watch_some_partners(cx);
+        let is_resting = 2 * self.partners.values().filter(|it| it.is_resting).count() > self.partners.len();
+        let is_due = |turn| !is_resting || self.beats % 3 == turn;
+        let [samples, asks_successor, asks_pointer] = [0, 1, 2].map(is_due);
+        self.watch_some_partners(cx, if is_resting { 1 } else { PARTNERS_IN_TURN });
         let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
         let in_doubt = self.contacts.all().filter(|card| self.is_in_doubt(cx, card)).map(|card| card.peer);
         probes.extend(self.watched.values().copied().chain(in_doubt).map(|peer| (peer.id, (peer, None))));
         self.watched.clear();
-        if let Some(card) = self.contacts.next_after(self.last_sampled) {
+        if let Some(card) = self.contacts.next_after(self.last_sampled).filter(|_| samples) {
             self.last_sampled = card.peer.id;
             probes.insert(card.peer.id, (card.peer, Some(0)));
         }
-        for rank in [0, self.beats as usize % self.pointers.len().max(1)] {
+        self.last_rank = (self.last_rank + usize::from(asks_pointer)) % self.pointers.len().max(1);
+        for rank in asks_successor.then_some(0).into_iter().chain(asks_pointer.then_some(self.last_rank)) {
             let card = self.pointers.get(rank).and_then(|&node| self.contacts.get(node));
             probes.extend(card.map(|card| (card.peer.id, (card.peer, Some(rank as u8)))));
         }
@@ -174,17 +189,18 @@ impl Ring {
     }
 
     /// All who have fallen silent or are strangers, and a few others in turn. A node that is leaving tells all.
-    fn watch_some_partners(&mut self, cx: &Context) {
-        let mut partners: Vec<Peer> = self.partners.values().copied().collect();
-        let next = partners.partition_point(|peer| peer.id <= self.last_partner);
+    fn watch_some_partners(&mut self, cx: &Context, in_turn: usize) {
+        let mut partners: Vec<Partner> = self.partners.values().copied().collect();
+        let next = partners.partition_point(|partner| partner.peer.id <= self.last_partner);
         partners.rotate_left(next);
-        for (turn, peer) in partners.into_iter().enumerate() {
+        for (turn, Partner { peer, is_resting }) in partners.into_iter().enumerate() {
+            let pause = cx.tuning.probe_interval * if is_resting { REST } else { 1 };
             let is_familiar = self.contacts.get(peer.id).is_some()
-                && cx.detector.heard_within(cx.now, peer.id, cx.tuning.probe_interval * 5 / 4);
-            if turn < PARTNERS_IN_TURN {
+                && cx.detector.heard_within(cx.now, peer.id, pause * 5 / 4);
+            if turn < in_turn {
                 self.last_partner = peer.id;
             }
-            if turn < PARTNERS_IN_TURN || !is_familiar || self.card.leaving {
+            if turn < in_turn || !is_familiar || self.card.leaving {
                 self.watch(peer);
             }
         }

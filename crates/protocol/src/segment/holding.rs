@@ -98,6 +98,8 @@ pub(crate) struct Standing {
     pub is_offering: bool,
     /// Its node holds all that the donor allows.
     pub is_full: bool,
+    /// Unless something happens, its next standing is [`REST`](crate::ring::REST) beats away.
+    pub is_resting: bool,
 }
 
 impl Holding {

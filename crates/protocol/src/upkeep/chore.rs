@@ -72,7 +72,7 @@ impl Upkeep {
             desk.rival = desk.rival.max(rival.unwrap_or_default());
             desk.rest_until = cx.now + cx.tuning.probe_interval / 8 + cx.jitter(cx.tuning.probe_interval);
         } else if let Some(holding) = local.holdings.get(key).filter(|_| was_merge) {
-            self.send_standings(cx, local, &holding.range);
+            self.send_standings(cx, local, ring, &holding.range);
         }
         true
     }
@@ -110,7 +110,7 @@ fn next_chore(
         return Some(Chore::Merge(Merge::begin(cx, holding)));
     } else {
         let others = healthy.into_iter().filter(|(from, _)| *from != cx.me).collect();
-        return Levelling::begin(cx, holding, &local.replica, others).map(Chore::Level);
+        return Levelling::begin(cx, holding, &local.replica, others, desk.is_resting).map(Chore::Level);
     };
     Change::begin(cx, &local.holdings, key, desk.rival, wish).map(Chore::Change)
 }

@@ -8,12 +8,15 @@ use super::chore::Chore;
 use super::handoff::Handoff;
 use super::sweep::Sweeper;
 use crate::identity::{NodeId, Peer, Sender};
+use crate::ring::REST;
 use crate::runtime::{Ballot, Context};
 use crate::segment::{Joining, Standing, View};
 use crate::time::{Instant, Timestamp};
 
 /// In probe intervals: how long a standing says something about its sender's health.
 const STANDING_LIFETIME: u32 = 4;
+/// In probe intervals: how long a view lasts before its members may rest.
+const WATCHFUL_FOR: u32 = 8;
 const PIN_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
@@ -41,6 +44,8 @@ pub(super) struct Desk {
     pub rival: Ballot,
     pub offer: Option<Offer>,
     pub sweeper: Sweeper,
+    /// What this node's last standing said.
+    pub is_resting: bool,
     heard: BTreeMap<NodeId, Heard>,
     /// Those who are copying from here, and the level beyond which sweeping would set them back.
     pins: BTreeMap<NodeId, (Instant, Timestamp)>,
@@ -72,9 +77,14 @@ impl Desk {
     }
 
     pub fn is_talking(&self, cx: &Context, node: NodeId) -> bool {
-        self.heard
-            .get(&node)
-            .is_some_and(|heard| cx.now - heard.at < cx.tuning.probe_interval * STANDING_LIFETIME)
+        self.heard.get(&node).is_some_and(|heard| {
+            let lifetime = STANDING_LIFETIME + if heard.standing.is_resting { REST } else { 0 };
+            cx.now - heard.at < cx.tuning.probe_interval * lifetime
+        })
+    }
+
+    pub fn hears_of_rest(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.standing.is_resting)
     }
 
     pub fn has_voted(&self, node: NodeId) -> bool {
@@ -99,6 +109,14 @@ impl Desk {
         view.joining == Joining::No
             && self.all_healthy(cx, view)
             && !matches!(self.chore, Some(Chore::Change(_)))
+    }
+
+    /// Whether nobody is waiting for news of the segment.
+    pub fn is_uneventful(&self, cx: &Context, view: &View) -> bool {
+        cx.now - self.opened > cx.tuning.probe_interval * WATCHFUL_FOR
+            && self.is_calm(cx, view)
+            && self.pins.is_empty()
+            && !self.hears_of_an_offer(cx)
     }
 
     /// Every member's standing in this epoch, if each was voting when it spoke.

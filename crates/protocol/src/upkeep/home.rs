@@ -22,11 +22,12 @@ impl Upkeep {
     pub(super) fn announce_seats(&self, cx: &mut Context, holdings: &Holdings, ring: &Ring) {
         let mut next_at_home = ring.card.position.clone();
         for (index, (seat, arc)) in holdings.seats(cx).enumerate().collect::<Vec<_>>() {
-            let opened = self.desks.get(&seat.range.start).map(|desk| desk.opened);
-            let is_news = opened.is_some_and(|opened| cx.now - opened < cx.tuning.probe_interval * NEWS_FOR);
+            let desk = self.desks.get(&seat.range.start);
+            let is_news = desk.is_some_and(|desk| cx.now - desk.opened < cx.tuning.probe_interval * NEWS_FOR);
+            let every = ANNOUNCE_EVERY * if desk.is_some_and(|desk| desk.is_resting) { 3 } else { 1 };
             if next_at_home == Some(position_of((seat, arc))) {
                 next_at_home = seat.range.end.key().map(|end| Position { arc: arc as u8, key: end.clone() });
-            } else if is_news || (self.beats + index as u64).is_multiple_of(ANNOUNCE_EVERY) {
+            } else if is_news || (self.beats + index as u64).is_multiple_of(every) {
                 ring.announce(cx, seat.view.clone(), arc as u8, 0);
             }
         }

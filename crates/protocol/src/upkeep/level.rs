@@ -4,6 +4,7 @@
 //! for up to some timestamp, and will only propose later ones, they have every such write between them.
 
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use super::intake::{Failed, Intake};
 use super::pull::Pull;
@@ -13,6 +14,9 @@ use crate::replica::{Replica, TxnId};
 use crate::runtime::Context;
 use crate::segment::{Holding, Standing};
 use crate::time::Timestamp;
+
+/// A resting segment has few writes, and levelling after each would take as many packets as its commit.
+const LEAST_GAIN_AT_REST: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Levelling {
@@ -29,6 +33,7 @@ impl Levelling {
         holding: &Holding,
         replica: &Replica,
         mut others: Vec<(Sender, &Standing)>,
+        is_resting: bool,
     ) -> Option<Self> {
         others.sort_by_key(|(_, standing)| std::cmp::Reverse(standing.closed));
         let sources = others.get(..holding.view.majority() - 1)?;
@@ -42,7 +47,8 @@ impl Levelling {
             .iter()
             .filter(|intent| intent.expired && intent.share.scope.overlaps(&holding.range));
         let expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
-        let is_behind = holding.progress.level < level.min(holding.latest);
+        let least_gain = if is_resting { LEAST_GAIN_AT_REST } else { Duration::ZERO };
+        let is_behind = holding.progress.level < (level - least_gain).min(holding.latest);
         let until = if expired.is_empty() { level } else { Timestamp::MAX };
         let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
         (is_behind || !expired.is_empty()).then_some(Self { pulls, level, expired })

@@ -80,12 +80,11 @@ impl Upkeep {
         for key in self.keys() {
             self.review(cx, local, &key);
         }
-        let members = local.holdings.seats(cx).flat_map(|(seat, _)| seat.view.peers());
-        ring.partners = members.filter(|peer| peer.id != cx.me.peer.id).map(|peer| (peer.id, peer)).collect();
+        ring.partners = self.partners(cx, &local.holdings);
         self.measure_traffic(cx, local);
         self.update_card(cx, &local.holdings, ring);
         self.make_offers(cx, local, ring);
-        self.send_standings(cx, local, &KeyRange::ALL);
+        self.send_standings(cx, local, ring, &KeyRange::ALL);
         self.announce_seats(cx, &local.holdings, ring);
     }
 
@@ -112,7 +111,7 @@ impl Upkeep {
             desk.chore.is_some()
         });
         self.open_desks(cx, local);
-        self.send_standings(cx, local, touched);
+        self.send_standings(cx, local, ring, touched);
         self.update_card(cx, &local.holdings, ring);
         self.last_progress = cx.now;
     }

@@ -1,34 +1,61 @@
 //! The members of a group tell each other where they stand, once a beat. That is how a laggard hears
 //! of new views, how floors rise, and how a relieved node learns that it may let go.
+//!
+//! In a large ring hardly two of a node's segments have a member in common, and most see little traffic.
+//! Their standings would be most of its packets, so they rest, and speak only every few beats.
 
 use std::collections::BTreeMap;
 
 use super::{Upkeep, sweep};
-use crate::identity::{Peer, Sender};
+use crate::identity::{NodeId, Peer, Sender};
 use crate::keys::{Key, KeyRange};
 use crate::local::Local;
 use crate::message::Message;
 use crate::replica::layout::whole_buckets;
-use crate::ring::Lookup;
+use crate::ring::{Lookup, Partner, REST, Ring};
 use crate::runtime::{Context, Haste};
-use crate::segment::{Contents, Joining, Standing};
+use crate::segment::{Contents, Holdings, Joining, Standing};
 use crate::time::Timestamp;
 
 /// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
 const KEEP_UNNEEDED: u32 = 10;
+/// With no more partners than this, a packet to each at every beat costs little.
+const FEW_PARTNERS: usize = 8;
 
 impl Upkeep {
+    pub(super) fn partners(&self, cx: &Context, holdings: &Holdings) -> BTreeMap<NodeId, Partner> {
+        let mut partners = BTreeMap::new();
+        for (seat, _) in holdings.seats(cx) {
+            let desk = self.desks.get(&seat.range.start);
+            for peer in seat.view.peers().filter(|peer| peer.id != cx.me.peer.id) {
+                let partner = partners.entry(peer.id).or_insert(Partner { peer, is_resting: true });
+                partner.peer = peer;
+                partner.is_resting &= desk.is_some_and(|desk| desk.hears_of_rest(peer.id));
+            }
+        }
+        partners
+    }
+
     /// Standings are promises, so they wait for the disk.
-    pub(super) fn send_standings(&mut self, cx: &mut Context, local: &Local, range: &KeyRange) {
+    pub(super) fn send_standings(&mut self, cx: &mut Context, local: &Local, ring: &Ring, range: &KeyRange) {
         let me = cx.me.peer.id;
         let is_full = local.holdings.load_of_seats(cx).bytes > cx.tuning.max_bytes;
+        let may_rest = ring.partners.len() > FEW_PARTNERS && !is_full && !ring.card.leaving;
         let mut by_peer: BTreeMap<Peer, Vec<Standing>> = BTreeMap::new();
         for holding in local.holdings.overlapping(range).filter(|holding| holding.view.mentions(me)) {
             let Some(desk) = self.desks.get_mut(&holding.range.start) else { continue };
             let mut standing = local.standing(cx, holding);
             (standing.is_offering, standing.is_full) = (self.balancer.is_giving(&holding.range), is_full);
             standing.progress.level = standing.progress.level.min(desk.pinned_level(cx.now));
-            holding.view.peers().for_each(|peer| by_peer.entry(peer).or_default().push(standing.clone()));
+            standing.is_resting = may_rest
+                && standing.voting
+                && !standing.is_offering
+                && holding.load().work < cx.tuning.light_work
+                && desk.is_uneventful(cx, &holding.view);
+            let has_said_so = std::mem::replace(&mut desk.is_resting, standing.is_resting);
+            if !(standing.is_resting && has_said_so) || self.beats.is_multiple_of(REST.into()) {
+                holding.view.peers().for_each(|peer| by_peer.entry(peer).or_default().push(standing.clone()));
+            }
         }
         for (peer, standings) in by_peer {
             cx.send_synced_soon(Haste::Unhurried, peer, Message::Standings(standings));

@@ -51,7 +51,7 @@ pub struct Args {
     /// Client threads, each with its own part of the nodes [default: enough for the rate and the nodes]
     #[arg(long)]
     pub threads: Option<NonZero<usize>>,
-    /// Requests in flight while loading and auditing [default: two for each endpoint, or 32]
+    /// Requests in flight while loading and auditing [default: two for each endpoint, from 32 to 96]
     #[arg(long)]
     pub bulk_requests: Option<NonZero<usize>>,
     #[command(flatten, next_help_heading = "Data")]

@@ -29,6 +29,8 @@ pub use recall::recall;
 pub use traffic::traffic;
 
 const BULK_THREADS: usize = 4;
+/// However large an empty ring is, its first writes all go to one group.
+const MOST_BULK_REQUESTS: usize = 96;
 const LEAST_BULK_REQUESTS: usize = 32;
 const SCAN_PAGE_ENTRIES: i64 = 512;
 
@@ -76,8 +78,8 @@ fn in_bulk<T: Sync>(
     let progress = Progress::new(label, items.len() as u64);
     let queue = Mutex::new(items.iter());
     let next = || queue.lock().next();
-    let requests =
-        args.bulk_requests.map_or(LEAST_BULK_REQUESTS.max(2 * args.endpoints().list()?.len()), NonZero::get);
+    let usual = (2 * args.endpoints().list()?.len()).clamp(LEAST_BULK_REQUESTS, MOST_BULK_REQUESTS);
+    let requests = args.bulk_requests.map_or(usual, NonZero::get);
     let threads = BULK_THREADS.min(requests);
     on_threads(threads, async |thread| {
         let pool = connect(args, thread, threads).await?;

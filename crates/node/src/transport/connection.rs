@@ -94,10 +94,10 @@ pub async fn run<P: Payload>(
     }
 }
 
-/// Also gives back the memory that a burst took.
+/// Also gives back the memory that a burst took, once far less is passing through.
 fn discard_front(count: usize, buffer: &mut Vec<u8>) {
     if count > 0 {
         buffer.drain(..count);
-        buffer.shrink_to(KEPT_BUFFER_BYTES);
+        buffer.shrink_to((8 * count).next_power_of_two().clamp(LEAST_READ_BYTES, KEPT_BUFFER_BYTES));
     }
 }

@@ -216,15 +216,15 @@ impl Context {
         members.sort_by_cached_key(|member| {
             let node = member.peer.id;
             let (is_other, trip) = (node != self.me.peer.id, self.detector.round_trip(node));
-            let is_stale = trip.is_none_or(|trip| trip.is_stale(self.now));
-            if is_other && is_stale && self.detector.unmeasured.len() < MAX_UNMEASURED {
-                self.detector.unmeasured.insert(member.peer);
-            }
             let distance = match trip {
                 Some(trip) => (trip.floor.as_micros() / NEARNESS_STEP.as_micros()) as u32,
                 None if member.location.site == self.location.site => 0,
                 None => u32::MAX,
             };
+            let may_be_nearer = distance > 0 && trip.is_none_or(|trip| trip.is_stale(self.now));
+            if is_other && may_be_nearer && self.detector.unmeasured.len() < MAX_UNMEASURED {
+                self.detector.unmeasured.insert(member.peer);
+            }
             (self.detector.is_doubtful(self.now, node), self.health_of(node), is_other, distance)
         });
         members

@@ -85,6 +85,8 @@ pub(crate) struct Ring {
     last_partner: NodeId,
     last_sampled: NodeId,
     last_rank: usize,
+    /// The beat at which a pointer last changed.
+    last_shift: u64,
     beats: u64,
     /// The lookups that this node has answered.
     pub lookups_by_hops: [u64; routing::MAX_HOPS as usize],
@@ -108,6 +110,7 @@ impl Ring {
             last_partner: NodeId::default(),
             last_sampled: NodeId::default(),
             last_rank: 0,
+            last_shift: 0,
             beats: 0,
             lookups_by_hops: Default::default(),
         }
@@ -152,6 +155,7 @@ impl Ring {
         let is_resting = 2 * self.partners.values().filter(|it| it.is_resting).count() > self.partners.len();
         let is_due = |turn| !is_resting || self.beats % 3 == turn;
         let [samples, asks_successor, asks_pointer] = [0, 1, 2].map(is_due);
+        let asks_pointer = asks_pointer || self.beats - self.last_shift <= self.pointers.len() as u64;
         self.watch_some_partners(cx, if is_resting { 1 } else { PARTNERS_IN_TURN });
         let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
         let in_doubt = self.contacts.all().filter(|card| self.is_in_doubt(cx, card)).map(|card| card.peer);
@@ -255,7 +259,11 @@ impl Ring {
         let is_further = |card: &&Card| {
             card.peer.id != here.1 && clockwise(here, card.place()) > clockwise(here, pointee.place())
         };
-        match beyond.filter(is_further) {
+        let beyond = beyond.filter(is_further);
+        if beyond.map(|card| &card.peer.id) != self.pointers.get(rank + 1) {
+            self.last_shift = self.beats;
+        }
+        match beyond {
             Some(card) if rank + 1 < self.pointers.len() => self.pointers[rank + 1] = card.peer.id,
             Some(card) if rank < 32 => self.pointers.push(card.peer.id),
             _ => self.pointers.truncate(rank + 1),

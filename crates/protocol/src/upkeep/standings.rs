@@ -101,7 +101,10 @@ impl Upkeep {
         let me = cx.me.peer.id;
         let is_deserted =
             desk.healthy(cx).len() < view.majority() && cx.now - desk.opened > 2 * cx.tuning.probe_interval;
-        if is_deserted && view.mentions(me) {
+        // Members who are heard but send no standings mostly have slow disks, and lookups only add to the strain.
+        let is_heard = |peer: &Peer| cx.detector.heard_within(cx.now, peer.id, 4 * cx.tuning.probe_interval);
+        let is_urgent = view.peers().filter(is_heard).count() < view.slack();
+        if is_deserted && view.mentions(me) && (is_urgent || cx.rng.u8(..8) == 0) {
             // The group may have moved on, and all who knew us may be gone.
             cx.directory.look_up(cx.now, key);
         }

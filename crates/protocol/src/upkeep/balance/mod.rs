@@ -29,7 +29,7 @@ use crate::segment::{Holding, Holdings};
 use crate::time::Instant;
 
 /// So many seats may be on their way from one node at once: the more only while a few seconds copy them all.
-const GIFTS: RangeInclusive<usize> = 3..=48;
+const GIFTS: RangeInclusive<usize> = 3..=16;
 /// In probe intervals: how long a gift waits for its segment to be calm, and how long after turning
 /// requests away a node takes none.
 const GIFT_PATIENCE: u32 = 16;

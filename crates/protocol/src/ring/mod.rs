@@ -141,7 +141,7 @@ impl Ring {
     }
 
     /// Probes the successor, one pointer, one other contact, some partners, and everyone who is being watched.
-    /// While most of its partners rest, the node only asks one of them and one of the first three.
+    /// While most of its partners rest, it asks only one of them, and one of the first three unless pointers are shifting.
     pub fn beat(&mut self, cx: &mut Context) {
         self.beats += 1;
         self.find_neighbours(cx);
@@ -153,9 +153,9 @@ impl Ring {
         });
 
         let is_resting = 2 * self.partners.values().filter(|it| it.is_resting).count() > self.partners.len();
-        let is_due = |turn| !is_resting || self.beats % 3 == turn;
+        let is_shifting = self.beats - self.last_shift <= self.pointers.len() as u64;
+        let is_due = |turn| !is_resting || self.beats % 3 == turn || turn > 0 && is_shifting;
         let [samples, asks_successor, asks_pointer] = [0, 1, 2].map(is_due);
-        let asks_pointer = asks_pointer || self.beats - self.last_shift <= self.pointers.len() as u64;
         self.watch_some_partners(cx, if is_resting { 1 } else { PARTNERS_IN_TURN });
         let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
         let in_doubt = self.contacts.all().filter(|card| self.is_in_doubt(cx, card)).map(|card| card.peer);

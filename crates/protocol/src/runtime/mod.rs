@@ -214,11 +214,11 @@ impl Context {
     }
 
     pub fn send(&mut self, to: Peer, message: Message) {
-        self.outbox.push(self.now, Haste::Now, to, message);
+        self.outbox.push(self.now, self.now, to, message);
     }
 
     pub fn send_unhurried(&mut self, to: Peer, message: Message) {
-        self.outbox.push(self.now, Haste::Unhurried, to, message);
+        self.outbox.push(self.now, self.now + Haste::Unhurried.leeway(), to, message);
     }
 
     /// Sends once everything written so far is on disk. Every promise leaves this way.
@@ -229,16 +229,15 @@ impl Context {
 
     /// The same, but nobody is waiting, so it can ride on a sync and a packet that others need.
     pub fn send_synced_soon(&mut self, haste: Haste, to: Peer, message: Message) {
-        self.disk.sync_soon(self.now);
+        self.disk.sync_by(self.now + haste.leeway() * 3 / 4);
         self.send_behind_disk(haste, to, message);
     }
 
     fn send_behind_disk(&mut self, haste: Haste, to: Peer, message: Message) {
+        let due = self.now + haste.leeway();
         match self.disk.unsynced() {
-            Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => {
-                self.outbox.hold(ticket, haste, to, message)
-            }
-            _ => self.outbox.push(self.now, haste, to, message),
+            Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => self.outbox.hold(ticket, due, to, message),
+            _ => self.outbox.push(self.now, due, to, message),
         }
     }
 

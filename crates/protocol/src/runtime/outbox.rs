@@ -26,6 +26,17 @@ pub(crate) enum Haste {
     Idle,
 }
 
+impl Haste {
+    /// How long the message may wait for a sync that is wanted anyway, or a packet that is going anyway.
+    pub(super) fn leeway(self) -> Duration {
+        match self {
+            Self::Now => Duration::ZERO,
+            Self::Unhurried => UNHURRIED_WAIT,
+            Self::Idle => IDLE_WAIT,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Lane {
     address: SocketAddr,
@@ -44,7 +55,7 @@ pub(crate) struct Outbox {
     me: NodeId,
     loopback: VecDeque<Message>,
     ready: BTreeMap<Lane, Vec<Message>>,
-    held: VecDeque<(SyncTicket, Haste, Peer, Message)>,
+    held: VecDeque<(SyncTicket, Instant, Peer, Message)>,
     waiting: BTreeMap<Lane, Waiting>,
     dues: BTreeSet<(Instant, Lane)>,
 }
@@ -55,14 +66,14 @@ impl Outbox {
         Self { me, loopback, ready, held, waiting, dues }
     }
 
-    pub(super) fn push(&mut self, now: Instant, haste: Haste, to: Peer, message: Message) {
+    pub(super) fn push(&mut self, now: Instant, due: Instant, to: Peer, message: Message) {
         let lane = Lane { address: to.address, node: Some(to.id), bulk: message.is_bulk() };
-        let due = match haste {
-            _ if to.id == self.me => return self.loopback.push_back(message),
-            Haste::Now => return self.ready.entry(lane).or_default().push(message),
-            Haste::Unhurried => now + UNHURRIED_WAIT,
-            Haste::Idle => now + IDLE_WAIT,
-        };
+        if to.id == self.me {
+            return self.loopback.push_back(message);
+        }
+        if due <= now {
+            return self.ready.entry(lane).or_default().push(message);
+        }
         // Those that fall due together share a turn.
         let due = Instant(due.0 - due.0 % (UNHURRIED_WAIT.as_micros() as u64 / 2));
         let waiting =
@@ -83,17 +94,16 @@ impl Outbox {
         self.ready.entry(Lane { address, node: None, bulk: false }).or_default().push(message);
     }
 
-    pub(super) fn hold(&mut self, until: SyncTicket, haste: Haste, to: Peer, message: Message) {
+    pub(super) fn hold(&mut self, until: SyncTicket, due: Instant, to: Peer, message: Message) {
         if self.held.len() < MAX_HELD {
-            self.held.push_back((until, haste, to, message));
+            self.held.push_back((until, due, to, message));
         }
     }
 
     pub fn release(&mut self, now: Instant, disk: &Disk) {
-        while let Some((_, haste, to, message)) =
-            self.held.pop_front_if(|(ticket, ..)| disk.is_synced(*ticket))
+        while let Some((_, due, to, message)) = self.held.pop_front_if(|(ticket, ..)| disk.is_synced(*ticket))
         {
-            self.push(now, haste, to, message);
+            self.push(now, due, to, message);
         }
     }
 

@@ -26,6 +26,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Pages over tombstones](tombstones.md) | Leaving them out of pages, and hopping over long runs |
 | [The two ends of a call](front-end.md) | gRPC straight on `h2`, and a benchmark that keeps up |
 | [Balancing](balancing.md) | Spreading bytes and work without hashing |
+| [A thousand nodes on one machine](thousand-nodes.md) | What spreading a load really cost, segments that rest, and the limit of one disk |
 | [What 400 nodes changed](fleet.md) | Shared pages, funnels, and what only showed between sites |
 | [Libraries](libraries.md) | Where the first choice was left |
 

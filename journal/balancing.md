@@ -59,8 +59,11 @@ mean. **Copied** is a multiple of all that the ring holds: 0.8 spreads five node
 | 10 | 1.0, 1 | 3.2, 5 | 31 |
 | 100 | 2.0, 4 | 4.8, 8 | 60 |
 | 1,000 | 3.5, 7 | 6.5, 11 | 55 |
+| 10,000 | **8.4, 23** | 8.1, 15 | 60 |
 
-10,000 has not been run to its end.
+10,000 misses both limits, and 0.4% of its warm reads needed a lookup. In a second run, with segments at rest and 44 packets a second,
+the mean was 8.5 and still 8.4 half a minute later, while about 30 views a second went on changing. The cause is not established. In such a run on 1,000, the
+worst lookup took 21 hops at first and 8 half a minute later.
 
 ## On real processes
 
@@ -116,6 +119,23 @@ scripts/fleet/machine ring start $IP 1 --site $SITE --insecure --copy-mib-per-se
 torc bench --endpoints $ENDPOINTS --articles 600000 --rate 1500 --duration 90
 scripts/fleet/machine ring stop      # on one, once the traffic runs; start a sixth, and watch `torc status` until all is well
 ```
+
+### At the stated sizes
+
+32 cores, one run each. The import ran on `85901ab`, and the others after [segments learned to rest](thousand-nodes.md).
+
+| trial | result |
+|---|---|
+| `torc up --nodes 1000` | serves after 7 to 13 s, and after 12 s when started again with the import's data |
+| 10 million sorted keys into 1,000 nodes | 184 s. Peak bytes were 8 to 10 during its second half and **1.24 within 15 s of its end**; then nothing moved. 12.9 GB copied for 7.7 held |
+| hops on those 1,000, with cold caches | 3.17 on average and 9 at worst, of 6.5 and 11 allowed. With a warm cache, no lookup in 10,000 reads |
+| an idle node of those | 95 packets a second, **1.29% of a core, and about 90 MB**. After a restart, about 23 MB |
+| an idle node of 1,000 without data | 11.6 MB (PSS), or 4.6 without huge pages |
+| one key with a tenth of the reads, 100 nodes | **100.000% on time**. Peak work 3.0, and 2.3 from 30 s on; peak CPU 2.3, then 1.35; 29 MB moved |
+| a tail at 20 times for 10 minutes, 100 nodes | **100.000% on time**. 50 MB moved in the first 30 s; then 292 MB while 272 were appended, replicas included. Peak bytes stayed below 1.3 but for 20 s at 1.65 |
+
+The last two shared the machine with each other for two minutes. The tail's nodes did 10.3 times the mean work, a mean that includes them.
+On twelve cores with a load average of 50 to 115, the same two trials were only 58% and 31% on time, with much the same moves.
 
 ## Wrong guesses
 

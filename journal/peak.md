@@ -82,7 +82,7 @@ On `c839490`, one run each:
   On 12 nodes at 16,000 a second, with more slack, the worst second was 100%.
 - **Overload.** Refusing 160,000 requests a second, and sending them, takes most of the machine by itself.
 - **1,000 nodes.** The machine was saturated by nodes that were still spreading the load, at 8 ms of CPU an operation, and the benchmark's
-  own thread sent 10 s late. With a longer warm-up and only reads and edits, [they held 8,200](balancing.md). Their limit was not found.
+  own thread sent 10 s late. With a longer warm-up and only reads and edits, [they held 8,200](balancing.md). [Later runs](thousand-nodes.md) found the causes, and the limit.
 - On a shared machine, 10% of the reads on one article and 30% of the edits on one gave 99.996% at 15,000 a second on 7 nodes.
   Transactions of 100 keys cost about 19 ms of CPU each, nearly all of it cache misses in the store.
 

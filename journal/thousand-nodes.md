@@ -1,0 +1,58 @@
+# A thousand nodes on one machine
+
+## The problem
+
+At a tenth of peak, 1,000 processes on 32 cores were [0% on time](peak.md), and the blame fell on the spreading of the load. That was only part of it:
+over a minute after the load had spread, they were still at 0%. Here a packet costs 100 to 150 µs, all told, since nearly each one wakes
+a process whose caches are cold. So the machine has room for about 200,000 a second. Its one disk takes about 9,000 syncs a second.
+
+## What the room went to
+
+| found | change |
+|---|---|
+| Idle, the ring sent 89,000 packets a second and took 12 cores, mostly for standings and probes among 25 partners a node | Quiet segments [rest](../docs/scale.md#what-an-idle-node-does) |
+| Each write had five replicas pull from two others, in each of its segments | A resting segment is levelled every ten seconds |
+| A coordinator pinged every replica that it had not timed for 30 s, which in a large ring is most of them | Only one that seems far, or is unknown and at another site |
+| Slow syncs held standings back, so thousands of seats thought their group gone and looked it up at every beat | One beat in eight, while the members are heard |
+| The benchmark loaded with two requests for each node. 2,000 batches met five founders, who refused 1,700 a second, and 800 MB/s were sent in vain | 96 at most |
+| It offered all traffic from one thread, which fell seconds behind, and read 500 pages of metrics a second | A thread for 128 nodes, and 33 pages a second |
+| An edit cost about 45 syncs, since the receipt for an outcome asked for its own after 40 ms | It waits up to 300 ms for one that others need |
+| Each of a node's 1,000 connections kept buffers of 16 to 64 KB | They begin at 2 KB, and shrink again |
+
+## The figures
+
+One run each, on a machine that did nothing else, with 200,000 articles and `--suspect-rate 0.005`. **After** has every change but the one to syncs. That was tried only on 40 nodes
+under 328 operations a second, where all the changes together took syncs from 10,500 to 7,000 and packets from 132,000 to 88,000.
+
+| | before (`85901ab`) | after |
+|---|---|---|
+| the load | 60 s | 24 s |
+| peak bytes down to 1.25, after the load's end | 70 to 130 s, under traffic | within 40 s, without |
+| copied, for 5.2 GB held | 9.8 GB | 5.8 GB |
+| an idle node that holds data | 95 packets a second, 1.3% of a core | 18 and 0.5%, after the first two changes |
+| memory of all nodes under traffic | 87 to 98 GB | 69 to 79 GB |
+
+| offered, after | on time |
+|---|---|
+| 8,000 reads and 200 edits a second for 120 s, with a node killed and replaced every 36 s | **98.2%**, at 18 to 20 cores. Eight of its twelve spans of ten seconds had 99.99% or more. The two around the first kill, a founder's, had 95% and 83%; the last two had 99.8% |
+| the same mix at 10,250, 12,300 and 14,350, for 20 s each | 99.1%, 84% and 16% |
+| the full mix at 2,125, 4,250, 6,375 and 8,500, for 25 s each | 99.99%, 61%, 12% and 7% |
+
+No answer was wrong in these, and the first one's audit was clean.
+
+**The disk sets the limit.** At 8,200 a second it is asked for 8,400 to 9,400 syncs a second. A sync takes 2 or 3 ms until anything is added, such as a repair, and
+then 15 to 50. Reads are late then too, probably because they wait for writers and for their marks. Beyond that, hedges and lookups double the packets and the cores run out.
+The full mix has two and a half times the edits for its rate. **A tenth of peak is not held.**
+
+## What failed
+
+- **Three times as many seats on their way from one node**, tried while the load still had 2,000 requests in flight. Under traffic it copied 13.7 and 15.7 GB,
+  and was 0.5% and 4% on time. In the first of those runs the load gave up, and the traffic that followed on the incomplete data counted 4,031 wrong answers, whose texts were not kept.
+- **Doing without huge pages.** An empty node shrinks from 11.6 to 4.6 MB, but a loaded one still had 85.
+
+## What is still wrong
+
+- A node keeps 70 to 90 MB after taking in 8, and has about 23 after a restart. What holds the rest was not established.
+- An idle node with data is still above 0.3% of a core.
+- An overload that is spread over a whole machine feeds itself: refusals are few, and hedges and lookups many.
+- Thousands of writes in flight at an empty ring still swamp its first group.

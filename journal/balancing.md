@@ -129,7 +129,9 @@ scripts/fleet/machine ring stop      # on one, once the traffic runs; start a si
 | `torc up --nodes 1000` | serves after 7 to 13 s, and after 12 s when started again with the import's data |
 | 10 million sorted keys into 1,000 nodes | 184 s. Peak bytes were 8 to 10 during its second half and **1.24 within 15 s of its end**; then nothing moved. 12.9 GB copied for 7.7 held |
 | hops on those 1,000, with cold caches | 3.17 on average and 9 at worst, of 6.5 and 11 allowed. With a warm cache, no lookup in 10,000 reads |
-| an idle node of those | 95 packets a second, **1.29% of a core, and about 90 MB**. After a restart, about 23 MB |
+| hops on 10 and on 100, on a shared machine | 1.0 and 1; 1.9 and 4 |
+| an idle node of those 1,000 | 95 packets a second, **1.29% of a core, and about 90 MB**. After a restart, about 23 MB |
+| packets a second from an idle node with data, now that segments rest | 12 on 10 nodes, 18 on 100, and 18 on 1,000 |
 | an idle node of 1,000 without data | 11.6 MB (PSS), or 4.6 without huge pages |
 | one key with a tenth of the reads, 100 nodes | **100.000% on time**. Peak work 3.0, and 2.3 from 30 s on; peak CPU 2.3, then 1.35; 29 MB moved |
 | a tail at 20 times for 10 minutes, 100 nodes | **100.000% on time**. 50 MB moved in the first 30 s; then 292 MB while 272 were appended, replicas included. Peak bytes stayed below 1.3 but for 20 s at 1.65 |

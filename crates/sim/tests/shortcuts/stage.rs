@@ -21,9 +21,15 @@ const FAST_BY: Duration = Duration::from_millis(1500);
 pub struct Casting {
     pub seed: u64,
     pub bug: Option<Bug>,
+    /// Then the coordinator gathers the stamps itself, and there is no chain.
+    pub at_one_site: bool,
 }
 
 impl Casting {
+    pub fn new(seed: u64, bug: Option<Bug>) -> Self {
+        Self { seed, bug, at_one_site: false }
+    }
+
     /// One group of three, and three spares that never get a seat unless a member leaves.
     pub fn trio(self, tune: impl FnOnce(&mut Tuning)) -> (Stage, [MachineId; 3], [MachineId; 3]) {
         let stage = self.ring(Layout { clock_lag: 2 * FAST_BY, ..Layout::even(6, 3) }, |tuning| {
@@ -70,6 +76,7 @@ impl Casting {
     pub fn ring(self, layout: Layout, tune: impl FnOnce(&mut Tuning)) -> Stage {
         let mut tuning = Tuning { planted_bug: self.bug, ..Tuning::default() };
         tune(&mut tuning);
+        let layout = if self.at_one_site { Layout { sites: &[0], ..layout } } else { layout };
         let (mut ring, rules) = (Scenario::calm(self.seed, layout, tuning), Rules::default());
         ring.settle();
         let in_force = rules.clone();

@@ -38,8 +38,9 @@ pub fn five_become_six(casting: Casting) -> Stage {
 
 #[test]
 fn of_two_disjoint_majorities_only_one_commits() {
-    let commits =
-        |bug| (0..TELLINGS).into_par_iter().map(move |seed| two_disjoint_majorities(Casting { seed, bug }).1);
+    let commits = |bug| {
+        (0..TELLINGS).into_par_iter().map(move |seed| two_disjoint_majorities(Casting::new(seed, bug)).1)
+    };
     assert_eq!(commits(None).max(), Some(1));
     assert_eq!(commits(Some(Bug::CountAcrossEpochs)).max(), Some(2));
 }

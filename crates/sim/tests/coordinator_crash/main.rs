@@ -1,6 +1,8 @@
 //! A commit across two segments loses its coordinator after each of its steps in turn. Within ten
 //! seconds its keys must be readable and writable through other nodes, and show all of it or none.
 
+mod chain;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -17,6 +19,9 @@ const NODES: usize = 11;
 const KEYS: [&str; 2] = ["a", "z"];
 /// A coordinator still has the decision to spread after it has answered.
 const AFTERMATH: Duration = Duration::from_millis(500);
+/// Stamps are taken along a chain between sites, and by the coordinator within one.
+const THREE_SITES: &[u8] = &[0, 1, 2];
+const ONE_SITE: &[u8] = &[0];
 
 /// Which packets of the coordinator's last step get out.
 #[derive(Clone, Copy, Debug)]
@@ -42,15 +47,16 @@ impl Delivery {
 
 #[derive(Clone, Copy, Debug)]
 struct Manner {
+    sites: &'static [u8],
     is_stamped: bool,
     is_blind: bool,
 }
 
 impl Manner {
     fn each() -> impl Iterator<Item = Self> {
-        [false, true]
-            .into_iter()
-            .flat_map(|is_stamped| [false, true].map(|is_blind| Self { is_stamped, is_blind }))
+        [(THREE_SITES, false), (THREE_SITES, true), (ONE_SITE, true)].into_iter().flat_map(
+            |(sites, is_stamped)| [false, true].map(|is_blind| Self { sites, is_stamped, is_blind }),
+        )
     }
 }
 
@@ -68,10 +74,10 @@ fn write_both(tag: &str) -> Request {
 }
 
 /// Returns the ring, and the replicas of each key. Timings are the defaults; only sizes are small.
-fn ring_with_keys_apart() -> (Scenario, [Vec<MachineId>; 2]) {
+fn ring_with_keys_apart(sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2]) {
     let tuning =
         Tuning { sample_bytes: 16, min_segment_bytes: 256, max_segment_bytes: 2048, ..Tuning::default() };
-    let mut ring = Scenario::calm(1, Layout::even(NODES, 5), tuning);
+    let mut ring = Scenario::calm(1, Layout { sites, ..Layout::even(NODES, 5) }, tuning);
     let deadline = ring.now() + PROMISE;
     let filler =
         |attempt| Request::of((0..48).map(|n| put(&format!("m{n:02}"), format!("{attempt} {n:050}"))));
@@ -110,7 +116,7 @@ struct Commit {
 
 impl Commit {
     fn begin(coordinator: MachineId, manner: Manner) -> Self {
-        let (mut ring, _) = ring_with_keys_apart();
+        let (mut ring, _) = ring_with_keys_apart(manner.sites);
         if manner.is_stamped {
             heat_up(&mut ring, coordinator);
         }
@@ -149,10 +155,14 @@ fn survive(crash: &Crash) -> Result<(), String> {
     let ring = &mut commit.ring;
     ring.crash_during(&turn, |packet| crash.delivery.includes(packet));
     crash.also_down.iter().for_each(|&manager| ring.crash(manager));
+    resolves(ring, acknowledged, crash.step)
+}
 
+/// `turn` picks the nodes that are asked.
+fn resolves(ring: &mut Scenario, acknowledged: bool, turn: usize) -> Result<(), String> {
     let deadline = ring.now() + PROMISE;
     let others = ring.running();
-    let (reader, writer) = (others[crash.step % others.len()], others[(crash.step + 1) % others.len()]);
+    let (reader, writer) = (others[turn % others.len()], others[(turn + 1) % others.len()]);
     let read_both = |_| Request::of(KEYS.map(get));
     let seen = ring.insist(reader, deadline, read_both).ok_or("the keys are not readable in time")?;
     let entries = seen.answers.iter().flat_map(|answer| answer.entries());
@@ -170,10 +180,11 @@ fn survive(crash: &Crash) -> Result<(), String> {
 /// Tries every step and delivery, each with `tries` of the `companies` that go down too, in rotation.
 fn survive_every_step(coordinator: MachineId, manner: Manner, companies: &[Vec<MachineId>], tries: usize) {
     let mut undisturbed = Commit::begin(coordinator, manner);
-    let stamps = |commit: &Commit| commit.ring.events().get(Event::CommitStamped);
-    let stamps_before = stamps(&undisturbed);
+    let before = undisturbed.ring.events();
     let steps = undisturbed.by_ref().count();
-    assert_eq!(stamps(&undisturbed) > stamps_before, manner.is_stamped, "{manner:?}");
+    let was = |event| undisturbed.ring.events().get(event) > before.get(event);
+    assert_eq!(was(Event::CommitStamped), manner.is_stamped, "{manner:?}");
+    assert_eq!(was(Event::CommitChained), manner.is_stamped && manner.sites == THREE_SITES, "{manner:?}");
     assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");
 
     let moments = (0..steps).flat_map(|step| Delivery::EACH.map(|delivery| (step, delivery)));
@@ -194,24 +205,25 @@ fn outsider(groups: &[Vec<MachineId>]) -> MachineId {
 
 #[test]
 fn a_commit_outlives_its_coordinator() {
-    let (_, groups) = ring_with_keys_apart();
-    for coordinator in [outsider(&groups), groups[0][0], groups[1][1]] {
-        Manner::each().for_each(|manner| survive_every_step(coordinator, manner, &[Vec::new()], 1));
+    for manner in Manner::each() {
+        let (_, groups) = ring_with_keys_apart(manner.sites);
+        for coordinator in [outsider(&groups), groups[0][0], groups[1][1]] {
+            survive_every_step(coordinator, manner, &[Vec::new()], 1);
+        }
     }
 }
 
 #[test]
 fn a_commit_outlives_its_coordinator_and_two_managers() {
-    let (_, groups) = ring_with_keys_apart();
-    // Either segment may be the home, so the pairs come from both.
-    let mut pairs = BTreeSet::new();
-    for group in &groups {
-        for &one in group {
-            pairs.extend(group.iter().filter(|&&other| one < other).map(|&other| vec![one, other]));
-        }
-    }
-    let pairs = Vec::from_iter(pairs);
     for manner in Manner::each() {
-        survive_every_step(outsider(&groups), manner, &pairs, rayon::current_num_threads());
+        let (_, groups) = ring_with_keys_apart(manner.sites);
+        // Either segment may be the home, so the pairs come from both.
+        let mut pairs = BTreeSet::new();
+        for group in &groups {
+            for &one in group {
+                pairs.extend(group.iter().filter(|&&other| one < other).map(|&other| vec![one, other]));
+            }
+        }
+        survive_every_step(outsider(&groups), manner, &Vec::from_iter(pairs), rayon::current_num_threads());
     }
 }

@@ -86,6 +86,8 @@ on time means anything here**; they ranged from 0 to 100%, and were often low wh
 | its repair by a single heir | at first it never ended (see below); now 517 s, for 23.8 GB copied: 80 MB/s of the 105 allowed at first, and half that when the cores were most crowded |
 | deleting 3 million of those keys, 2,000 a call | 176 s, and **1.4 GB of memory at most** with the smaller cache; a read across all the fresh tombstones then got no answer in 10 s |
 
+[Memory and restarts](full-size.md), and [the read across tombstones](tombstones.md), have been mended since.
+
 ### With the machine to itself
 
 `0f4efdb`, 32 cores, one run each.

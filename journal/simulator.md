@@ -53,6 +53,8 @@ does not count.
 | `stamp-everywhere` | a reader cuts by a view that never heard the timestamp, and misses an acknowledged write | 335 |
 | `cuts-may-retreat` | a later reader misses a writer that an earlier one is waiting for | none |
 | `page-without-tombstones` | a deleted key returns from the replica that missed the delete | 11 |
+| `doubt-means-alive` | the same, when the other replica's level cannot tell | 13 |
+| `doubt-means-deleted` | a key vanishes because a replica that missed it has a later tombstone nearby | 39 |
 | `page-without-cut` | a key between the ends of two pages is skipped | 9 |
 | `validate-by-highest-timestamp` | a transaction commits without a key that slipped into its range | 54 |
 | `merge-from-one` | a newcomer and its one source are a majority without the write | 94 |

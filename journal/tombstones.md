@@ -33,7 +33,7 @@ Three real nodes, development builds, on crowded cores; one run each unless it s
 
 | | before | after |
 |---|--:|--:|
-| the first ten keys beyond 3 million tombstones | no answer | 13 ms |
+| the first ten keys beyond 3 million tombstones | no answer | 13 and 33 ms, in two runs |
 | a queue's first ten, straight after a delete, at 1,000 tombstones (median of 19) | 9 ms | 10 ms |
 | at 10,000 | 23 ms | 13 ms |
 | at 50,000 | 57 ms | 13 ms |

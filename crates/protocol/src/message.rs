@@ -104,6 +104,11 @@ pub(crate) enum Message {
         packet: Bytes,
     },
     Relayed(Bytes),
+
+    /// To the coordinator of an intent that has stood for long, in case the outcome was lost on its way.
+    Overdue,
+    /// It has decided, or given up, all that it began below this.
+    DoneBelow(Timestamp),
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.

@@ -29,7 +29,7 @@ use crate::api::{Answer, Outcome, Refusal, Transaction};
 use crate::commit::{Commit, Failure, Finisher, Lineage, Locked, Locking, Thwarted};
 use crate::events::Event;
 use crate::keys::KeyRange;
-use crate::replica::Share;
+use crate::replica::{Share, TxnId};
 use crate::runtime::{Context, RequestId};
 use crate::time::{Instant, Timestamp};
 
@@ -196,6 +196,15 @@ impl Operation {
                 Stage::Resting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
                 Stage::Waiting(_) | Stage::Resting(_) => return Poll::Pending,
             };
+        }
+    }
+
+    /// The commit that it is still trying to decide.
+    pub fn attempt(&self) -> Option<TxnId> {
+        match &self.stage {
+            Stage::Locking(locking, _) => Some(locking.id),
+            Stage::Committing(commit, _) => Some(commit.id),
+            _ => None,
         }
     }
 

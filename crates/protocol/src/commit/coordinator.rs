@@ -40,7 +40,7 @@ enum Stage {
 
 #[derive(Debug)]
 pub(crate) struct Commit {
-    id: TxnId,
+    pub id: TxnId,
     home: Key,
     locked: Locked,
     votes: Arc<Votes>,

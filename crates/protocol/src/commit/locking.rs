@@ -31,6 +31,7 @@ pub(crate) enum Thwarted {
 
 #[derive(Debug)]
 pub(crate) struct Locking {
+    pub id: TxnId,
     shares: Vec<(Arc<Prepare>, Call)>,
     /// Shares whose views have moved on, until the new ones are known.
     displaced: Vec<Arc<Prepare>>,
@@ -83,6 +84,7 @@ impl Locking {
         let shares = tiles.iter().zip(shares).map(begin).collect();
         let contested_patience = patience / 8 + 2 * cx.detector.slow_round_trip();
         Poll::Ready(Self {
+            id,
             shares,
             displaced: Vec::new(),
             patience,

@@ -42,6 +42,9 @@ impl Node {
                 }
             }
 
+            Message::Overdue => self.on_overdue(from.peer),
+            Message::DoneBelow(at) => self.on_done_below(from.peer, at),
+
             Message::Probe(probe) => ring.on_probe(cx, probe),
             Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
             Message::ForeignRing | Message::Relayed(_) => {}

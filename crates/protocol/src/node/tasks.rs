@@ -52,6 +52,14 @@ impl Tasks {
         self.tasks.get_mut(&id).map(|(task, _)| task)
     }
 
+    /// In no particular order.
+    pub fn operations(&self) -> impl Iterator<Item = &Operation> {
+        self.tasks.values().filter_map(|(task, _)| match task {
+            Task::Operation(operation) => Some(&**operation),
+            _ => None,
+        })
+    }
+
     pub fn wake(&mut self, id: TaskId) {
         if self.woken.back() != Some(&id) {
             self.woken.push_back(id);

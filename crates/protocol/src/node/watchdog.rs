@@ -1,15 +1,19 @@
 //! Notices transactions that have stayed undecided for too long, and sets out to finish them.
 //!
 //! Readers are waiting behind an intent, so a coordinator that has gone silent is probed early, and
-//! relieved if it stays so. One that is still talking may only be busy, and gets far longer.
+//! relieved if it stays so. One that is still talking may only be busy, and gets far longer, unless it says
+//! that it is done with the transaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
+use crate::client::Operation;
 use crate::commit::Finisher;
 use crate::identity::Peer;
 use crate::keys::Key;
-use crate::time::Instant;
+use crate::message::Message;
+use crate::replica::{Intent, TxnId};
+use crate::time::{Instant, Timestamp};
 
 /// In multiples of the commit patience.
 const LEEWAY_WHILE_HEARD: u32 = 8;
@@ -20,11 +24,12 @@ pub(super) struct Watchdog {
     pub next_round: Instant,
     /// Coordinators who have not been heard from since they were probed, and when that was.
     silent: BTreeMap<Peer, Instant>,
+    next_reminder: Instant,
 }
 
 impl Default for Watchdog {
     fn default() -> Self {
-        Self { next_round: Instant::NEVER, silent: BTreeMap::new() }
+        Self { next_round: Instant::NEVER, silent: BTreeMap::new(), next_reminder: Instant(0) }
     }
 }
 
@@ -56,6 +61,15 @@ impl Node {
         }
         watchdog.silent.retain(|&peer, _| waiting().any(|intent| intent.coordinator == Some(peer)));
 
+        // Under strain everything is late, and reminders would add to it.
+        if watchdog.next_reminder <= now && !cx.knows_of_strain() {
+            watchdog.next_reminder = now + patience / 2;
+            let overdue = waiting().filter(|intent| now - intent.arrived >= patience);
+            for coordinator in overdue.filter_map(|intent| intent.coordinator).collect::<BTreeSet<_>>() {
+                cx.send(coordinator, Message::Overdue);
+            }
+        }
+
         // Managers go first, one after another: rivals only slow each other.
         let replicas = self.identity.charter.map_or(0, |charter| charter.replicas.into());
         let turn_at = |home: &Key| {
@@ -75,12 +89,38 @@ impl Node {
             let due = docket.opened + patience * LEEWAY_WHILE_HEARD;
             now >= due && turn_at(&docket.home).is_some_and(|turn| now >= due + patience / 2 * turn)
         });
-        let overdue = intents
-            .map(|intent| (intent.id, &intent.home))
-            .chain(dockets.map(|(id, docket)| (id, &docket.home)));
-        let unattended = overdue.filter(|(id, _)| !self.finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
-        for (id, home) in unattended.map(|(id, home)| (id, home.clone())).collect::<BTreeMap<_, _>>() {
-            self.spawn_finisher(Finisher::of_undecided(id, home));
-        }
+        let overdue = intents.map(case_of).chain(dockets.map(|(id, docket)| (id, docket.home.clone())));
+        let cases = unattended(overdue, &self.finishing);
+        self.take_up(cases);
     }
+
+    pub(super) fn on_overdue(&mut self, replica: Peer) {
+        let oldest = self.tasks.operations().filter_map(Operation::attempt).map(|id| id.at).min();
+        let below = oldest.unwrap_or_else(|| self.cx.timestamp());
+        self.cx.send(replica, Message::DoneBelow(below));
+    }
+
+    pub(super) fn on_done_below(&mut self, coordinator: Peer, at: Timestamp) {
+        let (now, patience) = (self.cx.now, self.cx.tuning.commit_patience);
+        let older = self.local.replica.intents.iter().take_while(|intent| intent.id.at < at);
+        let orphans = older.filter(|intent| {
+            intent.coordinator == Some(coordinator) && !intent.expired && now - intent.arrived >= patience
+        });
+        self.take_up(unattended(orphans.map(case_of), &self.finishing));
+    }
+
+    fn take_up(&mut self, cases: BTreeMap<TxnId, Key>) {
+        cases.into_iter().for_each(|(id, home)| self.spawn_finisher(Finisher::of_undecided(id, home)));
+    }
+}
+
+fn case_of(intent: &Intent) -> (TxnId, Key) {
+    (intent.id, intent.home.clone())
+}
+
+fn unattended(
+    cases: impl Iterator<Item = (TxnId, Key)>,
+    finishing: &BTreeSet<TxnId>,
+) -> BTreeMap<TxnId, Key> {
+    cases.filter(|(id, _)| !finishing.contains(id)).take(MAX_STARTED_AT_ONCE).collect()
 }

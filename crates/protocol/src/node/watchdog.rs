@@ -12,7 +12,7 @@ use crate::commit::Finisher;
 use crate::identity::Peer;
 use crate::keys::Key;
 use crate::message::Message;
-use crate::replica::{Intent, TxnId};
+use crate::replica::TxnId;
 use crate::time::{Instant, Timestamp};
 
 /// In multiples of the commit patience.
@@ -24,12 +24,19 @@ pub(super) struct Watchdog {
     pub next_round: Instant,
     /// Coordinators who have not been heard from since they were probed, and when that was.
     silent: BTreeMap<Peer, Instant>,
+    /// Transactions whose coordinators have said that they are done, and when.
+    orphans: BTreeMap<TxnId, Instant>,
     next_reminder: Instant,
 }
 
 impl Default for Watchdog {
     fn default() -> Self {
-        Self { next_round: Instant::NEVER, silent: BTreeMap::new(), next_reminder: Instant(0) }
+        Self {
+            next_round: Instant::NEVER,
+            silent: BTreeMap::new(),
+            orphans: BTreeMap::new(),
+            next_reminder: Instant(0),
+        }
     }
 }
 
@@ -61,6 +68,7 @@ impl Node {
         }
         watchdog.silent.retain(|&peer, _| waiting().any(|intent| intent.coordinator == Some(peer)));
 
+        watchdog.orphans.retain(|&id, _| local.replica.intents.of(id).next().is_some());
         // Under strain everything is late, and reminders would add to it.
         if watchdog.next_reminder <= now && !cx.knows_of_strain() {
             watchdog.next_reminder = now + patience / 2;
@@ -82,6 +90,7 @@ impl Node {
                 Some(None) => intent.arrived + patience * LEEWAY_WHILE_HEARD,
                 None => intent.arrived + patience,
             };
+            let due = watchdog.orphans.get(&intent.id).map_or(due, |&told| told.min(due));
             now >= due + silence / 2 * turn_at(&intent.home).unwrap_or(replicas)
         });
         // A docket alone keeps nobody waiting.
@@ -89,9 +98,13 @@ impl Node {
             let due = docket.opened + patience * LEEWAY_WHILE_HEARD;
             now >= due && turn_at(&docket.home).is_some_and(|turn| now >= due + patience / 2 * turn)
         });
-        let overdue = intents.map(case_of).chain(dockets.map(|(id, docket)| (id, docket.home.clone())));
-        let cases = unattended(overdue, &self.finishing);
-        self.take_up(cases);
+        let overdue = intents
+            .map(|intent| (intent.id, &intent.home))
+            .chain(dockets.map(|(id, docket)| (id, &docket.home)));
+        let unattended = overdue.filter(|(id, _)| !self.finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
+        for (id, home) in unattended.map(|(id, home)| (id, home.clone())).collect::<BTreeMap<_, _>>() {
+            self.spawn_finisher(Finisher::of_undecided(id, home));
+        }
     }
 
     pub(super) fn on_overdue(&mut self, replica: Peer) {
@@ -102,25 +115,10 @@ impl Node {
 
     pub(super) fn on_done_below(&mut self, coordinator: Peer, at: Timestamp) {
         let (now, patience) = (self.cx.now, self.cx.tuning.commit_patience);
-        let older = self.local.replica.intents.iter().take_while(|intent| intent.id.at < at);
-        let orphans = older.filter(|intent| {
-            intent.coordinator == Some(coordinator) && !intent.expired && now - intent.arrived >= patience
-        });
-        self.take_up(unattended(orphans.map(case_of), &self.finishing));
+        for intent in self.local.replica.intents.iter().take_while(|intent| intent.id.at < at) {
+            if intent.coordinator == Some(coordinator) && now - intent.arrived >= patience {
+                self.watchdog.orphans.entry(intent.id).or_insert(now);
+            }
+        }
     }
-
-    fn take_up(&mut self, cases: BTreeMap<TxnId, Key>) {
-        cases.into_iter().for_each(|(id, home)| self.spawn_finisher(Finisher::of_undecided(id, home)));
-    }
-}
-
-fn case_of(intent: &Intent) -> (TxnId, Key) {
-    (intent.id, intent.home.clone())
-}
-
-fn unattended(
-    cases: impl Iterator<Item = (TxnId, Key)>,
-    finishing: &BTreeSet<TxnId>,
-) -> BTreeMap<TxnId, Key> {
-    cases.filter(|(id, _)| !finishing.contains(id)).take(MAX_STARTED_AT_ONCE).collect()
 }

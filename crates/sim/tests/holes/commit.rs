@@ -2,7 +2,7 @@ use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Fate, Layout, MachineId, Scenario, Survey};
+use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Survey};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
@@ -71,4 +71,36 @@ fn an_empty_range_in_a_transaction_leaves_no_intent_behind() {
     ring.run_for(2 * PROMISE);
     let reports = ring.running().into_iter().filter_map(|node| ring.report(node));
     assert_eq!(reports.map(|report| report.intents).sum::<usize>(), 0);
+}
+
+/// The first of its five nodes has just begun to write `a`.
+fn ring_with_a_write_under_way(fate: impl FnMut(&Envelope) -> Fate + 'static) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    ring.intercept(fate);
+    ring.submit(MachineId(0), 1, Request::of([put("a", "written")]), PROMISE);
+    ring
+}
+
+/// A coordinator that is still heard is otherwise left alone for over three seconds.
+#[test]
+fn a_lost_outcome_does_not_keep_readers_waiting_for_long() {
+    let is_outcome = |envelope: &Envelope| envelope.from == MachineId(0) && envelope.carries("Decide");
+    let mut ring =
+        ring_with_a_write_under_way(move |it| if is_outcome(it) { Fate::Drop } else { Fate::Deliver });
+    run_until(&mut ring, Event::Committed);
+    let committed = ring.now();
+    assert_eq!(read(&mut ring, MachineId(1), Span::key("a")), ["a"]);
+    assert!(ring.now() - committed < SECOND * 3 / 2);
+}
+
+#[test]
+fn a_coordinator_that_is_only_slow_keeps_its_commit() {
+    let mut ring =
+        ring_with_a_write_under_way(|it| if it.carries("AcceptVotes") { Fate::Hold } else { Fate::Deliver });
+    ring.run_for(2 * SECOND);
+    heal(&mut ring);
+    ring.release(|_| true);
+    run_until(&mut ring, Event::Committed);
+    assert_eq!([Event::Aborted, Event::CommitRecovered].map(|event| ring.events().get(event)), [0, 0]);
 }

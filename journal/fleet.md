@@ -16,6 +16,7 @@ packet: peak is 1.2 million packets a second. And one group, the tail of recent 
 | the same | funnels, and Cubic | 85,000 | 98.4%; 99.0% once warm |
 | the same | managers learn from each other | 85,000 | 97.2% |
 | the same, loaded afresh | without that; `1f535fd` | 85,000 | 99.4%, until a replica of the tail died |
+| 400 nodes, 130 machines | a shorter newest page, and the day's work on commits and CPU; `62c5c93` | 85,000 | 99.80% over 15 minutes |
 
 ## What was chosen
 
@@ -73,6 +74,13 @@ Under 5,000 edits a second a killed replica was replaced after 42 s. The tail's 
 piled up for the merge. Now its past is cut off first, and a merge asks its three sources at once. On an overloaded ring of 54 the successor was then
 seated after 22 s. The pages of busy categories are the ones that suffer meanwhile: 4 to 13% of all pages were late.
 
+## What is still wrong
+
+The large ring did stay down again, after a cut that overlapped with 600 nodes joining. Reads came back this time, to 90% after 30 s, and edits did not. The
+listing had been split into 115 segments, with 16,000 prepares a second held back by fences. So there is a second loop, through the balancer: see
+[the results](../docs/results.md#the-harder-days). It may have been the first run's too. The likely mend is not to split a segment for its work while it stamps
+its own writers. That has not been tried.
+
 ## What lost
 
 **Managers that learn from each other**, `8dc8b20`. The newest page waits for the writers at the far site, whose decision comes
@@ -92,6 +100,7 @@ cut into a dozen segments, and half-way through a replica of the tail was killed
 - *A large ring can take a large import at once.* All keys begin on five nodes. With 800 batches in flight three of them
   gathered 310 to 400 segments each, were suspected by everybody, and the load gave up at 62%. After half a minute with 9 to 27
   batches in flight the ring has spread, and takes 3.4 million articles in 45 s.
+- *Starting the machines takes two minutes.* It took five, of the 28 that could be paid for, and so the twenty minutes became fifteen.
 - *Copying the data is what a repair has to outrun.* At the tail it is the dockets. A merge fetched 256 in a round trip while
   the tail opened 5,000 a second, so between sites it never ended. It spoilt the 20-minute run, and was mended after that had
   begun (`b0629d5`). The simulator shows it once the chunks are made to scale (`crates/sim/tests/repair.rs`).

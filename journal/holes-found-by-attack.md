@@ -172,3 +172,13 @@ configuration, and demands that each weakened rule be refuted in it: 21 in all, 
 They say nothing of progress, splits, joins, levels, tombstones, reads of ranges or an operator's recovery, and most of
 the holes were in those. `handover` chooses a view and merges in one step each, and allows a minority of rollbacks
 in the whole run. In `commit` nobody restarts, one intent stands for the other segment, and timestamps are only told apart.
+
+## A join that two members never heard of
+
+Found by the check from outside, on real processes, once in six tries: two segments stayed without a majority although every node ran.
+Nothing was lost or wrong. Two members had been cut off as their segments joined, and the joined one was split again. Each then held half of it
+under its old tenure, and took itself for a newcomer. That does no harm alone, but two others came back on old disks at the same moment. One voter
+was left, and even a roll call could account for only one seat.
+
+A voter that finds its own run established under another tenure can only have missed a join, so it now takes the new name (`Holding::tenure_in`).
+100,000 seeds had not found it; `holes/views.rs` has the story. If those two have restarted as well, the segment still refuses, and `torc status` does not say that it needs a person.

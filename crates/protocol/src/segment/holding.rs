@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contention::Contention;
 use super::traffic::Traffic;
-use super::{SegmentRef, View};
+use super::{Member, Origin, SegmentRef, View};
 use crate::identity::{Sender, Tenure};
 use crate::keys::KeyRange;
 use crate::range_map::Ranged;
@@ -142,6 +142,16 @@ impl Holding {
         (self.contents, self.fresh, self.latest) =
             (Contents::Whole, left.fresh && right.fresh, left.latest.max(right.latest));
         self.traffic.expect(left.load().work + right.load().work);
+    }
+
+    /// Its tenure once it has adopted `later`. A voter that missed a join, and the split after it, finds its seat
+    /// under a new name. Nothing else can have established that seat without its knowledge: a join waits until
+    /// every member votes in both halves.
+    pub(super) fn tenure_in(&self, later: &View, me: Sender) -> Option<Tenure> {
+        let is_renamed = |seat: &&Member| {
+            self.is_voter(me) && seat.incarnation == me.incarnation && seat.origin == Origin::Established
+        };
+        later.member(me.peer.id).filter(is_renamed).map(|seat| seat.tenure).or(self.tenure)
     }
 
     pub fn load(&self) -> Load {

@@ -121,8 +121,8 @@ impl Holdings {
         let mut holding = Holding { range: range.clone(), ..Holding::empty(view) };
         match &pieces[..] {
             [old] if old.range == range => {
-                holding =
-                    Holding { view: view.clone(), promised: holding.promised, accepted: None, ..old.clone() };
+                let (promised, tenure) = (holding.promised, old.tenure_in(view, cx.me));
+                holding = Holding { view: view.clone(), promised, accepted: None, tenure, ..old.clone() };
             }
             [left, right] if left.continues_into(right) && left.range.hull(&right.range) == range => {
                 holding.join(left, right);

@@ -150,3 +150,33 @@ fn a_member_that_skipped_a_view_still_answers_the_roll_call_for_half_of_it() {
     members.iter().for_each(|&node| ring.start(node));
     assert_eq!(read(&mut ring, restarted, Span::key("m00")), ["m00"]);
 }
+
+/// Two members are cut off just as their segments join, and the joined one is split again. Two others then come
+/// back on old disks. Three have run all along, so the keys must be served without an operator.
+#[test]
+fn members_that_miss_a_join_and_the_next_split_keep_their_votes() {
+    for seed in 0..6 {
+        let mut ring = Scenario::calm(seed, Layout::even(5, 5), small_and_forgetful());
+        write(&mut ring, MachineId(0), filler);
+        let members = ring.settle().groups[0].machines();
+        let (steward, rolled_back, cut_off) =
+            (members[0], [members[1], members[2]], [members[3], members[4]]);
+        write(&mut ring, steward, |_| Request::of([Step::Delete(Span::new("m02", "m30"))]));
+        run_until(&mut ring, Event::SegmentsJoined);
+        let copies = rolled_back.map(|member| ring.copy_disk(member).expect("it has a disk"));
+        lose(&mut ring, move |envelope| cut_off.contains(&envelope.from) != cut_off.contains(&envelope.to));
+        write(&mut ring, steward, |attempt| filler(100 + attempt));
+        run_until(&mut ring, Event::SegmentSplit);
+        ring.run_for(SECOND);
+
+        for (member, copy) in rolled_back.into_iter().zip(copies) {
+            ring.crash(member);
+            ring.roll_back(member, copy);
+            ring.start(member);
+        }
+        heal(&mut ring);
+        assert_eq!(read(&mut ring, cut_off[0], Span::new("m", "n")).len(), 32);
+        ring.settle();
+        ring.judge().unwrap();
+    }
+}

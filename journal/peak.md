@@ -1,6 +1,6 @@
 # The way to peak
 
-Peak is 85,000 operations a second, with 99.9% on time. **It is carried now, but at 98.9%.** Every figure here is from
+Peak is 85,000 operations a second, with 99.9% on time. **A minute of it is held; five minutes only on a quiet host.** Every figure here is from
 a 32-core virtual machine (AMD EPYC) that ran nothing but the ring and `torc bench`, with 25 nodes, 200,000 articles, five
 replicas and real syncs, unless it says otherwise. No run had a wrong answer.
 
@@ -61,7 +61,41 @@ A lightly loaded ring still costs far more an operation, since little shares a p
 That is seven times etcd's best, at an eighth of its CPU. The host held cores back during the first two runs. Others have measured etcd
 at 18,700 a second and 640 µs on a similar mix; against that it would be four and a half times the operations, at three tenths of the CPU.
 
+## Bursts and overload
+
+`85901ab` and `afdc968`, timed alternately. Between them lie [compactions that no longer fall together](storage.md#the-bursts-of-misses-at-peak) and
+[a limit that comes before the pile](overload-and-pacing.md#keeping-the-pile-from-forming).
+
+| | peak for 60 s | its worst second | server CPU, µs | on time a second, of 255,000 offered |
+|---|---|---|---|---|
+| before | 99.031, 99.855, 99.717% | 84, 94, 94% | 201, 181, 175 | 30,000 to 45,000 |
+| after | 99.997, 99.994, 100.000% | 99.8, 99.7, 100% | 185, 182, 172 | 72,000 to 86,000 |
+
+The CPU did not fall: the store's small gains are lost in the noise.
+
 ## Where it stands
+
+On `14a613b`, one run each unless several are shown. This host was slower than the one above.
+
+| | the aim | measured |
+|---|---|---|
+| peak for five minutes | 99.9% | **91.6%**, at 246 µs. The host held the cores back for 483 s in all, against 1 to 25 s in other runs |
+| peak for 25 s, and etcd at 12,000 | four times its rate, at a quarter of its CPU | 99.83% at 222 µs; etcd 83.3% at 1,893 µs. So 8.5 times, at an eighth |
+| 80% of peak, a replica of the tail paused for 30 s and another killed | every second 99%, no key stalled for 1 s | **worst second 89, 93 and 67%; longest stall 0.9, 1.0 and 7.0 s** |
+| 20,000 appends and 2,000 newest pages a second | on time | 99.987% |
+| 270,000 a second for 15 s, with the ring on 19 cores and the load on 13 | 80% of capacity on time, normal within 5 s | 57,000 to 106,000 a second, 87,000 on average, of a capacity of about 90,000; normal after 1 s |
+| 390,000 a second, with both on all cores | the same | **next to none**, of about 105,000. The benchmark itself sent 2.5 s late. Normal after 2 s |
+| 1,000 nodes, the full mix | 8,500 a second | **100% at 2,125; 95, 93 and 17% at 4,250, 6,375 and 8,500** |
+| 100 nodes at peak | | 15%, at 304 µs: the machine is full |
+| peak with hashed keys, and with each body beside its history | | 99.77 and 99.44%, at 225 and 218 µs |
+| articles of 15 KB at 30,000 a second | | **12.8%**, at 1,406 µs. At 12,000 on 12 nodes, 99.997% |
+| edits of 100 keys, 590 a second within 10,000 operations | | **84.6%**, at 1,392 µs |
+| peak with a tenth of the reads and of the edits on one article | | **85.7%**, at 323 µs; 8% of the edits lost to another |
+
+The third run with failures refused a tenth of its edits, and its cause is not known. On 12 nodes at 36,000 a second, three like runs had worst seconds of 99.3 to 99.7%.
+The last three rows were not compared with the baseline.
+
+## Where it stood before
 
 On `c839490`, one run each:
 

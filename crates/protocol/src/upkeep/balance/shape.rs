@@ -119,6 +119,7 @@ impl Scale {
             }
             Joining::Absorbing => {
                 let right = right.filter(|right| right.view.joining == Joining::Pledged(holding.view.epoch));
+                // Nothing less than everyone will do: a member that misses the join keeps its vote on the strength of this.
                 let standings = |right: &Holding| {
                     Some(
                         [desk.everyone(&holding.view)?, desk_of(&right.range.start)?.everyone(&right.view)?]

@@ -44,6 +44,19 @@ No answer was wrong in these, and the first one's audit was clean.
 then 15 to 50. Reads are late then too, probably because they wait for writers and for their marks. Beyond that, hedges and lookups double the packets and the cores run out.
 The full mix has two and a half times the edits for its rate. **A tenth of peak is not held.**
 
+## Thirty minutes
+
+```
+scripts/scale churn 1000 1800 --articles 200000 --mix read=8000,edit=200 --rate 8200
+```
+
+On `634c636`, with the change to syncs: **99.954% on time, no wrong answer, and a clean audit.** 49 nodes were killed and replaced, and there were 48,824 wrong
+or right suspicions. The median read took 1.5 ms and the median edit 7.8, at 1,770 µs of CPU an operation. Nine tenths of the misses came in one burst, half a minute in and
+before the first kill; its cause is not known. Up to three cores did other work. An earlier try, on `62c5c93`, was at 100.00% when it ended after 17 minutes,
+because the script chose a node that it had killed already.
+
+The full mix, with the same change, is 100% on time at 2,125 a second, 95% at 4,250, 93% at 6,375 and 17% at 8,500. `torc drill --nodes 1000 --seed 203` passed its three minutes on `14a613b`.
+
 ## What failed
 
 - **Three times as many seats on their way from one node**, tried while the load still had 2,000 requests in flight. Under traffic it copied 13.7 and 15.7 GB,

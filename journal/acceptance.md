@@ -65,7 +65,17 @@ nodes and on five commits up to `245b986`. There were 198 faults: partitions, pa
 the whole ring. No answer was wrong, and no refused write had an effect. In 27 trials the keys of a coordinator that was struck in mid-commit
 could be read and written again within 1.9 s. All 21 backups matched the record. It did not cover gRPC, lost power or damaged disks.
 
+It was repeated with a new list of promises and a new recorder. On `634c636`, 584,262 calls and 77 faults had no wrong answer, but two segments
+[stayed without a majority](holes-found-by-attack.md#a-join-that-two-members-never-heard-of) once. After the fix, on `02c8318`, nothing was found: 292,260 calls and 58 faults
+on one machine, and 282,303 calls on seven machines at three sites, with seven power cuts and five partitions. Those runs seldom reach that defect, so the evidence for its fix is the
+scripted story. The recorder used the JSON gateway only. Its checker caught six of eight planted bugs, and missed the two narrowest races of stamps.
+
+It also saw two small faults, which remain. A node whose `--join` names another ring is not always stopped at once, though it never mixes with that ring. And
+`torc status` may ask for a person within two seconds of three nodes' falling silent.
+
 ## Seeds
+
+On `02c8318`, seeds 0 to 99,999 pass, and 256 on 100 nodes.
 
 On `245b986`, seeds 0 to 100,019 pass. So do 480 on 100 nodes and 60 on 1,000. On `f9e4295` the first 100,008 passed, and 150,000
 others. There the first 100,008 counted about 135,000 commits that straddled a handoff, 55,000 evictions of live nodes and

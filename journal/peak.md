@@ -1,6 +1,6 @@
 # The way to peak
 
-Peak is 85,000 operations a second, with 99.9% on time. **A minute of it is held; five minutes only on a quiet host.** Every figure here is from
+Peak is 85,000 operations a second, with 99.9% on time. **It has been held for five minutes, at 99.95%, but with little slack: a crowded host or a failure breaks it.** Every figure here is from
 a 32-core virtual machine (AMD EPYC) that ran nothing but the ring and `torc bench`, with 25 nodes, 200,000 articles, five
 replicas and real syncs, unless it says otherwise. No run had a wrong answer.
 
@@ -73,13 +73,17 @@ at 18,700 a second and 640 µs on a similar mix; against that it would be four a
 
 The CPU did not fall: the store's small gains are lost in the noise.
 
+The work for [large rings](thousand-nodes.md) that came next may have cost something. Timed alternately for 25 s at peak, `afdc968` had 99.365, 99.990 and 99.997%
+at 196, 195 and 188 µs, and `02c8318` had 99.799, 97.172 and 99.953% at 213, 205 and 192. The first suspect is the connections' buffers, which now shrink after every small packet.
+
 ## Where it stands
 
 On `14a613b`, one run each unless several are shown. This host was slower than the one above.
 
 | | the aim | measured |
 |---|---|---|
-| peak for five minutes | 99.9% | **91.6%**, at 246 µs. The host held the cores back for 483 s in all, against 1 to 25 s in other runs |
+| peak for five minutes, `02c8318`, on another machine (Intel Xeon) | 99.9% | 99.953%, at 216 µs; p50 / p99 of 18 / 35 ms for a read, 66 / 145 for an edit |
+| the same here | | **91.6%**, at 246 µs. The host held the cores back for 483 s in all, against 1 to 25 s in other runs |
 | peak for 25 s, and etcd at 12,000 | four times its rate, at a quarter of its CPU | 99.83% at 222 µs; etcd 83.3% at 1,893 µs. So 8.5 times, at an eighth |
 | 80% of peak, a replica of the tail paused for 30 s and another killed | every second 99%, no key stalled for 1 s | **worst second 89, 93 and 67%; longest stall 0.9, 1.0 and 7.0 s** |
 | 20,000 appends and 2,000 newest pages a second | on time | 99.987% |

@@ -138,7 +138,8 @@ scripts/fleet/machine ring stop      # on one, once the traffic runs; start a si
 | one key with a tenth of the reads, 100 nodes | **100.000% on time**. Peak work 3.0, and 2.3 from 30 s on; peak CPU 2.3, then 1.35; 29 MB moved |
 | a tail at 20 times for 10 minutes, 100 nodes | **100.000% on time**. 50 MB moved in the first 30 s; then 292 MB while 272 were appended, replicas included. Peak bytes stayed below 1.3 but for 20 s at 1.65 |
 
-The last two shared the machine with each other for two minutes. The tail's nodes did 10.3 times the mean work, a mean that includes them.
+The last two shared the machine with each other for two minutes. The tail's nodes did 10.3 times the mean work, a mean that includes them. In a later run of 100 s on `02c8318`,
+each of them had shed all its other seats, while the mean node had 7.
 On twelve cores with a load average of 50 to 115, the same two trials were only 58% and 31% on time, with much the same moves.
 
 ## Wrong guesses

@@ -176,7 +176,8 @@ in the whole run. In `commit` nobody restarts, one intent stands for the other s
 ## A join that two members never heard of
 
 Found by the check from outside, on real processes, once in six tries: two segments stayed without a majority although every node ran.
-Nothing was lost or wrong. Two members had been cut off as their segments joined, and the joined one was split again. Each then held half of it
+No answer was wrong. The nodes' logs were not kept, so the cause is that of a simulated story with the same faults and the same end.
+Two members had been cut off as their segments joined, and the joined one was split again. Each then held half of it
 under its old tenure, and took itself for a newcomer. That does no harm alone, but two others came back on old disks at the same moment. One voter
 was left, and even a roll call could account for only one seat.
 

@@ -55,8 +55,9 @@ loses whole seconds at the other, unread. A read of the past follows the chain b
 ## The bursts of misses at peak
 
 Five minutes at peak had a few bad seconds. Logging every turn and sync over 50 ms, on 16 nodes at 54,000 a second, found hardly any long turns.
-The bad seconds were slow syncs, of 200 to 600 ms at all nodes at once. Some came from other users of the disk. The rest came once a minute: nodes that began together
-take the same writes, and so compacted together. Each now draws its own trigger, from 10 to 20 files.
+The bad seconds were slow syncs, of 200 to 600 ms at all nodes at once. Some fell in with other users of the disk. The rest came about once a minute, which is
+how often a node compacts, and nodes that began together take the same writes. So compactions are the likely cause, though none was traced, and the cure was not
+timed apart: each node now draws its own trigger, from 10 to 20 files.
 
 That load writes 480 MB a second: 240 of log, 120 of flushes and 120 of compactions. Logging a value once, and referring to it from then on, would
 save about a fifth of that. It was not built: a fold that a crash cuts short would have to find its sources again, in tables that it has half changed.

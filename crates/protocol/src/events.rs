@@ -30,6 +30,8 @@ pub enum Event {
     SnapshotFenced,
     FenceDropped,
     PrepareDeferred,
+    /// It met the locks of a junior.
+    PrepareWaited,
     /// A read was answered from another's round.
     ReadShared,
     /// So was a page, at one of its replicas.

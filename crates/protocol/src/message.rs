@@ -188,6 +188,11 @@ pub(crate) enum Request {
 
     /// Asks one member to do a whole read, once for all who want the same.
     SharePage(Read),
+    /// Asks for the value after all. The member has waited for the writers that matter, and need not for later ones.
+    #[strum(serialize = "Read")]
+    Refetch {
+        at: Timestamp,
+    },
 }
 
 impl Request {

@@ -89,7 +89,7 @@ impl Fetch {
                 return Poll::Ready(answer_from(best, &self.key, *at));
             }
             cx.count(Event::ValueRefetched);
-            call.ask_again(cx, knows_more, || Request::Fetch { at: *at, with_value: true });
+            call.ask_again(cx, knows_more, || Request::Refetch { at: *at });
         }
     }
 

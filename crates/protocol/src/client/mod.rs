@@ -79,6 +79,7 @@ pub(crate) struct Operation {
     needs: BTreeSet<Need>,
     facts: Facts,
     basis: Option<Basis>,
+    first_tried: Option<Timestamp>,
     conflicts: u32,
     has_asked_the_time: bool,
     is_for_peers: bool,
@@ -96,6 +97,7 @@ impl Operation {
             needs,
             facts,
             basis: None,
+            first_tried: None,
             conflicts: 0,
             has_asked_the_time: false,
             is_for_peers: false,
@@ -225,7 +227,10 @@ impl Operation {
     fn evaluate(&mut self, cx: &mut Context) -> Poll<Result<Result<Stage, Answer>, Refusal>> {
         let go_on = |stage| Poll::Ready(Ok(Ok(stage)));
         if let Some(share) = &self.blind_share {
-            return go_on(Stage::Locking(ready!(Locking::begin(cx, share, true)), None));
+            return go_on(Stage::Locking(
+                ready!(Locking::begin(cx, share, true, &mut self.first_tried)),
+                None,
+            ));
         }
         let Evaluation { result, missing, used, writes, lineages } = evaluate(&self.transaction, &self.facts);
         if let Some((past, need)) = missing.iter().find_map(|need| Some((need.at?, need))) {
@@ -254,7 +259,7 @@ impl Operation {
                 writes,
             };
             return go_on(Stage::Locking(
-                ready!(Locking::begin(cx, &share, false)),
+                ready!(Locking::begin(cx, &share, false, &mut self.first_tried)),
                 Some((result?, lineages)),
             ));
         }

@@ -20,7 +20,7 @@ const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Thwarted {
-    /// What it read has changed, or somebody else holds a lock.
+    /// What it read has changed, or a more senior transaction holds a lock.
     Conflict,
     NoRoom,
     /// The view that was to stamp it is over.
@@ -56,9 +56,15 @@ pub(crate) struct Locked {
 
 impl Locking {
     /// Sends the prepares, once every view is known. `whole` must write something.
-    pub fn begin(cx: &mut Context, whole: &Share, is_blind: bool) -> Poll<Self> {
+    pub fn begin(
+        cx: &mut Context,
+        whole: &Share,
+        is_blind: bool,
+        first_tried: &mut Option<Timestamp>,
+    ) -> Poll<Self> {
         let tiles = ready!(touched_tiles(cx, whole));
         let id = TxnId { at: cx.timestamp(), nonce: cx.rng.u64(..) };
+        let first_tried = *first_tried.get_or_insert(id.at);
         let shares: Vec<Share> = tiles.iter().map(|tile| whole.within(&tile.range)).collect();
         // Stamps only work at the home. Failing a hot segment any will do, and taking turns spreads the work.
         let written = shares.iter().enumerate().filter(|(_, share)| !share.writes.is_empty());
@@ -77,7 +83,15 @@ impl Locking {
             ask(
                 cx,
                 tile,
-                Prepare { id, home: tiles[home].range.start.clone(), share, is_blind, stamper, had_choice },
+                Prepare {
+                    id,
+                    first_tried,
+                    home: tiles[home].range.start.clone(),
+                    share,
+                    is_blind,
+                    stamper,
+                    had_choice,
+                },
                 patience,
             )
         };

@@ -29,6 +29,8 @@ use crate::time::Timestamp;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepare {
     pub id: TxnId,
+    /// The same in every attempt, so that a transaction gains on its rivals each time that it loses.
+    pub first_tried: Timestamp,
     pub home: Key,
     pub share: Share,
     /// Nothing was read beforehand, so the reply is to say what is there.

@@ -15,7 +15,7 @@ use crate::Packet;
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
 /// one node at a time.
-pub const WIRE: Versions = Versions { oldest: 6, newest: 6 };
+pub const WIRE: Versions = Versions { oldest: 7, newest: 7 };
 /// Of everything in a data folder.
 pub const DISK: u32 = 3;
 

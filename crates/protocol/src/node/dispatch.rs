@@ -140,6 +140,10 @@ impl Node {
             Request::Fetch { at, with_value } => {
                 return replica.on_fetch(cx, holding, caller, (segment.key.clone(), at), with_value);
             }
+            Request::Refetch { at } => {
+                let reply = replica.fetch(cx, holding, &segment.key, true);
+                return replica.reply_marked(cx, caller, at, reply);
+            }
             Request::Read { query, since, with_values } => {
                 return replica.on_read(cx, holding, caller, query, since, with_values);
             }
@@ -240,7 +244,7 @@ impl Node {
     }
 }
 
-/// Serves the prepares that no fence holds back any more.
+/// Serves the prepares that no fence, or no lock, holds back any more.
 pub(super) fn lock_for_freed(cx: &mut Context, Local { holdings, replica, .. }: &mut Local) {
     let freed = replica.take_freed();
     let ids: Vec<_> = freed.iter().map(|deferred| deferred.prepare.id).collect();
@@ -251,4 +255,10 @@ pub(super) fn lock_for_freed(cx: &mut Context, Local { holdings, replica, .. }: 
         }
     }
     ids.into_iter().for_each(|id| replica.stop_waiting_for(cx, holdings, id));
+    for waiter in replica.waiters.take_freed() {
+        match holdings.admit(cx, &waiter.segment, true) {
+            Ok(holding) => replica.on_prepare(cx, holding, waiter.caller, waiter.prepare),
+            Err(reply) => cx.reply(waiter.caller, reply),
+        }
+    }
 }

@@ -265,7 +265,7 @@ impl Node {
         self.funnels.beat(cx, ring);
         cx.backlog.beat(cx.now);
         cx.directory.forget_old_lookups(cx.now);
-        local.replica.forget_stale_readers(cx.now);
+        local.replica.forget_stale_callers(cx.now);
         self.tasks.wake(self.upkeep_task);
 
         if let Some(stop) = ring.card.leaving.then(|| upkeep.departure(cx, local, ring)).flatten() {

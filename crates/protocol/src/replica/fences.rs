@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::locks::ids;
 use super::read::Owed;
+use super::waiters::Postponed;
 use super::{Replica, TxnId};
 use crate::commit::Prepare;
 use crate::config::Bug;
@@ -45,10 +46,8 @@ pub(super) struct Fence {
 }
 
 #[derive(Debug)]
-pub(crate) struct Deferred {
-    pub caller: Caller,
-    pub segment: SegmentRef,
-    pub prepare: Arc<Prepare>,
+struct Deferred {
+    postponed: Postponed,
     /// Only the fences that stood when it came. Later ones count it as pending, so writers cannot starve.
     behind: Vec<FenceToken>,
 }
@@ -71,27 +70,23 @@ impl Fences {
         let must_wait = !behind.is_empty();
         if must_wait
             && self.deferred.len() < MAX_DEFERRED
-            && self.deferred.iter().all(|waiting| waiting.caller != caller)
+            && self.deferred.iter().all(|waiting| waiting.postponed.caller != caller)
         {
-            self.deferred.push(Deferred {
-                caller,
-                segment: holding.segment(),
-                prepare: prepare.clone(),
-                behind,
-            });
+            let postponed = Postponed { caller, segment: holding.segment(), prepare: prepare.clone() };
+            self.deferred.push(Deferred { postponed, behind });
         }
         must_wait
     }
 
     pub fn is_deferring(&self, id: TxnId) -> bool {
-        self.deferred.iter().any(|waiting| waiting.prepare.id == id)
+        self.deferred.iter().any(|waiting| waiting.postponed.prepare.id == id)
     }
 
     /// Takes out the deferred prepares of a transaction that has been decided without them.
-    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> Vec<Deferred> {
-        let decided =
-            |waiting: &mut Deferred| waiting.prepare.id == id && waiting.prepare.share.scope.overlaps(scope);
-        self.deferred.extract_if(.., decided).collect()
+    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> impl Iterator<Item = Postponed> {
+        self.deferred
+            .extract_if(.., move |waiting| waiting.postponed.is_of(id, scope))
+            .map(|waiting| waiting.postponed)
     }
 
     pub fn drop_where(&mut self, doomed: impl Fn(&Fence) -> bool) -> Option<FenceToken> {
@@ -102,7 +97,7 @@ impl Fences {
     }
 
     fn let_through(&mut self, token: FenceToken, up_to: Timestamp) {
-        for waiting in self.deferred.iter_mut().filter(|waiting| waiting.prepare.id.at <= up_to) {
+        for waiting in self.deferred.iter_mut().filter(|waiting| waiting.postponed.prepare.id.at <= up_to) {
             waiting.behind.retain(|&fence| fence != token);
             self.loosened = true;
         }
@@ -172,7 +167,7 @@ impl Replica {
     /// Those who hold locks in `ranges`, and those who may yet take some without asking a new fence.
     fn pending_in(&self, ranges: &[KeyRange]) -> Vec<TxnId> {
         let mut pending = ids(ranges.iter().flat_map(|range| self.intents.writers_in(range)));
-        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.prepare);
+        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.postponed.prepare);
         pending.extend(deferred.filter(|prepare| prepare.share.writes_in(ranges)).map(|prepare| prepare.id));
         pending.sort();
         pending.dedup();
@@ -199,10 +194,14 @@ impl Replica {
     }
 
     /// The deferred prepares that no fence holds any more.
-    pub fn take_freed(&mut self) -> Vec<Deferred> {
+    pub fn take_freed(&mut self) -> Vec<Postponed> {
         if !std::mem::take(&mut self.fences.loosened) {
             return Vec::new();
         }
-        self.fences.deferred.extract_if(.., |waiting| waiting.behind.is_empty()).collect()
+        self.fences
+            .deferred
+            .extract_if(.., |waiting| waiting.behind.is_empty())
+            .map(|waiting| waiting.postponed)
+            .collect()
     }
 }

@@ -42,7 +42,7 @@ impl Replica {
         self.answer_when_decided(cx, holding, caller, Owed::Fetch { key, at, with_value }, awaited);
     }
 
-    pub(super) fn fetch(&self, cx: &Context, holding: &mut Holding, key: &Key, with_value: bool) -> Reply {
+    pub fn fetch(&self, cx: &Context, holding: &mut Holding, key: &Key, with_value: bool) -> Reply {
         holding.traffic.note_read(key, 0);
         let (common, swept) = (holding.common_level, holding.progress.swept);
         if with_value {

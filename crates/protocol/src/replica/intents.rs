@@ -101,6 +101,9 @@ pub(crate) struct Intent {
     /// The original of [`Lock::earliest`], for the locks that are made anew when the intent is cut.
     #[serde(skip)]
     pub earliest: Timestamp,
+    /// Zero when unknown, so that nobody waits for it.
+    #[serde(skip)]
+    pub first_tried: Timestamp,
     #[serde(skip)]
     pub arrived: Instant,
     /// Its managers have forgotten it, so only levelling can tell whether it committed.
@@ -176,16 +179,20 @@ impl Intents {
         self.write_locks.on(key)
     }
 
-    /// Whether `share` conflicts with the locks of a transaction other than `id`.
-    pub fn blocks(&self, id: TxnId, share: &Share) -> bool {
-        let is_in = |locks: &Locks, key: &Key| locks.on(key).iter().any(|holder| holder.id != id);
-        let is_locked = |key: &Key| {
-            is_in(&self.write_locks, key)
-                || is_in(&self.key_read_locks, key)
-                || self.range_read_locks.iter().any(|(range, reader)| *reader != id && range.contains(key))
-        };
-        share.reads.iter().any(|read| self.writers_in(&read.range).any(|writer| writer.id != id))
-            || share.writes.iter().any(|write| is_locked(&write.key))
+    /// Of the transactions other than `id` whose locks conflict with `share`: when it was first tried, and its id.
+    pub fn most_senior_in_the_way(&self, id: TxnId, share: &Share) -> Option<(Timestamp, TxnId)> {
+        let against_writes = share.writes.iter().flat_map(|Write { key, .. }| {
+            let locks = self.write_locks.on(key).iter().chain(self.key_read_locks.on(key));
+            let ranges = self.range_read_locks.iter().filter(|(range, _)| range.contains(key));
+            locks.map(|lock| lock.id).chain(ranges.map(|&(_, reader)| reader))
+        });
+        let writers = share.reads.iter().flat_map(|read| self.writers_in(&read.range)).map(|lock| lock.id);
+        let others = writers.chain(against_writes).filter(|&holder| holder != id);
+        others
+            .map(|holder| {
+                (self.of(holder).map(|intent| intent.first_tried).min().unwrap_or_default(), holder)
+            })
+            .min()
     }
 
     /// Adds whatever part of the intent is not here yet.

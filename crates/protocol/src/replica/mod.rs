@@ -18,6 +18,7 @@ mod read;
 mod readout;
 pub(crate) mod versions;
 mod voids;
+mod waiters;
 mod watermarks;
 
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub(crate) use readout::{Account, Readout};
 use versions::Place;
 pub(crate) use versions::{Row, Version};
 use voids::Voids;
+use waiters::Waiters;
 
 use crate::config::Bug;
 use crate::keys::KeyRange;
@@ -61,6 +63,7 @@ pub(crate) struct Replica {
     fences: Fences,
     voids: Voids,
     parked: Vec<Parked>,
+    pub waiters: Waiters,
     ceiling: Timestamp,
     /// The ceiling before the last raise, and the write that raised it.
     former_ceiling: (Timestamp, SyncTicket),
@@ -78,6 +81,7 @@ impl Replica {
             fences: Fences::default(),
             voids: Voids::new(&cx.tuning),
             parked: Vec::new(),
+            waiters: Waiters::default(),
             ceiling,
             former_ceiling: (Timestamp::ZERO, cx.disk.unsynced().unwrap_or_default()),
             ceiling_at_start: ceiling,

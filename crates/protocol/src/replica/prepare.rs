@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::versions::{newest, parse};
 use super::voids::Voids;
+use super::waiters::Postponed;
 use super::{Intent, Observation, Replica, Row, TxnId, Version, Write};
 use crate::commit::{Decision, Prepare, Votes};
 use crate::config::Bug;
@@ -43,18 +44,31 @@ impl Replica {
         self.lock(cx, holding, caller, prepare);
     }
 
-    /// Never waits for a lock, so there is no deadlock. The answer leaves once the intent is on disk.
+    /// The answer leaves once the intent is on disk.
     pub fn lock(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, prepare: Arc<Prepare>) {
         let stamps_here = prepare.stamps_in(&holding.view);
-        let Prepare { id, home, share, is_blind, stamper, had_choice } = Arc::unwrap_or_clone(prepare);
+        let Prepare { id, first_tried, share, is_blind, .. } = &*prepare;
         if holding.lacks_room && share.writes.iter().any(|write| write.value.is_some()) {
             return cx.reply(caller, Reply::NoRoom);
         }
-        if self.intents.blocks(id, &share)
-            || !(is_blind || share.reads.iter().all(|read| still_holds(cx, holding, &mut self.voids, read)))
+        let obstacle = self.intents.most_senior_in_the_way(*id, share);
+        if obstacle.is_some_and(|holder| holder < (*first_tried, *id))
+            || !(*is_blind || share.reads.iter().all(|read| still_holds(cx, holding, &mut self.voids, read)))
         {
             return cx.reply(caller, Reply::Conflict);
         }
+        if let Some((_, junior)) = obstacle {
+            return match self.waiters.add(
+                cx.now,
+                Postponed { caller, segment: holding.segment(), prepare },
+                junior,
+            ) {
+                true => cx.count(Event::PrepareWaited),
+                false => cx.reply(caller, Reply::Conflict),
+            };
+        }
+        let Prepare { id, first_tried, home, share, is_blind, stamper, had_choice } =
+            Arc::unwrap_or_clone(prepare);
         let found = share.blind_keys().filter(|_| is_blind).map(|key| newest(cx, key)).collect();
         cx.clock.hear(cx.now, id.at);
         let at = cx.timestamp();
@@ -69,6 +83,7 @@ impl Replica {
             share,
             stamper,
             earliest: if stamps_here && !cx.planted(Bug::StampBeforeLocks) { Timestamp::MAX } else { at },
+            first_tried,
             arrived: cx.now,
             expired: false,
         };
@@ -113,7 +128,8 @@ impl Replica {
             // Whoever overwrites what it read must come later, even after a restart.
             self.mark(cx, at);
         }
-        let deferred = self.fences.withdraw(id, scope);
+        let deferred: Vec<_> =
+            self.fences.withdraw(id, scope).chain(self.waiters.withdraw(id, scope)).collect();
         let (intents, deletions) = self.intents.take(id, scope);
         let unlocked: Vec<_> = deferred.iter().map(|waiting| waiting.prepare.share.within(scope)).collect();
         let mut shares = intents.iter().map(|intent| &intent.share).chain(&unlocked);

@@ -131,6 +131,7 @@ impl Replica {
     }
 
     pub fn stop_waiting_for(&mut self, cx: &mut Context, holdings: &mut Holdings, id: TxnId) {
+        self.waiters.note_release(id);
         let is_decided =
             |id: &mut TxnId| self.intents.of(*id).next().is_none() && !self.fences.is_deferring(*id);
         let mut some_are_due = false;
@@ -177,7 +178,8 @@ impl Replica {
         }
     }
 
-    pub fn forget_stale_readers(&mut self, now: Instant) {
+    pub fn forget_stale_callers(&mut self, now: Instant) {
+        self.waiters.forget_stale(now);
         self.parked.retain(|parked| now - parked.since < MAX_PARKED_FOR);
     }
 

@@ -1,0 +1,87 @@
+//! Prepares that wait for a lock (wait-die: Rosenkrantz, Stearns and Lewis, 1978).
+//!
+//! If every prepare that met a lock were refused, a crowd at one key would split its replicas again and again,
+//! and nobody would get a majority. So a transaction waits for its juniors, and only those are refused. The
+//! most senior always gets through, and no waits can form a circle.
+//!
+//! To the rest of the protocol a waiting prepare is one that the network has yet to deliver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::TxnId;
+use crate::commit::Prepare;
+use crate::keys::KeyRange;
+use crate::runtime::Caller;
+use crate::segment::SegmentRef;
+use crate::time::Instant;
+
+const MAX_WAITERS: usize = 1024;
+/// By then the coordinator has asked again or given up.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// A prepare that has been put aside.
+#[derive(Debug)]
+pub(crate) struct Postponed {
+    pub caller: Caller,
+    pub segment: SegmentRef,
+    pub prepare: Arc<Prepare>,
+}
+
+impl Postponed {
+    pub(super) fn is_of(&self, id: TxnId, scope: &KeyRange) -> bool {
+        self.prepare.id == id && self.prepare.share.scope.overlaps(scope)
+    }
+}
+
+#[derive(Debug)]
+struct Waiter {
+    postponed: Postponed,
+    /// None once that transaction has let go.
+    behind: Option<TxnId>,
+    came: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Waiters {
+    waiting: Vec<Waiter>,
+    some_are_free: bool,
+}
+
+impl Waiters {
+    /// Returns whether there was room.
+    pub(super) fn add(&mut self, now: Instant, postponed: Postponed, behind: TxnId) -> bool {
+        self.waiting.retain(|waiter| waiter.postponed.caller != postponed.caller);
+        let has_room = self.waiting.len() < MAX_WAITERS;
+        self.waiting.extend(has_room.then_some(Waiter { postponed, behind: Some(behind), came: now }));
+        has_room
+    }
+
+    pub(super) fn note_release(&mut self, holder: TxnId) {
+        for waiter in &mut self.waiting {
+            self.some_are_free |= waiter.behind.take_if(|behind| *behind == holder).is_some();
+        }
+    }
+
+    /// Takes out the prepares of a transaction that has been decided without them.
+    pub(super) fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> impl Iterator<Item = Postponed> {
+        self.waiting
+            .extract_if(.., move |waiter| waiter.postponed.is_of(id, scope))
+            .map(|waiter| waiter.postponed)
+    }
+
+    pub(super) fn forget_stale(&mut self, now: Instant) {
+        self.waiting.retain(|waiter| now - waiter.came < LONGEST_WAIT);
+    }
+
+    /// Those who may try again, the most senior first.
+    pub fn take_freed(&mut self) -> Vec<Postponed> {
+        if !std::mem::take(&mut self.some_are_free) {
+            return Vec::new();
+        }
+        let freed = self.waiting.extract_if(.., |waiter| waiter.behind.is_none());
+        let mut freed: Vec<_> = freed.map(|waiter| waiter.postponed).collect();
+        freed.sort_by_key(|postponed| (postponed.prepare.first_tried, postponed.prepare.id));
+        freed
+    }
+}

@@ -44,6 +44,8 @@ pub struct Tuning {
     pub chunk_rows: usize,
     /// The most rows that one reply to a read goes through, tombstones included.
     pub page_rows: usize,
+    /// A write that brings one segment this much waits for its turn there.
+    pub bulk_write_bytes: usize,
     /// Sizes are estimated from one key in about this many bytes.
     pub sample_bytes: u64,
     /// Smaller segments are not split for their size.
@@ -77,6 +79,7 @@ impl Default for Tuning {
             chunk_bytes: 256 << 10,
             chunk_rows: 256,
             page_rows: 2048,
+            bulk_write_bytes: 64 << 10,
             sample_bytes: 16 << 10,
             min_segment_bytes: 1 << 20,
             max_segment_bytes: 512 << 20,

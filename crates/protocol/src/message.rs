@@ -109,6 +109,9 @@ pub(crate) enum Message {
     Overdue,
     /// It has decided, or given up, all that it began below this.
     DoneBelow(Timestamp),
+
+    /// A bulk write has its locks, or needs its pass no more.
+    PassReturned(TxnId),
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.
@@ -193,6 +196,12 @@ pub(crate) enum Request {
     Refetch {
         at: Timestamp,
     },
+    /// Asks one member for a bulk write's turn. If it `waits`, a no is put off for a while.
+    Pass {
+        id: TxnId,
+        cost: usize,
+        waits: bool,
+    },
 }
 
 impl Request {
@@ -273,6 +282,9 @@ pub(crate) enum Reply {
         at: Timestamp,
         page: Arc<Page>,
         had_company: bool,
+    },
+    Pass {
+        is_granted: bool,
     },
 }
 

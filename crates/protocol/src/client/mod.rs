@@ -9,6 +9,7 @@ mod cut;
 mod evaluate;
 mod fetch;
 mod pages;
+mod pass;
 mod reading;
 mod scan;
 mod sharing;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use evaluate::{Evaluation, Facts, Need, evaluate};
 pub(crate) use fetch::Fetch;
+use pass::Pass;
 use reading::{Consistency, Reading};
 use sharing::Errand;
 pub(crate) use sharing::{PopularPages, SharedPage};
@@ -46,10 +48,13 @@ type Effects = (Outcome, Vec<Lineage>);
 #[derive(Debug)]
 enum Stage {
     /// Under overload, a node's only request waits where others are refused: its client is no flood.
+    /// So does a bulk write, which is dear to send again.
     Arriving {
         may_wait: bool,
     },
     Waiting(Instant),
+    /// A bulk write, until it has its pass.
+    Queueing,
     Sharing(Errand),
     Evaluating,
     /// A read whose only use is to hear a majority's clocks, which a node that has just started has not.
@@ -75,6 +80,7 @@ pub(crate) struct Operation {
     deadline: Instant,
     /// What to lock without reading first, for as long as that seems likely to work.
     blind_share: Option<Share>,
+    pass: Option<Pass>,
     /// All that any evaluation so far has asked of the present. It is always read together.
     needs: BTreeSet<Need>,
     facts: Facts,
@@ -87,13 +93,29 @@ pub(crate) struct Operation {
 }
 
 impl Operation {
-    pub fn new(request: RequestId, transaction: Transaction, deadline: Instant, is_alone: bool) -> Self {
+    pub fn admit(
+        cx: &mut Context,
+        request: RequestId,
+        transaction: Transaction,
+        deadline: Instant,
+        is_alone: bool,
+    ) -> Result<Self, Refusal> {
+        let pass = Pass::for_bulk(cx, &transaction);
+        if pass.as_ref().is_some_and(|pass| !cx.backlog.takes_bulk(request, pass.cost)) {
+            return Err(Refusal::Overloaded);
+        }
+        let stage = Stage::Arriving { may_wait: is_alone || pass.is_some() };
+        Ok(Self { pass, ..Self::new(request, transaction, deadline, stage) })
+    }
+
+    fn new(request: RequestId, transaction: Transaction, deadline: Instant, stage: Stage) -> Self {
         let (blind_share, (needs, facts)) = (transaction.blind_share(), Default::default());
         Self {
             request,
             transaction,
             deadline,
             blind_share,
+            pass: None,
             needs,
             facts,
             basis: None,
@@ -101,17 +123,13 @@ impl Operation {
             conflicts: 0,
             has_asked_the_time: false,
             is_for_peers: false,
-            stage: Stage::Arriving { may_wait: is_alone },
+            stage,
         }
     }
 
     /// A read that other nodes have admitted already. Its answer goes to them, so it needs no id.
     fn for_peers(transaction: Transaction, deadline: Instant) -> Self {
-        Self {
-            stage: Stage::Evaluating,
-            is_for_peers: true,
-            ..Self::new(RequestId(0), transaction, deadline, false)
-        }
+        Self { is_for_peers: true, ..Self::new(RequestId(0), transaction, deadline, Stage::Evaluating) }
     }
 
     /// What is left to do about each commit attempt goes to `finishers`.
@@ -120,17 +138,33 @@ impl Operation {
         cx: &mut Context,
         finishers: &mut Vec<Finisher>,
     ) -> Poll<Result<Answer, Refusal>> {
+        let polled = self.go_on(cx, finishers);
+        if let Some(pass) = &mut self.pass
+            && (polled.is_ready() || matches!(self.stage, Stage::Committing(..) | Stage::Resting(_)))
+        {
+            pass.hand_back(cx);
+        }
+        polled
+    }
+
+    fn go_on(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Result<Answer, Refusal>> {
         if cx.reached(self.deadline) {
             return Poll::Ready(Err(self.give_up(cx, finishers)));
         }
         loop {
             self.stage = match &mut self.stage {
                 Stage::Arriving { .. } if !cx.sheds(self.transaction.ranges()) => {
-                    Errand::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing)
+                    Errand::begin(cx, &self.transaction).map_or(Stage::Queueing, Stage::Sharing)
                 }
                 Stage::Arriving { may_wait: true } => Stage::Waiting(cx.now + WAIT_AT_THE_DOOR),
                 Stage::Arriving { may_wait: false } => return Poll::Ready(Err(Refusal::Overloaded)),
                 Stage::Waiting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
+                Stage::Queueing => {
+                    if let Some(pass) = &mut self.pass {
+                        ready!(pass.obtain(cx, &self.transaction));
+                    }
+                    Stage::Evaluating
+                }
                 Stage::Sharing(errand) => match ready!(errand.advance(cx)) {
                     Some(answer) => return Poll::Ready(Ok(answer)),
                     None => Stage::Evaluating,
@@ -213,6 +247,9 @@ impl Operation {
     fn give_up(&self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Refusal {
         match &self.stage {
             Stage::Waiting(_) => return Refusal::Overloaded,
+            Stage::Queueing if self.pass.as_ref().is_some_and(|pass| pass.is_queued(cx)) => {
+                return Refusal::Overloaded;
+            }
             Stage::Locking(locking, _) => locking.abort(cx),
             Stage::Committing(commit, _) if let Some(finisher) = commit.abandon(cx) => {
                 finishers.push(finisher);

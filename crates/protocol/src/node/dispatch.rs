@@ -44,6 +44,7 @@ impl Node {
 
             Message::Overdue => self.on_overdue(from.peer),
             Message::DoneBelow(at) => self.on_done_below(from.peer, at),
+            Message::PassReturned(id) => cx.on_pass_returned(id),
 
             Message::Probe(probe) => ring.on_probe(cx, probe),
             Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
@@ -165,6 +166,7 @@ impl Node {
                 return lock_for_freed(cx, &mut self.local);
             }
 
+            Request::Pass { id, cost, waits } => return cx.on_pass_wanted(caller, id, cost, waits),
             Request::Prepare(prepare) => return replica.on_prepare(cx, holding, caller, prepare),
             Request::Baton(baton) => return baton.pass_on(cx, (holding, replica, manager), caller, segment),
             Request::Stamp { id, keys, takes_over: false } => {

@@ -77,12 +77,10 @@ impl Node {
                     false => fetches.push(fetch),
                 }
             } else {
-                tasks.spawn(Task::Operation(Box::new(Operation::new(
-                    request,
-                    transaction,
-                    deadline,
-                    open == 0,
-                ))));
+                match Operation::admit(cx, request, transaction, deadline, open == 0) {
+                    Ok(operation) => _ = tasks.spawn(Task::Operation(Box::new(operation))),
+                    Err(refusal) => answers.push((request, Err(refusal))),
+                }
             }
         }
         Fetch::share(cx, &mut fetches);

@@ -264,6 +264,7 @@ impl Node {
         ring.beat(cx);
         self.funnels.beat(cx, ring);
         cx.backlog.beat(cx.now);
+        cx.tend_sluice();
         cx.directory.forget_old_lookups(cx.now);
         local.replica.forget_stale_callers(cx.now);
         self.tasks.wake(self.upkeep_task);

@@ -16,6 +16,7 @@ use crate::time::Instant;
 
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 const MOST_STUCK: usize = 16;
+const MOST_BULK_BYTES: usize = 256 << 20;
 /// Longer than a call waits between its repeats.
 const STALLED_FOR: Duration = Duration::from_secs(2);
 
@@ -24,6 +25,8 @@ pub(crate) struct Backlog {
     /// When each request came, until it counts as stuck.
     moving: FxHashMap<RequestId, Instant>,
     stuck: usize,
+    /// The size of each bulk write. These wait where others are refused, so their memory needs a bound of its own.
+    bulk: FxHashMap<RequestId, usize>,
     /// When a call last missed a majority of each.
     stalled: BTreeMap<SegmentRef, Instant>,
 }
@@ -35,6 +38,14 @@ impl Backlog {
 
     pub fn end(&mut self, request: RequestId) {
         self.stuck -= usize::from(self.moving.remove(&request).is_none());
+        self.bulk.remove(&request);
+    }
+
+    /// Counts a request as a bulk write, if there is room for it.
+    pub fn takes_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
+        let has_room = self.bulk.values().sum::<usize>() < MOST_BULK_BYTES;
+        self.bulk.extend(has_room.then_some((request, bytes)));
+        has_room
     }
 
     pub fn len(&self) -> usize {

@@ -10,6 +10,7 @@ mod disk;
 mod holds;
 mod outbox;
 mod pressure;
+mod sluice;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -23,6 +24,8 @@ pub(crate) use holds::{Hold, Holds};
 pub(crate) use outbox::{Haste, Outbox};
 pub(crate) use pressure::{Health, Pressure, Shed};
 use serde::{Deserialize, Serialize};
+pub(crate) use sluice::LONGEST_STAY;
+use sluice::Sluice;
 
 use crate::api::{Answer, Refusal};
 use crate::client::PopularPages;
@@ -119,6 +122,7 @@ pub(crate) struct Context {
     pub pressure: Pressure,
     pub admission: Admission,
     pub backlog: Backlog,
+    sluice: Sluice,
     pub is_stopping: bool,
     pub detector: Detector,
     pub directory: Directory,
@@ -151,6 +155,7 @@ impl Context {
             pressure: Default::default(),
             admission: Default::default(),
             backlog: Default::default(),
+            sluice: Default::default(),
             is_stopping: false,
             detector: Default::default(),
             directory: Default::default(),

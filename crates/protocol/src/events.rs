@@ -15,6 +15,8 @@ pub enum Event {
     /// An undecided transaction was carried to a newcomer.
     IntentInherited,
     CommitRecovered,
+    /// A manager repeated the proposal of a silent coordinator, since readers were waiting.
+    CommitSeconded,
     IntentExpired,
     CommitStamped,
     /// It was stamped and proposed by named replicas.

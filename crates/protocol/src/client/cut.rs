@@ -43,7 +43,7 @@ impl Cut {
     }
 
     /// Gives nothing if the view is over, or silent.
-    pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
+    pub fn advance(&mut self, cx: &mut Context, asks_all: bool) -> Poll<Option<Timestamp>> {
         while !cx.reached(self.gives_up_at) {
             if let Some(call) = &mut self.call {
                 let needed = call.view().majority() - self.abreast.as_ref().map_or(0, Vec::len);
@@ -66,8 +66,10 @@ impl Cut {
             let members = cx.nearest_first(&view, self.at.0 as usize % view.members.len());
             let behind = members.iter().filter(|member| !abreast.contains(&member.peer.id));
             let targets = behind.map(|member| (member.peer, Request::Mark { at: self.at }));
-            self.call =
-                Some(Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - abreast.len()));
+            self.call = Some(match asks_all {
+                true => Call::each(cx, &view, &self.stamper.key, targets),
+                false => Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - abreast.len()),
+            });
         }
         Poll::Ready(None)
     }

@@ -323,10 +323,8 @@ impl Operation {
     fn read_present(&mut self, cx: &mut Context, consistency: Consistency) -> Stage {
         self.facts.retain(|need, _| need.at.is_some());
         let is_implied = |need: &Need| need.with_values().is_some_and(|fuller| self.needs.contains(&fuller));
-        let mut reading =
-            Reading::new(cx, consistency, self.needs.iter().filter(|need| !is_implied(need)).cloned());
-        reading.expects_a_stamper = self.is_for_peers;
-        Stage::Reading(reading)
+        let needs = self.needs.iter().filter(|need| !is_implied(need)).cloned();
+        Stage::Reading(Reading::new(cx, consistency, needs).shared(self.is_for_peers))
     }
 
     fn retry(&mut self, cx: &mut Context, thwarted: Thwarted) -> Stage {

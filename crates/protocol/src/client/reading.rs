@@ -72,7 +72,9 @@ pub(super) struct Reading {
     /// Whether the snapshot was cut among the stamps of a segment in the ranges.
     pub has_read_a_stamper: bool,
     /// Whether the segment in which it begins is likely to be that. The others then need no first round.
-    pub expects_a_stamper: bool,
+    expects_a_stamper: bool,
+    /// A crowd is waiting for it, so it asks every member at once, and the slowest hold nobody up.
+    is_shared: bool,
     /// Unknown until a snapshot has been established.
     at: Option<Timestamp>,
     scans: Vec<Scan>,
@@ -100,6 +102,7 @@ impl Reading {
             consistency,
             has_read_a_stamper: false,
             expects_a_stamper: false,
+            is_shared: false,
             at,
             scans,
             stage: Stage::Planning,
@@ -110,6 +113,10 @@ impl Reading {
             values_from_all: false,
             bytes: 0,
         }
+    }
+
+    pub fn shared(self, is_shared: bool) -> Self {
+        Self { is_shared, expects_a_stamper: is_shared, ..self }
     }
 
     /// Returns the facts, and the timestamp at which they have been marked.
@@ -157,6 +164,7 @@ impl Reading {
                     }
                     match (busy, superseded, pending) {
                         (true, ..) => Stage::Fencing(None),
+                        (_, true, _) if calls[0].0.is_second_round() => Stage::Planning,
                         (_, false, true) if let Some(stamper) = outside_stamper(calls) => {
                             let cut = Cut::new(cx, stamper, calls[0].0.query.at, std::iter::empty());
                             Stage::Cutting(calls.drain(..).map(|(ask, _)| ask).collect(), cut)
@@ -170,7 +178,7 @@ impl Reading {
                         }
                     }
                 }
-                Stage::Cutting(asks, cut) => match ready!(cut.advance(cx)) {
+                Stage::Cutting(asks, cut) => match ready!(cut.advance(cx, self.is_shared)) {
                     Some(at) => {
                         let (mut asks, moment) =
                             (std::mem::take(asks), Moment::Quiet { but_for: Some(cut.stamper.clone()) });
@@ -265,9 +273,17 @@ impl Reading {
             (peer, Request::Read { query: ask.query.clone(), since, with_values })
         };
         let targets = ask.members.iter().enumerate().map(request);
-        let call = Call::hedged(cx, &ask.view, &ask.query.slices[0].range.start, targets, majority);
+        let key = &ask.query.slices[0].range.start;
+        if self.is_shared {
+            return Call::each(cx, &ask.view, key, targets);
+        }
+        let call = Call::hedged(cx, &ask.view, key, targets, majority);
         // Such replies wait for commits, and say nothing of the network.
-        if ask.is_second_round() { call.twice_as_patient() } else { call }
+        if ask.is_second_round() && ask.query.slices.iter().any(|slice| slice.limit > 0) {
+            call.twice_as_patient(cx)
+        } else {
+            call
+        }
     }
 
     /// Decides what a round's majorities have shown.

@@ -6,7 +6,7 @@ use std::task::{Poll, ready};
 
 use super::locking::Held;
 use super::recovery::{Recovered, Recovery};
-use super::{Decision, Prepare};
+use super::{Decision, Prepare, Proposal};
 use crate::config::Bug;
 use crate::events::Event;
 use crate::keys::{Key, KeyRange};
@@ -44,6 +44,7 @@ impl Part {
 #[derive(Debug)]
 enum Stage {
     Deciding(Box<Recovery>),
+    Learning(Box<Recovery>),
     Announcing(Decision, Vec<Part>),
 }
 
@@ -60,6 +61,16 @@ impl Finisher {
         Self { id, stage: Stage::Deciding(Box::new(Recovery::new(id, home.clone()))), home, straddled: false }
     }
 
+    /// Only for this node's sake: the coordinator is expected back, and will tell the others.
+    pub fn of_proposed(id: TxnId, home: Key, proposal: Proposal) -> Self {
+        Self {
+            id,
+            stage: Stage::Learning(Box::new(Recovery::seconding(id, home.clone(), proposal))),
+            home,
+            straddled: false,
+        }
+    }
+
     pub(super) fn of_decided(id: TxnId, home: Key, decision: Decision, parts: Vec<Part>) -> Self {
         Self { id, home, stage: Stage::Announcing(decision, parts), straddled: false }
     }
@@ -68,7 +79,7 @@ impl Finisher {
         let id = self.id;
         let (decision, parts) = match &mut self.stage {
             Stage::Announcing(decision, parts) => (decision, parts),
-            Stage::Deciding(recovery) => {
+            Stage::Deciding(recovery) | Stage::Learning(recovery) => {
                 let (decision, votes) = match ready!(recovery.advance(cx)) {
                     Recovered::Decided(votes) => (votes.decision(), votes),
                     Recovered::Closed(decision) => (decision, Default::default()),
@@ -82,6 +93,9 @@ impl Finisher {
                     }
                 };
                 local.replica.resolve(cx, &mut local.holdings, id, &KeyRange::ALL, &decision);
+                if matches!(self.stage, Stage::Learning(_)) {
+                    return Poll::Ready(());
+                }
                 let parts =
                     votes.0.iter().map(|vote| Part { scope: vote.scope.clone(), prepare: None, call: None });
                 self.stage = Stage::Announcing(decision, parts.collect());

@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Decision, Votes};
+use super::{Decision, Proposal, Votes};
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::replica::TxnId;
@@ -25,7 +26,7 @@ const FLOOR_KEY: &[u8] = b"floor";
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Acceptor {
     promised: Ballot,
-    accepted: Option<(Ballot, Arc<Votes>)>,
+    accepted: Option<Proposal>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +90,13 @@ impl Manager {
 
     pub fn has_accepted(&self, id: TxnId) -> bool {
         self.open.get(&id).is_some_and(|docket| docket.acceptor.accepted.is_some())
+    }
+
+    /// What the coordinator proposed, if that is the last word here and has been for `age`.
+    pub fn unopposed(&self, id: TxnId, now: Instant, age: Duration) -> Option<&Proposal> {
+        let Acceptor { promised, accepted } =
+            &self.open.get(&id).filter(|docket| now - docket.opened >= age)?.acceptor;
+        accepted.as_ref().filter(|(ballot, _)| ballot == promised && *ballot <= Ballot::TAKEOVER)
     }
 
     pub fn floor(&self) -> Timestamp {

@@ -14,6 +14,8 @@ mod manager;
 mod recovery;
 mod stamping;
 
+use std::sync::Arc;
+
 pub(crate) use chain::Baton;
 pub(crate) use coordinator::{Commit, Failure};
 pub(crate) use finisher::Finisher;
@@ -23,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Row, Share, Stamper, TxnId, Version, Write};
+use crate::runtime::Ballot;
 use crate::segment::View;
 use crate::time::Timestamp;
 
@@ -69,6 +72,8 @@ pub(crate) struct Vote {
 /// together, so either all are Prepared or, with no votes at all, every one is Aborted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Votes(Vec<Vote>);
+
+pub(crate) type Proposal = (Ballot, Arc<Votes>);
 
 impl Votes {
     pub fn timestamp(&self) -> Option<Timestamp> {

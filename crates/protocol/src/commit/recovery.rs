@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::{Decision, Votes};
+use super::{Decision, Proposal, Votes};
 use crate::events::Event;
 use crate::keys::Key;
 use crate::message::{Reply, Request};
@@ -25,6 +25,7 @@ pub(super) enum Recovered {
 #[derive(Debug)]
 enum Phase {
     Idle { until: Instant },
+    Seconding(Proposal),
     Promise(Call, Ballot),
     Accept(Call, Arc<Votes>),
 }
@@ -49,10 +50,21 @@ impl Recovery {
         }
     }
 
+    /// Begins by repeating a proposal of the coordinator's, which takes one round and spoils nothing for it.
+    pub fn seconding(id: TxnId, home: Key, proposal: Proposal) -> Self {
+        Self { phase: Phase::Seconding(proposal), ..Self::new(id, home) }
+    }
+
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Recovered> {
         loop {
             let call = match &mut self.phase {
                 Phase::Promise(call, _) | Phase::Accept(call, ..) => call,
+                Phase::Seconding((ballot, votes)) => {
+                    let view = ready!(cx.view_of(&self.home));
+                    let request = Request::AcceptVotes { id: self.id, ballot: *ballot, votes: votes.clone() };
+                    self.phase = Phase::Accept(Call::everyone(cx, &view, &self.home, request), votes.clone());
+                    continue;
+                }
                 Phase::Idle { until } => {
                     if !cx.reached(*until) {
                         return Poll::Pending;
@@ -91,7 +103,11 @@ impl Recovery {
                     self.phase = Phase::Accept(Call::everyone(cx, &view, &self.home, request), votes);
                 }
                 Phase::Accept(_, votes) if !superseded => {
-                    cx.count(Event::CommitRecovered);
+                    cx.count(if self.highest_seen == Ballot::default() {
+                        Event::CommitSeconded
+                    } else {
+                        Event::CommitRecovered
+                    });
                     return Poll::Ready(Recovered::Decided(votes));
                 }
                 _ => {}

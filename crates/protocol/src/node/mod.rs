@@ -193,6 +193,7 @@ impl Node {
         self.let_requests_in();
         self.run_until_idle();
         self.watch_commits();
+        self.second_silent_coordinators();
         self.run_until_idle();
 
         let cx = &mut self.cx;

@@ -5,6 +5,7 @@
 //! that it is done with the transaction.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Node;
 use crate::client::Operation;
@@ -17,6 +18,7 @@ use crate::time::{Instant, Timestamp};
 
 /// In multiples of the commit patience.
 const LEEWAY_WHILE_HEARD: u32 = 8;
+const SECONDING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STARTED_AT_ONCE: usize = 128;
 
 #[derive(Debug)]
@@ -27,6 +29,7 @@ pub(super) struct Watchdog {
     /// Transactions whose coordinators have said that they are done, and when.
     orphans: BTreeMap<TxnId, Instant>,
     next_reminder: Instant,
+    next_seconding: Instant,
 }
 
 impl Default for Watchdog {
@@ -36,6 +39,7 @@ impl Default for Watchdog {
             silent: BTreeMap::new(),
             orphans: BTreeMap::new(),
             next_reminder: Instant(0),
+            next_seconding: Instant(0),
         }
     }
 }
@@ -104,6 +108,30 @@ impl Node {
         let unattended = overdue.filter(|(id, _)| !self.finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
         for (id, home) in unattended.map(|(id, home)| (id, home.clone())).collect::<BTreeMap<_, _>>() {
             self.spawn_finisher(Finisher::of_undecided(id, home));
+        }
+    }
+
+    /// Every reader of a hot range waits for every writer there, so among hundreds of coordinators some hiccup
+    /// would always be in the way. Once one has proposed, though, the managers can do without it.
+    pub(super) fn second_silent_coordinators(&mut self) {
+        let Self { cx, local, watchdog, .. } = self;
+        if cx.now < watchdog.next_seconding || cx.knows_of_strain() {
+            return;
+        }
+        watchdog.next_seconding = cx.now + SECONDING_INTERVAL;
+        let usual = cx.detector.slow_round_trip() * 3 / 2 + SECONDING_INTERVAL;
+        let is_silent = |peer: Peer| peer != cx.me.peer && !cx.detector.heard_within(cx.now, peer.id, usual);
+        let deserted = local.replica.awaited().filter(|intent| {
+            intent.coordinator.is_some_and(is_silent) && !self.finishing.contains(&intent.id)
+        });
+        let proposed = deserted.filter_map(|intent| {
+            Some((
+                intent.id,
+                (intent.home.clone(), local.manager.unopposed(intent.id, cx.now, usual)?.clone()),
+            ))
+        });
+        for (id, (home, proposal)) in proposed.collect::<BTreeMap<_, _>>() {
+            self.spawn_finisher(Finisher::of_proposed(id, home, proposal));
         }
     }
 

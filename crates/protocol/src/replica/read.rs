@@ -178,6 +178,11 @@ impl Replica {
         }
     }
 
+    /// For each parked reader, the intent that it is waiting for now.
+    pub fn awaited(&self) -> impl Iterator<Item = &Intent> {
+        self.parked.iter().filter_map(|parked| self.intents.of(*parked.awaited.last()?).next())
+    }
+
     pub fn forget_stale_callers(&mut self, now: Instant) {
         self.waiters.forget_stale(now);
         self.parked.retain(|parked| now - parked.since < MAX_PARKED_FOR);

@@ -194,6 +194,11 @@ impl Detector {
         (peak * 3 / 2 + LEAST_PATIENCE) * if self.knows_of_overload(now) { 3 } else { 1 }
     }
 
+    /// What is left of that for queues, after the distance.
+    pub fn leeway(&self, now: Instant, node: NodeId) -> Duration {
+        self.patience(now, node).saturating_sub(self.distance(node) * 5 / 4)
+    }
+
     pub fn forget_strangers(&mut self, now: Instant) {
         self.peers.retain(|_, peer| now - peer.last_contact < FORGET_AFTER);
     }

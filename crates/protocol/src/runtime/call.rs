@@ -53,6 +53,8 @@ pub(crate) struct Call {
     began: Instant,
     next_nudge: Instant,
     repeat_after: Duration,
+    /// How much longer than its distance a member may take, before the reserves are asked.
+    leeway: Duration,
     /// Whether reply times still say something about the network.
     timed: bool,
     /// Whether the time to its majority has yet to be reported, as a measure of the queues.
@@ -87,14 +89,27 @@ impl Call {
         count: usize,
     ) -> Self {
         let mut call = Self::unsent(cx, view, key, targets);
-        let patience =
-            call.targets.iter().take(count).map(|target| cx.detector.patience(cx.now, target.peer.id)).max();
-        call.next_nudge = cx.now + patience.unwrap_or_default();
         (call.timed, call.gauges_queues) = (true, true);
+        let first = call.targets.iter().take(count).map(|target| target.peer.id);
+        call.leeway = first.map(|node| cx.detector.leeway(cx.now, node)).max().unwrap_or_default();
         for _ in 0..count {
             call.ask_reserve(cx);
         }
+        call.expect_the_nearest(cx);
         call
+    }
+
+    /// A silent neighbour is missed long before a distant member's answer is due, and a reserve can still be in time.
+    fn expect_the_nearest(&mut self, cx: &Context) {
+        self.next_nudge = self.awaited().map(|peer| self.due_from(cx, peer)).min().unwrap_or(self.next_nudge);
+    }
+
+    fn due_from(&self, cx: &Context, peer: Peer) -> Instant {
+        self.began + cx.detector.distance(peer.id) + self.leeway
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = Peer> {
+        self.targets.iter().filter(|target| matches!(target.state, State::Asked)).map(|target| target.peer)
     }
 
     /// For requests that are slow or large by nature: waits this long before hedging or repeating.
@@ -105,8 +120,9 @@ impl Call {
         self
     }
 
-    pub fn twice_as_patient(self) -> Self {
-        let patience = 2 * (self.next_nudge - self.began);
+    pub fn twice_as_patient(self, cx: &Context) -> Self {
+        let last_due = self.awaited().map(|peer| self.due_from(cx, peer)).max().unwrap_or(self.next_nudge);
+        let patience = 2 * (last_due - self.began);
         self.patient(patience)
     }
 
@@ -125,6 +141,7 @@ impl Call {
             began: cx.now,
             next_nudge: cx.now + FIRST_REPEAT,
             repeat_after: FIRST_REPEAT,
+            leeway: Duration::ZERO,
             timed: false,
             gauges_queues: false,
             doubts_view: false,
@@ -252,10 +269,11 @@ impl Call {
                 self.ask_reserve(cx);
             }
             reply => {
+                self.targets[index].state = State::Answered(Answered { from, reply });
                 if self.timed {
                     cx.detector.note_round_trip(cx.now, from.peer.id, self.began);
+                    self.expect_the_nearest(cx);
                 }
-                self.targets[index].state = State::Answered(Answered { from, reply });
             }
         }
         Ok(())
@@ -263,12 +281,11 @@ impl Call {
 
     fn nudge(&mut self, cx: &mut Context) {
         self.timed = false;
-        // This node's own reply waits for a writer, and the node is no less near for that.
-        let me = cx.me.peer;
-        for target in
-            self.targets.iter().filter(|target| matches!(target.state, State::Asked) && target.peer != me)
-        {
-            cx.detector.note_waiting(cx.now, target.peer.id, self.began);
+        for peer in self.awaited() {
+            // This node's own reply waits for a writer, and the node is no less near for that.
+            if peer != cx.me.peer && self.due_from(cx, peer) <= cx.now {
+                cx.detector.note_waiting(cx.now, peer.id, self.began);
+            }
         }
         let is_missing = |target: &&Target| match target.state {
             State::Asked => cx.detector.is_doubtful(cx.now, target.peer.id),

@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use torc_checker::Outcome;
+use torc_checker::{Outcome, Request};
 use torc_protocol::events::Event;
-use torc_sim::script::{PROMISE, SECOND, heal};
+use torc_sim::script::{PROMISE, SECOND, get, heal};
 use torc_sim::{Envelope, Fate, MachineId};
 
 use super::{THREE_SITES, heat_up, outsider, resolves, ring_with_keys_apart, write_both};
@@ -92,4 +92,40 @@ fn a_straggling_chain_changes_neither_the_outcome_nor_the_timestamp() {
     let failure = |&mishap| survive(mishap).err().map(|reason| format!("{mishap:?}: {reason}"));
     let failures: Vec<_> = mishaps.par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} of {} fail:\n{}", failures.len(), mishaps.len(), failures.join("\n"));
+}
+
+/// The coordinator is cut off once the baton has left it, and the proposal may reach only the last named replica.
+/// A waiting reader gets the managers to go on without it, and its late takeover must find what they chose.
+#[test]
+fn managers_second_a_silent_coordinator_for_a_reader() {
+    for is_proposal_lost in [false, true] {
+        let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
+        let (coordinator, [_, home]) = (outsider(&groups), groups);
+        heat_up(&mut ring, coordinator);
+        let (before, mut is_cut_off, mut proposals) = (ring.events(), false, 0);
+        ring.intercept(move |packet| {
+            let was_cut_off = is_cut_off;
+            is_cut_off |= packet.carries("Baton");
+            proposals += usize::from(packet.carries("AcceptVotes") && packet.from != coordinator);
+            match was_cut_off && (packet.from == coordinator || packet.to == coordinator) {
+                true if packet.from == coordinator => Fate::Hold,
+                true => Fate::Drop,
+                false if is_proposal_lost && proposals < 5 && packet.carries("AcceptVotes") => Fate::Drop,
+                false => Fate::Deliver,
+            }
+        });
+        let call = ring.submit(coordinator, 1, write_both("new"), PROMISE);
+        for (client, reader) in home.into_iter().cycle().take(30).enumerate() {
+            ring.run_for(SECOND / 100);
+            ring.submit(reader, 2 + client, Request::of([get("z")]), PROMISE);
+        }
+        let rise = |event| ring.events().get(event) - before.get(event);
+        assert!(rise(Event::CommitSeconded) > 0 && rise(Event::CommitRecovered) == 0);
+        heal(&mut ring);
+        ring.release(|_| true);
+        ring.step_until(PROMISE, |ring| ring.outcome(call).is_some());
+        assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))));
+        ring.crash(coordinator);
+        resolves(&mut ring, true, 0).unwrap();
+    }
 }

@@ -23,15 +23,21 @@ pub struct Lookups {
     pub nodes: usize,
     pub spares: usize,
     pub seats_per_node: f64,
+    pub views_per_second: f64,
     pub idle_packets_per_node_second: f64,
+    pub idle_bytes_per_node_second: f64,
     /// Of the reads through random nodes, whose caches are cold.
     pub by_hops: Vec<u64>,
+    /// Those that went astray meanwhile, and so have no count of hops.
+    pub unanswered: u64,
     /// Through one node that has read every key before.
     pub warm_lookups_per_read: f64,
 }
 
 impl Lookups {
-    pub fn measure(seed: u64, nodes: usize) -> Self {
+    /// One measurement after another, of the same ring. Thousands of nodes are slow to begin spreading
+    /// their keys, which passes for rest, so there the first finds many of them changing places.
+    pub fn rounds(seed: u64, nodes: usize) -> impl Iterator<Item = Self> {
         let tuning =
             Tuning { sample_bytes: 1, min_segment_bytes: 256, light_work: 1 << 20, ..Tuning::default() };
         let (mut ring, mut dice) = (Scenario::calm(seed, Layout::even(nodes, 5), tuning), Dice::new(seed));
@@ -42,30 +48,44 @@ impl Lookups {
             let deadline = ring.now() + 60 * SECOND;
             ring.insist(MachineId(0), deadline, |_| Request::of(batch.iter().map(put))).expect("a calm ring");
         }
-        await_rest(&mut ring);
+        std::iter::repeat_with(move || Self::measure(&mut ring, &mut dice, &keys))
+    }
+
+    fn measure(ring: &mut Scenario, dice: &mut Dice, keys: &[String]) -> Self {
+        let nodes = ring.blueprint.nodes;
+        await_rest(ring);
         // Each beat mends one pointer.
         ring.run_for(2 * SECOND * nodes.ilog2());
 
-        let packets = ring.packets_sent();
+        let counts =
+            |ring: &Scenario| [ring.packets_sent(), ring.bytes_sent(), ring.events().get(Event::ViewChosen)];
+        let before = counts(ring);
         ring.run_for(2 * SECOND);
-        let idle_packets_per_node_second = (ring.packets_sent() - packets) as f64 / 2.0 / nodes as f64;
+        let after = counts(ring);
+        let [packets, bytes, views_per_second] =
+            std::array::from_fn(|it| (after[it] - before[it]) as f64 / 2.0);
 
-        let earlier = by_hops(&ring);
+        let (earlier, begun) = (by_hops(ring), ring.events().get(Event::LookupBegun));
         let mut any = |of: usize| dice.among(0..=of - 1);
-        read(&mut ring, (0..READS).map(|_| (MachineId(any(nodes)), &keys[any(keys.len())])));
-        let by_hops = by_hops(&ring).iter().zip(earlier).map(|(now, earlier)| now - earlier).collect();
+        read(ring, (0..READS).map(|_| (MachineId(any(nodes)), &keys[any(keys.len())])));
+        let by_hops: Vec<u64> =
+            by_hops(ring).iter().zip(earlier).map(|(now, earlier)| now - earlier).collect();
+        let unanswered = (ring.events().get(Event::LookupBegun) - begun).saturating_sub(by_hops.iter().sum());
 
-        read(&mut ring, keys.iter().step_by(2).map(|key| (MachineId(0), key)));
+        read(ring, keys.iter().step_by(2).map(|key| (MachineId(0), key)));
         let begun = ring.events().get(Event::LookupBegun);
-        read(&mut ring, (0..READS).map(|_| (MachineId(0), &keys[any(keys.len())])));
+        read(ring, (0..READS).map(|_| (MachineId(0), &keys[any(keys.len())])));
         let reports: Vec<_> = ring.running().into_iter().filter_map(|id| ring.report(id)).collect();
         Self {
             nodes,
             spares: reports.iter().filter(|report| report.position.is_none()).count(),
             seats_per_node: reports.iter().map(|report| report.seats.len()).sum::<usize>() as f64
                 / nodes as f64,
-            idle_packets_per_node_second,
+            views_per_second,
+            idle_packets_per_node_second: packets / nodes as f64,
+            idle_bytes_per_node_second: bytes / nodes as f64,
             by_hops,
+            unanswered,
             warm_lookups_per_read: (ring.events().get(Event::LookupBegun) - begun) as f64 / READS as f64,
         }
     }
@@ -109,12 +129,15 @@ impl fmt::Display for Lookups {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { nodes, spares, seats_per_node, idle_packets_per_node_second: packets, .. } = self;
         writeln!(f, "{nodes} nodes, {spares} of them spares, with {seats_per_node:.1} seats each")?;
-        writeln!(f, "idle: {packets:.0} packets a second from each")?;
+        let kilobytes = self.idle_bytes_per_node_second / 1e3;
+        writeln!(f, "idle: {packets:.0} packets and {kilobytes:.1} KB a second from each")?;
+        writeln!(f, "moving: {:.0} views a second in all", self.views_per_second)?;
         let (count, mean, most) = (self.by_hops.iter().sum::<u64>(), self.mean_hops(), self.most_hops());
         writeln!(
             f,
             "cold: {count} lookups for {READS} reads, of {mean:.2} hops on average and {most} at worst"
         )?;
+        writeln!(f, "astray: {} more lookups had no answer", self.unanswered)?;
         write!(f, "warm: {:.4} lookups a read", self.warm_lookups_per_read)
     }
 }

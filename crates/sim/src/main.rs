@@ -12,6 +12,10 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use torc_sim::{Lookups, Options, Reading, Tally, Trace, Trial, Verdict, Workload, simulate};
 
+/// A large ring spends its time on misses of the caches, which huge pages make cheaper.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const READING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -63,6 +67,9 @@ enum Command {
         nodes: u16,
         #[arg(long, default_value_t = 0)]
         seed: u64,
+        /// How often to wait for rest and measure. Later rounds find the caches of a small ring warm
+        #[arg(long, default_value_t = 1)]
+        rounds: usize,
     },
 }
 
@@ -80,8 +87,9 @@ fn main() -> ExitCode {
             seconds,
             newcomers,
         ),
-        Command::Lookups { nodes, seed } => {
-            writeln!(stdout(), "{}", Lookups::measure(seed, nodes.into())).map(|()| true)
+        Command::Lookups { nodes, seed, rounds } => {
+            let mut rounds = Lookups::rounds(seed, nodes.into()).take(rounds);
+            rounds.try_for_each(|round| writeln!(stdout(), "{round}")).map(|()| true)
         }
     };
     if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }

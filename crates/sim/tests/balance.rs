@@ -112,8 +112,9 @@ fn a_full_ring_refuses_writes_until_something_is_deleted() {
 
 #[test]
 fn lookups_take_few_hops_however_skewed_the_keys() {
-    let lookups = Lookups::measure(1, 64);
+    let lookups = Lookups::rounds(1, 64).next().unwrap();
     assert!(lookups.spares == 0 && lookups.by_hops.iter().sum::<u64>() > 20, "{lookups}");
     assert!(lookups.mean_hops() <= 4.5 && lookups.most_hops() <= 8, "{lookups}");
+    assert_eq!(lookups.unanswered, 0, "{lookups}");
     assert!(lookups.warm_lookups_per_read < 0.01, "{lookups}");
 }

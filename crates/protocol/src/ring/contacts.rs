@@ -18,6 +18,10 @@ const CAPACITY: usize = 72;
 const MAX_SUSPECTS: usize = 16;
 /// In probe intervals. Older cards are not passed on, so those of dead nodes die out.
 const CARD_LIFETIME: u32 = 120;
+/// In probe intervals. The node of an older card may well have moved or died since.
+const RECENT: u32 = 12;
+/// How many successors a node keeps track of, and how many predecessors.
+const NEIGHBOURS: usize = 3;
 
 /// A place on the ring: `arc` whole copies of the key space, and then `key`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +71,7 @@ pub(crate) struct Contacts {
     cards: BTreeMap<NodeId, Arc<Card>>,
     /// Cards issued before this are stale.
     cutoff: Timestamp,
+    recent_from: Timestamp,
 }
 
 impl Contacts {
@@ -89,19 +94,42 @@ impl Contacts {
     }
 
     pub fn live<'a>(&'a self, cx: &Context) -> Vec<&'a Arc<Card>> {
-        self.all().filter(|card| card.issued > self.cutoff && !cx.detector.suspects(card.peer.id)).collect()
+        self.all().filter(|card| self.is_live(cx, card)).collect()
+    }
+
+    fn is_live(&self, cx: &Context, card: &Card) -> bool {
+        card.issued > self.cutoff && !cx.detector.suspects(card.peer.id)
+    }
+
+    pub fn is_recent(&self, card: &Card) -> bool {
+        card.issued >= self.recent_from
     }
 
     pub fn snapshot(&self, cx: &Context) -> Vec<Arc<Card>> {
         self.live(cx).into_iter().cloned().collect()
     }
 
-    /// The live contacts in ring order, beginning after `origin`.
-    pub fn clockwise_from<'a>(&'a self, cx: &Context, origin: Place<'_>) -> Vec<&'a Arc<Card>> {
-        let mut cards = self.live(cx);
-        cards.retain(|card| card.peer.id != origin.1);
-        cards.sort_by(|a, b| clockwise(origin, a.place()).cmp(&clockwise(origin, b.place())));
-        cards
+    /// The live contacts just after `origin`, in ring order, and any others just before it. An old card counts
+    /// only for the `trusted`: those of nodes that have moved would be handed round their former neighbours.
+    pub fn around<'a>(
+        &'a self,
+        cx: &Context,
+        origin: Place<'_>,
+        trusted: &[NodeId],
+    ) -> [Vec<&'a Arc<Card>>; 2] {
+        let counts = |card: &Card| self.is_recent(card) || trusted.contains(&card.peer.id);
+        let others =
+            self.all().filter(|card| card.peer.id != origin.1 && counts(card) && self.is_live(cx, card));
+        let mut cards: Vec<_> = others.map(|card| (clockwise(origin, card.place()), card)).collect();
+        // Sorting the middle, which is dropped, was much of an idle node's work.
+        if let Some(middle) = cards.len().checked_sub(2 * NEIGHBOURS + 1) {
+            let (_, _, rest) = cards.select_nth_unstable_by_key(NEIGHBOURS, |(way, _)| *way);
+            rest.select_nth_unstable_by_key(middle, |(way, _)| *way);
+            cards.drain(NEIGHBOURS..=NEIGHBOURS + middle);
+        }
+        cards.sort_by_key(|(way, _)| *way);
+        let mut cards = cards.into_iter().map(|(_, card)| card);
+        [cards.by_ref().take(NEIGHBOURS).collect(), cards.collect()]
     }
 
     /// The contact after `node` by id, so that all get their turn.
@@ -119,7 +147,8 @@ impl Contacts {
 
     pub fn trim(&mut self, cx: &mut Context, pinned: impl Fn(NodeId) -> bool) {
         let lifetime: Duration = cx.tuning.probe_interval * CARD_LIFETIME;
-        self.cutoff = cx.timestamp() - lifetime;
+        let now = cx.timestamp();
+        (self.cutoff, self.recent_from) = (now - lifetime, now - cx.tuning.probe_interval * RECENT);
         let mut loose: Vec<&Arc<Card>> = self.all().filter(|card| !pinned(card.peer.id)).collect();
         loose.sort_by_key(|card| std::cmp::Reverse(card.issued));
         let (suspects, others): (Vec<_>, Vec<_>) =

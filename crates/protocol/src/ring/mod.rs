@@ -31,8 +31,6 @@ use crate::runtime::Context;
 use crate::store::{Change, Table};
 use crate::time::Instant;
 
-/// How many successors a node keeps track of, and how many predecessors.
-const NEIGHBOURS: usize = 3;
 const GOSSIP: usize = 4;
 /// So many partners are probed at each beat although they have been heard from.
 const PARTNERS_IN_TURN: usize = 4;
@@ -89,7 +87,7 @@ pub(crate) struct Ring {
     last_shift: u64,
     beats: u64,
     /// The lookups that this node has answered.
-    pub lookups_by_hops: [u64; routing::MAX_HOPS as usize],
+    pub lookups_by_hops: [u64; routing::MAX_HOPS as usize + 1],
 }
 
 impl Ring {
@@ -156,6 +154,7 @@ impl Ring {
         let is_shifting = self.beats - self.last_shift <= self.pointers.len() as u64;
         let is_due = |turn| !is_resting || self.beats % 3 == turn || turn > 0 && is_shifting;
         let [samples, asks_successor, asks_pointer] = [0, 1, 2].map(is_due);
+        self.watch_faded_neighbours();
         self.watch_some_partners(cx, if is_resting { 1 } else { PARTNERS_IN_TURN });
         let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
         let in_doubt = self.contacts.all().filter(|card| self.is_in_doubt(cx, card)).map(|card| card.peer);
@@ -192,6 +191,13 @@ impl Ring {
         }
     }
 
+    /// They may have moved, and nobody else would tell.
+    fn watch_faded_neighbours(&mut self) {
+        let cards = self.successors.iter().chain(&self.predecessors).filter_map(|&id| self.contacts.get(id));
+        let faded = cards.filter(|card| !self.contacts.is_recent(card));
+        self.watched.extend(faded.map(|card| (card.peer.id, card.peer)));
+    }
+
     /// All who have fallen silent or are strangers, and a few others in turn. A node that is leaving tells all.
     fn watch_some_partners(&mut self, cx: &Context, in_turn: usize) {
         let mut partners: Vec<Partner> = self.partners.values().copied().collect();
@@ -217,9 +223,7 @@ impl Ring {
         if probe.rank.is_some() {
             // The prober's best neighbours as seen from here. This is all there is to stabilization,
             // and coming from random contacts it also joins rings that a partition left apart.
-            let around = self.contacts.clockwise_from(cx, prober.place());
-            let before = around.iter().skip(NEIGHBOURS).rev().take(NEIGHBOURS);
-            gossip.extend(around.iter().take(NEIGHBOURS).chain(before).map(|&card| card.clone()));
+            gossip.extend(self.contacts.around(cx, prober.place(), &[]).into_iter().flatten().cloned());
             gossip.extend(self.contacts.gossip(cx, GOSSIP));
         }
         let card_at = |rank: u8| self.contacts.get(*self.pointers.get(usize::from(rank))?).cloned();
@@ -236,9 +240,11 @@ impl Ring {
         if !believed && cx.detector.declare_dead(cx.now, node) {
             cx.count(Event::Suspected);
         }
+        let has_stayed = self.contacts.get(node).is_some_and(|known| known.position == reply.card.position);
         let their_pointer = reply.pointer.iter().flat_map(|(_, card)| card.clone());
         self.learn(cx, reply.gossip.into_iter().chain(their_pointer).chain([reply.card.clone()]));
-        if let Some((rank, card)) = reply.pointer {
+        // One that has moved points into another part of the ring, and would spoil every longer pointer.
+        if let Some((rank, card)) = reply.pointer.filter(|_| has_stayed) {
             self.double_pointer(usize::from(rank), &reply.card, card.as_deref());
         }
     }
@@ -271,9 +277,10 @@ impl Ring {
     }
 
     fn find_neighbours(&mut self, cx: &Context) {
-        let around = self.contacts.clockwise_from(cx, self.card.place());
-        self.successors = around.iter().take(NEIGHBOURS).map(|card| card.peer.id).collect();
-        self.predecessors = around.iter().rev().take(NEIGHBOURS).map(|card| card.peer.id).collect();
+        let present = [&self.successors[..], &self.predecessors].concat();
+        let around = self.contacts.around(cx, self.card.place(), &present);
+        [self.successors, self.predecessors] =
+            around.map(|cards| cards.iter().map(|card| card.peer.id).collect());
         match (self.successors.first(), self.pointers.first_mut()) {
             (Some(&successor), Some(first)) => *first = successor,
             (successor, _) => self.pointers = successor.into_iter().copied().collect(),

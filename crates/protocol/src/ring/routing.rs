@@ -24,12 +24,14 @@ pub(crate) struct Lookup {
     /// Only a later view than this is worth an answer.
     known: Epoch,
     hops: u8,
+    /// Whoever sent it last. A node that has moved can so hand it back, which puts the sender's card of it right.
+    passed_by: Option<Arc<Card>>,
 }
 
 impl Lookup {
     /// For a peer that is known to have a later view; it goes no further.
     pub fn direct(origin: Peer, key: Key, known: Epoch) -> Self {
-        Self { origin, target: Position { arc: 0, key }, known, hops: MAX_HOPS }
+        Self { origin, target: Position { arc: 0, key }, known, hops: u8::MAX, passed_by: None }
     }
 }
 
@@ -42,12 +44,14 @@ impl Ring {
         let next = self.next_hop(cx, &target).or_else(|| cx.rng.choice(self.contacts.live(cx)));
         if let Some(next) = next {
             cx.count(Event::LookupBegun);
-            cx.send(next.peer, Message::Lookup(Lookup { origin: cx.me.peer, target, known, hops: 1 }));
+            let lookup = Lookup { origin: cx.me.peer, target, known, hops: 0, passed_by: None };
+            self.pass_on(cx, next.peer, lookup);
         }
     }
 
     /// `is_member`: whether this node serves the key on any arc, and so need not pass the lookup on.
-    pub fn on_lookup(&mut self, cx: &mut Context, lookup: Lookup, is_member: bool) {
+    pub fn on_lookup(&mut self, cx: &mut Context, mut lookup: Lookup, is_member: bool) {
+        self.learn(cx, lookup.passed_by.take());
         let knows_better = cx.directory.epoch_at(&lookup.target.key) > lookup.known;
         let next = self.next_hop(cx, &lookup.target).filter(|_| lookup.hops < MAX_HOPS).map(|card| card.peer);
         if knows_better && (is_member || next.is_none()) {
@@ -57,8 +61,13 @@ impl Ring {
             let views = cx.directory.views_from(&lookup.target.key, VIEWS_PER_ANSWER);
             cx.send(lookup.origin, Message::Views(views));
         } else if let Some(next) = next {
-            cx.send(next, Message::Lookup(Lookup { hops: lookup.hops + 1, ..lookup }));
+            self.pass_on(cx, next, lookup);
         }
+    }
+
+    fn pass_on(&self, cx: &mut Context, next: Peer, lookup: Lookup) {
+        let lookup = Lookup { hops: lookup.hops + 1, passed_by: Some(self.card.clone()), ..lookup };
+        cx.send(next, Message::Lookup(lookup));
     }
 
     /// Passes a view on towards the ring owner of its seat on `arc`. Everyone on the way caches it.
@@ -69,20 +78,15 @@ impl Ring {
         }
     }
 
-    /// The pointer that gets furthest without passing `target`; none if this node owns it. A partner will
-    /// do as well, which matters while many nodes change places and the long pointers are wrong.
+    /// The pointer that gets furthest without passing `target`; none if this node owns it. Any recent contact
+    /// will do as well. They stand in for the long pointers, which one move among thousands of nodes upsets.
     fn next_hop(&self, cx: &Context, target: &Position) -> Option<&Arc<Card>> {
         let here = self.card.place();
         let goal = clockwise(here, (Some(target), NodeId(u64::MAX)));
-        let known = self
-            .pointers
-            .iter()
-            .chain(&self.successors)
-            .chain(self.partners.keys())
-            .filter(|&&node| !cx.detector.suspects(node));
-        known
-            .filter_map(|&node| self.contacts.get(node))
-            .filter(|card| clockwise(here, card.place()) <= goal)
+        let kept = self.pointers.iter().chain(&self.successors).chain(self.partners.keys());
+        kept.filter_map(|&node| self.contacts.get(node))
+            .chain(self.contacts.all().filter(|card| self.contacts.is_recent(card)))
+            .filter(|card| clockwise(here, card.place()) <= goal && !cx.detector.suspects(card.peer.id))
             .max_by_key(|card| clockwise(here, card.place()))
     }
 }

@@ -91,6 +91,8 @@ pub struct World {
     /// Set while a node's own code runs, so that a panic can be laid at its door.
     acting: Option<MachineId>,
     packets_sent: u64,
+    /// Estimated from the packets that were encoded.
+    bytes_sent: u64,
     digest: DefaultHasher,
     trace: Trace,
 }
@@ -113,6 +115,7 @@ impl World {
             past_events: Events::default(),
             acting: None,
             packets_sent: 0,
+            bytes_sent: 0,
             digest: DefaultHasher::new(),
             trace,
         }
@@ -178,6 +181,10 @@ impl World {
 
     pub(crate) fn packets_sent(&self) -> u64 {
         self.packets_sent
+    }
+
+    pub(crate) fn bytes_sent(&self) -> u64 {
+        self.bytes_sent
     }
 
     /// Differs between two runs that sent or answered anything differently.

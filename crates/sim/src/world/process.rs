@@ -263,6 +263,7 @@ impl World {
         }
         let bytes = postcard::to_stdvec(&packet).expect("a packet can be encoded");
         bytes.hash(&mut self.digest);
+        self.bytes_sent += bytes.len() as u64 * ENCODE_ONE_IN;
         postcard::from_bytes(&bytes).expect("an encoded packet can be decoded")
     }
 

@@ -80,7 +80,7 @@ impl Pass {
         }
         let targets = members.iter().map(|member| (member.peer, Request::Pass { id: self.id, cost, waits }));
         let call = Call::hedged(cx, view, &self.key, targets, 1);
-        if waits { call.patient(patience(cx)) } else { call.twice_as_patient() }
+        if waits { call.patient(patience(cx)) } else { call.twice_as_patient(cx) }
     }
 
     /// Whether it has lately been told to wait, and so is not held up by a segment that is silent.

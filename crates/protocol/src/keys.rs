@@ -81,6 +81,11 @@ impl KeyRange {
         self.start <= other.start && other.end <= self.end
     }
 
+    /// Whether some of it would lie on either side.
+    pub fn is_divided_by(&self, border: &Key) -> bool {
+        self.start < *border && self.contains(border)
+    }
+
     pub fn overlaps(&self, other: &KeyRange) -> bool {
         let start = (&self.start).max(&other.start);
         self.end.is_above(start) && other.end.is_above(start)

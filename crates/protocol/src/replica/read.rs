@@ -99,14 +99,14 @@ impl Replica {
             }
             Company::Nobody => (Owed::Read { query, with_values }, Vec::new()),
             Company::StampedBy(stamper) => {
-                holding.contention.note_meeting(cx.now);
+                note_meeting(cx, holding, &query, stamper.key != holding.range.start);
                 if stamper == holding.view.name() {
                     self.note_cut(cx, query.at);
                 }
                 return cx.reply(caller, Reply::Stamping { stamper, frontier: self.frontier });
             }
             Company::Mixed => {
-                holding.contention.note_meeting(cx.now);
+                note_meeting(cx, holding, &query, false);
                 let writers = self.in_the_way_of_a_retry(&query);
                 (Owed::Disturbed { query }, writers)
             }
@@ -236,5 +236,12 @@ impl Replica {
             _ => self.intents.writers_in(&slice.range),
         });
         ids(writers.filter(|writer| writer.earliest <= query.at))
+    }
+}
+
+fn note_meeting(cx: &Context, holding: &mut Holding, query: &Query, is_stamped_elsewhere: bool) {
+    holding.contention.note_meeting(cx.now);
+    for slice in query.slices.iter().filter(|slice| slice.limit > 0 && slice.range.only_key().is_none()) {
+        holding.traffic.listing.note_meeting(&slice.range, is_stamped_elsewhere);
     }
 }

@@ -7,6 +7,7 @@
 mod contention;
 mod holding;
 mod holdings;
+mod listing;
 mod traffic;
 mod view;
 

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::listing::Listing;
 use crate::keys::{Key, KeyRange};
 
 const WORK_PER_WRITE: u64 = 5;
@@ -29,7 +30,7 @@ const PAGES_KEPT: usize = 32;
 const PAGES_CROSSED: usize = 2;
 
 /// Work that no border could divide: it falls on one key, or on a place that moves on all the time,
-/// as the end of a log does.
+/// as the end of a log does, or all over a [`Listing`], as it does at the end of a log whose writers are seconds late.
 #[derive(Clone, Debug)]
 pub(crate) struct Spot {
     pub first: Key,
@@ -49,6 +50,7 @@ pub(crate) struct Traffic {
     spot: Option<Spot>,
     /// What the latest reads of several rows have covered.
     pages: VecDeque<KeyRange>,
+    pub listing: Listing,
 
     total: u64,
     total_at_beat: u64,
@@ -70,7 +72,7 @@ impl Traffic {
 
     /// Whether a border here would have many readers visit both sides, which is more work and not less.
     pub fn is_read_across(&self, border: &Key) -> bool {
-        self.pages.iter().filter(|page| page.start < *border && page.contains(border)).count() > PAGES_CROSSED
+        self.pages.iter().filter(|page| page.is_divided_by(border)).count() > PAGES_CROSSED
     }
 
     pub fn note_write(&mut self, key: &Key) {
@@ -100,6 +102,7 @@ impl Traffic {
     /// Takes in the work of the beat that has just ended.
     pub fn beat(&mut self, elapsed: Duration) {
         let work = self.total - std::mem::replace(&mut self.total_at_beat, self.total);
+        self.listing.beat(elapsed);
         self.beats.rotate_right(1);
         self.beats[0] = work as f64 / elapsed.as_secs_f64();
         let (mut sorted, third) = (self.beats, BEATS_KEPT / 3);
@@ -114,7 +117,8 @@ impl Traffic {
             self.samples.push_back(sample);
             self.thinning = self.thinning.saturating_sub(2);
             if let Some((old, new)) = self.old_and_new().filter(|(old, _)| old.len() >= FEWEST_KEYS / 2) {
-                (self.is_surveyed, self.spot) = (true, find_spot(old, new));
+                let spot = find_spot(old, new).or_else(|| spot_in(self.listing.range()?, new));
+                (self.is_surveyed, self.spot) = (true, spot);
             }
         }
     }
@@ -170,6 +174,7 @@ impl Traffic {
         for keys in self.samples.iter_mut().chain([&mut self.drawn]) {
             keys.retain(|key| range.contains(key));
         }
+        self.listing.narrow(range);
         self.spot.take_if(|spot| !range.contains(&spot.last));
         // A part whose traffic is all new may be a tail that was hidden in the whole.
         self.is_surveyed &=
@@ -182,10 +187,19 @@ impl Traffic {
 fn find_spot(old: &[Key], new: &[Key]) -> Option<Spot> {
     let gap = |key: &Key| old.partition_point(|other| other < key);
     let crowd = new.chunk_by(|a, b| gap(a) == gap(b)).max_by_key(|crowd| crowd.len())?;
-    // The fringes of the crowd may be other keys that happen to lie in the same gap.
-    let (fringe, share) = (crowd.len() / 8, crowd.len() as f64 / new.len() as f64);
-    let (first, last) = (crowd[fringe].clone(), crowd[crowd.len() - 1 - fringe].clone());
-    (share >= SPOT_SHARE).then_some(Spot { first, last, share })
+    spot_of(crowd, new)
+}
+
+fn spot_in(listing: &KeyRange, sample: &[Key]) -> Option<Spot> {
+    let onward = &sample[sample.partition_point(|key| *key < listing.start)..];
+    spot_of(&onward[..onward.partition_point(|key| listing.contains(key))], sample)
+}
+
+fn spot_of(crowd: &[Key], sample: &[Key]) -> Option<Spot> {
+    // The fringes of the crowd may be other keys that happen to lie beside it.
+    let (fringe, share) = (crowd.len() / 8, crowd.len() as f64 / sample.len() as f64);
+    let edge = |index: usize| crowd[index].clone();
+    (share >= SPOT_SHARE).then(|| Spot { first: edge(fringe), last: edge(crowd.len() - 1 - fringe), share })
 }
 
 #[cfg(test)]

@@ -47,20 +47,27 @@ impl Scale {
     fn border(&self, cx: &Context, holding: &Holding) -> Option<Key> {
         let (load, by_bytes) = (holding.load(), || Profile::of_bytes(cx, holding));
         let spares_pages = |border: &Key| !holding.traffic.is_read_across(border);
+        let spares_listing =
+            |border: &Key| holding.traffic.listing.range().is_none_or(|range| !range.is_divided_by(border));
         match self.hot_spot(holding) {
             Some(spot) if load.bytes > self.share.bytes.min(cx.tuning.max_segment_bytes) => {
-                by_bytes().border_beside(spot, 0.0)
+                let profile = by_bytes();
+                let is_too_large = load.bytes > cx.tuning.max_segment_bytes;
+                profile.border_beside(spot, 0.0).or_else(|| profile.middle().filter(|_| is_too_large))
             }
             Some(spot) => {
                 let profile = Profile::of_work(holding);
                 let beside = profile.border_beside(spot, holding.traffic.rate() / 5.0);
                 (profile.border_of_listing(spot).filter(|_| self.has_tail(holding)))
                     .or(beside.filter(|border| holding.traffic.straddles(border)).filter(spares_pages))
+                    .filter(spares_listing)
             }
             None if load.bytes > cx.tuning.max_segment_bytes => by_bytes().middle(),
             None if !self.is_known(holding) => None,
             None if load.bytes > self.segment.bytes => by_bytes().middle(),
-            None if load.work > self.segment.work => Profile::of_work(holding).middle().filter(spares_pages),
+            None if load.work > self.segment.work => {
+                Profile::of_work(holding).middle().filter(spares_pages).filter(spares_listing)
+            }
             None => None,
         }
     }

@@ -10,6 +10,7 @@
 
 use std::task::{Poll, ready};
 
+use super::patience;
 use crate::identity::NodeId;
 use crate::message::{Reply, Request};
 use crate::runtime::{Answered, Call, Context};
@@ -35,7 +36,7 @@ impl Cut {
         at: Timestamp,
         mut calls: impl Iterator<Item = &'a Call>,
     ) -> Self {
-        let gives_up_at = cx.now + cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip();
+        let gives_up_at = cx.now + patience(cx);
         let first_round = calls.find(|call| call.view().name() == stamper);
         let mut cut = Self { stamper, at, abreast: None, call: None, gives_up_at };
         first_round.inspect(|call| cut.cover(call));

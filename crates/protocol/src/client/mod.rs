@@ -343,6 +343,11 @@ impl Operation {
     }
 }
 
+/// How long a reader waits for one view, or for one who reads on its behalf, before it tries another way.
+fn patience(cx: &Context) -> Duration {
+    cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip()
+}
+
 fn read_past(cx: &mut Context, at: Timestamp, needs: impl Iterator<Item = Need>) -> Result<Stage, Refusal> {
     let now = cx.timestamp();
     if at > now + FURTHEST_AHEAD {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::Operation;
+use super::{Operation, patience};
 use crate::api::{self, Answer, Effect, Outcome, Page, Read, Transaction};
 use crate::events::Event;
 use crate::identity::NodeId;
@@ -120,10 +120,6 @@ impl Errand {
         }
         is_overdue && cx.detector.is_doubtful(cx.now, self.sharer)
     }
-}
-
-fn patience(cx: &Context) -> Duration {
-    cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip()
 }
 
 /// The replica's side.

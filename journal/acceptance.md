@@ -70,8 +70,9 @@ It was repeated with a new list of promises and a new recorder. On `634c636`, 58
 on one machine, and 282,303 calls on seven machines at three sites, with seven power cuts and five partitions. Those runs seldom reach that defect, so the evidence for its fix is the
 scripted story. The recorder used the JSON gateway only. Its checker caught six of eight planted bugs, and missed the two narrowest races of stamps.
 
-It also saw two small faults, which remain. A node whose `--join` names another ring is not always stopped at once, though it never mixes with that ring. And
-`torc status` may ask for a person within two seconds of three nodes' falling silent.
+It also saw two small faults. A node whose `--join` named another ring was not always stopped at once, though it never mixed with that ring. It now knocks
+at those addresses at every beat of its first ten seconds, even if its old ring has found it first. And `torc status` asked for a person within two seconds
+of three nodes' falling silent. It now gives them ten.
 
 ## Seeds
 

@@ -140,8 +140,6 @@ These are arguments, except where a model is named.
 ## Left open
 
 - A newest log file that has been cut short passes for an old copy, not for damage, since a copy of a running node looks the same.
-- A funnelled packet names no wire version. That is harmless while there is one, and [must change](../docs/upgrades.md#changing-a-format)
-  before releases with different oldest versions share a ring.
 - A roll call cannot tell if more than a minority of the disks are old, and then may answer wrongly.
 
 ## The models
@@ -181,5 +179,12 @@ Two members had been cut off as their segments joined, and the joined one was sp
 under its old tenure, and took itself for a newcomer. That does no harm alone, but two others came back on old disks at the same moment. One voter
 was left, and even a roll call could account for only one seat.
 
-A voter that finds its own run established under another tenure can only have missed a join, so it now takes the new name (`Holding::tenure_in`).
-100,000 seeds had not found it; `holes/views.rs` has the story. If those two have restarted as well, the segment still refuses, and `torc status` does not say that it needs a person.
+100,000 seeds had not found it; `holes/views.rs` has the story. At first only a voter took the new name, since nothing else can establish its own run under
+another tenure. If the two had restarted or been evicted as well, the segment still refused, with only two old disks.
+
+Trusting any disk that was about to join would have been a guess, and naming the halves in the view would have changed every record. Instead a joined tenure is now
+made of 32 bits from each half's. So any disk can tell that a seat, or a predecessor, is itself under a new name (`Holding::tenure_in`). It then claims no more
+than if it had heard of the join.
+
+With three old disks a roll call can still fall short, and rightly. But status said that the ring was mending, and `torc recover` that it needed no help, for ever.
+Now the members report it, status asks for a person, and `torc recover` gives the missing past up. That story is in `holes/recovery.rs`.

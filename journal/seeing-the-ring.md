@@ -48,7 +48,7 @@ members tell each other anyway, so the alerts need no survey.
 ## Wrong guesses
 
 - *A missing replica needs attention.* With 10% of the machines going every hour, one nearly always is. The verdict now
-  calls for a person only if the ring lacks the disks, nodes or room to mend itself. It cannot see how long a flaw has
-  lasted; the alerts and the log can.
+  calls for a person only if the ring lacks the disks, nodes or room to mend itself. Nor does it for members that
+  have been silent for less than ten seconds, as the others report: it used to at every restart in a ring of five. Keys that no reachable node holds have nobody to tell how long.
 - *One bar of traffic for each segment.* Among 3,000, the hottest is thinner than a pixel. Crowded bars now show the
   busiest of their segments.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 macro_rules! random_id {
     ($(#[$doc:meta])* $name:ident) => {
@@ -43,9 +43,17 @@ random_id! {
 }
 
 impl Tenure {
-    /// The tenure in a joined segment, which only a node that had both halves' can claim.
+    /// The tenure in a joined segment. It shows both halves', so a node that has missed the join can tell its own.
     pub(crate) fn joined(left: Tenure, right: Tenure) -> Tenure {
-        Tenure(xxh3_64_with_seed(&right.0.to_le_bytes(), left.0))
+        Tenure(u64::from(left.digest()) << 32 | u64::from(right.digest()))
+    }
+
+    pub(crate) fn is_joined_from(self, half: Tenure) -> bool {
+        [(self.0 >> 32) as u32, self.0 as u32].contains(&half.digest())
+    }
+
+    fn digest(self) -> u32 {
+        xxh3_64(&self.0.to_le_bytes()) as u32
     }
 }
 

@@ -98,7 +98,7 @@ pub(crate) enum Message {
     Enquiry,
     Report(Box<Report>),
 
-    /// To a funnel: an encoded packet to pass on.
+    /// To a funnel: a wire version, and a packet in it to pass on.
     Relay {
         to: Peer,
         packet: Bytes,

@@ -73,6 +73,12 @@ pub struct SeatReport {
     pub complete: bool,
     /// How many members have told this node lately that they vote, itself included.
     pub healthy: usize,
+    /// For how many seconds each member has not said where it stands, in this epoch and this run of the node.
+    #[serde(default)]
+    pub silent_secs: Vec<u64>,
+    /// Whether a roll call has found most of the group's disks to be from before they held their seats.
+    #[serde(default)]
+    pub outdated: bool,
     pub bytes: u64,
     pub ops_per_second: u64,
 }

@@ -111,6 +111,10 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
         false => (NeedsPerson, otherwise),
     };
     let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
+    let is_short = |segment: &Segment| segment.serves() && segment.count(Standing::Voting) < replicas;
+    let has_lost_one = |segment: &Segment| segment.members.iter().any(|member| member.is_gone);
+    let too_soon_to_tell =
+        (Mending, "Their nodes fell silent only seconds ago, and may be back by themselves.");
     [
         (
             "No reachable node holds",
@@ -119,18 +123,31 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
         ),
         (
             "No majority serves",
-            ranges(&|segment| !segment.serves() && lacks_disks(segment)),
+            ranges(&|segment| !segment.serves() && !segment.may_soon_serve()),
             (NeedsPerson, "Bring their nodes back, or see what `torc recover` offers."),
         ),
         (
+            "No majority serves",
+            ranges(&|segment| !segment.serves() && lacks_disks(segment) && segment.may_soon_serve()),
+            too_soon_to_tell,
+        ),
+        (
+            "Most disks are too old for",
+            ranges(&|segment| !segment.serves() && !lacks_disks(segment) && segment.is_outdated),
+            (NeedsPerson, "Start their nodes on their latest disks, or see what `torc recover` offers."),
+        ),
+        (
             "No majority has caught up yet with",
-            ranges(&|segment| !segment.serves() && !lacks_disks(segment)),
+            ranges(&|segment| !segment.serves() && !lacks_disks(segment) && !segment.is_outdated),
             (Mending, "All their nodes are running."),
         ),
         (
             "Replicas are missing for",
-            ranges(&|segment| segment.serves() && segment.count(Standing::Voting) < replicas),
-            mended_given(survey.nodes.len(), "Too few nodes are left to make new ones: add some."),
+            ranges(&is_short),
+            match mended_given(survey.nodes.len(), "Too few nodes are left to make new ones: add some.") {
+                (NeedsPerson, _) if !survey.segments.iter().any(has_lost_one) => too_soon_to_tell,
+                prospect => prospect,
+            },
         ),
         (
             "Replicas share a host for",
@@ -197,7 +214,7 @@ fn name_some(names: Vec<String>, most: usize) -> String {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::report::{ContactReport, Report};
+    use torc_protocol::report::{ContactReport, Report, SeatReport};
 
     use super::*;
     use crate::fixtures::{node, seat, survey};
@@ -220,6 +237,25 @@ mod tests {
         check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves"]);
         check([1, 2, 4], &[1, 2, 3, 4], Mending, &["One site"]);
         check([1, 4, 7], &[1, 2, 4, 7], Mending, &["One site"]);
+    }
+
+    #[test]
+    fn gives_the_silent_time_to_come_back() {
+        let gravity = |answering: &[u16], silent_secs: [u64; 3]| {
+            let seat = SeatReport { silent_secs: silent_secs.into(), ..seat("", "", 1, [1, 2, 3]) };
+            survey(Vec::from_iter(answering.iter().map(|&at| node(at, [seat.clone()])))).verdict().gravity
+        };
+        assert_eq!([gravity(&[1, 2], [0, 0, 2]), gravity(&[1, 2], [0, 0, 10])], [Mending, NeedsPerson]);
+        assert_eq!([gravity(&[1], [0, 2, 60]), gravity(&[1], [0, 10, 60])], [Mending, NeedsPerson]);
+    }
+
+    #[test]
+    fn calls_for_a_person_if_all_members_run_but_cannot_catch_up() {
+        let gravity = |outdated| {
+            let seat = SeatReport { voting: false, outdated, ..seat("", "", 1, [1, 2, 3]) };
+            survey([1, 2, 3].map(|at| node(at, [seat.clone()]))).verdict().gravity
+        };
+        assert_eq!([gravity(false), gravity(true)], [Mending, NeedsPerson]);
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         voting: true,
         complete: true,
         healthy: 3,
+        silent_secs: Vec::new(),
+        outdated: false,
         bytes: 0,
         ops_per_second: 0,
     }

@@ -8,6 +8,9 @@ use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
 use torc_protocol::report::{Report, SeatReport};
 
+/// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
+const PASSING_SILENCE: u64 = 10;
+
 pub struct Segment {
     pub range: KeyRange,
     pub epoch: u64,
@@ -17,6 +20,8 @@ pub struct Segment {
     pub relieved: Vec<Peer>,
     /// Former members that do not answer, while the holder of their seat is not known to have caught up.
     pub missing_predecessors: Vec<Peer>,
+    /// Whether its members have found that too few of their disks have its past.
+    pub is_outdated: bool,
 }
 
 pub struct Member {
@@ -25,6 +30,8 @@ pub struct Member {
     /// Known only if it answered.
     pub client: Option<SocketAddr>,
     pub standing: Standing,
+    /// Whether it does not answer, and has been silent for longer than a restart takes.
+    pub is_gone: bool,
     /// This replica's traffic, in reads of one key.
     pub ops_per_second: u64,
 }
@@ -57,6 +64,14 @@ impl Segment {
         self.with(Standing::Unreachable)
             .map(|member| member.peer)
             .chain(self.missing_predecessors.iter().copied())
+    }
+
+    /// Whether it would serve if those came back who have only just fallen silent.
+    pub fn may_soon_serve(&self) -> bool {
+        let gone = self.members.iter().filter(|member| member.is_gone).count();
+        let returning = self.count(Standing::Unreachable) - gone;
+        gone + self.missing_predecessors.len() == 0
+            || self.count(Standing::Voting) + returning >= self.majority()
     }
 
     pub fn serves(&self) -> bool {
@@ -96,7 +111,11 @@ pub fn piece_together(nodes: &[Report]) -> (Vec<Segment>, Vec<KeyRange>) {
 }
 
 fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>) -> Segment {
-    let member = |(peer, location): &(Peer, Location)| {
+    let seats = view.members.iter().filter_map(|(peer, _)| nodes.get(&peer.id)).flat_map(|node| &node.seats);
+    let witnesses =
+        Vec::from_iter(seats.filter(|seat| seat.epoch == view.epoch && seat.range.overlaps(&range)));
+    let member = |(arc, (peer, location)): (usize, &(Peer, Location))| {
+        let silence = witnesses.iter().filter_map(|seat| seat.silent_secs.get(arc)).max();
         let node = nodes.get(&peer.id);
         let standing = node.map_or(Standing::Unreachable, |node| standing(node, &range, view.epoch));
         let seat = node.and_then(|node| node.seats.iter().find(|seat| seat.range.covers(&range)));
@@ -105,10 +124,11 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
             location: location.clone(),
             client: node.map(|node| node.client_address),
             standing,
+            is_gone: node.is_none() && silence.is_none_or(|&secs| secs >= PASSING_SILENCE),
             ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),
         }
     };
-    let members: Vec<_> = view.members.iter().map(member).collect();
+    let members: Vec<_> = view.members.iter().enumerate().map(member).collect();
     // Nobody can say of an unreachable member whether it ever caught up.
     let is_doubtful =
         |member: &Member| matches!(member.standing, Standing::Incomplete | Standing::Unreachable);
@@ -117,6 +137,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     let missing_predecessors =
         needed.map(|&(_, peer)| peer).filter(|peer| !nodes.contains_key(&peer.id)).collect();
     Segment {
+        is_outdated: witnesses.iter().any(|seat| seat.outdated),
         range,
         epoch: view.epoch,
         bytes: view.bytes,

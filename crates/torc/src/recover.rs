@@ -1,4 +1,4 @@
-//! `torc recover`: lets segments without a majority stop waiting for members that are gone for good, and keys
+//! `torc recover`: lets segments without a majority stop waiting for members or disks that are gone for good, and keys
 //! without any replica begin again.
 //!
 //! It says first what is at stake, and changes nothing without confirmation.
@@ -45,12 +45,20 @@ pub async fn run(args: Args) -> Result<()> {
     stuck.iter().for_each(|segment| explain(segment));
 
     let lost: BTreeSet<_> = stuck.iter().flat_map(|segment| segment.missing()).map(|peer| peer.id).collect();
+    let outdated = stuck.iter().filter(|segment| segment.is_outdated);
+    let mut losses = Vec::from_iter(outdated.map(|segment| Loss::Outdated(segment.range.clone())));
+    if !losses.is_empty() {
+        println!("This goes on from the old disks. No later copy of them may ever run again.");
+    }
     if !lost.is_empty() {
         println!(
             "This declares the nodes {lost:?} lost for good. They must never run with their data again."
         );
+        losses.push(Loss::Lost(lost.into_iter().collect()));
+    }
+    if !losses.is_empty() {
         confirm(args.yes)?;
-        declare_until_served(&caller, &args, &stuck, Loss::Lost(lost.into_iter().collect())).await?;
+        declare_until_served(&caller, &args, &stuck, &losses).await?;
         println!("These segments serve again.");
     } else if stuck.is_empty() && survey.uncovered.is_empty() {
         println!("Every segment has a majority. There is nothing to recover.");
@@ -93,7 +101,9 @@ fn explain(segment: &Segment) {
 
 fn stakes(segment: &Segment) -> &'static str {
     let whole_disks = segment.count(Standing::Voting) + segment.count(Standing::Complete);
-    if segment.missing().next().is_none() {
+    if segment.is_outdated {
+        "Most of its disks are older than their seats. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
+    } else if segment.missing().next().is_none() {
         "Every member is reachable, so it needs no help to come back."
     } else if whole_disks >= segment.majority() {
         "A majority still has its data. Nothing is lost, unless one of those disks is an old copy."
@@ -116,14 +126,21 @@ fn confirm(already_confirmed: bool) -> Result<()> {
 }
 
 /// Repeats the declaration, since a survivor may miss it or restart.
-async fn declare_until_served(caller: &Caller, args: &Args, stuck: &[&Segment], loss: Loss) -> Result<()> {
+async fn declare_until_served(
+    caller: &Caller,
+    args: &Args,
+    stuck: &[&Segment],
+    losses: &[Loss],
+) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     let was_stuck = |range: &KeyRange| stuck.iter().any(|segment| segment.range.overlaps(range));
     let mut survivors = reachable_members(stuck.iter().copied());
     loop {
         for &survivor in &survivors {
-            if let Err(error) = caller.declare(survivor, &loss).await {
-                eprintln!("could not tell {survivor}: {error}");
+            for loss in losses {
+                if let Err(error) = caller.declare(survivor, loss).await {
+                    eprintln!("could not tell {survivor}: {error}");
+                }
             }
         }
         sleep(POLL_INTERVAL).await;

@@ -28,6 +28,8 @@ const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this nod
 pub enum Loss {
     /// Nodes whose disks will never return.
     Lost(Vec<NodeId>),
+    /// Keys whose members all run, but on disks that are too old, and whose newer disks will never return.
+    Outdated(KeyRange),
     /// Keys of which no replica will, and which this node is to found anew with some of the survivors.
     Abandoned { range: KeyRange, survivors: Vec<NodeId> },
 }
@@ -71,6 +73,7 @@ async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl Int
     tracing::warn!(?loss, "an operator has declared a loss for good");
     match loss {
         Loss::Lost(nodes) => node.declare_lost(nodes).await,
+        Loss::Outdated(range) => node.declare_outdated(range).await,
         Loss::Abandoned { range, survivors } => node.found_anew(range, survivors).await,
     }
     .ok_or(STOPPING)

@@ -27,6 +27,7 @@ pub enum Command {
     Leave,
     WindDown(watch::Sender<bool>),
     DeclareLost(Vec<NodeId>),
+    DeclareOutdated(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
     Inspect(oneshot::Sender<Snapshot>),
@@ -82,9 +83,13 @@ impl Handle {
         async move { drop(is_parting.wait_for(|&is_parting| is_parting).await) }
     }
 
-    /// This and the next three give `None` once the node has stopped.
+    /// This and the next four give `None` once the node has stopped.
     pub async fn declare_lost(&self, lost: Vec<NodeId>) -> Option<()> {
         self.command(Command::DeclareLost(lost)).await
+    }
+
+    pub async fn declare_outdated(&self, range: KeyRange) -> Option<()> {
+        self.command(Command::DeclareOutdated(range)).await
     }
 
     pub async fn found_anew(&self, range: KeyRange, survivors: Vec<NodeId>) -> Option<()> {

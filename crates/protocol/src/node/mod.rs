@@ -21,6 +21,7 @@ use crate::commit::Finisher;
 use crate::config::Config;
 use crate::events::{Event, Events};
 use crate::identity::{Incarnation, NodeId, Peer, Sender};
+use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Packet, Reply};
 use crate::replica::TxnId;
@@ -175,6 +176,12 @@ impl Node {
         self.upkeep.lost.extend(lost.into_iter().filter(|&node| node != self.identity.id));
     }
 
+    /// An operator's word that the disks which have these keys' past are gone for good, although all their members run.
+    pub fn declare_outdated(&mut self, now: Instant, range: &KeyRange) {
+        self.cx.now = now;
+        self.upkeep.give_up_past(&self.local.holdings, range);
+    }
+
     /// Asks the whole ring to keep `at` readable for another [`HOLD_LASTS`].
     pub fn hold(&mut self, now: Instant, at: Timestamp) {
         self.cx.now = now;
@@ -263,6 +270,7 @@ impl Node {
         cx.turn.task = self.upkeep_task;
         upkeep.beat(cx, local, ring);
         ring.beat(cx);
+        ring.knock_while_new(cx, &self.unconfirmed_seeds);
         self.funnels.beat(cx, ring);
         cx.backlog.beat(cx.now);
         cx.tend_sluice();

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Node;
 use crate::formats::{RELEASE, WIRE};
@@ -39,6 +40,8 @@ impl Node {
             voting: holding.is_serving(cx.me) && cx.disk.is_synced(holding.merged),
             complete: holding.is_complete(cx.me) && cx.disk.is_synced(holding.merged),
             healthy: upkeep.healthy_members(cx, holding),
+            silent_secs: upkeep.silences(cx, holding).iter().map(Duration::as_secs).collect(),
+            outdated: upkeep.misses_past(holding),
             bytes: holding.bytes,
             ops_per_second: holding.load().work,
         });

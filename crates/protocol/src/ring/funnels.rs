@@ -84,14 +84,17 @@ impl Funnels {
             return false;
         }
         let mut bytes = Vec::with_capacity(512);
+        bytes.push(WIRE.oldest);
         packet.encode(WIRE.oldest, &mut bytes);
         cx.send(funnel, Message::Relay { to: Peer { id, address }, packet: bytes.into() });
         cx.count(Event::Funnelled);
         true
     }
 
+    /// The two ends have agreed on no wire version, so the first byte names it.
     pub fn unwrap(bytes: &Bytes) -> Option<Packet> {
-        Packet::decode(WIRE.oldest, bytes)
+        let (&version, packet) = bytes.split_first()?;
+        (WIRE.oldest..=WIRE.newest).contains(&version).then(|| Packet::decode(version, packet))?
     }
 
     fn way_to(&self, cx: &Context, node: NodeId) -> Option<Peer> {

@@ -303,6 +303,13 @@ impl Ring {
         Message::Probe(Probe { card: self.card.clone(), sent: cx.now, rank, gossip })
     }
 
+    /// A node that is back with its old ring has no need of its seeds, but must find out at once if they are of another.
+    pub fn knock_while_new(&self, cx: &mut Context, seeds: &[SocketAddr]) {
+        if self.beats <= SLOW_BEAT && !self.successors.is_empty() {
+            seeds.iter().filter(|seed| self.seeds.contains(seed)).for_each(|&seed| self.knock(cx, seed));
+        }
+    }
+
     fn knock(&self, cx: &mut Context, seed: SocketAddr) {
         let probe = self.probe(cx, Some(0));
         cx.outbox.knock(seed, probe);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contention::Contention;
 use super::traffic::Traffic;
-use super::{Member, Origin, SegmentRef, View};
+use super::{Member, SegmentRef, View};
 use crate::identity::{Sender, Tenure};
 use crate::keys::KeyRange;
 use crate::range_map::Ranged;
@@ -144,14 +144,15 @@ impl Holding {
         self.traffic.expect(left.load().work + right.load().work);
     }
 
-    /// Its tenure once it has adopted `later`. A voter that missed a join, and the split after it, finds its seat
-    /// under a new name. Nothing else can have established that seat without its knowledge: a join waits until
-    /// every member votes in both halves.
+    /// Its tenure once it has adopted `later`. One that missed a join, and the split after it, finds its seat under a
+    /// new name, or finds that it has been relieved under that name. A join waits until every member votes in both
+    /// halves, so only an old copy of a disk can have missed two.
     pub(super) fn tenure_in(&self, later: &View, me: Sender) -> Option<Tenure> {
-        let is_renamed = |seat: &&Member| {
-            self.is_voter(me) && seat.incarnation == me.incarnation && seat.origin == Origin::Established
-        };
-        later.member(me.peer.id).filter(is_renamed).map(|seat| seat.tenure).or(self.tenure)
+        let seats = later.members.iter().map(|member| (member.peer, member.tenure));
+        let former = later.members.iter().flat_map(Member::predecessors).copied();
+        let mut mine =
+            seats.chain(former).filter(|(peer, _)| peer.id == me.peer.id).map(|(_, tenure)| tenure);
+        self.tenure.map(|held| mine.find(|tenure| tenure.is_joined_from(held)).unwrap_or(held))
     }
 
     pub fn load(&self) -> Load {

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use super::Upkeep;
 use super::change::{Change, Wish};
-use super::desk::Desk;
+use super::desk::{Desk, Past};
 use super::handoff::{Handoff, Reason};
 use super::intake::Intake;
 use super::level::Levelling;
@@ -55,7 +55,7 @@ impl Upkeep {
         let polled = match &mut desk.chore {
             None => return false,
             Some(Chore::Change(change)) => change.advance(cx).map(Err),
-            Some(Chore::Merge(merge)) => merge.advance(cx, intake).map_err(|_| None),
+            Some(Chore::Merge(merge)) => merge.advance(cx, intake, &mut desk.past).map_err(|_| None),
             Some(Chore::Level(levelling)) => levelling.advance(cx, intake).map_err(|_| None),
             Some(Chore::Handoff(handoff)) if handoff.has_lapsed(cx) => Poll::Ready(Err(None)),
             Some(Chore::Handoff(handoff))
@@ -100,7 +100,8 @@ fn next_chore(
     // With a majority given up and nobody to take their seats at the time, the recovery is not over.
     let is_unfinished = view.members.iter().filter(|member| member.is_lost()).count() > view.slack();
     let stand_ins = if is_short { stand_ins(cx, ring, holding, lost) } else { Vec::new() };
-    let wish = if is_short && (lost.iter().any(is_stranded) || is_unfinished && !stand_ins.is_empty()) {
+    let is_declared = lost.iter().any(is_stranded) || desk.past == Past::GivenUp;
+    let wish = if is_short && (is_declared || is_unfinished && !stand_ins.is_empty()) {
         Wish::Recover { lost: lost.clone(), stand_ins }
     } else if !holding.is_intact() {
         Wish::Learn

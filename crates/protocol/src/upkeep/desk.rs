@@ -34,6 +34,17 @@ pub(super) struct Offer {
     pub since: Instant,
 }
 
+/// What a roll call has shown of a segment's past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Past {
+    #[default]
+    Undoubted,
+    /// Too few disks have it, and waiting will not change that.
+    Missing,
+    /// An operator has said to go on with what there is.
+    GivenUp,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Desk {
     pub opened: Instant,
@@ -44,6 +55,7 @@ pub(super) struct Desk {
     pub rival: Ballot,
     pub offer: Option<Offer>,
     pub sweeper: Sweeper,
+    pub past: Past,
     /// What this node's last standing said.
     pub is_resting: bool,
     heard: BTreeMap<NodeId, Heard>,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::desk::Past;
 use super::intake::{Failed, Intake};
 use super::ledger::Inheritance;
 use super::pull::Pull;
@@ -85,12 +86,25 @@ impl Merge {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, intake: &mut Intake) -> Poll<Result<(), Failed>> {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        intake: &mut Intake,
+        past: &mut Past,
+    ) -> Poll<Result<(), Failed>> {
         if let Some((call, deadline)) = &mut self.survey {
             if call.poll(cx).is_err() || cx.reached(*deadline) {
                 return Poll::Ready(Err(Failed));
             }
-            let Some((sources, is_roll_call)) = choose_sources(cx, call) else { return Poll::Pending };
+            let (sources, is_roll_call) = match choose_sources(cx, call) {
+                Some(Sources::Majority(sources)) => (sources, false),
+                Some(Sources::RollCall(sources)) => (sources, true),
+                Some(Sources::Outdated) => {
+                    *past = Past::Missing.max(*past);
+                    return Poll::Pending;
+                }
+                None => return Poll::Pending,
+            };
             (self.survey, self.sources, self.is_roll_call) = (None, sources, is_roll_call);
             let Intake { local, key, .. } = intake;
             self.plan(cx, local.holdings.get_mut(key).ok_or(Failed)?, &mut local.replica);
@@ -151,8 +165,15 @@ impl Merge {
     }
 }
 
-/// The sources, and whether they are a roll call; or nothing if the answers so far do not suffice.
-fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, bool)> {
+enum Sources {
+    Majority(Vec<(Sender, Survey)>),
+    RollCall(Vec<(Sender, Survey)>),
+    /// Everyone has answered, and most of the disks are from before their seats were theirs.
+    Outdated,
+}
+
+/// Gives nothing if the answers so far do not suffice.
+fn choose_sources(cx: &Context, call: &Call) -> Option<Sources> {
     let view: &View = call.view();
     let surveys: Vec<(Sender, Survey)> = call
         .answers()
@@ -173,7 +194,7 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, b
     let needed = if cx.planted(Bug::MergeFromOne) { 1 } else { view.majority() };
     if sources.len() >= needed {
         sources.truncate(needed);
-        return Some((sources, false));
+        return Some(Sources::Majority(sources));
     }
 
     // Whether the seat's past is on a disk that has answered, or was given up; nothing if unknown.
@@ -187,5 +208,6 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<(Vec<(Sender, Survey)>, b
         Some(!matches!(member.origin, Origin::Established | Origin::Relieves { is_excused: false, .. }))
     };
     let accounted: Vec<bool> = view.members.iter().map(is_accounted_for).collect::<Option<_>>()?;
-    (accounted.into_iter().filter(|&is_there| is_there).count() >= view.majority()).then_some((surveys, true))
+    let suffices = accounted.into_iter().filter(|&is_there| is_there).count() >= view.majority();
+    Some(if suffices { Sources::RollCall(surveys) } else { Sources::Outdated })
 }

@@ -28,7 +28,7 @@ use std::time::Duration;
 use balance::Balancer;
 pub(crate) use change::{ViewPromise, on_ballot};
 use chore::Chore;
-use desk::Desk;
+use desk::{Desk, Past};
 pub(crate) use founding::{first_view, view_anew};
 use handoff::Handoff;
 pub(crate) use handoff::Invitation;
@@ -38,14 +38,14 @@ pub(crate) use merge::{Survey, on_survey};
 pub(crate) use pull::{Chunk, PullCursor};
 
 use crate::config::Bug;
-use crate::identity::NodeId;
+use crate::identity::{NodeId, Peer};
 use crate::keys::{Key, KeyRange};
 use crate::local::Local;
 use crate::message::Reply;
 use crate::report::CopyReport;
 use crate::ring::Ring;
 use crate::runtime::Context;
-use crate::segment::{Contents, Holding};
+use crate::segment::{Contents, Holding, Holdings};
 use crate::time::{Instant, Timestamp};
 
 const SWEEP_PAUSE: Duration = Duration::from_millis(4);
@@ -145,6 +145,27 @@ impl Upkeep {
 
     pub fn healthy_members(&self, cx: &Context, holding: &Holding) -> usize {
         self.desks.get(&holding.range.start).map_or(0, |desk| desk.healthy(cx).len())
+    }
+
+    /// For each member.
+    pub fn silences(&self, cx: &Context, holding: &Holding) -> Vec<Duration> {
+        let desk = self.desks.get(&holding.range.start);
+        let silence = |peer: Peer| desk.map_or(Duration::ZERO, |desk| cx.now - desk.last_heard(peer.id));
+        holding.view.peers().map(silence).collect()
+    }
+
+    pub fn misses_past(&self, holding: &Holding) -> bool {
+        self.desks.get(&holding.range.start).is_some_and(|desk| desk.past != Past::Undoubted)
+    }
+
+    pub fn give_up_past(&mut self, holdings: &Holdings, range: &KeyRange) {
+        for holding in holdings.overlapping(range) {
+            if let Some(desk) =
+                self.desks.get_mut(&holding.range.start).filter(|desk| desk.past == Past::Missing)
+            {
+                desk.past = Past::GivenUp;
+            }
+        }
     }
 
     pub fn copies(&self) -> Vec<CopyReport> {

@@ -210,6 +210,13 @@ impl World {
         }
     }
 
+    pub fn declare_outdated(&mut self, range: &KeyRange) {
+        self.note(format_args!("an operator gives up the past of {range:?}"));
+        for id in self.running() {
+            self.feed(id, Input::DeclareOutdated(range.clone()));
+        }
+    }
+
     /// Asks the ring, through one node, to keep a revision readable.
     pub fn hold(&mut self, via: MachineId, revision: Revision) {
         self.feed(via, Input::Hold(Timestamp(revision.cast_unsigned())));

@@ -33,6 +33,7 @@ pub(super) enum Input {
     Synced(SyncTicket),
     Leave,
     DeclareLost(Vec<NodeId>),
+    DeclareOutdated(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
 }
@@ -89,6 +90,7 @@ impl Process {
                 Input::Packet { packet, .. } => self.node.receive(now, packet),
                 Input::Synced(ticket) => self.node.synced(now, ticket),
                 Input::DeclareLost(lost) => self.node.declare_lost(now, lost),
+                Input::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
                 Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
                 Input::Hold(at) => self.node.hold(now, at),
                 Input::Leave => self.node.leave(now),

@@ -80,9 +80,11 @@ impl World {
                 }
                 Input::Request { call, .. } => self.note(format_args!("{id:?} <- {call:?}")),
                 Input::Synced(ticket) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
-                Input::Leave | Input::DeclareLost(_) | Input::FoundAnew(..) | Input::Hold(_) => {
-                    self.note(format_args!("{id:?} <- operator"))
-                }
+                Input::Leave
+                | Input::DeclareLost(_)
+                | Input::DeclareOutdated(_)
+                | Input::FoundAnew(..)
+                | Input::Hold(_) => self.note(format_args!("{id:?} <- operator")),
             }
         }
     }

@@ -194,3 +194,34 @@ fn a_range_is_founded_anew_beside_those_that_serve() {
         ring.settle();
     }
 }
+
+/// Three of five come back on disks from before they were seated. Every node runs, and nothing but an operator can help.
+#[test]
+fn an_operator_recovers_a_segment_whose_members_all_run_on_disks_that_are_too_old() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let founders = ring.settle().group_of("a").machines();
+    let heirs = [(); 3].map(|()| ring.add_machine());
+    ring.run_for(SECOND / 2);
+    let copies = heirs.map(|heir| ring.copy_disk(heir).expect("it has a disk"));
+    for &founder in &founders[2..] {
+        ring.leave(founder);
+        ring.run_for(PROMISE);
+    }
+    write(&mut ring, founders[0], |attempt| Request::of([put("a", attempt.to_string())]));
+    // After a roll call, the view no longer names their predecessors.
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    ring.machines().into_iter().for_each(|node| ring.start(node));
+    ring.settle();
+
+    heirs.into_iter().zip(copies).for_each(|(heir, copy)| ring.roll_back(heir, copy));
+    heirs.into_iter().for_each(|heir| ring.start(heir));
+    ring.run_for(PROMISE);
+    assert_eq!(ring.call(founders[0], Request::of([get("a")]), SECOND), Outcome::Refused);
+    assert!(heirs.iter().all(|&heir| ring.report(heir).is_some_and(|report| report.seats[0].outdated)));
+
+    ring.declare_outdated(&KeyRange::ALL);
+    assert_eq!(read(&mut ring, founders[0], Span::key("a")), ["a"]);
+    ring.settle();
+    assert!(ring.report(heirs[0]).is_some_and(|report| !report.seats[0].outdated));
+    ring.judge().unwrap();
+}

@@ -180,3 +180,42 @@ fn members_that_miss_a_join_and_the_next_split_keep_their_votes() {
         ring.judge().unwrap();
     }
 }
+
+/// The same, but the two who were cut off have restarted or been evicted meanwhile, and the old disks are from before
+/// the last view of either half. Only two disks are old, so the keys must still be served without an operator.
+#[test]
+fn members_that_miss_a_join_and_the_next_split_still_count_in_a_roll_call() {
+    for (seed, is_evicted) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut ring = Scenario::calm(seed, Layout::even(5, 5), small_and_forgetful());
+        let copies = ring.running().into_iter().map(|id| ring.copy_disk(id).expect("it has a disk"));
+        let copies: Vec<_> = copies.collect();
+        write(&mut ring, MachineId(0), filler);
+        let members = ring.settle().groups[0].machines();
+        let (steward, rolled_back, cut_off) =
+            (members[0], [members[1], members[2]], [members[3], members[4]]);
+        write(&mut ring, steward, |_| Request::of([Step::Delete(Span::new("m02", "m30"))]));
+        run_until(&mut ring, Event::SegmentsJoined);
+        let is_cut =
+            move |envelope: &Envelope| cut_off.contains(&envelope.from) != cut_off.contains(&envelope.to);
+        lose(&mut ring, is_cut);
+        write(&mut ring, steward, |attempt| filler(100 + attempt));
+        run_until(&mut ring, Event::SegmentSplit);
+        ring.run_for(SECOND);
+
+        if is_evicted {
+            // The heirs are seated, but never catch up.
+            lose(&mut ring, move |envelope| is_cut(envelope) || envelope.carries("Survey"));
+            (0..2).for_each(|_| _ = ring.add_machine());
+            ring.run_for(3 * PROMISE);
+            assert!(ring.events().get(Event::SeatRepaired) > 0);
+        } else {
+            cut_off.into_iter().for_each(|member| ring.crash(member));
+        }
+        rolled_back.into_iter().for_each(|member| ring.roll_back(member, copies[member.0].clone()));
+        members.iter().for_each(|&member| ring.start(member));
+        heal(&mut ring);
+        assert_eq!(read(&mut ring, steward, Span::new("m", "n")).len(), 32);
+        ring.settle();
+        ring.judge().unwrap();
+    }
+}

@@ -7,7 +7,7 @@
 #[cfg(test)]
 pub(crate) mod memory;
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use postcard::experimental::serialized_size;
@@ -16,7 +16,9 @@ use serde::de::DeserializeOwned;
 
 use crate::keys::Direction;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray, strum::IntoStaticStr)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::VariantArray, strum::IntoStaticStr,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum Table {
     /// The node's identity, floors and segments. A handful of rows.
@@ -50,24 +52,70 @@ pub trait Store: Send {
 
 #[derive(Clone, Debug)]
 pub enum Change {
-    Put { table: Table, key: Vec<u8>, value: Bytes },
-    Delete { table: Table, key: Vec<u8> },
-    DeleteRange { table: Table, start: Vec<u8>, end: Option<Vec<u8>> },
+    Put {
+        table: Table,
+        key: Vec<u8>,
+        value: Bytes,
+    },
+    /// A put, with a hint that lets a store avoid logging the same bytes again. A wrong hint does no harm.
+    Repeat {
+        table: Table,
+        key: Vec<u8>,
+        value: Bytes,
+        source: Source,
+    },
+    Delete {
+        table: Table,
+        key: Vec<u8>,
+    },
+    DeleteRange {
+        table: Table,
+        start: Vec<u8>,
+        end: Option<Vec<u8>>,
+    },
+}
+
+/// The bytes of another row with which a value ends.
+#[derive(Clone, Debug)]
+pub struct Source {
+    pub table: Table,
+    pub key: Vec<u8>,
+    pub bytes: Range<usize>,
+}
+
+impl Source {
+    /// Fewer bytes are as cheap to log again.
+    const SHORTEST: usize = 256;
+
+    pub(crate) fn of(table: Table, key: &[u8], bytes: Range<usize>) -> Option<Self> {
+        (bytes.len() >= Self::SHORTEST).then(|| Self { table, key: key.to_vec(), bytes })
+    }
 }
 
 impl Change {
-    pub(crate) fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         match self {
-            Change::Put { key, value, .. } => key.len() + value.len(),
+            Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => key.len() + value.len(),
             Change::Delete { key, .. } | Change::DeleteRange { start: key, .. } => key.len(),
         }
     }
 
+    pub(crate) fn put_from(table: Table, key: Vec<u8>, value: Bytes, source: Option<Source>) -> Self {
+        match source {
+            Some(source) => Change::Repeat { table, key, value, source },
+            None => Change::Put { table, key, value },
+        }
+    }
+
     pub(crate) fn put(table: Table, key: impl Into<Vec<u8>>, record: &impl Serialize) -> Self {
-        let size = serialized_size(record).expect("records are plain data");
-        let value = postcard::to_io(record, Vec::with_capacity(size)).expect("records are plain data");
+        let value = postcard::to_io(record, Vec::with_capacity(encoded_size(record)))
+            .expect("records are plain data");
         Change::Put { table, key: key.into(), value: value.into() }
     }
+}
+
+pub(crate) fn encoded_size(record: &impl Serialize) -> usize {
+    serialized_size(record).expect("records are plain data")
 }
 
 /// The store's checksums have passed, so a record that does not parse is a bug, and we must stop.

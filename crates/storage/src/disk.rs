@@ -1,11 +1,13 @@
 //! All that waits for the disk, on other threads than the node's: syncing the log, and folding it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::engine::Engine;
@@ -96,12 +98,12 @@ impl Disk {
         self.tables.folded.load(Ordering::Acquire)
     }
 
-    /// Drafts one frame, and returns its size.
-    pub fn append(&self, overhead: usize, fill: impl FnOnce(&mut Draft)) -> usize {
+    /// Drafts one frame, whose changes take `weight` in memory, and returns its size.
+    pub fn append(&self, weight: usize, fill: impl FnOnce(&mut Draft)) -> usize {
         let mut pending = self.pending.lock();
         let size = pending.draft.frame(fill);
-        pending.weight += size + overhead;
-        if pending.draft.len() > LARGEST_DRAFT {
+        pending.weight += weight;
+        if pending.weight > LARGEST_DRAFT {
             drop(pending);
             self.sync();
         }
@@ -140,12 +142,12 @@ impl Disk {
     /// Waits for the last fold. That holds syncs back, and so the writers, when the engine cannot keep up.
     fn begin_next_file(&self, scribe: &mut Scribe, is_busy: bool) -> io::Result<()> {
         let last = scribe.await_fold();
-        let Appender { start, end, .. } = scribe.appender;
-        scribe.appender = Appender::create(&self.folder().store(), end)?;
+        let next = Appender::create(&self.folder().store(), scribe.appender.end)?;
+        let Appender { start, end, values, .. } = mem::replace(&mut scribe.appender, next);
         // Replicas take the same writes, and should not all fold at the same moment.
         (scribe.weight, scribe.begun) = (fastrand::usize(..=self.sizes.log_file / 4), Instant::now());
         let tables = self.tables.clone();
-        let fold = move || tables.or_stop("write", tables.fold(last, start, end, is_busy));
+        let fold = move || tables.or_stop("write", tables.fold(last, start..end, &values, is_busy));
         scribe.folding = Some(thread::Builder::new().name("fold".into()).spawn(fold)?);
         Ok(())
     }
@@ -166,12 +168,18 @@ impl Scribe {
 }
 
 impl Tables {
-    fn fold(&self, last: Volume, start: Position, end: Position, is_busy: bool) -> Result<Volume, OpenError> {
+    fn fold(
+        &self,
+        last: Volume,
+        Range { start, end }: Range<Position>,
+        values: &[Bytes],
+        is_busy: bool,
+    ) -> Result<Volume, OpenError> {
         let volume = last.replace(&self.folder.store(), start)?;
         if volume.end != end {
             return Err(OpenError::Damaged(format!("its log cannot be read beyond position {}", volume.end)));
         }
-        self.engine.fold(&volume)?;
+        self.engine.fold(&volume, values)?;
         self.folded.store(end, Ordering::Release);
         let store = self.folder.store();
         if is_busy { log::recycle(&store, start) } else { fs::remove_file(log::path(&store, start)) }?;

@@ -12,10 +12,22 @@ use torc_protocol::store::{Table, Visitor};
 
 use crate::cache::{Span, successor};
 use crate::log::{Action, Entry, Position, Volume};
-use crate::options;
+use crate::{options, quotes};
 
 const FOLDED_KEY: &[u8] = b"folded";
+/// The end of the file that was last being folded, and how many tables it is known to have finished.
+const PROGRESS_KEY: &[u8] = b"progress";
 const BATCH_BYTES: usize = 256 << 10;
+
+/// A value passes from an intent to the newest version, and from there into history. Folds go the other way.
+pub const FOLD_ORDER: [Table; Table::VARIANTS.len()] = {
+    use Table::*;
+    [History, Current, Intents, Meta, Journal, Sample, Dockets]
+};
+
+pub fn fold_rank(table: Table) -> usize {
+    FOLD_ORDER.iter().position(|&other| other == table).expect("every table is folded")
+}
 
 pub struct Engine(DB);
 
@@ -58,18 +70,34 @@ impl Engine {
         Ok(stored.map_or(0, Position::from_le_bytes))
     }
 
+    /// How many tables have all of `volume` already.
+    pub fn tables_finished(&self, volume: &Volume) -> Result<usize, Error> {
+        let progress = self.0.get(PROGRESS_KEY)?.unwrap_or_default();
+        Ok(progress.strip_prefix(&volume.end.to_le_bytes()).map_or(0, |count| count[0].into()))
+    }
+
     /// The volume must be synced, and begin where the last fold ended. If a crash cuts this short,
     /// doing it again gives the same tables.
-    pub fn fold(&self, volume: &Volume) -> Result<(), Error> {
+    pub fn fold(&self, volume: &Volume, values: &[Bytes]) -> Result<(), Error> {
         let mut by_table = vec![Vec::new(); Table::VARIANTS.len()];
-        volume
-            .entries()
-            .enumerate()
-            .for_each(|(order, entry)| by_table[entry.table as usize].push((entry, order)));
-        for (&table, entries) in Table::VARIANTS.iter().zip(by_table) {
-            self.fold_table(table, entries)?;
+        let mut has_quoted = [false; Table::VARIANTS.len()];
+        for (order, (entry, quotes)) in quotes::spelled_out(volume, values).enumerate() {
+            by_table[entry.table as usize].push((entry, order));
+            has_quoted[entry.table as usize] |= quotes;
         }
-        self.0.put_opt(FOLDED_KEY, volume.end.to_le_bytes(), &unlogged())?;
+        let end = volume.end.to_le_bytes();
+        for (table, finished) in FOLD_ORDER.into_iter().zip(1..).skip(self.tables_finished(volume)?) {
+            self.fold_table(table, std::mem::take(&mut by_table[table as usize]))?;
+            // It could not be folded again once the rows that it quotes have changed.
+            if has_quoted[table as usize] {
+                self.note(PROGRESS_KEY, &[&end[..], &[finished]].concat())?;
+            }
+        }
+        self.note(FOLDED_KEY, &end)
+    }
+
+    fn note(&self, key: &[u8], value: &[u8]) -> Result<(), Error> {
+        self.0.put_opt(key, value, &unlogged())?;
         self.0.flush()
     }
 

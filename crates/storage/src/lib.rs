@@ -15,6 +15,7 @@ mod manifest;
 mod mark;
 mod open;
 mod options;
+mod quotes;
 mod store;
 
 pub use disk::Syncer;

@@ -13,7 +13,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use strum::{FromRepr, VariantArray};
 use torc_protocol::store::Table;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -35,6 +35,8 @@ pub enum Action {
     /// Up to the operand.
     DeleteRange,
     DeleteOnward,
+    /// The next entry is a put, whose value goes on with a [`Quote`](crate::quotes::Quote) from this row.
+    Quote,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,30 +49,30 @@ pub struct Entry<'a> {
 
 /// Frames that have yet to be written, and still lack their checksums.
 #[derive(Default)]
-pub struct Draft(Vec<u8>);
+pub struct Draft {
+    frames: Vec<u8>,
+    /// The whole value of each put that quotes.
+    pub values: Vec<Bytes>,
+}
 
 impl Draft {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     /// Adds a frame with the entries that `fill` adds, and returns its size.
     pub fn frame(&mut self, fill: impl FnOnce(&mut Self)) -> usize {
-        let start = self.0.len();
-        self.0.put_bytes(0, HEADER_BYTES);
+        let start = self.frames.len();
+        self.frames.put_bytes(0, HEADER_BYTES);
         fill(self);
-        let frame = &mut self.0[start..];
+        let frame = &mut self.frames[start..];
         let length = u32::try_from(frame.len() - HEADER_BYTES).expect("a batch is far smaller than 4 GiB");
         frame[CHECKSUM_BYTES..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
         frame.len()
     }
 
     pub fn add(&mut self, Entry { action, table, key, operand }: Entry) {
-        self.0.put_slice(&[action as u8, table as u8]);
-        self.0.put_u32_le(key.len() as u32);
-        self.0.put_u32_le(operand.len() as u32);
-        self.0.put_slice(key);
-        self.0.put_slice(operand);
+        self.frames.put_slice(&[action as u8, table as u8]);
+        self.frames.put_u32_le(key.len() as u32);
+        self.frames.put_u32_le(operand.len() as u32);
+        self.frames.put_slice(key);
+        self.frames.put_slice(operand);
     }
 }
 
@@ -79,6 +81,8 @@ pub struct Appender {
     file: File,
     pub start: Position,
     pub end: Position,
+    /// Those of all its drafts.
+    pub values: Vec<Bytes>,
 }
 
 impl Appender {
@@ -89,11 +93,12 @@ impl Appender {
             File::options().write(true).create(true).truncate(!is_recycled).open(path(folder, start))?;
         file.sync_all()?;
         File::open(folder)?.sync_all()?;
-        Ok(Self { file, start, end: start })
+        Ok(Self { file, start, end: start, values: Vec::new() })
     }
 
     /// Leaves the draft empty.
-    pub fn append(&mut self, Draft(frames): &mut Draft) -> io::Result<()> {
+    pub fn append(&mut self, Draft { frames, values }: &mut Draft) -> io::Result<()> {
+        self.values.append(values);
         let mut rest = &mut frames[..];
         while let Some(size) = frame_size(rest) {
             let frame = rest.split_off_mut(..size).expect("frames are whole");

@@ -7,7 +7,7 @@ use std::path::Path;
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::log::{self, Appender, Position, Volume};
-use crate::manifest;
+use crate::{manifest, quotes};
 
 /// Gives an engine that holds everything, and an empty log after it. A damaged store is set aside,
 /// and an empty one takes its place.
@@ -42,7 +42,8 @@ fn recover(folder: &Folder) -> Result<(Engine, Appender), OpenError> {
     mark.reset()?;
     let appender = Appender::create(&store, end)?;
     for &start in unfolded.iter().filter(|&&start| start < end) {
-        engine.fold(&Volume::read(&store, start)?)?;
+        let volume = Volume::read(&store, start)?;
+        engine.fold(&volume, &quotes::recall(&engine, &volume)?)?;
     }
     for start in starts.into_iter().filter(|&start| start < end) {
         fs::remove_file(log::path(&store, start))?;

@@ -2,8 +2,8 @@
 //! reached only under load, because a thousand nearly empty nodes may share one machine.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, LogLevel,
-    Options,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType,
+    DEFAULT_COLUMN_FAMILY_NAME, LogLevel, Options,
 };
 use strum::VariantArray;
 use torc_protocol::store::Table;
@@ -63,7 +63,11 @@ pub fn database() -> Result<Options, rocksdb::Error> {
 pub fn column_families() -> Vec<ColumnFamilyDescriptor> {
     let cache = Cache::new_lru_cache(BLOCK_CACHE);
     let describe = |&table| ColumnFamilyDescriptor::new(<&str>::from(table), for_table(table, &cache));
-    Table::VARIANTS.iter().map(describe).collect()
+    // Each fold leaves a few tiny files of notes on how far it has come.
+    let mut notes = Options::default();
+    notes.set_level_zero_file_num_compaction_trigger(12);
+    let notes = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, notes);
+    Table::VARIANTS.iter().map(describe).chain([notes]).collect()
 }
 
 fn for_table(table: Table, cache: &Cache) -> Options {

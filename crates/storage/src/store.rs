@@ -8,13 +8,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Store, Table, Visitor};
+use torc_protocol::store::{Change, Source, Store, Table, Visitor};
 
 use crate::cache::{Cache, Row, SLOT_BYTES, Span, successor};
 use crate::disk::{Disk, Syncer};
+use crate::engine::fold_rank;
 use crate::folder::{Folder, OpenError};
 use crate::log::{Action, Draft, Entry, Position};
 use crate::options::Sizes;
+use crate::quotes::Quote;
 
 /// A scan fetches this many rows at first, and then four times as many each time, within these bounds.
 const FETCHED_ROWS: (usize, usize) = (16, 256);
@@ -111,22 +113,32 @@ impl Store for DiskStore {
     }
 
     fn write(&mut self, batch: Vec<Change>) {
-        let (at, folded, overhead) = (self.written + 1, self.disk.folded(), batch.len() * SLOT_BYTES);
-        let caches = &mut self.caches;
+        let (at, folded) = (self.written + 1, self.disk.folded());
+        let (caches, weight) =
+            (&mut self.caches, batch.iter().map(|change| change.weight() + SLOT_BYTES).sum());
         let fill =
             |draft: &mut Draft| batch.into_iter().for_each(|change| apply(change, caches, draft, at, folded));
-        self.written += self.disk.append(overhead, fill) as u64;
+        self.written += self.disk.append(weight, fill) as u64;
     }
 }
 
 fn apply(change: Change, caches: &mut [RefCell<Cache>], draft: &mut Draft, at: Position, folded: Position) {
-    let (Change::Put { table, .. } | Change::Delete { table, .. } | Change::DeleteRange { table, .. }) =
-        change;
+    let (Change::Put { table, .. }
+    | Change::Repeat { table, .. }
+    | Change::Delete { table, .. }
+    | Change::DeleteRange { table, .. }) = change;
+    let unquoted = match &change {
+        Change::Repeat { value, source, .. } => quote(table, value, source, caches, draft),
+        _ => None,
+    };
     let cache = caches[table as usize].get_mut();
     let mut log = |action, key: &[u8], operand: &[u8]| draft.add(Entry { action, table, key, operand });
     match change {
-        Change::Put { key, value, .. } => {
-            log(if cache.put(&key, value.clone(), at) { Action::Create } else { Action::Put }, &key, &value);
+        Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => {
+            cache.put(&key, value, at, |value, was_absent| {
+                let action = if was_absent { Action::Create } else { Action::Put };
+                log(action, &key, &value[..unquoted.unwrap_or(value.len())]);
+            });
         }
         Change::Delete { key, .. } => {
             cache.delete(&key, at);
@@ -142,4 +154,25 @@ fn apply(change: Change, caches: &mut [RefCell<Cache>], draft: &mut Draft, at: P
         }
     }
     cache.trim(folded);
+}
+
+/// Logs a quote if the source is in memory and as it is said to be. Gives how much of `value` is left to log.
+fn quote(
+    table: Table,
+    value: &Bytes,
+    source: &Source,
+    caches: &[RefCell<Cache>],
+    draft: &mut Draft,
+) -> Option<usize> {
+    let Row::Present(row) = caches[source.table as usize].borrow().get(&source.key) else { return None };
+    let (head, quote) = Quote::ending(value, &row, source.bytes.clone())
+        .filter(|_| fold_rank(table) < fold_rank(source.table))?;
+    draft.add(Entry {
+        action: Action::Quote,
+        table: source.table,
+        key: &source.key,
+        operand: &quote.to_bytes(),
+    });
+    draft.values.push(value.clone());
+    Some(head.len())
 }

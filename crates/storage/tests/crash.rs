@@ -14,11 +14,13 @@ use std::{env, fs, thread};
 use bytes::Bytes;
 use fastrand::Rng;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Store, Table};
+use torc_protocol::store::{Change, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
 
 const WORK_IN: &str = "TORC_TEST_WORK_IN";
 const TABLES: [Table; 2] = [Table::Current, Table::Journal];
+/// Values pass through these, and are logged only for the first.
+const STATIONS: [Table; 3] = [Table::Intents, Table::Current, Table::History];
 const COUNT: &[u8] = b"batches";
 const SECTOR: usize = 512;
 
@@ -44,7 +46,32 @@ fn batch(number: u64) -> Vec<Change> {
             _ => Change::Put { table, key, value: rng.u64(..).to_string().into() },
         }
     });
-    changes.chain([count]).collect()
+    changes.chain(edit(number)).chain([count]).collect()
+}
+
+/// Prepares one value, and commits one that is a few batches old, in place of one that is many.
+fn edit(number: u64) -> Vec<Change> {
+    const PREPARED_FOR: u64 = 5;
+    const KEYS: u64 = 23;
+    let value = |number: u64, head: &[u8]| Bytes::from([head, &number.to_be_bytes().repeat(40)].concat());
+    let mut changes = vec![Change::Put {
+        table: Table::Intents,
+        key: number.to_be_bytes().into(),
+        value: value(number, b""),
+    }];
+    if let Some(number) = number.checked_sub(PREPARED_FOR) {
+        let (id, key) = (number.to_be_bytes().to_vec(), (number % KEYS * 80).to_be_bytes()[6..].to_vec());
+        // Other changes may have reached the row meanwhile, and then the hint is wrong.
+        let older = value(number.wrapping_sub(KEYS), b"head");
+        let newest = Source { table: Table::Current, key: key.clone(), bytes: 0..older.len() };
+        let intent = Source { table: Table::Intents, key: id.clone(), bytes: 0..value(number, b"").len() };
+        changes.extend([
+            Change::Repeat { table: Table::History, key: id.clone(), value: older, source: newest },
+            Change::Repeat { table: Table::Current, key, value: value(number, b"head"), source: intent },
+            Change::Delete { table: Table::Intents, key: id },
+        ]);
+    }
+    changes
 }
 
 #[derive(Default)]
@@ -59,7 +86,9 @@ impl Model {
 
     fn apply(&mut self, change: Change) {
         match change {
-            Change::Put { table, key, value } => drop(self.0.insert((table, key), value)),
+            Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
+                drop(self.0.insert((table, key), value))
+            }
             Change::Delete { table, key } => drop(self.0.remove(&(table, key))),
             Change::DeleteRange { table, start, end } => {
                 for (key, _) in self.rows(table, &start, end.as_deref()) {
@@ -97,7 +126,10 @@ fn recover(path: &Path, sizes: Sizes, rng: &mut Rng) -> (DiskStore, Model, u64) 
         store.get(Table::Meta, COUNT).map_or(0, |count| str::from_utf8(&count).unwrap().parse().unwrap());
     let mut model = Model::default();
     (1..=found).flat_map(batch).for_each(|change| model.apply(change));
-    TABLES.into_iter().for_each(|table| model.compare(&store, (table, Vec::new(), None), rng));
+    TABLES
+        .into_iter()
+        .chain(STATIONS)
+        .for_each(|table| model.compare(&store, (table, Vec::new(), None), rng));
     (store, model, found)
 }
 

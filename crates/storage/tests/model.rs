@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Store, Table};
+use torc_protocol::store::{Change, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
 
 type Model = BTreeMap<(Table, Vec<u8>), Bytes>;
@@ -34,13 +34,28 @@ fn change(rng: &mut Rng) -> Change {
     }
 }
 
+/// Puts that end with parts of other rows, or claim to.
+fn repeats(rng: &mut Rng, model: &Model) -> Vec<Change> {
+    let repeat = |rng: &mut Rng| {
+        let ((from, row_key), row) = model.range((table(rng), key(rng))..).next()?;
+        let start = rng.usize(..=row.len());
+        let source =
+            Source { table: *from, key: row_key.clone(), bytes: start..rng.usize(start..=row.len()) };
+        let value = [&key(rng)[..], &row[source.bytes.clone()]].concat().into();
+        Some(Change::Repeat { table: table(rng), key: key(rng), value, source })
+    };
+    (0..4).filter_map(|_| repeat(rng)).collect()
+}
+
 fn within(key: &[u8], start: &[u8], end: Option<&[u8]>) -> bool {
     start <= key && end.is_none_or(|end| key < end)
 }
 
 fn apply(model: &mut Model, change: Change) {
     match change {
-        Change::Put { table, key, value } => drop(model.insert((table, key), value)),
+        Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
+            drop(model.insert((table, key), value))
+        }
         Change::Delete { table, key } => drop(model.remove(&(table, key))),
         Change::DeleteRange { table, start, end } => {
             model.retain(|(of, key), _| *of != table || !within(key, &start, end.as_deref()));
@@ -73,11 +88,13 @@ fn compare(store: &DiskStore, model: &Model, rng: &mut Rng) {
 fn agrees_with_ordered_maps_across_restarts() {
     let dir = tempfile::tempdir().unwrap();
     let (mut rng, mut model) = (Rng::with_seed(1), Model::new());
+    let mut hints = rng.clone();
     for _restart in 0..6 {
         let mut store = DiskStore::open(Folder::claim(dir.path()).unwrap()).unwrap();
         for _ in 0..3000 {
             compare(&store, &model, &mut rng);
-            let batch: Vec<_> = (0..rng.usize(..12)).map(|_| change(&mut rng)).collect();
+            let mut batch: Vec<_> = (0..rng.usize(..12)).map(|_| change(&mut rng)).collect();
+            batch.extend(repeats(&mut hints, &model));
             store.write(batch.clone());
             batch.into_iter().for_each(|change| apply(&mut model, change));
         }
@@ -90,6 +107,7 @@ fn agrees_with_ordered_maps_across_restarts() {
 fn agrees_with_ordered_maps_when_little_fits_in_memory() {
     let dir = tempfile::tempdir().unwrap();
     let (mut rng, mut model) = (Rng::with_seed(2), Model::new());
+    let mut hints = rng.clone();
     for cache in [0, 8 << 10, 32 << 10, 1 << 20] {
         let sizes = Sizes { cache, log_file: 48 << 10 };
         let mut store = DiskStore::open_with(Folder::claim(dir.path()).unwrap(), sizes).unwrap();
@@ -97,6 +115,7 @@ fn agrees_with_ordered_maps_when_little_fits_in_memory() {
             (0..rng.usize(..30)).for_each(|_| compare(&store, &model, &mut rng));
             let mut batch: Vec<_> = (0..rng.usize(..24)).map(|_| change(&mut rng)).collect();
             batch.retain(|change| !matches!(change, Change::DeleteRange { .. }) || rng.u8(..8) == 0);
+            batch.extend(repeats(&mut hints, &model));
             store.write(batch.clone());
             batch.into_iter().for_each(|change| apply(&mut model, change));
             if rng.u8(..8) == 0 {

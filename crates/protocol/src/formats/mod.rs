@@ -17,7 +17,7 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// one node at a time.
 pub const WIRE: Versions = Versions { oldest: 7, newest: 7 };
 /// Of everything in a data folder.
-pub const DISK: u32 = 3;
+pub const DISK: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Versions {

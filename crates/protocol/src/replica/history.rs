@@ -9,7 +9,7 @@ use super::layout::{Timeline, end_of_bucket, timeline_key};
 use super::versions::parse;
 use crate::keys::{KeyRange, Value};
 use crate::segment::Holding;
-use crate::store::{Change, Store, Table};
+use crate::store::{Change, Source, Store, Table};
 use crate::time::Timestamp;
 
 /// A key with more versions than this since the timestamp in question is searched from the other end
@@ -77,7 +77,10 @@ pub(super) fn step_over(
 
 /// Files `record` as superseded at `at`, unless no reader can ask for it any more.
 pub(super) fn retire(holding: &Holding, key: &[u8], record: Value, at: Timestamp) -> Option<Change> {
-    let change = || Change::Put { table: Table::History, key: timeline_key(key, at), value: record };
+    let change = || {
+        let source = Source::of(Table::Current, key, 0..record.len());
+        Change::put_from(Table::History, timeline_key(key, at), record, source)
+    };
     (at > holding.progress.horizon).then(change)
 }
 

@@ -14,7 +14,7 @@ use crate::identity::Peer;
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::runtime::Context;
 use crate::segment::{Epoch, SegmentRef};
-use crate::store::{Change, Table, decode};
+use crate::store::{Change, Source, Table, decode, encoded_size};
 use crate::time::{Instant, Timestamp};
 
 /// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
@@ -266,6 +266,17 @@ impl Intent {
         }
     }
 
+    /// Its writes, and where their values lie in its record.
+    pub fn logged_writes(&self) -> impl Iterator<Item = (&Write, Option<Source>)> {
+        let (Intent { id, home, epoch, share: Share { scope, reads, writes }, .. }, place) =
+            (self, self.place());
+        let mut end = encoded_size(&(id, home, epoch, scope, reads, writes.len()));
+        writes.iter().map(move |write| {
+            end += encoded_size(write);
+            (write, Source::of(Table::Intents, &place, end - write.value.as_ref().map_or(0, Value::len)..end))
+        })
+    }
+
     fn lock(&self, last_stamper: &mut Option<Arc<SegmentRef>>) -> Lock {
         let stamper = self.stamper.as_ref().map(|stamper| {
             last_stamper.take_if(|last| **last != *stamper);
@@ -284,5 +295,35 @@ impl Intent {
 
     fn place(&self) -> Vec<u8> {
         [&self.id.at.0.to_be_bytes()[..], &self.id.nonce.to_be_bytes(), &self.share.scope.start].concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_intent_knows_where_its_values_lie() {
+        let write =
+            |size: usize| Write { key: size.to_string().into(), value: Some(vec![size as u8; size].into()) };
+        let deletion = Write { key: "gone".into(), value: None };
+        let writes = [deletion].into_iter().chain((0..200).map(|index| write(100 * index))).collect();
+        let reads = vec![Observation { range: KeyRange::single(b"read"), rows: Vec::new() }];
+        let intent = Intent {
+            id: TxnId::default(),
+            home: "home".into(),
+            coordinator: None,
+            epoch: Epoch::default(),
+            share: Share { scope: KeyRange::ALL, reads, writes },
+            stamper: None,
+            earliest: Timestamp::ZERO,
+            first_tried: Default::default(),
+            arrived: Instant(0),
+            expired: false,
+        };
+        let record = postcard::to_stdvec(&intent).unwrap();
+        for (write, source) in intent.logged_writes().skip(4) {
+            assert_eq!(Some(&record[source.unwrap().bytes]), write.value.as_deref());
+        }
     }
 }

@@ -47,7 +47,7 @@ use crate::keys::KeyRange;
 use crate::message::Reply;
 use crate::runtime::{Caller, Context, SyncTicket};
 use crate::segment::{Contents, Holding, Holdings};
-use crate::store::{Change, Table};
+use crate::store::{Change, Source, Table};
 use crate::time::Timestamp;
 
 const CEILING_KEY: &[u8] = b"ceiling";
@@ -103,10 +103,10 @@ impl Replica {
     }
 
     /// Stores a committed version, unless the holding's level shows it to be here already or garbage.
-    pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row) {
+    pub fn apply(&mut self, cx: &mut Context, holding: &mut Holding, row: &Row, source: Option<Source>) {
         if holding.contents == Contents::Whole && row.version.at > holding.progress.level {
             self.mark(cx, row.version.at);
-            versions::apply(cx, holding, row);
+            versions::apply(cx, holding, row, source);
             self.voids.note_stored(cx.disk.store(), &holding.range, std::slice::from_ref(row));
         }
     }
@@ -120,7 +120,7 @@ impl Replica {
                 Some(later) => Place::Superseded { at: later.version.at, after: None },
                 None => Place::Newest { after: None },
             };
-            versions::store(cx, holding, row, place, &mut batch);
+            versions::store(cx, holding, row, None, place, &mut batch);
         }
         cx.disk.write(batch);
         self.voids.note_stored(cx.disk.store(), &holding.range, rows);

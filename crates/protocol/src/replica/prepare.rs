@@ -16,6 +16,7 @@ use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
 use crate::runtime::{Caller, Context};
 use crate::segment::{Heat, Holding, Holdings};
+use crate::store::Source;
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,8 +133,10 @@ impl Replica {
             self.fences.withdraw(id, scope).chain(self.waiters.withdraw(id, scope)).collect();
         let (intents, deletions) = self.intents.take(id, scope);
         let unlocked: Vec<_> = deferred.iter().map(|waiting| waiting.prepare.share.within(scope)).collect();
-        let mut shares = intents.iter().map(|intent| &intent.share).chain(&unlocked);
-        shares.clone().for_each(|share| self.apply_writes(cx, holdings, &share.writes, decision));
+        for (write, source) in intents.iter().flat_map(Intent::logged_writes) {
+            self.apply_write(cx, holdings, write, source, decision);
+        }
+        unlocked.iter().for_each(|share| self.apply_writes(cx, holdings, &share.writes, decision));
         for Intent { share, stamper, .. } in intents.iter().filter(|_| *decision != Decision::Abort) {
             let clock = cx.timestamp();
             share
@@ -148,7 +151,7 @@ impl Replica {
         if let Decision::Commit { at, .. } = *decision {
             self.note_commit(cx, holdings, at, &intents);
         }
-        shares.any(|share| share.scope.covers(scope))
+        intents.iter().map(|intent| &intent.share).chain(&unlocked).any(|share| share.scope.covers(scope))
     }
 
     pub fn apply_writes(
@@ -158,10 +161,19 @@ impl Replica {
         writes: &[Write],
         decision: &Decision,
     ) {
-        for row in writes.iter().filter_map(|write| decision.row(write)) {
-            if let Some(holding) = holdings.get_mut(&row.key) {
-                self.apply(cx, holding, &row);
-            }
+        writes.iter().for_each(|write| self.apply_write(cx, holdings, write, None, decision));
+    }
+
+    fn apply_write(
+        &mut self,
+        cx: &mut Context,
+        holdings: &mut Holdings,
+        write: &Write,
+        source: Option<Source>,
+        decision: &Decision,
+    ) {
+        if let Some((row, holding)) = decision.row(write).zip(holdings.get_mut(&write.key)) {
+            self.apply(cx, holding, &row, source);
         }
     }
 }

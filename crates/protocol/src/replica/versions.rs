@@ -14,7 +14,7 @@ use super::layout::{Timeline, timeline_key};
 use crate::keys::{Direction, Key, KeyRange, Value};
 use crate::runtime::Context;
 use crate::segment::Holding;
-use crate::store::{Change, Store, Table, decode};
+use crate::store::{Change, Source, Store, Table, decode};
 use crate::time::Timestamp;
 
 const ROW_OVERHEAD: usize = 32;
@@ -135,7 +135,7 @@ pub(super) enum Place {
     Superseded { at: Timestamp, after: Option<Value> },
 }
 
-pub(super) fn apply(cx: &mut Context, holding: &mut Holding, row: &Row) {
+pub(super) fn apply(cx: &mut Context, holding: &mut Holding, row: &Row, source: Option<Source>) {
     let (disk, at_of) = (cx.disk.store(), |record: &Value| parse(record).0.at);
     let current = disk.get(Table::Current, &row.key);
     let place = match current.as_ref().map(at_of).filter(|&newest| newest > row.version.at) {
@@ -148,26 +148,31 @@ pub(super) fn apply(cx: &mut Context, holding: &mut Holding, row: &Row) {
     let (Place::Newest { after } | Place::Superseded { after, .. }) = &place;
     if after.as_ref().map(at_of) != Some(row.version.at) {
         let mut batch = Vec::with_capacity(4);
-        store(cx, holding, row, place, &mut batch);
+        store(cx, holding, row, source, place, &mut batch);
         cx.disk.write(batch);
     }
 }
 
-pub(super) fn store(cx: &Context, holding: &mut Holding, row: &Row, place: Place, batch: &mut Vec<Change>) {
+pub(super) fn store(
+    cx: &Context,
+    holding: &mut Holding,
+    row: &Row,
+    source: Option<Source>,
+    place: Place,
+    batch: &mut Vec<Change>,
+) {
     let Row { key, version, value } = row;
     let record = Value::from([&version.to_bytes()[..], value].concat());
-    let superseded = match place {
-        Place::Superseded { at, after } => {
-            batch.extend(history::retire(holding, key, record, at));
-            after
-        }
+    let (Place::Newest { after } | Place::Superseded { after, .. }) = &place;
+    // It goes first, while the store can still see where it comes from.
+    batch.extend(after.clone().and_then(|older| history::retire(holding, key, older, version.at)));
+    match place {
+        Place::Superseded { at, .. } => batch.extend(history::retire(holding, key, record, at)),
         Place::Newest { after } => {
             resample(cx, holding, key, after.as_deref().map(|older| parse(older).1), Some(value), batch);
-            batch.push(Change::Put { table: Table::Current, key: key.to_vec(), value: record });
-            after
+            batch.push(Change::put_from(Table::Current, key.to_vec(), record, source));
         }
-    };
-    batch.extend(superseded.and_then(|older| history::retire(holding, key, older, version.at)));
+    }
     if version.at > holding.progress.swept {
         let value = Value::from_static(if version.is_live() { b"" } else { JOURNALLED_DELETION });
         batch.push(Change::Put { table: Table::Journal, key: timeline_key(key, version.at), value });

@@ -34,7 +34,9 @@ impl Store for Memory {
     fn write(&mut self, batch: Vec<Change>) {
         for change in batch {
             match change {
-                Change::Put { table, key, value } => drop(self.rows.insert((table, key), value)),
+                Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
+                    drop(self.rows.insert((table, key), value))
+                }
                 Change::Delete { table, key } => drop(self.rows.remove(&(table, key))),
                 Change::DeleteRange { table, start, end } => self.rows.retain(|(of, key), _| {
                     *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)

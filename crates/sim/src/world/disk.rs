@@ -30,7 +30,9 @@ impl Image {
     fn apply(&mut self, batch: impl IntoIterator<Item = Change>) {
         for change in batch {
             match change {
-                Change::Put { table, key, value } => drop(self.0[table as usize].insert(key, value)),
+                Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
+                    drop(self.0[table as usize].insert(key, value))
+                }
                 Change::Delete { table, key } => drop(self.0[table as usize].remove(&key)),
                 Change::DeleteRange { table, start, end } => {
                     let doomed = self.rows(table, &start, end.as_deref()).map(|(key, _)| key.clone());

@@ -212,16 +212,17 @@ impl Cache {
         });
     }
 
-    /// Returns whether the key was known to be absent.
-    pub fn put(&mut self, key: &[u8], value: Bytes, at: Position) -> bool {
+    /// Shows the value to `log`, with whether the key was known to be absent.
+    pub fn put(&mut self, key: &[u8], value: Bytes, at: Position, log: impl FnOnce(&[u8], bool)) {
         self.edit(key, |slot| {
+            log(&value, matches!(slot.row, Row::Absent));
             slot.changed_at = at;
             slot.ballast = match &slot.row {
                 Row::Present(old) if old.len() > FAR_LARGER * value.len() => old.len() as u32,
                 _ => 0,
             };
-            matches!(std::mem::replace(&mut slot.row, Row::Present(value)), Row::Absent)
-        })
+            slot.row = Row::Present(value);
+        });
     }
 
     pub fn delete(&mut self, key: &[u8], at: Position) {

@@ -256,7 +256,7 @@ impl Pull {
             local.replica.restore(cx, holding, self.last_row.as_ref(), &rows);
             self.last_row = rows.last().map(Row::without_value).or(self.last_row.take());
         } else {
-            rows.iter().for_each(|row| local.replica.apply(cx, holding, row));
+            rows.iter().for_each(|row| local.replica.apply(cx, holding, row, None));
             if self.until < Timestamp::MAX {
                 cx.events.add(Event::VersionsLevelled, rows.len() as u64);
             }

@@ -74,7 +74,7 @@ impl Node {
 
     fn give(&mut self, row: &Row) {
         let holding = self.local.holdings.get_mut(&row.key).unwrap();
-        self.local.replica.apply(&mut self.cx, holding, row);
+        self.local.replica.apply(&mut self.cx, holding, row, None);
         self.copies[segment_of(row)]
             .given
             .extend((holding.contents == Contents::Whole).then_some(row.version.at));

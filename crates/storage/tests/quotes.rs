@@ -1,0 +1,132 @@
+//! Values that are logged once survive a fold that is cut short at any step.
+
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use torc_protocol::store::{Change, Source, Store, Table};
+use torc_storage::{DiskStore, Folder};
+
+const KEY: &[u8] = b"key";
+const VALUE_BYTES: usize = 10_000;
+
+fn open(path: &Path) -> DiskStore {
+    DiskStore::open(Folder::claim(path).unwrap()).unwrap()
+}
+
+fn framed(before: &[u8], edit: u8, after: &[u8]) -> Bytes {
+    [before, &[edit; VALUE_BYTES], after].concat().into()
+}
+
+fn version(edit: u8) -> Bytes {
+    framed(b"version", edit, b"")
+}
+
+fn prepare(store: &mut DiskStore, edit: u8) {
+    store.write(vec![Change::Put {
+        table: Table::Intents,
+        key: vec![edit],
+        value: framed(b"<", edit, b">"),
+    }]);
+}
+
+fn commit(store: &mut DiskStore, edit: u8) {
+    let intent = Source { table: Table::Intents, key: vec![edit], bytes: 1..1 + VALUE_BYTES };
+    // As for a replica, reading a row brings it into memory.
+    store.get(intent.table, &intent.key).unwrap();
+    let retirement = store.get(Table::Current, KEY).map(|value| {
+        let source = Source { table: Table::Current, key: KEY.into(), bytes: 0..value.len() };
+        Change::Repeat { table: Table::History, key: vec![edit - 1], value, source }
+    });
+    let rest = [
+        Change::Repeat { table: Table::Current, key: KEY.into(), value: version(edit), source: intent },
+        Change::Delete { table: Table::Intents, key: vec![edit] },
+    ];
+    store.write(retirement.into_iter().chain(rest).collect());
+    store.syncer().sync();
+}
+
+/// The engine has the first version and the second intent, and the log has two more commits.
+fn edited() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open(dir.path());
+    (1..=2).for_each(|edit| prepare(&mut store, edit));
+    commit(&mut store, 1);
+    drop(store);
+    let mut store = open(dir.path());
+    prepare(&mut store, 3);
+    (2..=3).for_each(|edit| commit(&mut store, edit));
+    dir
+}
+
+fn assert_whole(store: &DiskStore) {
+    assert!(!store.replaces_damaged());
+    assert_eq!(store.get(Table::Current, KEY), Some(version(3)));
+    for edit in 1..=2 {
+        assert_eq!(store.get(Table::History, &[edit]), Some(version(edit)));
+        assert_eq!(store.get(Table::Intents, &[edit]), None);
+    }
+}
+
+/// The names and contents of the store's files that have `part` in their names.
+fn files(path: &Path, part: &str) -> Vec<(String, Vec<u8>)> {
+    let entries = fs::read_dir(path.join("store")).unwrap().map(Result::unwrap);
+    let named = entries.map(|entry| (entry.file_name().into_string().unwrap(), entry.path()));
+    named
+        .filter(|(name, _)| name.contains(part))
+        .map(|(name, file)| (name, fs::read(file).unwrap()))
+        .collect()
+}
+
+fn restore(path: &Path, files: &[(String, Vec<u8>)]) {
+    files.iter().for_each(|(name, bytes)| fs::write(path.join("store").join(name), bytes).unwrap());
+}
+
+#[test]
+fn a_value_is_logged_once() {
+    let dir = edited();
+    assert_eq!(files(dir.path(), "changes-")[0].1.len() / VALUE_BYTES, 1);
+    assert_whole(&open(dir.path()));
+}
+
+/// Every step of a fold ends with a record in the engine's manifest.
+#[test]
+fn a_fold_can_be_taken_up_after_any_of_its_steps() {
+    const RECORD_HEADER: usize = 7;
+    /// Three tables, and a note after each.
+    const STEPS: usize = 6;
+    let dir = edited();
+    let before = files(dir.path(), "");
+    drop(open(dir.path()));
+    let after = files(dir.path(), "");
+    let (name, manifest) = &files(dir.path(), "MANIFEST")[0];
+
+    let end_of_record = |&start: &usize| {
+        let &[.., low, high, _] = manifest[start..].first_chunk::<RECORD_HEADER>()?;
+        Some(start + RECORD_HEADER + usize::from(u16::from_le_bytes([low, high])))
+    };
+    let ends: Vec<_> = std::iter::successors(Some(0), end_of_record).collect();
+    for &end in ends.iter().rev().take(STEPS + 1) {
+        fs::remove_dir_all(dir.path().join("store")).unwrap();
+        fs::create_dir(dir.path().join("store")).unwrap();
+        for files in [&before, &after, &vec![(name.clone(), manifest[..end].to_vec())]] {
+            restore(dir.path(), files);
+        }
+        assert_whole(&open(dir.path()));
+    }
+}
+
+#[test]
+fn a_quote_of_a_row_that_has_changed_sets_the_store_aside() {
+    let (dir, other) = (edited(), tempfile::tempdir().unwrap());
+    // An engine that has come as far in its log, by other edits.
+    let mut store = open(other.path());
+    (8..=9).for_each(|edit| prepare(&mut store, edit));
+    commit(&mut store, 8);
+    drop(store);
+    drop(open(other.path()));
+    let log = files(dir.path(), "changes-");
+    assert_eq!(log[0].0, files(other.path(), "changes-")[0].0);
+    restore(other.path(), &log);
+    assert!(open(other.path()).replaces_damaged());
+}

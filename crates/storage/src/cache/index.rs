@@ -2,6 +2,7 @@
 //! of a tree of whole keys would wait for memory a dozen times.
 
 use super::Key;
+use super::sieve::Sieve;
 
 const BRANCH_LEAVES: usize = 128;
 
@@ -14,8 +15,8 @@ pub struct Index<Leaf>(Vec<Branch<Leaf>>);
 struct Branch<Leaf> {
     firsts: Vec<Key>,
     leaves: Vec<Leaf>,
-    /// What all the first keys begin with, and the next eight bytes of each.
-    stem: Key,
+    sieve: Sieve,
+    /// What it keeps of each first key.
     heads: Vec<u64>,
     /// The lowest of them, where it is at hand.
     first: Key,
@@ -53,15 +54,16 @@ impl<Leaf> Index<Leaf> {
     pub fn insert_after(&mut self, (at, leaf): Place, first: Key, new: Leaf) {
         let branch = &mut self.0[at];
         branch.leaves.insert(leaf + 1, new);
-        branch.heads.insert(leaf + 1, head(&first, branch.stem.len()));
-        let fits_stem = first.starts_with(&branch.stem);
+        let head = branch.sieve.head(&first);
+        let is_alike = branch.heads[leaf..].iter().take(2).any(|&neighbour| neighbour == head);
+        branch.heads.insert(leaf + 1, head);
         branch.firsts.insert(leaf + 1, first);
         if branch.leaves.len() == BRANCH_LEAVES {
             let half = BRANCH_LEAVES / 2;
             let upper = Branch::new(branch.firsts.split_off(half), branch.leaves.split_off(half));
             branch.abridge();
             self.0.insert(at + 1, upper);
-        } else if !fits_stem {
+        } else if is_alike {
             branch.abridge();
         }
     }
@@ -96,34 +98,23 @@ impl<Leaf> std::ops::IndexMut<Place> for Index<Leaf> {
 impl<Leaf> Branch<Leaf> {
     fn new(firsts: Vec<Key>, leaves: Vec<Leaf>) -> Self {
         let mut branch =
-            Self { first: firsts[0].clone(), firsts, leaves, stem: Key::new(), heads: Vec::new() };
+            Self { first: firsts[0].clone(), firsts, leaves, sieve: Sieve::default(), heads: Vec::new() };
         branch.abridge();
         branch
     }
 
     fn abridge(&mut self) {
-        let last = &self.firsts[self.firsts.len() - 1];
-        self.stem = self.first.iter().zip(last).take_while(|(a, b)| a == b).map(|(&byte, _)| byte).collect();
-        self.heads = self.firsts.iter().map(|first| head(first, self.stem.len())).collect();
+        self.sieve = Sieve::telling_apart(&self.firsts);
+        self.heads = self.firsts.iter().map(|first| self.sieve.head(first)).collect();
     }
 
     /// How many leaves begin at or below `key`, which is not below the first.
     fn reached_by(&self, key: &[u8]) -> usize {
-        if !key.starts_with(&self.stem) {
-            return self.leaves.len();
-        }
-        let wanted = head(key, self.stem.len());
+        let wanted = self.sieve.head(key);
         let below = self.heads.partition_point(|&head| head < wanted);
         let alike = self.heads[below..].iter().take_while(|&&head| head == wanted).count();
         below + self.firsts[below..below + alike].partition_point(|first| first[..] <= *key)
     }
-}
-
-/// Padded with zeros, so a lower key never has a higher head.
-fn head(key: &[u8], stem: usize) -> u64 {
-    let rest = key.get(stem..).unwrap_or_default();
-    let padded = || std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
-    u64::from_be_bytes(rest.first_chunk().copied().unwrap_or_else(padded))
 }
 
 #[cfg(test)]
@@ -138,7 +129,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut index, mut model) = (Index::new(Key::new()), BTreeSet::from([Key::new()]));
         for step in 0..60_000 {
-            // Long runs of one byte make long stems, and equal heads.
+            // Long runs of one byte make long patterns, and equal heads.
             let runs =
                 (0..rng.usize(..5)).map(|_| vec![[0, 1, 255][rng.usize(..3)]; [1, 2, 9][rng.usize(..3)]]);
             let key: Key = runs.flatten().collect();

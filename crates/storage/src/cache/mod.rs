@@ -4,6 +4,7 @@
 //! nothing, nothing has changed since the last fold, and the engine has the truth.
 
 mod index;
+mod sieve;
 
 use std::cell::Cell;
 use std::iter::successors;

@@ -74,12 +74,44 @@ Under 5,000 edits a second a killed replica was replaced after 42 s. The tail's 
 piled up for the merge. Now its past is cut off first, and a merge asks its three sources at once. On an overloaded ring of 54 the successor was then
 seated after 22 s. The pages of busy categories are the ones that suffer meanwhile: 4 to 13% of all pages were late.
 
-## What is still wrong
+## A listing cut to pieces
 
 The large ring did stay down again, after a cut that overlapped with 600 nodes joining. Reads came back this time, to 90% after 30 s, and edits did not. The
-listing had been split into 115 segments, with 16,000 prepares a second held back by fences. So there is a second loop, through the balancer: see
-[the results](../docs/results.md#the-harder-days). It may have been the first run's too. The likely mend is not to split a segment for its work while it stamps
-its own writers. That has not been tried.
+listing had been split into 115 segments, with 16,000 prepares a second held back by fences: see [the results](../docs/results.md#the-harder-days). Some 70 of
+them were from the last half minute, most a tenth of a second wide or less, and those from ten seconds before the end were still being written.
+
+1. Edits that are seconds late land all over the listing's last stretch. The balancer then saw a busy range and no tail, and split it for its work.
+2. Each piece stamped its own writers. A snapshot spans them all, wherever its page ends, so every reader had to fence.
+3. Fences, and each split, made edits late. That closes the loop.
+
+The simulator shows the first two steps as soon as the keys are late. With 24 nodes, 400 edits a second, and keys up to 5 s old for 15 s:
+
+| | pieces after those 15 s | edits within 350 ms, at worst over 3 s | newest pages within 300 ms |
+|---|--:|--:|--:|
+| before | 20 | 69% | 1% |
+| after | 1 | 100% | 100% |
+
+It has no CPU to run out of, and there the old code recovered 7 s after the keys were fresh again. So the third step is inferred from the large ring's segments and
+counters. A site cut off did not start the loop, in the simulator or on 15 real processes with 15% of the other packets lost.
+
+| option | |
+|---|---|
+| Remember a spot for a minute | Fails if writers stay late, and at a steward that was seated meanwhile. |
+| Never split a segment that stamps | It may hold many listings, and at first it holds everything. |
+| Establish a snapshot only as far as the page reaches | Wrong: later pages are read at the same revision. |
+| **Ask what the readers ask for** | Chosen. |
+
+A replica keeps a running vote on the range in which readers meet writers that no other segment stamps (`segment/listing.rs`). Work in the winning range is a spot, however
+it is spread, so it is neither split for work nor moved. The same rule is the way out: the last piece stops splitting, and the others fall quiet as the late edits end.
+`crates/sim/tests/late_appends.rs` has both; without the rule 74% and 66% of its calls are on time, and with it over 99%. With a site cut off, the ring more than doubled
+meanwhile and keys late for good, 97% of the edits were on time in the second 3 s after the heal, and 99 to 100% from then on.
+
+**This was not run again on 400 nodes.** What is left:
+
+- The past is still cut off for its size. If keys are late enough to land there, readers fence for that long: with 10 s, 82% of the pages were on time for a few seconds.
+- A steward that no reader asks does not know of the listing.
+- Quiet pieces join no sooner than other crumbs, and every reader asks each of them until then.
+- A reader whose fences keep failing asks for longer ones, up to 3 s, and all writers pay.
 
 ## What lost
 

@@ -1,46 +1,69 @@
-//! A crowd of writers at one key, from three sites, makes steady progress, and each gets its turn.
+//! Crowds of writers at a few keys, from three sites, make steady progress, and everybody gets a turn.
 
-use torc_checker::{Outcome, Request};
+use torc_checker::{Outcome, Request, Step};
 use torc_protocol::config::Tuning;
-use torc_sim::script::{PROMISE, SECOND, get, put};
+use torc_sim::script::{PROMISE, SECOND, filler, get, put, range, write};
 use torc_sim::{Layout, MachineId, Scenario};
 
-const NODES: usize = 9;
-const WRITERS: usize = 36;
+/// Nine nodes, on which "a" and "z" lie in different segments.
+fn ring() -> Scenario {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 256, max_segment_bytes: 2048, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), tuning);
+    write(&mut ring, MachineId(0), filler);
+    let survey = ring.settle();
+    assert_ne!(survey.group_of("a").range, survey.group_of("z").range);
+    ring
+}
 
-/// Each writer puts again as soon as it is answered. Gives how many puts each has made.
-fn fight(ring: &mut Scenario) -> Vec<usize> {
-    let (mut calls, mut puts, nodes) = ([None; WRITERS], vec![0; WRITERS], ring.running());
+/// For 30 s, each client asks again as soon as it is answered. Gives the fewest answers that any has had.
+fn fight(ring: &mut Scenario, clients: usize, steps: impl Fn(usize, String) -> Vec<Step>) -> usize {
+    let (mut calls, mut answers, nodes) = (vec![None; clients], vec![0; clients], ring.running());
     for tick in 0..3000 {
-        for (writer, call) in calls.iter_mut().enumerate() {
+        for (client, call) in calls.iter_mut().enumerate() {
             match call.map(|call| ring.outcome(call)) {
                 Some(None) => continue,
-                Some(Some(Outcome::Answered(_))) => puts[writer] += 1,
-                Some(Some(failure)) => panic!("writer {writer} met with {failure:?}"),
+                Some(Some(Outcome::Answered(_))) => answers[client] += 1,
+                Some(Some(failure)) => panic!("client {client} met with {failure:?}"),
                 None => {}
             }
-            let request = Request::of([put("key", format!("{writer} {tick}"))]);
-            *call = Some(ring.submit(nodes[writer % nodes.len()], writer, request, PROMISE));
-        }
-        if tick % 10 == 0 {
-            ring.submit(nodes[tick % nodes.len()], WRITERS + tick, Request::of([get("key")]), PROMISE);
+            let request = Request::of(steps(client, format!("{client} {tick}")));
+            *call = Some(ring.submit(nodes[client % nodes.len()], client, request, PROMISE));
         }
         ring.run_for(SECOND / 100);
     }
     ring.run_for(PROMISE);
     ring.judge().unwrap();
-    puts
+    answers.into_iter().min().unwrap()
 }
 
 #[test]
-fn every_writer_gets_its_turn_and_does_so_with_a_replica_down() {
+fn every_writer_of_one_key_gets_its_turn_and_does_so_with_a_replica_down() {
     for is_one_down in [false, true] {
-        let mut ring = Scenario::calm(1, Layout::even(NODES, 5), Tuning::default());
-        let replica: MachineId = ring.settle().group_of("key").machines()[0];
+        let mut ring = ring();
         if is_one_down {
+            let replica = ring.settle().group_of("a").machines()[0];
             ring.crash(replica);
         }
-        let puts = fight(&mut ring);
-        assert!(puts.iter().all(|&puts| puts >= 4), "{puts:?}");
+        let steps = |client, value| vec![if client < 36 { put("a", value) } else { get("a") }];
+        assert!(fight(&mut ring, 39, steps) >= 4);
     }
+}
+
+#[test]
+fn a_writer_of_many_keys_is_not_starved_by_those_of_each() {
+    let steps = |client: usize, value: String| match client {
+        0 => (0..8).map(|key| put(&format!("a{key}"), format!("{value} {key}"))).collect(),
+        _ => vec![put(&format!("a{}", client % 8), value)],
+    };
+    assert!(fight(&mut ring(), 25, steps) >= 30);
+}
+
+#[test]
+fn a_reader_that_has_to_fence_is_not_kept_by_writers_that_wait_for_each_other() {
+    let steps = |client: usize, value: String| match client {
+        0 => vec![range("a", "zz")],
+        _ => vec![put(["a", "z"][client % 2], value)],
+    };
+    assert!(fight(&mut ring(), 9, steps) >= 35);
 }

@@ -225,7 +225,7 @@ impl Operation {
                             }));
                         }
                         Err(Failure::Forgotten) => return Poll::Ready(Err(Refusal::OutcomeUnknown)),
-                        Err(Failure::Aborted) => self.retry(cx, Thwarted::Silence),
+                        Err(Failure::Aborted) => self.retry(cx, Thwarted::Conflict),
                     }
                 }
                 // Another attempt costs as much as a new request, so it passes the same door.

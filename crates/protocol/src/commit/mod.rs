@@ -45,6 +45,11 @@ pub(crate) struct Prepare {
 }
 
 impl Prepare {
+    /// The lower, the more senior.
+    pub fn seniority(&self) -> (Timestamp, TxnId) {
+        (self.first_tried, self.id)
+    }
+
     pub fn stamps_in(&self, view: &View) -> bool {
         self.stamper.as_ref().is_some_and(|stamper| *stamper == view.name())
     }

@@ -275,7 +275,7 @@ impl Node {
         cx.backlog.beat(cx.now);
         cx.tend_sluice();
         cx.directory.forget_old_lookups(cx.now);
-        local.replica.forget_stale_callers(cx.now);
+        local.replica.forget_stale_readers(cx.now);
         self.tasks.wake(self.upkeep_task);
 
         if let Some(stop) = ring.card.leaving.then(|| upkeep.departure(cx, local, ring)).flatten() {

@@ -1,6 +1,6 @@
 //! Notices transactions that have stayed undecided for too long, and sets out to finish them.
 //!
-//! Readers are waiting behind an intent, so a coordinator that has gone silent is probed early, and
+//! If anybody is waiting behind an intent, a coordinator that has gone silent is probed early, and
 //! relieved if it stays so. One that is still talking may only be busy, and gets far longer, unless it says
 //! that it is done with the transaction.
 
@@ -18,6 +18,7 @@ use crate::time::{Instant, Timestamp};
 
 /// In multiples of the commit patience.
 const LEEWAY_WHILE_HEARD: u32 = 8;
+const LEEWAY_WHILE_UNNOTICED: u32 = 3;
 const SECONDING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STARTED_AT_ONCE: usize = 128;
 
@@ -48,7 +49,7 @@ impl Node {
     pub(super) fn watch_commits(&mut self) {
         let Self { cx, local, watchdog, ring, .. } = self;
         let (now, me, patience) = (cx.now, cx.me, cx.tuning.commit_patience);
-        let silence = (patience / 8 + 2 * cx.detector.slow_round_trip()).min(patience);
+        let silence = (patience / 8 + 2 * (cx.detector.slow_round_trip() + cx.disk.last_wait)).min(patience);
         if local.replica.intents.len() == 0 && local.manager.open_dockets().len() == 0 {
             return *watchdog = Watchdog::default();
         }
@@ -57,12 +58,20 @@ impl Node {
             return;
         }
         watchdog.next_round = now + silence / 4 + cx.jitter(silence / 2);
+        local.replica.waiters.refuse_stale(cx, silence);
 
         let waiting = || {
             local.replica.intents.iter().filter(|intent| !intent.expired && now - intent.arrived >= silence)
         };
         watchdog.silent.retain(|peer, probed| !cx.detector.heard_within(now, peer.id, now - *probed));
-        for coordinator in waiting().filter_map(|intent| intent.coordinator).filter(|&peer| peer != me.peer) {
+        // Where commits are merely slow, a probe from each replica of each would be more packets than all the rest.
+        let urgent = || {
+            waiting().filter(|intent| {
+                now - intent.arrived >= patience * LEEWAY_WHILE_UNNOTICED
+                    || local.replica.is_in_the_way(intent)
+            })
+        };
+        for coordinator in urgent().filter_map(|intent| intent.coordinator).filter(|&peer| peer != me.peer) {
             if !cx.detector.heard_within(now, coordinator.id, silence)
                 && !watchdog.silent.contains_key(&coordinator)
             {
@@ -76,7 +85,7 @@ impl Node {
         // Under strain everything is late, and reminders would add to it.
         if watchdog.next_reminder <= now && !cx.knows_of_strain() {
             watchdog.next_reminder = now + patience / 2;
-            let overdue = waiting().filter(|intent| now - intent.arrived >= patience);
+            let overdue = urgent().filter(|intent| now - intent.arrived >= patience);
             for coordinator in overdue.filter_map(|intent| intent.coordinator).collect::<BTreeSet<_>>() {
                 cx.send(coordinator, Message::Overdue);
             }
@@ -119,7 +128,7 @@ impl Node {
             return;
         }
         watchdog.next_seconding = cx.now + SECONDING_INTERVAL;
-        let usual = cx.detector.slow_round_trip() * 3 / 2 + SECONDING_INTERVAL;
+        let usual = cx.detector.slow_round_trip() * 3 / 2 + 2 * cx.disk.last_wait + SECONDING_INTERVAL;
         let is_silent = |peer: Peer| peer != cx.me.peer && !cx.detector.heard_within(cx.now, peer.id, usual);
         let deserted = local.replica.awaited().filter(|intent| {
             intent.coordinator.is_some_and(is_silent) && !self.finishing.contains(&intent.id)

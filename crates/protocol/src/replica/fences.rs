@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::locks::ids;
 use super::read::Owed;
 use super::waiters::Postponed;
-use super::{Replica, TxnId};
+use super::{Replica, Share, TxnId};
 use crate::commit::Prepare;
 use crate::config::Bug;
 use crate::events::Event;
@@ -78,6 +78,10 @@ impl Fences {
         must_wait
     }
 
+    pub fn covers(&self, share: &Share) -> bool {
+        self.standing.iter().any(|fence| share.writes_in(&fence.ranges))
+    }
+
     pub fn is_deferring(&self, id: TxnId) -> bool {
         self.deferred.iter().any(|waiting| waiting.postponed.prepare.id == id)
     }
@@ -123,6 +127,7 @@ impl Replica {
         if standing.len() >= MAX_FENCES || cx.now < self.fences.none_until {
             return Reply::NotServing;
         }
+        self.waiters.refuse_fenced(cx, &ranges);
         let token = FenceToken(cx.next_serial());
         if !cx.planted(Bug::ReadWithoutFence) {
             let expires = cx.now + patience.min(MAX_PATIENCE);

@@ -80,6 +80,16 @@ impl Share {
         self.writes.iter().map(|write| &write.key).chain(self.reads.iter().map(|read| &read.range.start))
     }
 
+    pub fn conflicts_with(&self, other: &Share) -> bool {
+        let overwrites = |writer: &Share, victim: &Share| {
+            writer.writes.iter().any(|Write { key, .. }| {
+                victim.writes.binary_search_by(|write| write.key.cmp(key)).is_ok()
+                    || victim.reads.iter().any(|read| read.range.contains(key))
+            })
+        };
+        self.scope.overlaps(&other.scope) && (overwrites(self, other) || overwrites(other, self))
+    }
+
     pub fn writes_in(&self, ranges: &[KeyRange]) -> bool {
         ranges.iter().any(|range| {
             range.overlaps(&self.scope) && self.writes.iter().any(|row| range.contains(&row.key))
@@ -106,6 +116,9 @@ pub(crate) struct Intent {
     pub first_tried: Timestamp,
     #[serde(skip)]
     pub arrived: Instant,
+    /// Another writer has met its locks.
+    #[serde(skip)]
+    pub has_blocked: bool,
     /// Its managers have forgotten it, so only levelling can tell whether it committed.
     #[serde(skip)]
     pub expired: bool,
@@ -159,6 +172,10 @@ impl Intents {
 
     pub fn mark_expired(&mut self, id: TxnId) {
         self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.expired = true);
+    }
+
+    pub fn note_blocking(&mut self, id: TxnId) {
+        self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.has_blocked = true);
     }
 
     /// Notes that the intent which holds `key` may now commit as low as `stamp`. Returns whether there is one.
@@ -319,6 +336,7 @@ mod tests {
             earliest: Timestamp::ZERO,
             first_tried: Default::default(),
             arrived: Instant(0),
+            has_blocked: false,
             expired: false,
         };
         let record = postcard::to_stdvec(&intent).unwrap();

@@ -48,12 +48,14 @@ impl Replica {
     /// The answer leaves once the intent is on disk.
     pub fn lock(&mut self, cx: &mut Context, holding: &mut Holding, caller: Caller, prepare: Arc<Prepare>) {
         let stamps_here = prepare.stamps_in(&holding.view);
-        let Prepare { id, first_tried, share, is_blind, .. } = &*prepare;
+        let Prepare { id, share, is_blind, .. } = &*prepare;
         if holding.lacks_room && share.writes.iter().any(|write| write.value.is_some()) {
             return cx.reply(caller, Reply::NoRoom);
         }
         let obstacle = self.intents.most_senior_in_the_way(*id, share);
-        if obstacle.is_some_and(|holder| holder < (*first_tried, *id))
+        obstacle.inspect(|&(_, holder)| self.intents.note_blocking(holder));
+        if obstacle.is_some_and(|holder| holder < prepare.seniority() || self.fences.covers(share))
+            || self.waiters.has_senior_rival(&prepare)
             || !(*is_blind || share.reads.iter().all(|read| still_holds(cx, holding, &mut self.voids, read)))
         {
             return cx.reply(caller, Reply::Conflict);
@@ -86,6 +88,7 @@ impl Replica {
             earliest: if stamps_here && !cx.planted(Bug::StampBeforeLocks) { Timestamp::MAX } else { at },
             first_tried,
             arrived: cx.now,
+            has_blocked: false,
             expired: false,
         };
         self.intents.insert(cx, intent);
@@ -112,7 +115,9 @@ impl Replica {
         keys: &[Key],
         accepted: Option<Arc<Votes>>,
     ) -> Reply {
-        self.stamp(cx, id, keys).map_or(Reply::NotServing, |stamp| Reply::Stamped { stamp, accepted })
+        // Votes that are accepted here need no stamp, and their intent may be applied already.
+        let stamp = self.stamp(cx, id, keys).or(accepted.as_ref().map(|_| Timestamp::ZERO));
+        stamp.map_or(Reply::NotServing, |stamp| Reply::Stamped { stamp, accepted })
     }
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.

@@ -178,13 +178,17 @@ impl Replica {
         }
     }
 
+    pub fn is_in_the_way(&self, intent: &Intent) -> bool {
+        intent.has_blocked
+            || self.parked.iter().any(|parked| parked.awaited.binary_search(&intent.id).is_ok())
+    }
+
     /// For each parked reader, the intent that it is waiting for now.
     pub fn awaited(&self) -> impl Iterator<Item = &Intent> {
         self.parked.iter().filter_map(|parked| self.intents.of(*parked.awaited.last()?).next())
     }
 
-    pub fn forget_stale_callers(&mut self, now: Instant) {
-        self.waiters.forget_stale(now);
+    pub fn forget_stale_readers(&mut self, now: Instant) {
         self.parked.retain(|parked| now - parked.since < MAX_PARKED_FOR);
     }
 

@@ -1,8 +1,8 @@
 //! Prepares that wait for a lock (wait-die: Rosenkrantz, Stearns and Lewis, 1978).
 //!
 //! If every prepare that met a lock were refused, a crowd at one key would split its replicas again and again,
-//! and nobody would get a majority. So a transaction waits for its juniors, and only those are refused. The
-//! most senior always gets through, and no waits can form a circle.
+//! and nobody would get a majority. So a transaction waits for its juniors, who are refused the keys that it is
+//! waiting for. Such waits form no circle, but one through a reader's fence can, so each lasts about one commit at most.
 //!
 //! To the rest of the protocol a waiting prepare is one that the network has yet to deliver.
 
@@ -12,13 +12,12 @@ use std::time::Duration;
 use super::TxnId;
 use crate::commit::Prepare;
 use crate::keys::KeyRange;
-use crate::runtime::Caller;
+use crate::message::Reply;
+use crate::runtime::{Caller, Context};
 use crate::segment::SegmentRef;
 use crate::time::Instant;
 
 const MAX_WAITERS: usize = 1024;
-/// By then the coordinator has asked again or given up.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// A prepare that has been put aside.
 #[derive(Debug)]
@@ -70,8 +69,27 @@ impl Waiters {
             .map(|waiter| waiter.postponed)
     }
 
-    pub(super) fn forget_stale(&mut self, now: Instant) {
-        self.waiting.retain(|waiter| now - waiter.came < LONGEST_WAIT);
+    pub(super) fn has_senior_rival(&self, prepare: &Prepare) -> bool {
+        let mut waiting = self.waiting.iter().map(|waiter| &waiter.postponed.prepare);
+        waiting.any(|other| {
+            other.seniority() < prepare.seniority() && other.share.conflicts_with(&prepare.share)
+        })
+    }
+
+    pub fn refuse_stale(&mut self, cx: &mut Context, longest: Duration) {
+        let now = cx.now;
+        self.refuse(cx, |waiter| now - waiter.came >= longest);
+    }
+
+    /// The fence may be waiting for them elsewhere, and would hold them back here once they were free.
+    pub(super) fn refuse_fenced(&mut self, cx: &mut Context, ranges: &[KeyRange]) {
+        self.refuse(cx, |waiter| waiter.postponed.prepare.share.writes_in(ranges));
+    }
+
+    fn refuse(&mut self, cx: &mut Context, which: impl Fn(&Waiter) -> bool) {
+        for waiter in self.waiting.extract_if(.., |waiter| which(waiter)) {
+            cx.reply(waiter.postponed.caller, Reply::Conflict);
+        }
     }
 
     /// Those who may try again, the most senior first.
@@ -81,7 +99,7 @@ impl Waiters {
         }
         let freed = self.waiting.extract_if(.., |waiter| waiter.behind.is_none());
         let mut freed: Vec<_> = freed.map(|waiter| waiter.postponed).collect();
-        freed.sort_by_key(|postponed| (postponed.prepare.first_tried, postponed.prepare.id));
+        freed.sort_by_key(|postponed| postponed.prepare.seniority());
         freed
     }
 }

@@ -1,12 +1,13 @@
 //! What this node has noticed about its peers: who seems dead, who is near, who is slow.
 //! All of that may be wrong. Only [`Detector::clock_of`] has a part in whether an answer is right.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::identity::{Incarnation, NodeId, Peer, Sender};
+use crate::identity::{Incarnation, NodeId, Sender};
 use crate::runtime::{Context, Health, Shed};
 use crate::segment::{Member, View};
 use crate::time::{Instant, Timestamp};
@@ -19,11 +20,10 @@ const NEARNESS_STEP: Duration = Duration::from_millis(6);
 /// A round trip that is no longer within one site.
 const FAR: Duration = Duration::from_millis(12);
 const LATE_FOR: Duration = Duration::from_secs(1);
-/// Nobody asks a peer that seems far away, so only a ping can show that it is not.
+/// Nobody asks a peer that seems far away, so after this long it is taken to be as near as its site.
 const REMEASURE_AFTER: Duration = Duration::from_secs(30);
 /// The same for one that has been much nearer, and was probably just busy.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
-const MAX_UNMEASURED: usize = 32;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
@@ -62,8 +62,8 @@ impl RoundTrip {
 #[derive(Debug, Default)]
 pub(crate) struct Detector {
     peers: FxHashMap<NodeId, Observations>,
-    /// Replicas that are due for a ping.
-    pub unmeasured: BTreeSet<Peer>,
+    /// How far each site is, by the ring's probes. Timing every peer would take more packets than a large ring has.
+    sites: BTreeMap<Arc<str>, Duration>,
     slow_round_trip: Duration,
     /// Until when word of somebody's overload is fresh.
     overloads_until: Instant,
@@ -120,6 +120,14 @@ impl Detector {
             peer.round_trip = Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now });
             peer.shortest_trip = Some(sample.min(peer.shortest_trip.unwrap_or(sample)));
             self.slow_round_trip = follow_peak(self.slow_round_trip);
+        }
+    }
+
+    /// A peer at `site` has just been timed.
+    pub fn note_site(&mut self, node: NodeId, site: &Arc<str>) {
+        if let Some(RoundTrip { shortest, .. }) = self.round_trip(node) {
+            let distance = self.sites.entry(site.clone()).or_insert(shortest);
+            *distance = shortest.min((*distance * 15 + shortest) / 16);
         }
     }
 
@@ -203,6 +211,20 @@ impl Detector {
         self.peers.retain(|_, peer| now - peer.last_contact < FORGET_AFTER);
     }
 
+    /// In steps. One that has never been timed may need a connection first, so it comes after others as near.
+    fn nearness(&self, now: Instant, member: &Member, is_at_this_site: bool) -> u128 {
+        let site = || match is_at_this_site {
+            true => Duration::ZERO,
+            false => self.sites.get(&member.location.site).copied().unwrap_or(LATE_FOR),
+        };
+        let distance = match self.round_trip(member.peer.id) {
+            Some(trip) if trip.is_stale(now) => trip.shortest.min(site()),
+            Some(trip) => trip.floor,
+            None => site() + NEARNESS_STEP,
+        };
+        distance.as_micros() / NEARNESS_STEP.as_micros()
+    }
+
     fn round_trip(&self, node: NodeId) -> Option<RoundTrip> {
         self.peers.get(&node)?.round_trip
     }
@@ -214,22 +236,14 @@ impl Context {
     }
 
     /// The members in the order in which to ask them. `turn` rotates among those equally near.
-    /// One whose distance is unknown may need a connection first, so it comes last unless it is at this site.
-    pub fn nearest_first<'a>(&mut self, view: &'a View, turn: usize) -> Vec<&'a Member> {
+    pub fn nearest_first<'a>(&self, view: &'a View, turn: usize) -> Vec<&'a Member> {
         let size = view.members.len();
         let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + turn) % size]).collect();
         members.sort_by_cached_key(|member| {
             let node = member.peer.id;
-            let (is_other, trip) = (node != self.me.peer.id, self.detector.round_trip(node));
-            let distance = match trip {
-                Some(trip) => (trip.floor.as_micros() / NEARNESS_STEP.as_micros()) as u32,
-                None if member.location.site == self.location.site => 0,
-                None => u32::MAX,
-            };
-            let may_be_nearer = distance > 0 && trip.is_none_or(|trip| trip.is_stale(self.now));
-            if is_other && may_be_nearer && self.detector.unmeasured.len() < MAX_UNMEASURED {
-                self.detector.unmeasured.insert(member.peer);
-            }
+            let is_other = node != self.me.peer.id;
+            let distance =
+                self.detector.nearness(self.now, member, member.location.site == self.location.site);
             (self.detector.is_doubtful(self.now, node), self.health_of(node), is_other, distance)
         });
         members

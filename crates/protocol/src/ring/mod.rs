@@ -178,8 +178,6 @@ impl Ring {
             cx.send(peer, probe);
         }
 
-        std::mem::take(&mut cx.detector.unmeasured).into_iter().for_each(|peer| self.ping(cx, peer));
-
         if self.successors.is_empty() {
             self.seeds.iter().for_each(|&seed| self.knock(cx, seed));
         } else if self.beats.is_multiple_of(SLOW_BEAT) || self.remembered.is_empty() {
@@ -237,6 +235,7 @@ impl Ring {
         let believed = cx.rng.f64() >= cx.tuning.suspect_rate;
         cx.detector.note_probe_reply(node, believed);
         cx.detector.note_round_trip(cx.now, node, reply.sent);
+        cx.detector.note_site(node, &reply.card.location.site);
         if !believed && cx.detector.declare_dead(cx.now, node) {
             cx.count(Event::Suspected);
         }

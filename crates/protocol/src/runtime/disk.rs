@@ -28,7 +28,7 @@ pub(crate) struct Disk {
     unrequested_bytes: usize,
     /// Since when a sync has been awaited, and how long the last wait was.
     waiting_since: Option<Instant>,
-    last_wait: Duration,
+    pub last_wait: Duration,
 }
 
 impl Disk {

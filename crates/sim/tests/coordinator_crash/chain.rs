@@ -123,7 +123,7 @@ fn managers_second_a_silent_coordinator_for_a_reader() {
         assert!(rise(Event::CommitSeconded) > 0 && rise(Event::CommitRecovered) == 0);
         heal(&mut ring);
         ring.release(|_| true);
-        ring.step_until(PROMISE, |ring| ring.outcome(call).is_some());
+        ring.step_until(SECOND, |ring| ring.outcome(call).is_some());
         assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))));
         ring.crash(coordinator);
         resolves(&mut ring, true, 0).unwrap();

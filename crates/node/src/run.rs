@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::sys::prctl::{get_thp_disable, set_thp_disable};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use tokio::signal::unix::{SignalKind, signal};
@@ -14,7 +15,7 @@ use torc_protocol::Stop;
 use torc_storage::{DiskStore, Folder, OpenError, Syncer};
 
 use crate::door::{Door, Port, Trust};
-use crate::driver::Driver;
+use crate::driver::{Driver, Handle};
 use crate::listener::Listener;
 use crate::meters::Meters;
 use crate::{Settings, client_port, lookout, pace};
@@ -23,6 +24,7 @@ use crate::{Settings, client_port, lookout, pace};
 const PARTING_TIME: Duration = Duration::from_millis(100);
 /// After SIGINT, for the commits in hand. One that is abandoned keeps its keys locked until others notice.
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
+const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -103,6 +105,7 @@ async fn serve(mut settings: Settings) -> Result<(Ending, Syncer), Error> {
     tracing::info!(peers = %settings.config.address, clients = %settings.config.client_address, "listening");
     tokio::spawn(client_port::serve(clients, node.clone()));
     tokio::spawn(lookout::keep_watch(node.clone()));
+    tokio::spawn(keep_tidy(node.clone(), settings.release_memory));
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
     }
@@ -131,6 +134,19 @@ async fn serve(mut settings: Settings) -> Result<(Ending, Syncer), Error> {
         }
     };
     Ok((ending?, syncer))
+}
+
+async fn keep_tidy(node: Handle, release_memory: fn()) {
+    let shuns_huge_pages = get_thp_disable().unwrap_or(true);
+    loop {
+        sleep(TIDY_EVERY).await;
+        let is_quiet = node.tidy().await;
+        // One touch of a huge page would bring all of it back.
+        _ = set_thp_disable(is_quiet || shuns_huge_pages);
+        if is_quiet {
+            release_memory();
+        }
+    }
 }
 
 fn open_store(settings: &Settings) -> Result<DiskStore, Error> {

@@ -21,6 +21,8 @@ pub struct Settings {
     pub insecure: bool,
     /// Shifts the wall clock, for fault drills.
     pub clock_offset_ms: i64,
+    /// Has the allocator return its free memory to the system. It is called only while the node is quiet.
+    pub release_memory: fn(),
 }
 
 impl Settings {

@@ -48,6 +48,19 @@ pub trait Store: Send {
 
     /// Applies the changes in order, all or none.
     fn write(&mut self, batch: Vec<Change>);
+
+    /// Gives up memory that it has had no use for lately. It is called every few seconds, and changes no row.
+    fn tidy(&mut self) -> Tidied {
+        Tidied::TooBusy
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tidied {
+    TooBusy,
+    /// More can go after one, even if nothing has been written since the last.
+    WantsSync,
+    Done,
 }
 
 #[derive(Clone, Debug)]

@@ -48,6 +48,7 @@ struct Pending {
     draft: Draft,
     /// What its changes take in memory until they are folded.
     weight: usize,
+    wants_folding: bool,
 }
 
 struct Scribe {
@@ -110,25 +111,39 @@ impl Disk {
         size
     }
 
+    /// However little the log holds. The memory that this takes is not kept for the next fold.
+    pub fn fold_at_next_sync(&self) {
+        self.pending.lock().wants_folding = true;
+    }
+
     pub fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {
         self.tables.or_stop(action, result)
     }
 
     fn sync(&self) {
         let scribe = &mut *self.scribe.lock();
+        let is_wanted = mem::take(&mut self.pending.lock().wants_folding);
         self.or_stop("write", self.write_out(scribe));
         self.or_stop("sync", scribe.appender.sync());
         // A mark that stays behind is still true, and a failing disk will fail the log too.
         let _ = scribe.mark.set(scribe.appender.start..scribe.appender.end);
 
-        let is_old = scribe.begun.elapsed() > PATIENCE_WITH_A_FILE;
+        let is_old = is_wanted || scribe.begun.elapsed() > PATIENCE_WITH_A_FILE;
         // A node that has gone quiet has no use for the last fold's memory.
         scribe.folding.take_if(|folding| is_old && folding.is_finished()).map(JoinHandle::join);
-        let is_full = scribe.weight >= self.sizes.log_file / if is_old { A_LITTLE_FULL } else { 1 };
+        let is_full = scribe.weight >= self.full_weight(!is_old);
         // The file after an empty one would have the same name, and be removed by its fold.
-        if is_full && scribe.appender.end > scribe.appender.start {
+        if (is_full || is_wanted) && scribe.appender.end > scribe.appender.start {
             self.or_stop("write", self.begin_next_file(scribe, !is_old));
         }
+        if is_wanted {
+            scribe.draft = Draft::default();
+            self.pending.lock().draft.shrink();
+        }
+    }
+
+    fn full_weight(&self, is_busy: bool) -> usize {
+        self.sizes.log_file / if is_busy { 1 } else { A_LITTLE_FULL }
     }
 
     fn write_out(&self, scribe: &mut Scribe) -> io::Result<()> {
@@ -145,7 +160,7 @@ impl Disk {
         let next = Appender::create(&self.folder().store(), scribe.appender.end)?;
         let Appender { start, end, values, .. } = mem::replace(&mut scribe.appender, next);
         // Replicas take the same writes, and should not all fold at the same moment.
-        (scribe.weight, scribe.begun) = (fastrand::usize(..=self.sizes.log_file / 4), Instant::now());
+        (scribe.weight, scribe.begun) = (fastrand::usize(..=self.full_weight(is_busy) / 4), Instant::now());
         let tables = self.tables.clone();
         let fold = move || tables.or_stop("write", tables.fold(last, start..end, &values, is_busy));
         scribe.folding = Some(thread::Builder::new().name("fold".into()).spawn(fold)?);
@@ -183,7 +198,7 @@ impl Tables {
         self.folded.store(end, Ordering::Release);
         let store = self.folder.store();
         if is_busy { log::recycle(&store, start) } else { fs::remove_file(log::path(&store, start)) }?;
-        Ok(volume)
+        Ok(if is_busy { volume } else { Volume::default() })
     }
 
     fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {

@@ -5,14 +5,15 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::Bytes;
-use rocksdb::{ColumnFamily, DB, Error, ReadOptions, WriteBatch, WriteOptions};
+use rocksdb::{Cache, ColumnFamily, DB, Error, ReadOptions, WriteBatch, WriteOptions};
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Table, Visitor};
 
 use crate::cache::{Span, successor};
 use crate::log::{Action, Entry, Position, Volume};
-use crate::{options, quotes};
+use crate::options::{self, BLOCK_CACHE};
+use crate::quotes;
 
 const FOLDED_KEY: &[u8] = b"folded";
 /// The end of the file that was last being folded, and how many tables it is known to have finished.
@@ -29,28 +30,40 @@ pub fn fold_rank(table: Table) -> usize {
     FOLD_ORDER.iter().position(|&other| other == table).expect("every table is folded")
 }
 
-pub struct Engine(DB);
+pub struct Engine {
+    db: DB,
+    blocks: Cache,
+}
 
 impl Engine {
     pub fn open(path: &Path) -> Result<Self, Error> {
-        DB::open_cf_descriptors(&options::database()?, path, options::column_families()).map(Self)
+        let blocks = Cache::new_lru_cache(BLOCK_CACHE);
+        let db = DB::open_cf_descriptors(&options::database()?, path, options::column_families(&blocks))?;
+        Ok(Self { db, blocks })
     }
 
     /// Changes nothing in the folder, whereas opening it deletes the files that its manifest does not name.
     pub fn peek(path: &Path) -> Result<Self, Error> {
-        let (options, families) = (options::database()?, options::column_families());
-        DB::open_cf_descriptors_read_only(&options, path, families, false).map(Self)
+        let blocks = Cache::new_lru_cache(BLOCK_CACHE);
+        let (options, families) = (options::database()?, options::column_families(&blocks));
+        Ok(Self { db: DB::open_cf_descriptors_read_only(&options, path, families, false)?, blocks })
+    }
+
+    pub fn forget_blocks(&self) {
+        let mut blocks = self.blocks.clone();
+        blocks.set_capacity(0);
+        blocks.set_capacity(BLOCK_CACHE);
     }
 
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        Ok(self.0.get_pinned_cf(self.family(table), key)?.map(|value| Bytes::copy_from_slice(&value)))
+        Ok(self.db.get_pinned_cf(self.family(table), key)?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     pub fn scan(&self, table: Table, span: &Span, direction: Direction, visit: Visitor) -> Result<(), Error> {
         let mut bounds = ReadOptions::default();
         bounds.set_iterate_lower_bound(&span.start[..]);
         span.end.iter().for_each(|end| bounds.set_iterate_upper_bound(&end[..]));
-        let mut rows = self.0.raw_iterator_cf_opt(self.family(table), bounds);
+        let mut rows = self.db.raw_iterator_cf_opt(self.family(table), bounds);
         match direction {
             Direction::Ascending => rows.seek(&span.start),
             Direction::Descending => rows.seek_to_last(),
@@ -66,13 +79,13 @@ impl Engine {
 
     /// The log is needed from here on.
     pub fn folded(&self) -> Result<Position, Error> {
-        let stored = self.0.get(FOLDED_KEY)?.and_then(|bytes| bytes.try_into().ok());
+        let stored = self.db.get(FOLDED_KEY)?.and_then(|bytes| bytes.try_into().ok());
         Ok(stored.map_or(0, Position::from_le_bytes))
     }
 
     /// How many tables have all of `volume` already.
     pub fn tables_finished(&self, volume: &Volume) -> Result<usize, Error> {
-        let progress = self.0.get(PROGRESS_KEY)?.unwrap_or_default();
+        let progress = self.db.get(PROGRESS_KEY)?.unwrap_or_default();
         Ok(progress.strip_prefix(&volume.end.to_le_bytes()).map_or(0, |count| count[0].into()))
     }
 
@@ -97,8 +110,8 @@ impl Engine {
     }
 
     fn note(&self, key: &[u8], value: &[u8]) -> Result<(), Error> {
-        self.0.put_opt(key, value, &unlogged())?;
-        self.0.flush()
+        self.db.put_opt(key, value, &unlogged())?;
+        self.db.flush()
     }
 
     fn fold_table(&self, table: Table, mut entries: Vec<(Entry, usize)>) -> Result<(), Error> {
@@ -129,8 +142,8 @@ impl Engine {
         }
         // In a timeline these lie far below the new rows, and one file for both would overlap all between.
         if !batch.is_empty() {
-            self.0.write_opt(std::mem::take(&mut batch), &unlogged())?;
-            self.0.flush_cf(family)?;
+            self.db.write_opt(std::mem::take(&mut batch), &unlogged())?;
+            self.db.flush_cf(family)?;
         }
         for changes in entries.chunk_by(|(a, _), (b, _)| a.key == b.key) {
             let ((first, _), (last, _)) = (changes[0], changes[changes.len() - 1]);
@@ -140,15 +153,15 @@ impl Engine {
                 _ => {}
             }
             if batch.size_in_bytes() >= BATCH_BYTES {
-                self.0.write_opt(std::mem::take(&mut batch), &unlogged())?;
+                self.db.write_opt(std::mem::take(&mut batch), &unlogged())?;
             }
         }
-        self.0.write_opt(batch, &unlogged())?;
-        self.0.flush_cf(family)
+        self.db.write_opt(batch, &unlogged())?;
+        self.db.flush_cf(family)
     }
 
     fn family(&self, table: Table) -> &ColumnFamily {
-        self.0.cf_handle(table.into()).expect("every table is opened with the store")
+        self.db.cf_handle(table.into()).expect("every table is opened with the store")
     }
 }
 

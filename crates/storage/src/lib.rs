@@ -11,6 +11,7 @@ mod disk;
 mod engine;
 mod folder;
 mod log;
+mod lull;
 mod manifest;
 mod mark;
 mod open;

@@ -56,6 +56,10 @@ pub struct Draft {
 }
 
 impl Draft {
+    pub fn shrink(&mut self) {
+        self.frames.shrink_to_fit();
+    }
+
     /// Adds a frame with the entries that `fill` adds, and returns its size.
     pub fn frame(&mut self, fill: impl FnOnce(&mut Self)) -> usize {
         let start = self.frames.len();

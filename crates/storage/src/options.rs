@@ -11,7 +11,7 @@ use torc_protocol::store::Table;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-const BLOCK_CACHE: usize = 48 * MIB;
+pub const BLOCK_CACHE: usize = 48 * MIB;
 const DELETED_RUN: usize = 16_384;
 
 #[derive(Clone, Copy, Debug)]
@@ -60,9 +60,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     Ok(options)
 }
 
-pub fn column_families() -> Vec<ColumnFamilyDescriptor> {
-    let cache = Cache::new_lru_cache(BLOCK_CACHE);
-    let describe = |&table| ColumnFamilyDescriptor::new(<&str>::from(table), for_table(table, &cache));
+pub fn column_families(cache: &Cache) -> Vec<ColumnFamilyDescriptor> {
+    let describe = |&table| ColumnFamilyDescriptor::new(<&str>::from(table), for_table(table, cache));
     // Each fold leaves a few tiny files of notes on how far it has come.
     let mut notes = Options::default();
     notes.set_level_zero_file_num_compaction_trigger(12);

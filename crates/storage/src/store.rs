@@ -8,13 +8,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Source, Store, Table, Visitor};
+use torc_protocol::store::{Change, Source, Store, Table, Tidied, Visitor};
 
 use crate::cache::{Cache, Row, SLOT_BYTES, Span, successor};
 use crate::disk::{Disk, Syncer};
 use crate::engine::fold_rank;
 use crate::folder::{Folder, OpenError};
 use crate::log::{Action, Draft, Entry, Position};
+use crate::lull::Lull;
 use crate::options::Sizes;
 use crate::quotes::Quote;
 
@@ -27,6 +28,7 @@ pub struct DiskStore {
     caches: Vec<RefCell<Cache>>,
     /// Where the next batch will lie in the log.
     written: Position,
+    lull: Lull,
 }
 
 impl DiskStore {
@@ -38,7 +40,7 @@ impl DiskStore {
     pub fn open_with(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
         let disk = Arc::new(Disk::open(folder, sizes)?);
         let caches = Table::VARIANTS.iter().map(|&table| Cache::new(sizes.cache_of(table)).into()).collect();
-        let store = Self { written: disk.folded(), disk, caches };
+        let store = Self { written: disk.folded(), lull: Lull::new(disk.folded()), disk, caches };
         // A table that starts out empty is known whole, until it outgrows its cache.
         if store.written == 0 {
             store.caches.iter().for_each(|cache| cache.borrow_mut().learn_gaps(&Span::new(&[], None)));
@@ -87,6 +89,7 @@ impl DiskStore {
 
 impl Store for DiskStore {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        self.lull.note_read();
         let cache = &self.caches[table as usize];
         match cache.borrow().get(key) {
             Row::Present(value) => return Some(value),
@@ -103,6 +106,7 @@ impl Store for DiskStore {
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
+        self.lull.note_read();
         let (mut span, mut rows) = (Span::new(start, end), FETCHED_ROWS.0);
         while !span.is_empty() {
             let rest = self.caches[table as usize].borrow().scan(&span, direction, visit);
@@ -119,6 +123,21 @@ impl Store for DiskStore {
         let fill =
             |draft: &mut Draft| batch.into_iter().for_each(|change| apply(change, caches, draft, at, folded));
         self.written += self.disk.append(weight, fill) as u64;
+    }
+
+    fn tidy(&mut self) -> Tidied {
+        if !self.lull.end_round(self.written) {
+            return Tidied::TooBusy;
+        }
+        self.caches.iter_mut().for_each(|cache| cache.get_mut().shrink(self.disk.folded()));
+        if self.lull.has_just_begun() {
+            self.disk.engine().forget_blocks();
+        }
+        if !self.lull.calls_for_a_fold() {
+            return Tidied::Done;
+        }
+        self.disk.fold_at_next_sync();
+        Tidied::WantsSync
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Source, Store, Table};
+use torc_protocol::store::{Change, Source, Store, Table, Tidied};
 use torc_storage::{DiskStore, Folder, Sizes};
 
 type Model = BTreeMap<(Table, Vec<u8>), Bytes>;
@@ -122,5 +122,34 @@ fn agrees_with_ordered_maps_when_little_fits_in_memory() {
                 store.syncer().sync();
             }
         }
+    }
+}
+
+#[test]
+fn agrees_with_ordered_maps_while_it_gives_up_idle_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut rng, mut model) = (Rng::with_seed(3), Model::new());
+    for _restart in 0..3 {
+        let mut store = DiskStore::open(Folder::claim(dir.path()).unwrap()).unwrap();
+        let mut tidyings = Vec::new();
+        for step in 0..1500 {
+            compare(&store, &model, &mut rng);
+            let batch: Vec<_> = (0..rng.usize(..12)).map(|_| change(&mut rng)).collect();
+            store.write(batch.clone());
+            batch.into_iter().for_each(|change| apply(&mut model, change));
+            if step % 500 == 0 {
+                let (table, key, value) = (Table::Current, vec![2], vec![0; 1 << 20].into());
+                let large = Change::Put { table, key, value };
+                store.write(vec![large.clone()]);
+                apply(&mut model, large);
+            }
+            tidyings.push(store.tidy());
+            if tidyings[step] == Tidied::WantsSync {
+                store.syncer().sync();
+            }
+        }
+        assert_eq!(tidyings[500], Tidied::TooBusy);
+        assert_eq!(tidyings.iter().filter(|&&tidied| tidied == Tidied::WantsSync).count(), 3);
+        store.syncer().sync();
     }
 }

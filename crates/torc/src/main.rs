@@ -1,5 +1,6 @@
 //! The `torc` command. Each subcommand is a module with its `Args` and its `run`.
 
+mod allocator;
 mod authority;
 mod caller;
 mod config_file;
@@ -20,9 +21,6 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use clap_complete::Shell;
 use torc_protocol::formats;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An ordered, transactional key-value store on a ring of peers
 #[derive(Parser)]
@@ -60,11 +58,8 @@ fn long_version() -> &'static str {
     format!("{}, with {} and data format {}", formats::RELEASE, formats::WIRE, formats::DISK).leak()
 }
 
-/// A busy node frees and needs the same large buffers every few seconds, and fresh pages are dear.
-const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 6000;
-
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_FREED_MEMORY_MS);
+    allocator::tune();
     let line = config_file::complete(Command::command(), env::args_os().collect());
     line.and_then(|line| run(Command::parse_from(line))).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -143,6 +143,7 @@ impl Args {
             invitation: self.invitation,
             insecure: self.insecure,
             clock_offset_ms: self.clock_offset_ms,
+            release_memory: crate::allocator::release_memory,
         })
     }
 }

@@ -30,6 +30,7 @@ pub enum Command {
     DeclareOutdated(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
+    Tidy(oneshot::Sender<bool>),
     Inspect(oneshot::Sender<Snapshot>),
     Enquire(SocketAddr, oneshot::Sender<Report>),
 }
@@ -68,6 +69,13 @@ impl Handle {
 
     pub async fn leave(&self) {
         self.command(Command::Leave).await;
+    }
+
+    /// Has the store give up idle memory, and says whether it was quiet enough for that.
+    pub async fn tidy(&self) -> bool {
+        let (sender, was_quiet) = oneshot::channel();
+        self.command(Command::Tidy(sender)).await;
+        was_quiet.await.unwrap_or(false)
     }
 
     /// Refuses requests from now on, and returns once those in hand are seen through.

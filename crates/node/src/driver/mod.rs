@@ -143,6 +143,7 @@ impl Driver {
             Command::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
             Command::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
+            Command::Tidy(reply) => _ = reply.send(self.node.tidy()),
             Command::Inspect(reply) => drop(reply.send(self.snapshot())),
             Command::Enquire(peer, reply) => {
                 self.enquiries.expect(peer, reply);

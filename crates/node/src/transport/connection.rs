@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::outbox::Outbox;
+use super::slack::unless_wasteful;
 use super::wire::{self, Frame, Hello};
 use super::{Payload, Traffic};
 use crate::door::Trust;
@@ -46,7 +47,7 @@ pub async fn run<P: Payload>(
         };
         outbox.speak(version);
         let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
-        while let count @ 1.. = reader.read_buf(&mut buffer).await? {
+        while let count @ 1.. = read_more(&mut reader, &mut buffer).await? {
             used.store(true, Relaxed);
             traffic.bytes_received.inc_by(count as u64);
             let mut unread = &buffer[..];
@@ -92,6 +93,14 @@ pub async fn run<P: Payload>(
         outcome = async { tokio::try_join!(writing, reading) } => outcome.map(drop),
         () = idling => Err(io::ErrorKind::TimedOut.into()),
     }
+}
+
+async fn read_more(reader: &mut (impl AsyncRead + Unpin), buffer: &mut Vec<u8>) -> io::Result<usize> {
+    if let Some(outcome) = unless_wasteful(buffer.capacity(), reader.read_buf(buffer)).await {
+        return outcome;
+    }
+    buffer.shrink_to(LEAST_READ_BYTES);
+    reader.read_buf(buffer).await
 }
 
 /// Also gives back the memory that a burst took, once far less is passing through.

@@ -9,6 +9,7 @@ mod connection;
 mod fuzz;
 mod notices;
 mod outbox;
+mod slack;
 mod socket;
 mod strangers;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use torc_protocol::formats::Versioned;
 
+use super::slack::unless_wasteful;
 use super::wire::{self, Notice};
 
 /// One packet may overshoot this, so that even the largest can be sent.
@@ -52,7 +53,7 @@ impl Outbox {
     /// Waits for frames and trades them for the empty `buffer`. False once closed and drained.
     pub async fn take_into(&self, buffer: &mut Vec<u8>) -> bool {
         loop {
-            {
+            let capacity = {
                 let mut state = self.state.lock();
                 if mem::take(&mut state.packets) > 0 {
                     mem::swap(&mut state.frames, buffer);
@@ -61,8 +62,12 @@ impl Outbox {
                 if state.closed {
                     return false;
                 }
+                state.frames.capacity().max(buffer.capacity())
+            };
+            if unless_wasteful(capacity, self.changed.notified()).await.is_none() {
+                buffer.shrink_to_fit();
+                self.state.lock().frames.shrink_to_fit();
             }
-            self.changed.notified().await;
         }
     }
 

@@ -27,7 +27,7 @@ use crate::message::{Message, Packet, Reply};
 use crate::replica::TxnId;
 use crate::ring::{Card, Funnels, Ring};
 use crate::runtime::{CallId, Context, Disk, Hold, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
-use crate::store::Store;
+use crate::store::{Store, Tidied};
 use crate::time::{Instant, Timestamp};
 use crate::upkeep::Upkeep;
 
@@ -187,6 +187,11 @@ impl Node {
         self.cx.now = now;
         let until = self.cx.timestamp() + HOLD_LASTS;
         self.cx.holds.add(Hold { at, until });
+    }
+
+    /// Has the store give up idle memory. Returns whether it was quiet enough for that.
+    pub fn tidy(&mut self) -> bool {
+        self.cx.disk.tidy() != Tidied::TooBusy
     }
 
     /// Runs whatever is due, and appends what the driver must do.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 
-use crate::store::{Change, Store, Table, decode};
+use crate::store::{Change, Store, Table, Tidied, decode};
 use crate::time::Instant;
 
 /// How long a write that nobody waits for may go without asking for a sync of its own.
@@ -66,6 +66,14 @@ impl Disk {
             }
         }
         self.written
+    }
+
+    pub fn tidy(&mut self) -> Tidied {
+        let tidied = self.store.tidy();
+        if tidied == Tidied::WantsSync {
+            self.sync_due = Instant(0);
+        }
+        tidied
     }
 
     pub fn is_synced(&self, ticket: SyncTicket) -> bool {

@@ -19,6 +19,8 @@ use crate::log::Position;
 use index::Index;
 
 const LEAF_SLOTS: usize = 32;
+/// Shrinking holds the node up, so a large cache goes in several steps.
+const LEAVES_SHRUNK_AT_ONCE: usize = 4096;
 const FAR_LARGER: usize = 8;
 /// What a row costs besides its key and its value.
 pub const SLOT_BYTES: usize = size_of::<Slot>() * 3 / 2;
@@ -256,14 +258,20 @@ impl Cache {
             (self.folded, self.learned, self.rounds) = (folded, 0, 0);
         }
         // The first round may only have found every row to be in use.
-        if self.bytes <= self.allowance || self.rounds > 2 {
-            return;
+        if self.bytes > self.allowance && self.rounds <= 2 {
+            self.rounds += u8::from(self.thin_out_a_leaf(folded));
         }
+    }
+
+    /// Does the same in many leaves, however small it is.
+    pub fn shrink(&mut self, folded: Position) {
+        (0..LEAVES_SHRUNK_AT_ONCE).find(|_| self.thin_out_a_leaf(folded));
+    }
+
+    /// Returns whether that was the last, so that the hand begins again.
+    fn thin_out_a_leaf(&mut self, folded: Position) -> bool {
         let place = self.leaves.find(&self.hand);
-        match self.leaves.after(place) {
-            Some(next) => self.hand = self.leaves[next][0].key.clone(),
-            None => (self.hand, self.rounds) = (Key::new(), self.rounds + 1),
-        }
+        self.hand = self.leaves.after(place).map(|next| self.leaves[next][0].key.clone()).unwrap_or_default();
         let leaf = &mut self.leaves[place];
         // The first slot has to stay. Its value need not, and would keep a whole page of freed ones from the allocator.
         let first = &mut leaf[0];
@@ -296,6 +304,7 @@ impl Cache {
             let mut leaf = self.leaves.remove(place);
             self.leaves[before].append(&mut leaf);
         }
+        self.hand.is_empty()
     }
 
     /// Makes every gap in `span` known, and has `change` settle every slot.

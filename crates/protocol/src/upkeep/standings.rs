@@ -19,6 +19,8 @@ use crate::time::Timestamp;
 
 /// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
 const KEEP_UNNEEDED: u32 = 10;
+/// In beats: how often a resting segment lets go of old versions, since each time costs a sync and a few scans.
+const SWEEP_AT_REST: u64 = 20;
 /// With no more partners than this, a packet to each at every beat costs little.
 const FEW_PARTNERS: usize = 8;
 
@@ -135,7 +137,8 @@ impl Upkeep {
                 local.manager.raise_floor(cx, whole_buckets(now - cx.tuning.max_lateness));
             }
             // A member that is cut off cannot know of holds, and gets no writes that would pile up.
-            let horizon = if is_deserted { progress.horizon } else { cx.oldest_kept() };
+            let holds_still = is_deserted || desk.is_resting && !self.beats.is_multiple_of(SWEEP_AT_REST);
+            let horizon = if holds_still { progress.horizon } else { cx.oldest_kept() };
             let forgotten = sweep::raise_floors(cx, holding, horizon, desk.everyone(&view));
             local.raise_forgotten(cx, key, forgotten);
         }

@@ -62,7 +62,7 @@ mean. **Copied** is a multiple of all that the ring holds: 0.8 spreads five node
 | 10,000 | **8.4, 23** | 8.1, 15 | 60 |
 
 10,000 misses both limits, and 0.4% of its warm reads needed a lookup. In a second run, with segments at rest and 44 packets a second,
-the mean was 8.5 and still 8.4 half a minute later, while about 30 views a second went on changing. The cause is not established. In such a run on 1,000, the
+the mean was 8.5 and still 8.4 half a minute later, while about 30 views a second went on changing. [It has been mended since](lookups.md). In such a run on 1,000, the
 worst lookup took 21 hops at first and 8 half a minute later.
 
 ## On real processes

@@ -73,12 +73,13 @@ pub fn recall(engine: &Engine, volume: &Volume) -> Result<Vec<Bytes>, OpenError>
         let value = match source {
             Some(_) if fold_rank(entry.table) < finished => Some(Bytes::new()),
             Some(Entry { table, key, operand, .. }) => {
-                let row = match &rows[&(table, key)] {
-                    Some(row) => row.clone(),
-                    None => engine.get(table, key)?.unwrap_or_default(),
+                // One intent may be quoted thousands of times, so it is read once.
+                let row = match rows.entry((table, key)).or_default() {
+                    Some(row) => row,
+                    unread => unread.insert(engine.get(table, key)?.unwrap_or_default()),
                 };
                 let quoted = Quote::from_bytes(operand)
-                    .within(&row)
+                    .within(row)
                     .ok_or_else(|| OpenError::Damaged("its log quotes a row that is not there".into()))?;
                 Some([entry.operand, quoted].concat().into())
             }

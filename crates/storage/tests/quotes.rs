@@ -130,3 +130,24 @@ fn a_quote_of_a_row_that_has_changed_sets_the_store_aside() {
     restore(other.path(), &log);
     assert!(open(other.path()).replaces_damaged());
 }
+
+/// Reading it again for each quote would make this restart take most of a minute.
+#[test]
+fn one_intent_in_the_engine_may_be_quoted_thousands_of_times() {
+    let values: Vec<Bytes> = (0..8000u32).map(|number| number.to_be_bytes().repeat(250).into()).collect();
+    let dir = tempfile::tempdir().unwrap();
+    let intent = Change::Put { table: Table::Intents, key: KEY.into(), value: values.concat().into() };
+    open(dir.path()).write(vec![intent]);
+
+    let mut store = open(dir.path());
+    store.get(Table::Intents, KEY).unwrap();
+    for (index, value) in values.iter().cloned().enumerate() {
+        let bytes = index * value.len()..(index + 1) * value.len();
+        let source = Source { table: Table::Intents, key: KEY.into(), bytes };
+        store.write(vec![Change::Repeat { table: Table::Current, key: value[..4].into(), value, source }]);
+    }
+    drop(store);
+    assert!(files(dir.path(), "changes-")[0].1.len() < values.concat().len() / 10);
+    let store = open(dir.path());
+    assert!(values.iter().all(|value| store.get(Table::Current, &value[..4]).as_ref() == Some(value)));
+}

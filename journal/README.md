@@ -23,6 +23,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Stamps from named replicas](named-replicas.md) | Two shorter ways to stamp, against the long one and the fence |
 | [Overload and pacing](overload-and-pacing.md) | Refusing early, and working in batches |
 | [A log and a cache in front of RocksDB](storage.md) | Why half of the CPU was storage, and what took its place |
+| [Large values and wide transactions](large-and-wide.md) | Logging a value once, and whether the gains hold beyond the usual mix |
 | [A node of 25 million keys](full-size.md) | Where its memory and the seconds of its restart went |
 | [Pages over tombstones](tombstones.md) | Leaving them out of pages, and hopping over long runs |
 | [The two ends of a call](front-end.md) | gRPC straight on `h2`, and a benchmark that keeps up |

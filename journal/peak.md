@@ -97,7 +97,7 @@ On `14a613b`, one run each unless several are shown. This host was slower than t
 | peak with a tenth of the reads and of the edits on one article | | **85.7%**, at 323 µs; 8% of the edits lost to another |
 
 The third run with failures refused a tenth of its edits, and its cause is not known. On 12 nodes at 36,000 a second, three like runs had worst seconds of 99.3 to 99.7%, and one at 32,000 had 98.5%.
-The last three rows were not compared with the baseline.
+Other layouts, large articles and wide edits were [compared with the baseline](large-and-wide.md#against-the-baseline) on small rings.
 
 ## Where it stood before
 

@@ -60,7 +60,7 @@ how often a node compacts, and nodes that began together take the same writes. S
 timed apart: each node now draws its own trigger, from 10 to 20 files.
 
 That load writes 480 MB a second: 240 of log, 120 of flushes and 120 of compactions. Logging a value once, and referring to it from then on, would
-save about a fifth of that. It was not built: a fold that a crash cuts short would have to find its sources again, in tables that it has half changed.
+save about a fifth of that. It was not built [until later](large-and-wide.md): a fold that a crash cuts short would have to find its sources again, in tables that it has half changed.
 
 Two smaller steps came with it. A fold reads into the memory of the last one, and leaves are found by eight bytes of their keys (`cache/index.rs`).
 jemalloc in place of mimalloc changed nothing (167 µs against 160).
@@ -74,5 +74,4 @@ jemalloc in place of mimalloc changed nothing (167 µs against 160).
 
 ## Still open
 
-- A value is logged three times: in its intent, as the newest version, and when it is superseded.
 - Rows that are not in the cache are read on the node's own thread.

@@ -1,7 +1,7 @@
 # Large values and wide transactions
 
-**The gains over the baseline hold for large articles, for edits of 100 keys and in the other key layouts: an operation takes a third of the CPU or less.
-A value is now logged once. That saves 40 to 60% of the log, but only a few percent of the CPU, and a wide edit is hardly cheaper than it was.**
+**The gains over the baseline hold for large articles, for edits of 100 keys and in the other key layouts: an operation takes two fifths of the CPU or less.
+A value is now logged once. That saves 40% of the log in the usual mix and 60% with large articles, but at most a few percent of the CPU, and a wide edit is hardly cheaper than it was.**
 
 Every figure is from six nodes on ten cores that were shared with compilers and simulators, so the shares on time say little, and the CPU of
 one build varies by half from run to run. RocksDB was built without the processor's checksum instruction. No run had a wrong answer.
@@ -69,7 +69,7 @@ scripts/measure 6 --seed 1 --articles 10000 --rate 1000 --edit-keys 100
 | articles of 15 KB | 3,721, 3,054, 1,943 | 0, 0, 0.1 | 376, 413, 485 | **536, 427, 639** | 99.996, 100, 100 |
 | edits of 100 keys | 2,899, 4,066, 4,435 | 82.9, 1.8, 4.0 | 791, 819, 899 | **1,138**, 716, 890 | **71.3**, 99.5, 99.98 |
 
-The baseline was overloaded in most of these, and its CPU includes its retries. Its two healthiest runs had 979 and 2,899 µs, which is three times the new build's.
+The baseline was overloaded in most of these, and its CPU includes its retries. Its two healthiest runs had 979 and 2,899 µs, which is about three times the new build's.
 In turn, the new build looks dearer than `edccf63` for large articles. That is why the pairs above were run. The likely cause is that a ring which gets more of the cores
 shares less among its packets: the run with 639 µs had a median read of 3 ms, and the others 11 to 19.
 

@@ -196,11 +196,11 @@ pub(crate) enum Request {
     Refetch {
         at: Timestamp,
     },
-    /// Asks one member for a bulk write's turn. If it `waits`, a no is put off for a while.
+    /// Asks one member for a bulk write's turn. It may keep the question for `stay` before it says no.
     Pass {
         id: TxnId,
         cost: usize,
-        waits: bool,
+        stay: Duration,
     },
 }
 

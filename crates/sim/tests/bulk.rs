@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rayon::prelude::*;
-use torc_checker::Request;
+use torc_checker::{Outcome, Request};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::script::{PROMISE, SECOND, heal, put};
+use torc_sim::script::{PROMISE, SECOND, heal, put, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
 const NODES: usize = 9;
@@ -66,4 +66,76 @@ fn a_flood_gets_through_although_a_member_dies_and_passes_go_astray() {
         assert_eq!(ring.events().get(Event::Committed) - before, WRITES as u64, "seed {seed}");
         ring.judge().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
+}
+
+#[test]
+fn a_queue_that_is_longer_than_the_timeout_still_moves() {
+    let mut ring = ring(1);
+    ring.intercept(|envelope| if envelope.carries("Prepared") { Fate::Hold } else { Fate::Deliver });
+    let mut committed = Vec::new();
+    for client in 0..1500 {
+        let request = Request::of([put(&format!("import/{client:04}"), client.to_string())]);
+        ring.submit(MachineId(client % NODES), client, request, SECOND);
+        ring.run_for(SECOND / 250);
+        if client % 25 == 0 {
+            ring.release(|_| true);
+        }
+        committed.push(ring.events().get(Event::Committed));
+    }
+    assert!(committed[1499] - committed[1000] >= 50);
+    // Whoever is not served is turned away in good time, and so has sent nothing in vain.
+    assert!(ring.events().get(Event::RequestShed) > 0);
+    assert_eq!(ring.events().get(Event::RequestRefused), 0);
+}
+
+#[test]
+fn far_too_many_impatient_writers_are_served_at_the_usual_rate() {
+    let tuning = Tuning { bulk_write_bytes: 1, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0, 1, 2], ..Layout::even(NODES, 5) }, tuning);
+    ring.settle();
+    let (mut calls, mut committed) = ([None; 1200], Vec::new());
+    for tick in 0..400 {
+        for (client, call) in calls.iter_mut().enumerate().take(6 * tick) {
+            if call.is_none_or(|call| ring.outcome(call).is_some()) {
+                let request = Request::of([put(&format!("import/{client:04}/{tick}"), "value")]);
+                *call = Some(ring.submit(MachineId(client % NODES), client, request, SECOND));
+            }
+        }
+        ring.run_for(SECOND / 100);
+        committed.push(ring.events().get(Event::Committed));
+    }
+    assert!(committed[399] - committed[299] >= 70, "{committed:?}");
+}
+
+#[test]
+fn writes_that_also_touch_a_dead_segment_hold_up_no_others() {
+    let (sample_bytes, min_segment_bytes, max_segment_bytes) = (16, 256, 2048);
+    let tuning = Tuning {
+        bulk_write_bytes: 1,
+        sample_bytes,
+        min_segment_bytes,
+        max_segment_bytes,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(1, Layout::even(20, 5), tuning);
+    let keys: Vec<_> = (0..200).map(|number| format!("m{number:03}")).collect();
+    write(&mut ring, MachineId(0), |attempt| {
+        Request::of(keys.iter().map(|key| put(key, format!("{attempt} {key:50}"))))
+    });
+    ring.run_for(3 * PROMISE);
+    let survey = ring.settle();
+    let live = survey.group_of("a").machines();
+    let others = |key: &str| survey.group_of(key).machines().into_iter().filter(|it| !live.contains(it));
+    let dead = keys.iter().find(|key| others(key).count() >= 3).expect("the segments have spread");
+    others(dead).take(3).for_each(|machine| ring.crash(machine));
+
+    let coordinators = ring.running();
+    for (client, &via) in (0..50).zip(coordinators.iter().cycle()) {
+        let doomed =
+            [put(&format!("a-long-key-{client:05}"), "long value"), put(&format!("{dead}/{client}"), "v")];
+        ring.submit(via, 2 * client, Request::of(doomed), PROMISE);
+        let sound = ring.submit(via, 2 * client + 1, Request::of([put(&format!("a{client}"), "v")]), PROMISE);
+        ring.run_for(SECOND / 4);
+        assert!(matches!(ring.outcome(sound), Some(Outcome::Answered(_))), "write {client}");
+    }
 }

@@ -53,8 +53,6 @@ enum Stage {
         may_wait: bool,
     },
     Waiting(Instant),
-    /// A bulk write, until it has its pass.
-    Queueing,
     Sharing(Errand),
     Evaluating,
     /// A read whose only use is to hear a majority's clocks, which a node that has just started has not.
@@ -100,7 +98,7 @@ impl Operation {
         deadline: Instant,
         is_alone: bool,
     ) -> Result<Self, Refusal> {
-        let pass = Pass::for_bulk(cx, &transaction);
+        let pass = Pass::for_bulk(cx, &transaction, deadline);
         if pass.as_ref().is_some_and(|pass| !cx.backlog.takes_bulk(request, pass.cost)) {
             return Err(Refusal::Overloaded);
         }
@@ -139,10 +137,16 @@ impl Operation {
         finishers: &mut Vec<Finisher>,
     ) -> Poll<Result<Answer, Refusal>> {
         let polled = self.go_on(cx, finishers);
-        if let Some(pass) = &mut self.pass
-            && (polled.is_ready() || matches!(self.stage, Stage::Committing(..) | Stage::Resting(_)))
-        {
-            pass.hand_back(cx);
+        if let Some(pass) = &mut self.pass {
+            // It must not keep others waiting while it waits for another segment.
+            let is_needed = match &self.stage {
+                Stage::Evaluating => true,
+                Stage::Locking(locking, _) => !locking.has_locked(&pass.key),
+                _ => false,
+            };
+            if polled.is_ready() || !is_needed {
+                pass.hand_back(cx);
+            }
         }
         polled
     }
@@ -154,17 +158,11 @@ impl Operation {
         loop {
             self.stage = match &mut self.stage {
                 Stage::Arriving { .. } if !cx.sheds(self.transaction.ranges()) => {
-                    Errand::begin(cx, &self.transaction).map_or(Stage::Queueing, Stage::Sharing)
+                    Errand::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing)
                 }
                 Stage::Arriving { may_wait: true } => Stage::Waiting(cx.now + WAIT_AT_THE_DOOR),
                 Stage::Arriving { may_wait: false } => return Poll::Ready(Err(Refusal::Overloaded)),
                 Stage::Waiting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
-                Stage::Queueing => {
-                    if let Some(pass) = &mut self.pass {
-                        ready!(pass.obtain(cx, &self.transaction));
-                    }
-                    Stage::Evaluating
-                }
                 Stage::Sharing(errand) => match ready!(errand.advance(cx)) {
                     Some(answer) => return Poll::Ready(Ok(answer)),
                     None => Stage::Evaluating,
@@ -247,7 +245,7 @@ impl Operation {
     fn give_up(&self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Refusal {
         match &self.stage {
             Stage::Waiting(_) => return Refusal::Overloaded,
-            Stage::Queueing if self.pass.as_ref().is_some_and(|pass| pass.is_queued(cx)) => {
+            Stage::Evaluating if self.pass.as_ref().is_some_and(Pass::is_queued) => {
                 return Refusal::Overloaded;
             }
             Stage::Locking(locking, _) => locking.abort(cx),
@@ -263,11 +261,14 @@ impl Operation {
     /// Gives the next stage, or else the answer if the facts suffice for it.
     fn evaluate(&mut self, cx: &mut Context) -> Poll<Result<Result<Stage, Answer>, Refusal>> {
         let go_on = |stage| Poll::Ready(Ok(Ok(stage)));
+        let mut lock = |cx: &mut Context, share: &Share, is_blind| {
+            if let Some(pass) = &mut self.pass {
+                ready!(pass.obtain(cx, &self.transaction))?;
+            }
+            Locking::begin(cx, share, is_blind, &mut self.first_tried).map(Ok::<_, Refusal>)
+        };
         if let Some(share) = &self.blind_share {
-            return go_on(Stage::Locking(
-                ready!(Locking::begin(cx, share, true, &mut self.first_tried)),
-                None,
-            ));
+            return go_on(Stage::Locking(ready!(lock(cx, share, true))?, None));
         }
         let Evaluation { result, missing, used, writes, lineages } = evaluate(&self.transaction, &self.facts);
         if let Some((past, need)) = missing.iter().find_map(|need| Some((need.at?, need))) {
@@ -295,10 +296,7 @@ impl Operation {
                 reads: present().map(|(_, seen)| seen.observation()).collect(),
                 writes,
             };
-            return go_on(Stage::Locking(
-                ready!(Locking::begin(cx, &share, false, &mut self.first_tried)),
-                Some((result?, lineages)),
-            ));
+            return go_on(Stage::Locking(ready!(lock(cx, &share, false))?, Some((result?, lineages))));
         }
         // One key's newest version is always the truth at some instant during its read.
         let is_one_key = present().count() <= 1 && present().all(|(need, _)| need.range.only_key().is_some());

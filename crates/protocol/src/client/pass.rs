@@ -1,11 +1,11 @@
 //! A bulk write's wait for its turn. It asks one member's `Sluice` for a pass, and hands that back once it has its
-//! locks. Its place in the queue is its age, so it keeps that from member to member and from view to view.
+//! locks there. Its place in the queue is its age, so it keeps that from member to member and from view to view.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use crate::api::{Operation, Transaction};
+use crate::api::{Operation, Refusal, Transaction};
 use crate::keys::Key;
 use crate::message::{Message, Reply, Request};
 use crate::replica::TxnId;
@@ -15,22 +15,28 @@ use crate::time::Instant;
 
 /// So many puts are a bulk write however small they are.
 const BULK_PUTS: usize = 64;
+/// A write leaves the queue this long before its deadline, or half way there. Otherwise a long queue would serve only
+/// those who have no time left.
+const TIME_TO_COMMIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Pass {
     id: TxnId,
     /// The middle of the puts, by their cost.
-    key: Key,
+    pub key: Key,
     pub cost: usize,
     /// Whose members may have it in their books.
     asked_in: Option<Arc<View>>,
     call: Option<Call>,
-    put_off_at: Option<Instant>,
+    is_held: bool,
+    /// Once it has been told to wait: when the member that it waits at counts as silent.
+    queued_until: Option<Instant>,
+    waits_until: Instant,
 }
 
 impl Pass {
     /// Gives nothing if the transaction is too light to need one.
-    pub fn for_bulk(cx: &mut Context, transaction: &Transaction) -> Option<Self> {
+    pub fn for_bulk(cx: &mut Context, transaction: &Transaction, deadline: Instant) -> Option<Self> {
         let cost: usize = puts(cx, transaction).map(|(_, cost)| cost).sum();
         if cost < cx.tuning.bulk_write_bytes {
             return None;
@@ -41,56 +47,76 @@ impl Pass {
             2 * below >= cost
         })?;
         let (key, id) = (key.clone(), TxnId { at: cx.timestamp(), nonce: cx.rng.u64(..) });
-        Some(Self { id, key, cost, asked_in: None, call: None, put_off_at: None })
+        let timeout = deadline - cx.now;
+        let waits_until = cx.now + (timeout - TIME_TO_COMMIT.min(timeout / 2));
+        Some(Self {
+            id,
+            key,
+            cost,
+            asked_in: None,
+            call: None,
+            is_held: false,
+            queued_until: None,
+            waits_until,
+        })
     }
 
     /// Ready once the write may go ahead. One that is thinly spread over many segments may at once.
-    pub fn obtain(&mut self, cx: &mut Context, transaction: &Transaction) -> Poll<()> {
-        loop {
-            if let Some(call) = &mut self.call {
-                let outcome = ready!(call.poll_count(cx, 1));
-                let is_granted =
-                    call.replies().any(|reply| matches!(reply, Reply::Pass { is_granted: true }));
-                self.call = None;
-                match outcome {
-                    Ok(()) if is_granted => return Poll::Ready(()),
-                    Ok(()) => self.put_off_at = Some(cx.now),
-                    Err(_) => self.hand_back(cx),
+    pub fn obtain(&mut self, cx: &mut Context, transaction: &Transaction) -> Poll<Result<(), Refusal>> {
+        while !self.is_held {
+            let Some(call) = &mut self.call else {
+                let view = ready!(cx.view_of(&self.key));
+                let here = puts(cx, transaction).filter(|(key, _)| view.range.contains(key));
+                let cost = here.map(|(_, cost)| cost).sum();
+                if cost < cx.tuning.bulk_write_bytes {
+                    break;
                 }
+                self.call = Some(self.ask(cx, &view, cost));
+                self.asked_in = Some(view);
+                continue;
+            };
+            let is_answered = match call.poll_count(cx, 1) {
+                Poll::Pending if self.queued_until.is_some_and(|until| cx.reached(until)) => false,
+                polled => ready!(polled).is_ok(),
+            };
+            if call.replies().any(|reply| matches!(reply, Reply::Pass { is_granted: true })) {
+                (self.call, self.is_held, self.queued_until) = (None, true, None);
+                break;
             }
-            let view = ready!(cx.view_of(&self.key));
-            let here = puts(cx, transaction).filter(|(key, _)| view.range.contains(key));
-            let cost = here.map(|(_, cost)| cost).sum();
-            if cost < cx.tuning.bulk_write_bytes {
-                return Poll::Ready(());
+            // A hedge may have been granted one.
+            self.hand_back(cx);
+            self.queued_until = is_answered.then(|| cx.now + patience(cx));
+            if is_answered && cx.now >= self.waits_until {
+                return Poll::Ready(Err(Refusal::Overloaded));
             }
-            self.call = Some(self.ask(cx, &view, cost));
-            self.asked_in = Some(view);
         }
+        Poll::Ready(Ok(()))
     }
 
     /// The first question is answered at once, so that a dead member costs no more than it does a read.
     fn ask(&self, cx: &mut Context, view: &Arc<View>, cost: usize) -> Call {
-        let (waits, turn) = (self.is_queued(cx), cx.rng.usize(..view.members.len()));
+        let turn = cx.rng.usize(..view.members.len());
         let mut members = cx.nearest_first(view, turn);
-        if waits {
-            // Distance hardly matters now, and the queues should be equally long.
-            cx.rng.shuffle(&mut members);
-            members.sort_by_key(|member| cx.detector.is_doubtful(cx.now, member.peer.id));
+        let request = |stay| Request::Pass { id: self.id, cost, stay };
+        if !self.is_queued() {
+            let targets = members.iter().map(|member| (member.peer, request(Duration::ZERO)));
+            return Call::hedged(cx, view, &self.key, targets, 1).twice_as_patient(cx);
         }
-        let targets = members.iter().map(|member| (member.peer, Request::Pass { id: self.id, cost, waits }));
-        let call = Call::hedged(cx, view, &self.key, targets, 1);
-        if waits { call.patient(patience(cx)) } else { call.twice_as_patient(cx) }
+        // Distance hardly matters now, and the queues should be equally long.
+        cx.rng.shuffle(&mut members);
+        members.sort_by_key(|member| cx.detector.is_doubtful(cx.now, member.peer.id));
+        let stay = self.waits_until - cx.now;
+        let targets = members.iter().map(|member| (member.peer, request(stay)));
+        Call::hedged(cx, view, &self.key, targets, 1).patient(2 * patience(cx))
     }
 
-    /// Whether it has lately been told to wait, and so is not held up by a segment that is silent.
-    pub fn is_queued(&self, cx: &Context) -> bool {
-        self.put_off_at.is_some_and(|at| cx.now - at < patience(cx))
+    pub fn is_queued(&self) -> bool {
+        self.queued_until.is_some()
     }
 
     /// Also withdraws the question.
     pub fn hand_back(&mut self, cx: &mut Context) {
-        self.call = None;
+        (self.call, self.is_held) = (None, false);
         if let Some(view) = self.asked_in.take() {
             view.peers().for_each(|peer| cx.send(peer, Message::PassReturned(self.id)));
         }
@@ -98,7 +124,7 @@ impl Pass {
 }
 
 fn patience(cx: &Context) -> Duration {
-    2 * (LONGEST_STAY + cx.tuning.probe_interval)
+    LONGEST_STAY + cx.tuning.probe_interval * 5 / 4 + 2 * cx.detector.slow_round_trip()
 }
 
 /// With what each costs a replica, in bytes.

@@ -177,6 +177,12 @@ impl Locking {
         Ok(())
     }
 
+    /// Whether the share that includes `key` needs nothing more.
+    pub fn has_locked(&self, key: &Key) -> bool {
+        let mut shares = self.shares.iter().filter(|(prepare, _)| prepare.share.scope.contains(key));
+        shares.any(|(_, call)| prepared(call) >= call.view().majority())
+    }
+
     pub fn abort(&self, cx: &mut Context) {
         for prepare in &self.displaced {
             if let Some(view) = cx.directory.view_at(&prepare.share.scope.start).cloned() {

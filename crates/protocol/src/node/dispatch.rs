@@ -166,7 +166,7 @@ impl Node {
                 return lock_for_freed(cx, &mut self.local);
             }
 
-            Request::Pass { id, cost, waits } => return cx.on_pass_wanted(caller, id, cost, waits),
+            Request::Pass { id, cost, stay } => return cx.on_pass_wanted(caller, id, cost, stay),
             Request::Prepare(prepare) => return replica.on_prepare(cx, holding, caller, prepare),
             Request::Baton(baton) => return baton.pass_on(cx, (holding, replica, manager), caller, segment),
             Request::Stamp { id, keys, takes_over: false } => {

@@ -14,22 +14,24 @@ use crate::message::Reply;
 use crate::replica::TxnId;
 use crate::time::Instant;
 
-/// A waiter is sent away at the next beat after this, so that it asks again in the view of the day.
+/// A waiter is sent away by the next beat after this, so that it asks again in the view of the day.
 pub(crate) const LONGEST_STAY: Duration = Duration::from_millis(500);
-/// A pass that has not come back by then belongs to a coordinator that is dead, or stuck elsewhere.
-const PASS_LASTS: Duration = Duration::from_secs(2);
 /// Costs and widths count the smallest bulk writes. No write takes up more than half of this.
 const WIDEST: usize = 16;
-/// A pass is late if it is out for longer than a commit's patience, and this for each unit of its cost.
-const TIME_FOR_BYTES: Duration = Duration::from_millis(15);
 const DEAREST: usize = 256;
+/// A pass is due back within a commit's patience, and this for each unit of its cost.
+const TIME_FOR_BYTES: Duration = Duration::from_millis(15);
+/// One that is overdue by this much may be lost, and takes up no more room.
+const GRACE: Duration = Duration::from_millis(400);
+const LONGEST_REST: Duration = Duration::from_secs(2);
 const MOST_WAITING: usize = 1 << 14;
 
 #[derive(Debug)]
 struct Claim {
     caller: Caller,
     cost: usize,
-    since: Instant,
+    /// When a waiter's stay is over, or a pass is due back.
+    until: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -41,24 +43,36 @@ pub(crate) struct Sluice {
     rests_until: Instant,
 }
 
+impl Sluice {
+    fn has_room(&self, now: Instant, is_strained: bool) -> bool {
+        let out = self.passing.values().filter(|claim| now < claim.until + GRACE);
+        let taken: usize = out.map(|claim| claim.cost.min(WIDEST / 2)).sum();
+        now >= self.rests_until && (taken == 0 || taken < self.width && !is_strained)
+    }
+}
+
 impl Context {
-    pub fn on_pass_wanted(&mut self, caller: Caller, id: TxnId, cost: usize, waits: bool) {
-        let cost = (cost / self.tuning.bulk_write_bytes.max(1)).clamp(1, DEAREST);
+    pub fn on_pass_wanted(&mut self, caller: Caller, id: TxnId, bytes: usize, stay: Duration) {
+        let cost = (bytes / self.tuning.bulk_write_bytes.max(1)).clamp(1, DEAREST);
         self.sluice.passing.remove(&id);
-        self.sluice.waiting.insert(id, Claim { caller, cost, since: self.now });
+        self.sluice.waiting.insert(id, Claim { caller, cost, until: self.now + stay.min(LONGEST_STAY) });
         self.issue_passes();
-        if (!waits || self.sluice.waiting.len() > MOST_WAITING) && self.sluice.waiting.remove(&id).is_some() {
+        let must_go = stay.is_zero() || self.sluice.waiting.len() > MOST_WAITING;
+        if must_go && self.sluice.waiting.remove(&id).is_some() {
             self.reply(caller, Reply::Pass { is_granted: false });
         }
     }
 
     pub fn on_pass_returned(&mut self, id: TxnId) {
-        self.sluice.waiting.remove(&id);
-        if let Some(claim) = self.sluice.passing.remove(&id) {
-            let allowed = self.tuning.commit_patience + TIME_FOR_BYTES * claim.cost as u32;
-            let (sluice, late_by) = (&mut self.sluice, (self.now - claim.since).saturating_sub(allowed));
-            sluice.width = if late_by.is_zero() { WIDEST.min(sluice.width + 1) } else { sluice.width / 2 };
-            sluice.rests_until = sluice.rests_until.max(self.now + PASS_LASTS.min(2 * late_by));
+        let Self { sluice, now, .. } = self;
+        sluice.waiting.remove(&id);
+        match sluice.passing.remove(&id) {
+            Some(Claim { until, .. }) if *now > until => {
+                sluice.width /= 2;
+                sluice.rests_until = sluice.rests_until.max(*now + LONGEST_REST.min(2 * (*now - until)));
+            }
+            Some(_) => sluice.width = WIDEST.min(sluice.width + 1),
+            None => {}
         }
         self.issue_passes();
     }
@@ -66,24 +80,22 @@ impl Context {
     /// Once a beat.
     pub fn tend_sluice(&mut self) {
         let now = self.now;
-        if self.sluice.passing.extract_if(.., |_, claim| now - claim.since >= PASS_LASTS).count() > 0 {
-            self.sluice.width /= 2;
-        }
+        self.sluice.passing.retain(|_, claim| now < claim.until + LONGEST_REST);
         self.issue_passes();
-        let overdue = self.sluice.waiting.extract_if(.., |_, claim| now - claim.since >= LONGEST_STAY);
+        let overdue = self.sluice.waiting.extract_if(.., |_, claim| now > claim.until);
         for (_, claim) in overdue.collect::<Vec<_>>() {
             self.reply(claim.caller, Reply::Pass { is_granted: false });
         }
     }
 
     fn issue_passes(&mut self) {
-        let width = if self.pressure.shed() > Shed(0) { 1 } else { self.sluice.width.max(1) };
-        while self.now >= self.sluice.rests_until
-            && self.sluice.passing.values().map(|claim| claim.cost.min(WIDEST / 2)).sum::<usize>() < width
+        while self.sluice.has_room(self.now, self.pressure.shed() > Shed(0))
             && let Some((id, claim)) = self.sluice.waiting.pop_first()
         {
-            self.reply(claim.caller, Reply::Pass { is_granted: true });
-            self.sluice.passing.insert(id, Claim { since: self.now, ..claim });
+            let is_granted = self.now <= claim.until;
+            self.reply(claim.caller, Reply::Pass { is_granted });
+            let until = self.now + self.tuning.commit_patience + TIME_FOR_BYTES * claim.cost as u32;
+            self.sluice.passing.extend(is_granted.then_some((id, Claim { until, ..claim })));
         }
     }
 }

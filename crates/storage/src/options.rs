@@ -94,6 +94,8 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     // These values are written once, and their files go whole when they have expired.
     options.set_enable_blob_files(table == Table::History);
     options.set_min_blob_size(256);
+    // Or a great delete would fill the disk with its values at their full size.
+    options.set_blob_compression_type(DBCompressionType::Lz4);
     options.set_write_buffer_size(32 * MIB);
     options.set_arena_block_size(64 * KIB);
     options.set_block_based_table_factory(&blocks);

@@ -107,6 +107,6 @@ async fn read_more(reader: &mut (impl AsyncRead + Unpin), buffer: &mut Vec<u8>) 
 fn discard_front(count: usize, buffer: &mut Vec<u8>) {
     if count > 0 {
         buffer.drain(..count);
-        buffer.shrink_to((8 * count).next_power_of_two().clamp(LEAST_READ_BYTES, KEPT_BUFFER_BYTES));
+        buffer.shrink_to((64 * count).next_power_of_two().clamp(LEAST_READ_BYTES, KEPT_BUFFER_BYTES));
     }
 }

@@ -10,6 +10,8 @@ use crate::time::Instant;
 
 /// How much longer than usual a round may take.
 const TOLERABLE_QUEUEING: Duration = Duration::from_millis(18);
+/// The same under a limit. It is less, since requests also queue before and after, where no round shows it.
+const QUEUEING_UNDER_LIMIT: Duration = Duration::from_millis(6);
 const WINDOW: Duration = Duration::from_millis(40);
 const FEWEST_ROUNDS: usize = 16;
 const LOWEST_LIMIT: usize = 48;
@@ -59,7 +61,7 @@ impl Admission {
         // The median would hide the busiest replica's queue, which a third of the requests may have to pass.
         let rank = self.rounds.len() * 4 / 5;
         let slow = *self.rounds.select_nth_unstable(rank).1;
-        let aim = self.usual + TOLERABLE_QUEUEING;
+        let aim = self.usual + if self.limit.is_some() { QUEUEING_UNDER_LIMIT } else { TOLERABLE_QUEUEING };
         let limit = match self.limit {
             None if slow <= aim || !(is_strained || self.in_progress >= CROWD) => {
                 return self.usual = ((self.usual * 7 + slow) / 8).min(self.usual + DRIFT);
@@ -97,7 +99,7 @@ mod tests {
     fn keeps_queues_short_under_overload_and_leaves_a_distant_ring_alone() {
         let (admission, now) = (&mut Admission::default(), &mut Instant(0));
         run(admission, now, 5, 20);
-        assert!((20..35).contains(&run(admission, now, 5, 5000)));
+        assert!((8..15).contains(&run(admission, now, 5, 5000)));
         run(admission, now, 5, 20);
         assert_eq!(run(admission, now, 80, 400), 120);
     }

@@ -29,6 +29,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [The two ends of a call](front-end.md) | gRPC straight on `h2`, and a benchmark that keeps up |
 | [Balancing](balancing.md) | Spreading bytes and work without hashing |
 | [A thousand nodes on one machine](thousand-nodes.md) | What spreading a load really cost, segments that rest, and the limit of one disk |
+| [Bulk writes take turns](bulk-writes.md) | Thousands of batches at an empty ring, and what an interrupted load leaves |
+| [Giving memory back](idle-memory.md) | What an idle node held on to, and the price of huge pages |
 | [Lookups on 10,000 nodes](lookups.md) | Old cards, long pointers, and a rest that was none |
 | [What 400 nodes changed](fleet.md) | Shared pages, funnels, and what only showed between sites |
 | [Libraries](libraries.md) | Where the first choice was left |

@@ -62,11 +62,12 @@ The full mix, with the same change, is 100% on time at 2,125 a second, 95% at 4,
 
 - **Three times as many seats on their way from one node**, tried while the load still had 2,000 requests in flight. Under traffic it copied 13.7 and 15.7 GB,
   and was 0.5% and 4% on time. In the first of those runs the load gave up, and the traffic that followed on the incomplete data counted 4,031 wrong answers, whose texts were not kept.
+  [An interrupted load explains such answers](bulk-writes.md#the-4031-wrong-answers).
 - **Doing without huge pages.** An empty node shrinks from 11.6 to 4.6 MB, but a loaded one still had 85.
 
 ## What is still wrong
 
-- A node keeps 70 to 90 MB after taking in 8, and has about 23 after a restart. What holds the rest was not established.
 - An idle node with data is still above 0.3% of a core.
 - An overload that is spread over a whole machine feeds itself: refusals are few, and hedges and lookups many.
-- Thousands of writes in flight at an empty ring still swamp its first group.
+
+Since then, [bulk writes take turns](bulk-writes.md), and a quiet node [gives its memory back](idle-memory.md).

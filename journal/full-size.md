@@ -38,6 +38,28 @@ trial was run, which then still reached 1.09 GB.
 A long delete, of 5 million keys with 15 s of history so that sweeping ran too, was level at 0.86 GB from about its first minute to its
 end, 159 s in. That was before the last change.
 
+## Deleting everything
+
+The whole trial, on five cores that were shared with other work, at a load average of 20 to 850.
+
+Deleted values stay for five minutes as history, and were not compressed there. At 16,000 deletes a second the three nodes grew from 12 GB of disk to 30.
+That run was ended after about three fifths of the keys, when the shared disk ran low. Old values are now compressed one by one, as they are folded in.
+What that costs in CPU at peak has not been measured.
+
+| | history as it was | compressed |
+|---|--:|--:|
+| import; scan | 561 s; 163 s | 845 s; 139 s |
+| most memory by then | 0.90 GB | 0.88 GB |
+| voting everywhere after `kill -9` | 1.5 s | **1.7 s** |
+| repair; reads on time meanwhile | 233 s; 35% | 220 s; 83% |
+| delete of all 25 million | not finished | 789 s |
+| most memory by the end | 0.93 GB, sampled | **0.95 GB**; 0.93 and 0.89 on the other two |
+| most disk, all three | 30 GB | 22 GB, at three times the rate of deletes |
+| the first page beyond the tombstones | | 36 ms |
+
+Memory rose by some 30 MB when sweeping began, five minutes in, and was otherwise level. From then on the deletes went at less than half their
+first rate of about 50,000 a second. The cores also grew more crowded, so it is not known how much of that is the sweeping.
+
 ## Wrong guesses
 
 - *The allocator keeps freed memory too long.* One second in place of six changed nothing: 0.94 GB against 0.95.
@@ -50,6 +72,6 @@ end, 159 s in. That was before the last change.
   a second cache's worth.
 - Bloom filters stay in memory, 31 MB for these keys. A start still reads the whole sample once.
 - A long scan drives other rows out of the cache.
-- The slack is only 7%. About a quarter of what is resident is free in the allocator, and memory still creeps up by 0.2 GB in the
+- The slack is only 5%. About a quarter of what is resident is free in the allocator, and memory still creeps up by 0.2 GB in the
   course of the import.
-- The repair took 230 and 198 s, during which only 59% and 97% of 500 random reads a second were on time. That was not looked into.
+- The repair took 230 and 198 s, during which only 59% and 97% of 500 random reads a second were on time, and 35% and 83% in the runs above. That was not looked into.

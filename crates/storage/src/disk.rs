@@ -171,7 +171,7 @@ impl Disk {
 impl Drop for Disk {
     fn drop(&mut self) {
         let scribe = &mut *self.scribe.lock();
-        let _ = self.write_out(scribe);
+        let _ = self.write_out(scribe).and_then(|()| scribe.appender.file.trim());
         scribe.await_fold();
     }
 }

@@ -6,6 +6,7 @@
 //! Writes never wait for a sync; a [`Syncer`] makes them durable from another thread. Once the store
 //! is open, any failure of the disk ends the process, so no caller ever sees a doubtful answer.
 
+mod blocks;
 mod cache;
 mod disk;
 mod engine;

@@ -10,13 +10,15 @@
 //! Numbers are little-endian. A checksum covers the rest of its frame, and the frame's position.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
 use strum::{FromRepr, VariantArray};
 use torc_protocol::store::Table;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::blocks::Blocks;
 
 const SPARE: &str = "changes.spare";
 const CHECKSUM_BYTES: usize = size_of::<u64>();
@@ -82,7 +84,7 @@ impl Draft {
 
 /// The newest file of the log.
 pub struct Appender {
-    file: File,
+    pub file: Blocks,
     pub start: Position,
     pub end: Position,
     /// Those of all its drafts.
@@ -97,7 +99,7 @@ impl Appender {
             File::options().write(true).create(true).truncate(!is_recycled).open(path(folder, start))?;
         file.sync_all()?;
         File::open(folder)?.sync_all()?;
-        Ok(Self { file, start, end: start, values: Vec::new() })
+        Ok(Self { file: Blocks::new(file)?, start, end: start, values: Vec::new() })
     }
 
     /// Leaves the draft empty.
@@ -110,14 +112,14 @@ impl Appender {
             frame[..CHECKSUM_BYTES].copy_from_slice(&checksum);
             self.end += size as u64;
         }
-        self.file.write_all(frames)?;
+        self.file.append(frames)?;
         frames.clear();
         frames.shrink_to(1 << 20);
         Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync()
     }
 }
 

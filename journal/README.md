@@ -21,6 +21,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [The way to peak](peak.md) | Each step from 25,000 operations a second to 85,000, and what is still missed |
 | [The hot listing](hot-listing.md) | From direct votes and fences to relayed votes and stamps |
 | [Stamps from named replicas](named-replicas.md) | Two shorter ways to stamp, against the long one and the fence |
+| [A crowd at one key](contention.md) | Why edits of one article stopped the ring, and waiting for juniors |
+| [One node's hiccup](hiccups.md) | Keeping rare delays out of reads and the newest page |
 | [Overload and pacing](overload-and-pacing.md) | Refusing early, and working in batches |
 | [A log and a cache in front of RocksDB](storage.md) | Why half of the CPU was storage, and what took its place |
 | [Large values and wide transactions](large-and-wide.md) | Logging a value once, and whether the gains hold beyond the usual mix |

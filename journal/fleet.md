@@ -35,6 +35,7 @@ hop inside the site each way. A second thread for its sockets would have done no
 **Distance by ping.** A peer that had never been measured counted as the nearest, and its first round trip included a TLS
 handshake, after which it might never be asked again. Now such a peer comes last and is pinged, and a round trip that had to
 wait for a connection is not counted. This was found by reading, and its effect was not measured apart.
+The pings have since [given way to a distance for each site](thousand-nodes.md#slowness-that-fed-itself).
 
 ## A shorter newest page
 

@@ -55,6 +55,14 @@ cores and the benchmark on eleven others, 30,000 operations a second and then 13
 What failed: taking half a second of slow rounds as a third sign, for 60 nodes that fill a machine while none is strained. It changed nothing, and was
 not kept. There the benchmark itself sent 277 ms late, so much of the queue was probably in the client.
 
+## Leaving the machine some air
+
+With the benchmark on the same cores, the ring answered 110,000 a second but a third of them late. A round shows neither the wait before a request is read nor the one
+after it is answered, and on a full machine those are as long. So once a limit is imposed, it aims at 6 ms of queueing instead of 18.
+
+Eighteen nodes and the load shared 22 cores, which hold about 70,000 a second, and 210,000 were offered for 16 s. On time a second, on average: 59,000 and 64,000 before,
+73,000 and 85,000 after. Giving compactions a lower priority showed nothing: 19,000 in one run and 66,000 in another.
+
 ## Working in batches
 
 **The problem.** With many nodes on a machine, each is woken for one packet, answers it and sleeps again. Wake-ups and

@@ -58,6 +58,31 @@ because the script chose a node that it had killed already.
 
 The full mix, with the same change, is 100% on time at 2,125 a second, 95% at 4,250, 93% at 6,375 and 17% at 8,500. `torc drill --nodes 1000 --seed 203` passed its three minutes on `14a613b`.
 
+## Slowness that fed itself
+
+Counting the packets of 500 late nodes by kind, at 8,500 operations a second, showed that 80,000 of 200,000 a second were probes and reminders.
+
+- Each of a commit's 25 replicas probed its coordinator once the intent was 50 ms old. In a large ring no replica has heard from that node lately, so slow syncs
+  brought 50 more packets for each edit. Now only an intent that is in somebody's way is asked after so soon.
+- A node pinged up to 64 replicas a second that seemed far, and on a full machine all do. Now a peer that has not been timed lately is as near as its site,
+  which the ring's own probes measure.
+
+After both, probes were 5,000 of 148,000.
+
+**Writing past the page cache.** With 200 threads syncing a file each, the disk took 14,500 appends a second, 17,000 overwrites, 22,000 direct appends and 25,000 to 32,000 direct
+overwrites, all with as many flushes of the device. So the log is written in whole blocks with `O_DIRECT`, and grows by 64 KiB of zeros (`storage/src/blocks.rs`). The price is that a fold reads its file from the disk.
+On 300 nodes, with other work on the disk, four runs could not tell the two apart. On 1,000, one run each, with a little other work during the first:
+
+| the full mix, 15 s after 30 s of warm-up | through the cache, `9af80a3` | past it |
+|---|--:|--:|
+| on time at 4,250 a second, beginning with cold caches | 43% | 99.977% |
+| on time at 8,500 | 81% | 90% |
+| edits on time at 8,500 | 26% | 91% |
+| syncs a second at 8,500 | 7,100 | 11,400 |
+
+**A tenth of peak is still not held**, and the limit is now the cores: 2.4 ms an operation, for 20 packets. The first half minute of traffic is the worst, since the nodes open
+12,000 connections a second in it.
+
 ## What failed
 
 - **Three times as many seats on their way from one node**, tried while the load still had 2,000 requests in flight. Under traffic it copied 13.7 and 15.7 GB,

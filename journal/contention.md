@@ -33,9 +33,9 @@ A reader who has to ask a second replica for the value no longer waits for the n
 
 It claimed that waits form no circle and that the most senior gets through. A hostile reading found both false.
 
-- **A fence closes circles.** It waits for a writer, who waits for a junior, whom the fence holds back. In twelve simulated runs of contended writers
+- **A fence closes circles.** It waits for a writer, who waits for a junior, whom the fence holds back. In simulated runs of contended writers
   and a range reader, a read took up to 9 s. Now nobody waits under a fence, and no wait lasts much longer than a commit. The slowest read takes 2.0 s,
-  against 2.4 before there were waits. Fences still run out more often than they did: 107 times, against 47 and the first version's 821.
+  against 2.4 before there were waits. Fences still run out more often than they did: 107 times in twelve runs, against 47 in eight, and the first version's 821.
 - **A writer of eight keys starved.** While it waited for one, juniors took the others. Now they are refused what a senior is waiting for.
 
 ## What is left

@@ -60,8 +60,8 @@ not kept. There the benchmark itself sent 277 ms late, so much of the queue was 
 With the benchmark on the same cores, the ring answered 110,000 a second but a third of them late. A round shows neither the wait before a request is read nor the one
 after it is answered, and on a full machine those are as long. So once a limit is imposed, it aims at 6 ms of queueing instead of 18.
 
-Eighteen nodes and the load shared 22 cores, which hold about 70,000 a second, and 210,000 were offered for 16 s. On time a second, on average: 59,000 and 64,000 before,
-73,000 and 85,000 after. Giving compactions a lower priority showed nothing: 19,000 in one run and 66,000 in another.
+Eighteen nodes and the load shared 22 cores, which hold about 70,000 a second, and 210,000 were offered for 16 s. On time a second, on average: 60,000 and 64,000 before,
+73,000 and 85,000 after. Giving compactions a lower priority showed nothing: 18,000 in one run and 67,000 in another.
 
 ## Working in batches
 

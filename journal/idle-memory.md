@@ -15,7 +15,8 @@ From the allocator's heap profile, and from changing one thing at a time on ring
 | The last fold's buffer, the drafts of the log, and RocksDB's blocks | Freed in a lull |
 | A connection kept up to 64 KB in each of three buffers after a burst: two thirds of a founder's live heap | Freed after three silent seconds |
 
-A **lull** (`storage/lull.rs`) is twenty seconds with under 400 reads of the store and 50 KB of writes a second. Above that nothing changes, but for a timer on each connection with large buffers.
+A **lull** (`storage/lull.rs`) is twenty seconds with under 400 reads of the store and 50 KB of writes a second, or ten minutes for a node with over 96 MiB
+in its caches, which would be dear to fill again at peak. Above that nothing changes, but for a timer on each connection with large buffers.
 
 Two things cost an idle node syncs and time. For five minutes after a write, each resting segment raised its floors every second; now it does every ten. And the random head start of
 a log file was mostly enough to have a quiet node fold again a minute later, with nearly nothing in it.

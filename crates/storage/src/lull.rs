@@ -10,6 +10,9 @@ const FEW_BYTES: u64 = 256 << 10;
 const HARDLY_ANY_BYTES: u64 = 16 << 10;
 /// A shorter pause should not leave the caches cold.
 const QUIET_ROUNDS: u32 = 4;
+/// Large caches are dear to fill again, just when the traffic is back.
+const QUIET_ROUNDS_WHEN_LARGE: u32 = 120;
+const LARGE_BYTES: usize = 96 << 20;
 /// A fold takes a few dozen syncs. Nodes that fall quiet together may share a disk, so each draws lots.
 const FOLDS_ONE_ROUND_IN: u32 = 3;
 
@@ -20,6 +23,8 @@ pub struct Lull {
     began_at: Position,
     written_lately: u64,
     has_written_much: bool,
+    quiet_rounds: u32,
+    /// Of the lull, which begins after some quiet ones.
     rounds: u32,
 }
 
@@ -33,16 +38,18 @@ impl Lull {
     }
 
     /// Returns whether there is a lull.
-    pub fn end_round(&mut self, written: Position) -> bool {
+    pub fn end_round(&mut self, written: Position, cached_bytes: usize) -> bool {
         self.written_lately = written - std::mem::replace(&mut self.began_at, written);
         self.has_written_much |= self.written_lately >= FEW_BYTES;
         let was_quiet = self.reads.take() < FEW_READS && self.written_lately < FEW_BYTES;
-        self.rounds = if was_quiet { self.rounds.saturating_add(1) } else { 0 };
-        self.rounds >= QUIET_ROUNDS
+        self.quiet_rounds = if was_quiet { self.quiet_rounds.saturating_add(1) } else { 0 };
+        let needed = if cached_bytes > LARGE_BYTES { QUIET_ROUNDS_WHEN_LARGE } else { QUIET_ROUNDS };
+        self.rounds = if self.quiet_rounds >= needed { self.rounds.saturating_add(1) } else { 0 };
+        self.rounds > 0
     }
 
     pub fn has_just_begun(&self) -> bool {
-        self.rounds == QUIET_ROUNDS
+        self.rounds == 1
     }
 
     /// Says yes once after each spell of much writing. A trickle is folded at the log's own pace.

@@ -126,7 +126,8 @@ impl Store for DiskStore {
     }
 
     fn tidy(&mut self) -> Tidied {
-        if !self.lull.end_round(self.written) {
+        let cached_bytes = self.caches.iter_mut().map(|cache| cache.get_mut().bytes()).sum();
+        if !self.lull.end_round(self.written, cached_bytes) {
             return Tidied::TooBusy;
         }
         self.caches.iter_mut().for_each(|cache| cache.get_mut().shrink(self.disk.folded()));

@@ -133,6 +133,10 @@ impl Cache {
         Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, folded: 0, learned: 0 }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn get(&self, key: &[u8]) -> Row {
         let leaf = &self.leaves[self.leaves.find(key)];
         let slot = &leaf[floor(leaf, key)];

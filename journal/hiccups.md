@@ -36,6 +36,22 @@ would be 1.5% at peak. **None of this was run on 400 nodes.**
 What remains under *plain* is changes of view, which these small segments have often. One of the tail makes about 200 ms of pages late, and one of its past about 40.
 After a kill, a site whose majority has become 60 ms away is late until the repair.
 
+## On real processes
+
+Nine nodes in three network namespaces, joined by a delay line, with 500 edits, 50 bare appends and 200 newest pages a second for 15 s. `edccf63` and `1e8caf2` ran at the same time
+on eight cores each, three times. *Slow* stops a node that is no replica of the tail for 150 ms in every 1.5 s. Times are p99 in ms; on time counts the requests to the other nodes.
+
+| case | | commit | newest page | on time, % |
+|---|---|---|---|---|
+| plain | before | 93, 97, 96 | 141, 107, 104 | 100.00, 99.92, 99.98 |
+| | after | 92, 104, 98 | 141, 108, 108 | 100.00 each |
+| slow | before | 140, 128, 128 | 205, 213, 230 | 99.66, 99.68, 99.35 |
+| | after | 115, 153, 120 | 173, 151, 147 | 100.00 each |
+| a replica of the tail killed | before | 259, 222, 163 | 580, 615, 442 | 98.09, 98.09, 98.11 |
+| | after | 162, 127, 215 | 372, 133, 368 | 98.69, 99.99, 98.47 |
+
+No answer was wrong, and the audits were clean. So a small calm ring meets the aim of 150 ms for both. On 400 nodes the page had 287, before these changes.
+
 ## Wrong guesses
 
 - *The manager may as well tell all segments.* The coordinator was mostly back by then, so the replicas had no intent for the second teller, who took that for a stall.

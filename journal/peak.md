@@ -76,6 +76,25 @@ The CPU did not fall: the store's small gains are lost in the noise.
 The work for [large rings](thousand-nodes.md) that came next may have cost something. Timed alternately for 25 s at peak, `afdc968` had 99.365, 99.990 and 99.997%
 at 196, 195 and 188 µs, and `02c8318` had 99.799, 97.172 and 99.953% at 213, 205 and 192. The first suspect is the connections' buffers, which now shrink after every small packet.
 
+## Contention, hiccups and the log
+
+`edccf63` and `91f867a`, timed alternately. Between them lie [waiting for juniors](contention.md), [earlier hedges](hiccups.md), [values logged once](large-and-wide.md),
+[a log past the page cache](thousand-nodes.md#slowness-that-fed-itself), compressed history, and [a tighter limit under overload](overload-and-pacing.md#leaving-the-machine-some-air).
+In the first pair the host held the cores back for 164 and 90 s, and in the others for under 9.
+
+| | before | after |
+|---|---|---|
+| peak for 30 s | 93.865, 99.657, 99.961% | 99.288, 99.998, 99.995% |
+| its server CPU, µs | 228, 207, 200 | 243, 208, 206 |
+| articles whose edits failed in its warm-up or later | 2,572, 0, 0 | **1,579, 182, 1,192** |
+| peak with a tenth of the reads and edits on one article, 20 s | 72.1, 98.2, 88.5% | 99.52, 99.64, 99.95% |
+| on time a second, of 270,000 offered for 15 s from the same cores | 41,000, 51,000, 76,000 | 61,000, 91,000, 82,000 |
+| back to normal after | 1 to 2 s | 1 s |
+| 80% of peak with a replica of the tail paused and another killed: the worst second | 71.7, 99.1, 91.1% | **93.2, 64.4**, 99.5% |
+| the longest that a key stalled then | 1.3, 0.5, 1.1 s | **1.1, 3.2**, 0.5 s |
+
+The CPU did not fall, and the seconds after a load are worse than they were.
+
 ## Where it stands
 
 On `14a613b`, one run each unless several are shown. This host was slower than the one above.

@@ -47,10 +47,14 @@ The full mix has two and a half times the edits for its rate. **A tenth of peak 
 ## Thirty minutes
 
 ```
-GENTLE=1 scripts/scale churn 1000 1800 --articles 200000 --mix read=8000,edit=200 --rate 8200
+scripts/scale churn 1000 1800 --articles 200000 --mix read=8000,edit=200 --rate 8200
 ```
 
-This is the easier form of the trial, which loads slowly and waits until the load has spread. The full form has not been run on this version.
+On `91f867a`: **99.959% on time, no wrong answer, and a clean audit.** It loads with 2,000 requests in flight, in 22 s, and measures a minute later. 49 nodes were killed and replaced, and there were
+53,626 wrong or right suspicions. The median read took 1.5 ms and the median edit 6.0, at 1,707 µs of CPU an operation. Two thirds of the misses came in the first half minute, while the load was still
+spreading, and nearly all the rest in one second, for a reason that is not known. 497 seats were taken from nodes that were alive; the run does not say when. A build used three cores for two minutes.
+
+Before that only the easier form had been run, `GENTLE=1`, which loads slowly and waits until the load has spread.
 On `634c636`, with the change to syncs: **99.954% on time, no wrong answer, and a clean audit.** 49 nodes were killed and replaced, and there were 48,824 wrong
 or right suspicions. The median read took 1.5 ms and the median edit 7.8, at 1,770 µs of CPU an operation. Nine tenths of the misses came in one burst, half a minute in and
 before the first kill; its cause is not known. Up to three cores did other work. An earlier try, on `62c5c93`, was at 100.00% when it ended after 17 minutes,

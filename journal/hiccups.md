@@ -12,7 +12,7 @@ their limits, so the cause had to be rare delays. Among 400 nodes somebody is al
 ## What was chosen
 
 1. Each member is due after its own distance, so a silent neighbour is missed while the distant answers are still on their way.
-2. A shared page asks all five at once. It is read only about a hundred times a second at each site.
+2. A shared page asks all five at once, unless some node is strained. It is read only about a hundred times a second at each site.
 3. A manager that keeps a reader waiting for a silent coordinator repeats that coordinator's proposal, and applies it once a majority accepts.
    That is only a duplicate of a message, so it takes one round and aborts nothing.
 

@@ -322,7 +322,7 @@ impl Operation {
         self.facts.retain(|need, _| need.at.is_some());
         let is_implied = |need: &Need| need.with_values().is_some_and(|fuller| self.needs.contains(&fuller));
         let needs = self.needs.iter().filter(|need| !is_implied(need)).cloned();
-        Stage::Reading(Reading::new(cx, consistency, needs).shared(self.is_for_peers))
+        Stage::Reading(Reading::new(cx, consistency, needs).shared(cx, self.is_for_peers))
     }
 
     fn retry(&mut self, cx: &mut Context, thwarted: Thwarted) -> Stage {

@@ -73,8 +73,8 @@ pub(super) struct Reading {
     pub has_read_a_stamper: bool,
     /// Whether the segment in which it begins is likely to be that. The others then need no first round.
     expects_a_stamper: bool,
-    /// A crowd is waiting for it, so it asks every member at once, and the slowest hold nobody up.
-    is_shared: bool,
+    /// A crowd is waiting for it, so the slowest members should hold nobody up. Not under strain, though.
+    asks_all: bool,
     /// Unknown until a snapshot has been established.
     at: Option<Timestamp>,
     scans: Vec<Scan>,
@@ -102,7 +102,7 @@ impl Reading {
             consistency,
             has_read_a_stamper: false,
             expects_a_stamper: false,
-            is_shared: false,
+            asks_all: false,
             at,
             scans,
             stage: Stage::Planning,
@@ -115,8 +115,8 @@ impl Reading {
         }
     }
 
-    pub fn shared(self, is_shared: bool) -> Self {
-        Self { is_shared, expects_a_stamper: is_shared, ..self }
+    pub fn shared(self, cx: &Context, is_shared: bool) -> Self {
+        Self { asks_all: is_shared && !cx.knows_of_strain(), expects_a_stamper: is_shared, ..self }
     }
 
     /// Returns the facts, and the timestamp at which they have been marked.
@@ -178,7 +178,7 @@ impl Reading {
                         }
                     }
                 }
-                Stage::Cutting(asks, cut) => match ready!(cut.advance(cx, self.is_shared)) {
+                Stage::Cutting(asks, cut) => match ready!(cut.advance(cx, self.asks_all)) {
                     Some(at) => {
                         let (mut asks, moment) =
                             (std::mem::take(asks), Moment::Quiet { but_for: Some(cut.stamper.clone()) });
@@ -274,7 +274,7 @@ impl Reading {
         };
         let targets = ask.members.iter().enumerate().map(request);
         let key = &ask.query.slices[0].range.start;
-        if self.is_shared {
+        if self.asks_all {
             return Call::each(cx, &ask.view, key, targets);
         }
         let call = Call::hedged(cx, &ask.view, key, targets, majority);

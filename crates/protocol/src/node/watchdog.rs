@@ -13,7 +13,7 @@ use crate::commit::Finisher;
 use crate::identity::Peer;
 use crate::keys::Key;
 use crate::message::Message;
-use crate::replica::TxnId;
+use crate::replica::{Intent, TxnId};
 use crate::time::{Instant, Timestamp};
 
 /// In multiples of the commit patience.
@@ -65,15 +65,15 @@ impl Node {
         };
         watchdog.silent.retain(|peer, probed| !cx.detector.heard_within(now, peer.id, now - *probed));
         // Where commits are merely slow, a probe from each replica of each would be more packets than all the rest.
-        let urgent = || {
-            waiting().filter(|intent| {
-                now - intent.arrived >= patience * LEEWAY_WHILE_UNNOTICED
-                    || local.replica.is_in_the_way(intent)
-            })
+        let is_urgent = |intent: &Intent| {
+            now - intent.arrived >= patience * LEEWAY_WHILE_UNNOTICED || local.replica.is_in_the_way(intent)
         };
-        for coordinator in urgent().filter_map(|intent| intent.coordinator).filter(|&peer| peer != me.peer) {
-            if !cx.detector.heard_within(now, coordinator.id, silence)
+        for intent in waiting() {
+            // The last test goes through all parked readers, of whom a hot replica has hundreds.
+            if let Some(coordinator) = intent.coordinator.filter(|&peer| peer != me.peer)
+                && !cx.detector.heard_within(now, coordinator.id, silence)
                 && !watchdog.silent.contains_key(&coordinator)
+                && is_urgent(intent)
             {
                 watchdog.silent.insert(coordinator, now);
                 ring.ping(cx, coordinator);
@@ -85,7 +85,7 @@ impl Node {
         // Under strain everything is late, and reminders would add to it.
         if watchdog.next_reminder <= now && !cx.knows_of_strain() {
             watchdog.next_reminder = now + patience / 2;
-            let overdue = urgent().filter(|intent| now - intent.arrived >= patience);
+            let overdue = waiting().filter(|intent| now - intent.arrived >= patience && is_urgent(intent));
             for coordinator in overdue.filter_map(|intent| intent.coordinator).collect::<BTreeSet<_>>() {
                 cx.send(coordinator, Message::Overdue);
             }

@@ -74,7 +74,16 @@ It also saw two small faults. A node whose `--join` named another ring was not a
 at those addresses at every beat of its first ten seconds, even if its old ring has found it first. And `torc status` asked for a person within two seconds
 of three nodes' falling silent. It now gives them ten.
 
+A third list and an extended recorder, on `91f867a`, judged 1,232,990 calls: 448,270 on seven machines at three sites, where the whole ring lost power 23 times, and the rest on one machine under 70 faults.
+They had crowds at one key, values of up to 100 KB read at past revisions, and paused coordinators. No promise was broken, and a struck coordinator's keys could be written again within 1.5 s.
+
+- Those machines keep direct writes through a power cut, synced or not. So in two of the three runs `O_DIRECT` was refused to the nodes, and they wrote the same blocks through the cache. With syncs turned off as a control, one cut destroyed all seven stores.
+- After a restart of the whole ring one node of seven was not started, very probably by a race in the trial's script, and 95% of the calls waited 87 s for it. That is the known price of a roll call.
+- **No newest page was answered for 9 s** under 8% packet loss, nor while two halves were joined by only one node. Cutting the ring in half stopped all edits until it healed.
+
 ## Seeds
+
+On `91f867a`, seeds 0 to 99,999 pass.
 
 On `02c8318`, seeds 0 to 99,999 pass, and 256 on 100 nodes.
 

@@ -15,7 +15,7 @@ one build varies by half from run to run. RocksDB was built without the processo
 
 - **Large articles** cost copies, 13% on the node's thread, of which no one place has more than 3. Above all they cost the disk: each value was logged three times,
   flushed twice and then compacted. At 30,000 operations a second that comes to about 1.4 GB a second before any compaction, by arithmetic. It is the
-  likely cause of [the 12.8%](peak.md#where-it-stands).
+  likely cause of [the 12.8%](peak.md#the-other-aims).
 - **A wide edit** costs 25 to 35 µs for each key at each replica. It is not RocksDB's lookups, which do not show: every key is searched for in the cache
   when it is locked and when it is written, and has a row in the journal, a lock and a watermark. Each search waits for memory some twenty times.
 

@@ -95,8 +95,15 @@ In the first pair the host held the cores back for 164 and 90 s, and in the othe
 
 The CPU did not fall, and the seconds after a load are worse than they were.
 
-## Where it stands
+**The failure trial was then traced twice on another machine, and went far worse**: worst seconds of 35 and 31%, and in the second run the tail's replicas stayed strained throughout, with stalls of 14 s.
+Other work may have shared the cores, and that host was slow just then: both versions needed 244 to 270 µs. The trace showed turns of 100 to 200 ms on the tail's replicas, and chunks of a copy that took up to 90 ms to store.
+Reading the code found two new costs that grow with strain there. The watchdog searched all parked readers for each old intent, and shared pages asked five replicas instead of three.
+With both mended, in `df2468b`, two runs had worst seconds of **99.7 and 96.7%**, and no key stalled for over 0.5 s. The host had also recovered, to 205 µs, so the mend is not proven.
+**Every second at 99% is still not held reliably.**
 
+## The other aims
+
+The table above has later figures for failures, overload and the hot article, and [a thousand nodes](thousand-nodes.md#slowness-that-fed-itself) for those.
 On `14a613b`, one run each unless several are shown. This host was slower than the one above.
 
 | | the aim | measured |

@@ -31,7 +31,7 @@ that is the gain here. The price is 900 lines that can lose data, so they were [
 
 ## How it works
 
-A write appends to a draft of the log and changes the cache. A sync writes the draft and calls `fdatasync`; files are
+A write appends to a draft of the log and changes the cache. A sync writes the draft, [in whole blocks and past the page cache](thousand-nodes.md#slowness-that-fed-itself), and calls `fdatasync`; files are
 recycled, so that this touches no metadata. When a file is full, a thread reads it back, sorts it, drops the rows that were
 both created and deleted in it (nearly all intents), and gives the rest to RocksDB. A restart does the same with what is left.
 

@@ -81,9 +81,11 @@ They had crowds at one key, values of up to 100 KB read at past revisions, and p
 - After a restart of the whole ring one node of seven was not started, very probably by a race in the trial's script, and 95% of the calls waited 87 s for it. That is the known price of a roll call.
 - **No newest page was answered for 9 s** under 8% packet loss, nor while two halves were joined by only one node. Cutting the ring in half stopped all edits until it healed.
 
+Its two runs on one machine were repeated on `df2468b`: 808,850 calls and 70 faults, with no promise broken.
+
 ## Seeds
 
-On `91f867a`, seeds 0 to 99,999 pass.
+On `91f867a`, seeds 0 to 99,999 pass. On `df2468b` the first 25,000 were run again, and 48 on 100 nodes.
 
 On `02c8318`, seeds 0 to 99,999 pass, and 256 on 100 nodes.
 

@@ -60,7 +60,14 @@ impl Blocks {
         buffer.extend_from_slice(bytes);
         buffer.resize(aligned + size, 0);
         let blocks = &buffer[aligned..];
-        self.file.write_all_at(blocks, self.offset)?;
+        match self.file.write_all_at(blocks, self.offset) {
+            // The device wants larger blocks, or a limit on the file's size has cut one short. The cache copes, or says why not.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                fcntl(&self.file, FcntlArg::F_SETFL(OFlag::empty()))?;
+                self.file.write_all_at(blocks, self.offset)?;
+            }
+            written => written?,
+        }
 
         let finished = filled - filled % BLOCK;
         self.offset += finished as u64;

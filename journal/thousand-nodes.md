@@ -54,6 +54,9 @@ On `91f867a`: **99.959% on time, no wrong answer, and a clean audit.** It loads 
 53,626 wrong or right suspicions. The median read took 1.5 ms and the median edit 6.0, at 1,707 µs of CPU an operation. Two thirds of the misses came in the first half minute, while the load was still
 spreading, and nearly all the rest in one second, for a reason that is not known. 497 seats were taken from nodes that were alive; the run does not say when. A build used three cores for two minutes.
 
+On `11283d3`, in steps of 15 s without kills or wrong suspicion, the same mix was 100.000% on time at 10,250 a second, 99.999% at **12,300** and 99.876% at 14,350. There the nodes take 20 cores and
+10,900 syncs a second, so both are near their end. `torc drill --nodes 1000 --seed 203` passed on that commit, with 36 faults and 107,881 calls.
+
 Before that only the easier form had been run, `GENTLE=1`, which loads slowly and waits until the load has spread.
 On `634c636`, with the change to syncs: **99.954% on time, no wrong answer, and a clean audit.** 49 nodes were killed and replaced, and there were 48,824 wrong
 or right suspicions. The median read took 1.5 ms and the median edit 7.8, at 1,770 µs of CPU an operation. Nine tenths of the misses came in one burst, half a minute in and
@@ -75,6 +78,7 @@ After both, probes were 5,000 of 148,000.
 
 **Writing past the page cache.** With 200 threads syncing a file each, the disk took 14,500 appends a second, 17,000 overwrites, 22,000 direct appends and 25,000 to 32,000 direct
 overwrites, all with as many flushes of the device. So the log is written in whole blocks with `O_DIRECT`, and grows by 64 KiB of zeros (`storage/src/blocks.rs`). The price is that a fold reads its file from the disk.
+A limit on a file's size cuts a direct write short of a block, which made a full disk look like a bad argument; the log then goes on through the cache.
 On 300 nodes, with other work on the disk, four runs could not tell the two apart. On 1,000, one run each, with a little other work during the first:
 
 | the full mix, 15 s after 30 s of warm-up | through the cache, `9af80a3` | past it |

@@ -1,6 +1,6 @@
 # The way to peak
 
-Peak is 85,000 operations a second, with 99.9% on time. **It has been held for five minutes, at 99.95%, but with little slack: a crowded host or a failure breaks it.** Every figure here is from
+Peak is 85,000 operations a second, with 99.9% on time. **It has been held for five minutes once, at 99.95%, but the latest such run gave 97.3%. A crowded host or a failure breaks it too.** Every figure here is from
 a 32-core virtual machine (AMD EPYC) that ran nothing but the ring and `torc bench`, with 25 nodes, 200,000 articles, five
 replicas and real syncs, unless it says otherwise. No run had a wrong answer.
 
@@ -100,6 +100,9 @@ Other work may have shared the cores, and that host was slow just then: both ver
 Reading the code found two new costs that grow with strain there. The watchdog searched all parked readers for each old intent, and shared pages asked five replicas instead of three.
 With both mended, in `df2468b`, two runs had worst seconds of **99.7 and 96.7%**, and no key stalled for over 0.5 s. The host had also recovered, to 205 µs, so the mend is not proven.
 **Every second at 99% is still not held reliably.**
+
+**Five minutes at peak on `11283d3` gave 97.3%**, at 191 µs, on the machine where `02c8318` had 99.953%. Nine tenths of the misses came after second 195, in bursts of several seconds in which
+the benchmark itself probably sent late. The cause is not known. The suspects are the compression of history, and folds that now read the log from the disk.
 
 ## The other aims
 

@@ -102,7 +102,8 @@ With both mended, in `df2468b`, two runs had worst seconds of **99.7 and 96.7%**
 **Every second at 99% is still not held reliably.**
 
 **Five minutes at peak on `11283d3` gave 97.3%**, at 191 µs, on the machine where `02c8318` had 99.953%. Nine tenths of the misses came after second 195, in bursts of several seconds in which
-the benchmark itself probably sent late. The cause is not known. The suspects are the compression of history, and folds that now read the log from the disk.
+the benchmark itself probably sent late. The cause is not known. `edccf63`, run straight afterwards, gave 97.75% at 205 µs, with its worst second at 246. So it is
+probably older than the latest changes, or lies with the host. That is one run each.
 
 ## The other aims
 

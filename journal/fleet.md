@@ -104,7 +104,7 @@ counters. A site cut off did not start the loop, in the simulator or on 15 real 
 
 A replica keeps a running vote on the range in which readers meet writers that no other segment stamps (`segment/listing.rs`). Work in the winning range is a spot, however
 it is spread, so it is neither split for work nor moved. The same rule is the way out: the last piece stops splitting, and the others fall quiet as the late edits end.
-`crates/sim/tests/late_appends.rs` has both; without the rule 74% and 66% of its calls are on time, and with it over 99%. With a site cut off, the ring more than doubled
+`testing/sim/tests/late_appends.rs` has both; without the rule 74% and 66% of its calls are on time, and with it over 99%. With a site cut off, the ring more than doubled
 meanwhile and keys late for good, 97% of the edits were on time in the second 3 s after the heal, and 99 to 100% from then on.
 
 **This was not run again on 400 nodes.** What is left:
@@ -136,4 +136,4 @@ cut into a dozen segments, and half-way through a replica of the tail was killed
 - *Starting the machines takes two minutes.* It took five, of the 28 that could be paid for, and so the twenty minutes became fifteen.
 - *Copying the data is what a repair has to outrun.* At the tail it is the dockets. A merge fetched 256 in a round trip while
   the tail opened 5,000 a second, so between sites it never ended. It spoilt the 20-minute run, and was mended after that had
-  begun (`b0629d5`). The simulator shows it once the chunks are made to scale (`crates/sim/tests/repair.rs`).
+  begun (`b0629d5`). The simulator shows it once the chunks are made to scale (`testing/sim/tests/repair.rs`).

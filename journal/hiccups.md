@@ -21,7 +21,7 @@ just ask the others what they have accepted. That is wrong: a newcomer's inherit
 
 ## In virtual time
 
-`crates/sim/examples/tail.rs` at `044bd00`: 48 nodes at three sites, a listing with 10 MB of past in segments of 1.5 MB at most, 500 edits, 1,000 reads and 200 newest pages a
+`testing/sim/examples/tail.rs` at `044bd00`: 48 nodes at three sites, a listing with 10 MB of past in segments of 1.5 MB at most, 500 edits, 1,000 reads and 200 newest pages a
 second, five seeds of 20 s. *Hiccups* pauses one node for 30 to 250 ms in every 700. *Kill* ends a replica of the tail. The cells are the shares late, of newest pages and of reads.
 
 | | plain | hiccups | kill |

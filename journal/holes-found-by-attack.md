@@ -2,7 +2,7 @@
 
 The protocol's rules had been argued on paper and run against random faults. Then they were read line by line, by
 someone who had not written them and wanted them to fail. That found ten holes. Nine are scripts in
-`crates/sim/tests/holes`, each of which failed before its fix. Most lie where two sound rules meet.
+`testing/sim/tests/holes`, each of which failed before its fix. Most lie where two sound rules meet.
 A second reading, after votes were relayed and timestamps chosen last, found three more: 11 to 13. A third, of shared
 pages, funnels, fetches, early cuts, holds, the balancer's moves and the store, found no wrong answer.
 
@@ -40,7 +40,7 @@ pages, funnels, fetches, early cuts, holds, the balancer's moves and the store, 
 
 ## With relayed votes
 
-Their stories are in `crates/sim/tests/shortcuts`. The first two gave wrong answers, and are kept as planted bugs.
+Their stories are in `testing/sim/tests/shortcuts`. The first two gave wrong answers, and are kept as planted bugs.
 
 11. **A cut that retreats.** A reader with a fast clock cuts above a stamped writer that is not yet accepted, and waits
     for it. Meanwhile an unstamped write in its range, which it will not show, is acknowledged. A second reader begins
@@ -144,7 +144,7 @@ These are arguments, except where a model is named.
 
 ## The models
 
-`crates/models` restates the rules by hand, so it checks the design and not the code. Each test exhausts one
+`testing/models` restates the rules by hand, so it checks the design and not the code. Each test exhausts one
 configuration, and demands that each weakened rule be refuted in it: 21 in all, hole 3 among them.
 `cargo run -p torc-models --example exhaust -- --help` runs others. Every property held in these:
 

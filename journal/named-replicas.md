@@ -22,7 +22,7 @@ in the long form. Each short form passed the simulator's tests and 2,000 or 3,00
 
 ## In virtual time
 
-`crates/sim/examples/tail.rs` at `c6ba2ff`: 25 nodes, round trips of 20, 40 and 60 ms plus up to half, 500 edits and 200 newest
+`testing/sim/examples/tail.rs` at `c6ba2ff`: 25 nodes, round trips of 20, 40 and 60 ms plus up to half, 500 edits and 200 newest
 pages a second, five seeds of 10 s. *Slow* stops 1% of the coordinators for up to 150 ms. The other faults strike a replica of the tail;
 *pause* stops it for 0.5 s in every 2. Times are p50/p99 in ms. Late is beyond 350 ms for an edit and 200 for a page.
 

@@ -7,7 +7,7 @@
 400 machines hold 19 GB each, and 10% of them depart every hour. A group loses its majority when three
 of five members stop within one repair. That happens at a rate of about *distinct groups × repair time²*,
 and the two pull against each other: a repair is fast when many machines share it, and that mixes the
-groups. The message-level simulator cannot run for a month, so `crates/durability` models only segments, seats
+groups. The message-level simulator cannot run for a month, so `testing/durability` models only segments, seats
 and links, second by second, under the rules of `crates/protocol/src/upkeep`.
 
 Below, **lost** is lost majorities a year and **calls** is calls for an operator a year. One departure

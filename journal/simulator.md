@@ -36,7 +36,7 @@ the models leave out; it deserves one of its own.
 
 ## Planted bugs
 
-Each has a story in `crates/sim/tests/shortcuts`, which the checker must find wrong with the bug and right without.
+Each has a story in `testing/sim/tests/shortcuts`, which the checker must find wrong with the bug and right without.
 The last column is the first seed of `torc-sim run --bug NAME`, when the bug was planted, to give a wrong answer; a ring that merely fails to heal
 does not count.
 

@@ -1,6 +1,7 @@
 //! Runs many seeds, or tells the story of one.
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write, stdout};
 use std::ops::Range;
 use std::process::ExitCode;
@@ -32,6 +33,9 @@ enum Command {
         /// Begins no more seeds once this many have failed
         #[arg(long, default_value_t = 20)]
         max_failures: u64,
+        /// Prints each seed's digest, and one of them all, in place of the counters
+        #[arg(long)]
+        digests: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -75,8 +79,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::Run { seeds, first, max_failures, options } => {
-            run(first..first.saturating_add(seeds), max_failures, &options)
+        Command::Run { seeds, first, max_failures, digests, options } => {
+            run(first..first.saturating_add(seeds), max_failures, digests, &options)
         }
         Command::Replay { seed, trace, options } => {
             replay(seed, &options, if trace { Trace::Packets } else { Trace::Story })
@@ -130,9 +134,10 @@ fn replay(seed: u64, options: &Options, trace: Trace) -> io::Result<bool> {
     Ok(failure.is_none())
 }
 
-fn run(seeds: Range<u64>, max_failures: u64, options: &Options) -> io::Result<bool> {
+fn run(seeds: Range<u64>, max_failures: u64, prints_digests: bool, options: &Options) -> io::Result<bool> {
     let (next_seed, failed) = (&AtomicU64::new(seeds.start), &AtomicU64::new(0));
     let (began, mut passed, mut sum) = (Instant::now(), 0, Tally::new());
+    let mut digests = BTreeMap::new();
     let cores = thread::available_parallelism()?.get();
     // A seed is sent once without a verdict as it begins, so that one that never ends can be named.
     let (sender, news) = mpsc::sync_channel::<(u64, Option<Verdict>)>(cores);
@@ -154,7 +159,8 @@ fn run(seeds: Range<u64>, max_failures: u64, options: &Options) -> io::Result<bo
         loop {
             match news.recv_timeout(PROGRESS_INTERVAL) {
                 Ok((seed, None)) => _ = running.insert(seed, Instant::now()),
-                Ok((seed, Some(Verdict { failure, tally, .. }))) => {
+                Ok((seed, Some(Verdict { failure, digest, tally }))) => {
+                    digests.insert(seed, digest);
                     running.remove(&seed);
                     tally.into_iter().for_each(|(name, count)| *sum.entry(name).or_default() += count);
                     match failure.as_deref().and_then(|failure| failure.lines().next()) {
@@ -180,14 +186,28 @@ fn run(seeds: Range<u64>, max_failures: u64, options: &Options) -> io::Result<bo
         }
     })?;
 
-    print_tally(&sum)?;
     let failed = failed.load(Relaxed);
+    if prints_digests {
+        // Nothing that depends on this machine is printed, so that two outputs can be compared whole.
+        print_digests(&digests)?;
+        return Ok(failed == 0);
+    }
+    print_tally(&sum)?;
     writeln!(
         stdout(),
         "{passed} seeds passed and {failed} failed, in {:.1?} on {cores} cores",
         began.elapsed()
     )?;
     Ok(failed == 0)
+}
+
+fn print_digests(digests: &BTreeMap<u64, u64>) -> io::Result<()> {
+    for (seed, digest) in digests {
+        writeln!(stdout(), "seed {seed} {digest:016x}")?;
+    }
+    let mut combined = DefaultHasher::new();
+    digests.hash(&mut combined);
+    writeln!(stdout(), "all {} seeds {:016x}", digests.len(), combined.finish())
 }
 
 fn print_tally(tally: &Tally) -> io::Result<()> {

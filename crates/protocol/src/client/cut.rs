@@ -45,7 +45,7 @@ impl Cut {
 
     /// Gives nothing if the view is over, or silent.
     pub fn advance(&mut self, cx: &mut Context, asks_all: bool) -> Poll<Option<Timestamp>> {
-        while !cx.reached(self.gives_up_at) {
+        while cx.sleep_until(self.gives_up_at).is_pending() {
             if let Some(call) = &mut self.call {
                 let needed = call.view().majority() - self.abreast.as_ref().map_or(0, Vec::len);
                 if ready!(call.poll_count(cx, needed)).is_err() || call.view().name() != self.stamper {

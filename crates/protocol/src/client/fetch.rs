@@ -53,7 +53,9 @@ impl Fetch {
         cx: &mut Context,
         mut answer: impl FnMut(RequestId, Result<Answer, Refusal>),
     ) -> Poll<()> {
-        while let Some(&(_, request)) = self.readers.last().filter(|(deadline, _)| cx.reached(*deadline)) {
+        while let Some(&(deadline, request)) = self.readers.last()
+            && cx.sleep_until(deadline).is_ready()
+        {
             self.readers.pop();
             answer(request, Err(Refusal::Unavailable));
         }

@@ -152,7 +152,7 @@ impl Operation {
     }
 
     fn go_on(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Result<Answer, Refusal>> {
-        if cx.reached(self.deadline) {
+        if cx.sleep_until(self.deadline).is_ready() {
             return Poll::Ready(Err(self.give_up(cx, finishers)));
         }
         loop {
@@ -162,7 +162,9 @@ impl Operation {
                 }
                 Stage::Arriving { may_wait: true } => Stage::Waiting(cx.now + WAIT_AT_THE_DOOR),
                 Stage::Arriving { may_wait: false } => return Poll::Ready(Err(Refusal::Overloaded)),
-                Stage::Waiting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
+                Stage::Waiting(until) if cx.sleep_until(*until).is_ready() => {
+                    Stage::Arriving { may_wait: true }
+                }
                 Stage::Sharing(errand) => match ready!(errand.advance(cx)) {
                     Some(answer) => return Poll::Ready(Ok(answer)),
                     None => Stage::Evaluating,
@@ -227,7 +229,9 @@ impl Operation {
                     }
                 }
                 // Another attempt costs as much as a new request, so it passes the same door.
-                Stage::Resting(until) if cx.reached(*until) => Stage::Arriving { may_wait: true },
+                Stage::Resting(until) if cx.sleep_until(*until).is_ready() => {
+                    Stage::Arriving { may_wait: true }
+                }
                 Stage::Waiting(_) | Stage::Resting(_) => return Poll::Pending,
             };
         }

@@ -76,7 +76,9 @@ impl Pass {
                 continue;
             };
             let is_answered = match call.poll_count(cx, 1) {
-                Poll::Pending if self.queued_until.is_some_and(|until| cx.reached(until)) => false,
+                Poll::Pending if self.queued_until.is_some_and(|until| cx.sleep_until(until).is_ready()) => {
+                    false
+                }
                 polled => ready!(polled).is_ok(),
             };
             if call.replies().any(|reply| matches!(reply, Reply::Pass { is_granted: true })) {

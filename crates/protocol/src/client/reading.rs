@@ -152,7 +152,7 @@ impl Reading {
                         false => Stage::Planning,
                     }
                 }
-                Stage::Resting(until) if cx.reached(*until) => Stage::Planning,
+                Stage::Resting(until) if cx.sleep_until(*until).is_ready() => Stage::Planning,
                 Stage::Resting(_) => return Poll::Pending,
                 Stage::Asking(calls) => {
                     let (mut pending, mut superseded, mut busy) = (false, false, false);
@@ -196,7 +196,9 @@ impl Reading {
                         self.at = Some(at);
                         Stage::Planning
                     }
-                    (Ok(()), _) if call.heard_from().next().is_none() && !cx.reached(*deadline) => {
+                    (Ok(()), _)
+                        if call.heard_from().next().is_none() && cx.sleep_until(*deadline).is_pending() =>
+                    {
                         return Poll::Pending;
                     }
                     // Whatever made the range busy may be over by now.

@@ -85,7 +85,7 @@ impl Errand {
 
     /// Gives nothing if the caller has to read for itself after all.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Answer>> {
-        if cx.reached(self.gives_up_at) || self.call.poll(cx).is_err() {
+        if cx.sleep_until(self.gives_up_at).is_ready() || self.call.poll(cx).is_err() {
             return Poll::Ready(None);
         }
         if let Some(&Reply::SharedPage { at, ref page, had_company }) = self.call.replies().next() {
@@ -114,7 +114,7 @@ impl Errand {
         let Some(wait) = cx.popular_pages.usual_wait.map(|usual| usual + SHORTEST_GATHERING) else {
             return false;
         };
-        let is_overdue = cx.reached(self.began + wait) && self.sharer != cx.me.peer.id;
+        let is_overdue = cx.sleep_until(self.began + wait).is_ready() && self.sharer != cx.me.peer.id;
         if is_overdue {
             cx.detector.note_waiting(cx.now, self.sharer, self.began + wait / 4);
         }
@@ -149,9 +149,7 @@ impl SharedPage {
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
-        if !cx.reached(self.begins_at) {
-            return Poll::Pending;
-        }
+        ready!(cx.sleep_until(self.begins_at));
         let answer = ready!(self.operation.advance(cx, &mut Vec::new()));
         let reply = match answer.map(|mut answer| (answer.timestamp, answer.outcome.effects.pop())) {
             Ok((at, Some(Effect::Read(page)))) if page.weight() <= cx.tuning.chunk_bytes => {

@@ -159,8 +159,8 @@ impl Attempt {
                 };
                 let is_hopeless = self.round != Round::Settle || silent.any(is_gone);
                 if is_superseded
-                    || (cx.reached(self.expires) && is_hopeless && !complete)
-                    || cx.reached(self.expires + LONGEST_SETTLING)
+                    || (cx.sleep_until(self.expires).is_ready() && is_hopeless && !complete)
+                    || cx.sleep_until(self.expires + LONGEST_SETTLING).is_ready()
                 {
                     return Poll::Ready(None);
                 }

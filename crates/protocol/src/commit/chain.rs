@@ -5,7 +5,7 @@
 //! managers answer the coordinator.
 
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,7 @@ impl Chain {
             }
             _ => {}
         }
-        if cx.reached(self.gives_up_at) { Poll::Ready(ChainEnd::Broken) } else { Poll::Pending }
+        ready!(cx.sleep_until(self.gives_up_at));
+        Poll::Ready(ChainEnd::Broken)
     }
 }

@@ -117,18 +117,16 @@ impl Locking {
             is_locked = false;
             let conflicts = call.answers().count() - prepared(call);
             if conflicts > call.view().slack()
-                || call.heard_from().count() > prepared(call) && cx.reached(self.gives_up_contested_at)
+                || call.heard_from().count() > prepared(call)
+                    && cx.sleep_until(self.gives_up_contested_at).is_ready()
             {
                 let lacks_room = call.replies().any(|reply| matches!(reply, Reply::NoRoom));
                 return Poll::Ready(Err(if lacks_room { Thwarted::NoRoom } else { Thwarted::Conflict }));
             }
         }
         if !is_locked {
-            return if cx.reached(self.gives_up_at) {
-                Poll::Ready(Err(Thwarted::Silence))
-            } else {
-                Poll::Pending
-            };
+            ready!(cx.sleep_until(self.gives_up_at));
+            return Poll::Ready(Err(Thwarted::Silence));
         }
         let hold = |(prepare, call): (Arc<Prepare>, Call)| {
             let view = call.view().clone();
@@ -251,7 +249,7 @@ fn unlock(cx: &mut Context, Prepare { id, share, .. }: &Prepare, view: &Arc<View
         decision: Arc::new(Decision::Abort),
         writes: None,
     };
-    Call::everyone(cx, view, &share.scope.start, request);
+    Call::broadcast(cx, view, &share.scope.start, request);
 }
 
 /// One tile for each view that the transaction touches, just wide enough for all that it does there.

@@ -66,9 +66,7 @@ impl Recovery {
                     continue;
                 }
                 Phase::Idle { until } => {
-                    if !cx.reached(*until) {
-                        return Poll::Pending;
-                    }
+                    ready!(cx.sleep_until(*until));
                     let view = ready!(cx.view_of(&self.home));
                     let ballot = cx.ballot_above(self.highest_seen);
                     self.highest_seen = ballot;

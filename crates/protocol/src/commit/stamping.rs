@@ -53,7 +53,7 @@ impl Stamping {
         }
         match polled {
             Poll::Ready(Ok(())) => Poll::Ready(found.or_else(|| Some(votes.clone()))),
-            Poll::Pending if !cx.reached(self.gives_up_at) => Poll::Pending,
+            Poll::Pending if cx.sleep_until(self.gives_up_at).is_pending() => Poll::Pending,
             _ => Poll::Ready(None),
         }
     }

@@ -143,7 +143,7 @@ impl Context {
             self.directory.look_up(self.now, &gap.start);
         }
         self.directory.waiting.insert(self.turn.task);
-        self.reached(self.now + LOOKUP_INTERVAL);
+        self.wake_at(self.now + LOOKUP_INTERVAL);
         Poll::Pending
     }
 

@@ -80,6 +80,15 @@ impl Call {
         Self::each(cx, view, key, view.peers().map(|peer| (peer, request.clone())))
     }
 
+    /// Sends `request` to every member once. Nothing is repeated, and the replies are ignored.
+    pub fn broadcast(cx: &mut Context, view: &Arc<View>, key: &Key, request: Request) {
+        let call = cx.new_call_id();
+        for peer in view.peers() {
+            let segment = SegmentRef { key: key.clone(), epoch: view.epoch };
+            cx.send(peer, Message::Request { call, segment, request: request.clone() });
+        }
+    }
+
     /// Asks the first `count` of `targets`, and the others only if those decline or are slow.
     pub fn hedged(
         cx: &mut Context,
@@ -233,7 +242,8 @@ impl Call {
         if let Some((from, reply)) = cx.take_reply(self.id) {
             self.absorb(cx, from, reply)?;
         }
-        let is_due = cx.reached(self.next_nudge);
+        cx.wake_at(self.next_nudge);
+        let is_due = cx.now >= self.next_nudge;
         if (is_due || self.doubts_view) && cx.directory.epoch_at(&self.key) > self.view.epoch {
             return Err(Superseded);
         }
@@ -323,7 +333,7 @@ impl Call {
             self.repeat_after = (2 * self.repeat_after).min(SLOWEST_REPEAT).max(self.repeat_after);
         }
         self.next_nudge = cx.now + self.repeat_after;
-        cx.reached(self.next_nudge);
+        cx.wake_at(self.next_nudge);
     }
 
     fn ask_reserve(&mut self, cx: &mut Context) -> bool {

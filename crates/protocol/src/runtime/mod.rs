@@ -13,6 +13,7 @@ mod pressure;
 mod sluice;
 
 use std::net::SocketAddr;
+use std::task::Poll;
 use std::time::Duration;
 
 pub(crate) use admission::Admission;
@@ -264,11 +265,16 @@ impl Context {
         Some((from, reply))
     }
 
-    /// Whether `deadline` has come. If not, the running task will run again by then.
-    pub fn reached(&mut self, deadline: Instant) -> bool {
-        if deadline > self.now {
-            self.turn.wake = self.turn.wake.min(deadline);
+    /// Has the running task run again by `at`, if that is still to come. It must ask anew each time that it runs.
+    pub fn wake_at(&mut self, at: Instant) {
+        if at > self.now {
+            self.turn.wake = self.turn.wake.min(at);
         }
-        deadline <= self.now
+    }
+
+    /// Polls a timer, as one polls a future: it is ready once `deadline` has come, and until then it wakes the task.
+    pub fn sleep_until(&mut self, deadline: Instant) -> Poll<()> {
+        self.wake_at(deadline);
+        if self.now >= deadline { Poll::Ready(()) } else { Poll::Pending }
     }
 }

@@ -125,7 +125,7 @@ impl Change {
 
     /// Ends with the ballot that beat ours, if that is why it ended.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Ballot>> {
-        if self.call.poll(cx).is_err() || cx.reached(self.deadline) {
+        if self.call.poll(cx).is_err() || cx.sleep_until(self.deadline).is_ready() {
             return Poll::Ready(None);
         }
         let mut voters = 0;

@@ -47,7 +47,7 @@ impl Upkeep {
         most_urgent: Option<Reason>,
     ) -> bool {
         let Some(desk) = self.desks.get_mut(key) else { return false };
-        if desk.chore.is_none() && cx.reached(desk.rest_until) {
+        if desk.chore.is_none() && cx.sleep_until(desk.rest_until).is_ready() {
             desk.chore = next_chore(cx, local, ring, key, desk, &self.lost);
         }
         let intake = &mut Intake { local, key, throttle: &mut self.downlink };
@@ -57,7 +57,7 @@ impl Upkeep {
             Some(Chore::Change(change)) => change.advance(cx).map(Err),
             Some(Chore::Merge(merge)) => merge.advance(cx, intake, &mut desk.past).map_err(|_| None),
             Some(Chore::Level(levelling)) => levelling.advance(cx, intake).map_err(|_| None),
-            Some(Chore::Handoff(handoff)) if handoff.has_lapsed(cx) => Poll::Ready(Err(None)),
+            Some(Chore::Handoff(handoff)) if handoff.poll_lapse(cx).is_ready() => Poll::Ready(Err(None)),
             Some(Chore::Handoff(handoff))
                 if handoff.is_copying() && Some(handoff.invitation.reason) > most_urgent =>
             {

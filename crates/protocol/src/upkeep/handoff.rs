@@ -102,8 +102,12 @@ impl Handoff {
             && fits(holding, usize::from(*arc), card)
     }
 
-    pub fn has_lapsed(&self, cx: &mut Context) -> bool {
-        self.change.is_none() && cx.reached(self.renewed + cx.tuning.probe_interval * INVITATION_LIFETIME)
+    /// Ready once the invitation has lapsed, which it cannot while the change of view is under way.
+    pub fn poll_lapse(&self, cx: &mut Context) -> Poll<()> {
+        if self.change.is_some() {
+            return Poll::Pending;
+        }
+        cx.sleep_until(self.renewed + cx.tuning.probe_interval * INVITATION_LIFETIME)
     }
 
     pub fn is_copying(&self) -> bool {

@@ -133,7 +133,7 @@ impl Inheritance {
             let request = Request::Ledger(self.cursor.clone());
             (Call::each(cx, &holding.view, key, [(self.source.peer, request)]), cx.now + PATIENCE)
         });
-        if cx.reached(*deadline) {
+        if cx.sleep_until(*deadline).is_ready() {
             return Poll::Ready(Err(Failed));
         }
         ready!(call.poll_count(cx, 1)).map_err(|_| Failed)?;

@@ -93,7 +93,7 @@ impl Merge {
         past: &mut Past,
     ) -> Poll<Result<(), Failed>> {
         if let Some((call, deadline)) = &mut self.survey {
-            if call.poll(cx).is_err() || cx.reached(*deadline) {
+            if call.poll(cx).is_err() || cx.sleep_until(*deadline).is_ready() {
                 return Poll::Ready(Err(Failed));
             }
             let (sources, is_roll_call) = match choose_sources(cx, call) {

@@ -137,9 +137,9 @@ impl Upkeep {
 
     pub fn advance(&mut self, cx: &mut Context, local: &mut Local, ring: &Ring) {
         self.advance_chores(cx, local, ring);
-        if cx.reached(self.next_sweep) && self.sweep_a_little(cx, local) {
+        if cx.sleep_until(self.next_sweep).is_ready() && self.sweep_a_little(cx, local) {
             self.next_sweep = cx.now + SWEEP_PAUSE;
-            cx.reached(self.next_sweep);
+            cx.wake_at(self.next_sweep);
         }
     }
 

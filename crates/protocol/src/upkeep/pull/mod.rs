@@ -110,7 +110,9 @@ impl Pull {
         loop {
             let holding = local.holdings.get_mut(key).ok_or(Failed)?;
             let Some((call, asked_at)) = &mut self.call else {
-                if self.until == Timestamp::MAX && !cx.reached(throttle.next_at.max(self.rest_until)) {
+                if self.until == Timestamp::MAX
+                    && cx.sleep_until(throttle.next_at.max(self.rest_until)).is_pending()
+                {
                     return Poll::Pending;
                 }
                 let unused = cx.now - throttle.next_at;
@@ -122,7 +124,7 @@ impl Pull {
             };
             let polled = call.poll_count(cx, 1);
             if polled.is_pending()
-                && (cx.reached(*asked_at + GIVE_UP_AFTER)
+                && (cx.sleep_until(*asked_at + GIVE_UP_AFTER).is_ready()
                     || cx.detector.suspects(self.source.peer.id) && cx.now - *asked_at > REPEAT_AFTER)
             {
                 return Poll::Ready(Err(Failed));

@@ -45,8 +45,9 @@ pub async fn edit(client: &mut Client, title: &str, line: &str) -> Result<()> {
             ])
             .or_else([TxnOp::get(history, None)]);
 
-        // After an error the write may have happened, or may still. The compare lets only one copy
-        // through, so send the very same transaction again, rather than a new edit on a new read.
+        // After an error the write may have happened, or may still, so a read would not settle it. The compare
+        // lets only one copy through, so send the very same transaction again, rather than a new edit on a new
+        // read. For a new article this relies on nobody deleting it, which would make the compare true again.
         let mut attempts = 1..10;
         let answer = loop {
             match client.txn(txn.clone()).await {

@@ -1,7 +1,8 @@
 //! Writes keys into a ring, many batches at a time.
 //!
 //! A key is only ever written on condition that it is absent. So a batch can be repeated after an unknown
-//! outcome, a run can be repeated after an interruption, and neither can overwrite anything.
+//! outcome, a run can be repeated after an interruption, and neither can overwrite anything. A copy of a batch
+//! that arrives very late can still add its keys again, if all of them have been deleted since.
 
 use std::collections::BTreeMap;
 use std::pin::pin;

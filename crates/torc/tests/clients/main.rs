@@ -4,6 +4,7 @@
 
 mod etcdctl;
 mod example;
+mod late_writes;
 mod rust;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,5 +1,6 @@
 //! Everything that nodes say to each other.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,13 @@ pub struct Packet {
     pub(crate) is_crowded: bool,
     pub(crate) holds: Holds,
     pub(crate) messages: Vec<Message>,
+}
+
+impl Packet {
+    /// The peer address that its sender gives out.
+    pub fn return_address(&self) -> SocketAddr {
+        self.from.peer.address
+    }
 }
 
 impl Packet {

@@ -1,6 +1,7 @@
 //! What one node knows of itself and its surroundings, for operators and tests.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
@@ -18,6 +19,8 @@ pub struct Report {
     pub speaks: Versions,
     /// Peers that have lately turned out to be too old or too new. Only the driver knows them.
     pub strangers: Vec<(SocketAddr, Versions)>,
+    #[serde(default)]
+    pub vitals: Vitals,
     /// Unknown until the node has reached its ring for the first time.
     pub charter: Option<Charter>,
     /// The arc and key at which the node's stretch begins; a spare has none.
@@ -46,6 +49,17 @@ pub struct Report {
 }
 
 impl Report {
+    /// The node as others would list it.
+    pub fn as_contact(&self) -> ContactReport {
+        ContactReport {
+            peer: self.peer,
+            client_address: self.client_address,
+            suspected: false,
+            leaving: self.leaving,
+            location: self.location.clone(),
+        }
+    }
+
     /// Orders nodes round the ring. Spares come before the first arc.
     pub fn place(&self) -> (Option<&(u8, Key)>, NodeId) {
         (self.position.as_ref(), self.peer.id)
@@ -57,6 +71,55 @@ pub struct ContactReport {
     pub peer: Peer,
     pub client_address: SocketAddr,
     pub suspected: bool,
+    /// Whether it was handing its segments over when this node last heard of it.
+    #[serde(default)]
+    pub leaving: bool,
+    #[serde(default)]
+    pub location: Location,
+}
+
+/// What the driver measures outside the protocol. The node only passes it on in its reports.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    pub disk: Option<DiskSpace>,
+    /// Why peers cannot connect to this node, if they cannot.
+    pub unreachable: Option<String>,
+    /// The nodes that have lately asked this one to connect to them, in vain.
+    pub unreachable_peers: Vec<UnreachablePeer>,
+    /// One for each [`ClientTraffic::INTERVAL`] of the last minutes, the newest last.
+    pub client_traffic: Vec<ClientTraffic>,
+}
+
+/// Of the file system that holds the data folder, in bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free: u64,
+    pub total: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnreachablePeer {
+    /// The peer address that it gives out.
+    pub address: SocketAddr,
+    pub location: Location,
+    pub reason: String,
+}
+
+/// The client requests that ended at one node in one interval.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientTraffic {
+    /// Those that the ring failed to answer. A request that was itself at fault is not among them.
+    pub errors: u64,
+    /// All requests, by the first of [`ClientTraffic::LATENCY_BOUNDS`] that they were within. The count after
+    /// the last bound is of slower ones. Zeros at the end are left out.
+    pub by_latency: Vec<u64>,
+}
+
+impl ClientTraffic {
+    pub const INTERVAL: Duration = Duration::from_secs(5);
+    /// In seconds.
+    pub const LATENCY_BOUNDS: [f64; 13] =
+        [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.35, 0.5, 1.0, 2.5, 10.0];
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

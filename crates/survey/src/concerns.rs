@@ -261,8 +261,7 @@ mod tests {
     #[test]
     fn names_a_node_that_hears_nobody_and_calls_for_a_person_only_there() {
         let verdict = |entrance: usize, suspect: u16| {
-            let Report { peer, client_address, .. } = node(suspect, []);
-            let contacts = vec![ContactReport { peer, client_address, suspected: true }];
+            let contacts = vec![ContactReport { suspected: true, ..node(suspect, []).as_contact() }];
             let mut nodes = Vec::from_iter((1..=3).map(|at| node(at, [seat("", "", 1, [1, 2, 3])])));
             nodes.push(Report { contacts, ..node(4, []) });
             nodes.swap(0, entrance - 1);

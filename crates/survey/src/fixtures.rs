@@ -3,7 +3,7 @@
 use torc_protocol::formats::{RELEASE, WIRE};
 use torc_protocol::identity::{Charter, Gathering, Location, NodeId, Peer, RingId};
 use torc_protocol::keys::{End, KeyRange};
-use torc_protocol::report::{Report, SeatReport};
+use torc_protocol::report::{Report, SeatReport, Vitals};
 
 use super::Survey;
 
@@ -41,6 +41,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         release: RELEASE.into(),
         speaks: WIRE,
         strangers: Vec::new(),
+        vitals: Vitals::default(),
         position: None,
         leaving: false,
         bytes: 0,

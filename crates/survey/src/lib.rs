@@ -128,10 +128,7 @@ mod tests {
 
     #[tokio::test]
     async fn reaches_nodes_that_the_first_does_not_know_and_names_the_silent() {
-        let contact = |number| {
-            let Report { peer, client_address, .. } = node(number, []);
-            ContactReport { peer, client_address, suspected: false }
-        };
+        let contact = |number| node(number, []).as_contact();
         let report = |number| Report { contacts: vec![contact(1), contact(number + 1)], ..node(number, []) };
         let answer = |port| (port <= 300).then(|| report(port));
         let survey = Survey::take(report(1), |asked| ready(answer(asked.peer.address.port()))).await;
@@ -140,12 +137,9 @@ mod tests {
 
     #[tokio::test]
     async fn finds_a_node_once_although_its_peer_address_had_another_client_port_before() {
-        let Report { peer, client_address, .. } = node(2, []);
-        let contacts = [node(9, []).client_address, client_address].map(|client_address| ContactReport {
-            peer,
-            client_address,
-            suspected: false,
-        });
+        let client_address = node(2, []).client_address;
+        let contacts = [node(9, []).client_address, client_address]
+            .map(|client_address| ContactReport { client_address, ..node(2, []).as_contact() });
         for is_asked_as_a_peer in [false, true] {
             let answers =
                 |asked: &ContactReport| is_asked_as_a_peer || asked.client_address == client_address;

@@ -37,9 +37,9 @@ impl Survey {
             sleep(pause).await;
             self.reports += doubts.len();
             let questions = self.nodes.iter_mut().filter_map(|node| {
-                let (ranges, peer, client_address) =
-                    (doubts.get(&node.peer.id)?, node.peer, node.client_address);
-                Some(refresh(node, ranges, ask(&ContactReport { peer, client_address, suspected: false })))
+                let ranges = doubts.get(&node.peer.id)?;
+                let asking = ask(&node.as_contact());
+                Some(refresh(node, ranges, asking))
             });
             stream::iter(Vec::from_iter(questions)).buffer_unordered(CALLS_AT_ONCE).count().await;
             self = aside(|| {

@@ -25,6 +25,7 @@ use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Packet, Reply};
 use crate::replica::TxnId;
+use crate::report::Vitals;
 use crate::ring::{Card, Funnels, Ring};
 use crate::runtime::{CallId, Context, Disk, Hold, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
 use crate::store::{Store, Tidied};
@@ -62,6 +63,7 @@ pub struct Node {
     /// The seeds given at the start, until one of them has answered from the right ring.
     unconfirmed_seeds: Vec<SocketAddr>,
     farewell_beats: u32,
+    vitals: Vitals,
 }
 
 impl Node {
@@ -112,6 +114,7 @@ impl Node {
             watchdog: Watchdog::default(),
             unconfirmed_seeds: seeds,
             farewell_beats: 0,
+            vitals: Vitals::default(),
         }
     }
 
@@ -155,6 +158,17 @@ impl Node {
         cx.outbox.release(now, &cx.disk);
         if !self.ring.card.is_enrolled && self.identity.is_enrolled(&cx.disk) {
             self.ring.update_card(cx, |card| card.is_enrolled = true);
+            self.next_beat = now;
+        }
+    }
+
+    /// Replaces the seeds that were given at the start, as when a host name has come to point elsewhere.
+    pub fn set_seeds(&mut self, now: Instant, seeds: Vec<SocketAddr>) {
+        self.cx.now = now;
+        self.unconfirmed_seeds.retain(|seed| seeds.contains(seed));
+        self.ring.set_seeds(seeds);
+        let is_alone = self.ring.successors().is_empty();
+        if is_alone && self.cx.disk.is_synced(self.started) {
             self.next_beat = now;
         }
     }

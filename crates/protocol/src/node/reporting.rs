@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Node;
 use crate::formats::{RELEASE, WIRE};
 use crate::message::Message;
-use crate::report::{ContactReport, Report, SeatReport};
+use crate::report::{ContactReport, Report, SeatReport, Vitals};
 use crate::ring::Card;
 use crate::time::Instant;
 
@@ -18,6 +18,10 @@ impl Node {
         self.cx.outbox.knock(address, Message::Enquiry);
     }
 
+    pub fn set_vitals(&mut self, vitals: Vitals) {
+        self.vitals = vitals;
+    }
+
     pub fn report(&self) -> Report {
         let Self { cx, ring, local, upkeep, .. } = self;
         let card = &ring.card;
@@ -25,6 +29,8 @@ impl Node {
             peer: card.peer,
             client_address: card.client_address,
             suspected: cx.detector.suspects(card.peer.id),
+            leaving: card.leaving,
+            location: card.location.clone(),
         };
         let seated = local.holdings.iter().filter(|holding| holding.view.arc_of(card.peer.id).is_some());
         let seats = seated.map(|holding| SeatReport {
@@ -53,6 +59,7 @@ impl Node {
             release: RELEASE.into(),
             speaks: WIRE,
             strangers: Vec::new(),
+            vitals: self.vitals.clone(),
             position: card.position.clone().map(|position| (position.arc, position.key)),
             leaving: card.leaving,
             bytes: card.load.bytes,

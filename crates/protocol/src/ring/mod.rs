@@ -114,6 +114,12 @@ impl Ring {
         }
     }
 
+    pub fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
+        seeds.extend(&self.remembered);
+        seeds.retain(|&seed| seed != self.card.peer.address);
+        self.seeds = seeds;
+    }
+
     pub fn pointers(&self) -> &[NodeId] {
         &self.pointers
     }

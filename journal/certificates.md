@@ -58,3 +58,15 @@ every time. A first packet to a peer waits one more round trip, and a young ring
 Two defaults were slow, and both were P-384: rcgen's keys, and the first choice of key exchange in rustls's `ring`
 provider. Leaving the second took a client's handshake and one request from 1.56 to 0.8 ms of the node's CPU.
 rustls marks that provider as deprecated, because it has no post-quantum exchange. `provider()` is the one place to change.
+
+## Prefixes
+
+A bot's certificate could overwrite the whole site, and any donor could run `torc backup` with an invitation.
+
+We put the prefixes into the certificate rather than into a table in the ring, as etcd does with its users. A table could be
+changed without a new certificate, but every node would have to read it before answering, or act on an old copy.
+
+The prefixes are alternative names, which `openssl` can show. That alone would fail open, since a node of the release before
+ignores those names and would grant the role for all keys. So the role's own field says `read-write limited`, which such a
+node cannot parse, and it refuses the connection. The check looks at the translated transaction and not at etcd's messages,
+so gRPC and JSON share it, and so does the hidden read behind `prev_kv`.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use torc_protocol::api::{Answer, Refusal, Transaction};
 
+use crate::Rights;
+
 /// A cheap handle to a node.
 pub trait Backend: Clone + Send + Sync + 'static {
     /// Answers or refuses within `timeout`. The future is dropped if the client's connection ends.
@@ -14,8 +16,8 @@ pub trait Backend: Clone + Send + Sync + 'static {
         timeout: Duration,
     ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
 
-    /// Whether the client on whose behalf this handle is used may change anything.
-    fn may_write(&self) -> bool;
+    /// Those of the client on whose behalf this handle is used.
+    fn rights(&self) -> &Rights;
 
     /// Asked for on every call.
     fn identity(&self) -> Identity;

@@ -14,9 +14,11 @@ pub mod grpc;
 pub mod json;
 mod memory;
 pub mod pb;
+mod rights;
 mod service;
 mod translate;
 
 pub use backend::{Backend, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;
 pub use memory::{Budget, Tab};
+pub use rights::{Rights, prefix_range};

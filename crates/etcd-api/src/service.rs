@@ -33,7 +33,7 @@ impl<B: Backend> Service<'_, B> {
             return Err(Invalid::RequestTooLarge.into());
         }
         let transaction = call.transaction()?;
-        if !self.0.may_write() && transaction.may_write() {
+        if !self.0.rights().allow(&transaction) {
             return Err(permission_denied());
         }
         let Answer { timestamp, outcome } = self.0.execute(transaction, timeout).await.map_err(refused)?;

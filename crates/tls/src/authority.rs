@@ -18,7 +18,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::certificate::{self, Certificate, Name, Role};
-use crate::{Connector, Credentials, Flags, Invitation, Revocations, files};
+use crate::{Connector, Credentials, Flags, Invitation, Prefixes, Revocations, files};
 
 const KEY: &str = "ca.key";
 const CERTIFICATE: &str = "ca.crt";
@@ -72,9 +72,25 @@ impl Authority {
     }
 
     /// Writes a client's three files into `folder`.
-    pub fn certify(&self, name: &Name, role: Role, lifetime: Duration, folder: &Path) -> Result<Flags> {
+    pub fn certify(
+        &self,
+        name: &Name,
+        role: Role,
+        prefixes: Option<&Prefixes>,
+        lifetime: Duration,
+        folder: &Path,
+    ) -> Result<Flags> {
         ensure!(name.to_string() != "ca", "the name ca is the authority's own");
-        let (certificate, key) = self.issue(Certificate::new(name.clone(), role, lifetime))?;
+        if let Some(prefixes) = prefixes {
+            ensure!(
+                role != Role::Admin,
+                "an admin looks after the whole ring, and cannot be limited to prefixes"
+            );
+            prefixes.check_size()?;
+        }
+        let terms =
+            Certificate { prefixes: prefixes.cloned(), ..Certificate::new(name.clone(), role, lifetime) };
+        let (certificate, key) = self.issue(terms)?;
         let write = |file: &str, text| {
             let path = folder.join(file);
             files::write(&path, text).map(|()| Some(path))

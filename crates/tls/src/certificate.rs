@@ -5,13 +5,18 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose};
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose, SanType};
 use rustls::pki_types::{CertificateDer, DnsName};
 use x509_parser::parse_x509_certificate;
 use x509_parser::x509::AttributeTypeAndValue;
 
+use crate::Prefixes;
+
 /// A certificate begins this long before it is made, so that a slow clock does not refuse it.
 const CLOCK_SLACK: Duration = Duration::from_hours(24);
+/// Follows the role in a certificate that has prefixes. A release that does not know about prefixes then finds no
+/// role that it knows, and refuses the certificate instead of letting it at every key.
+const LIMITED: &str = " limited";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum, strum::Display, strum::EnumString)]
 #[strum(serialize_all = "kebab-case")]
@@ -22,15 +27,9 @@ pub enum Role {
     ReadWrite,
     /// Runs `torc recover` as well
     Admin,
-    /// The only role that the peer port admits. On the client port it can only read.
+    /// The only role that the peer port admits. On the client port it sees the ring, but no keys.
     #[value(skip)]
     Node,
-}
-
-impl Role {
-    pub fn may_write(self) -> bool {
-        matches!(self, Self::ReadWrite | Self::Admin)
-    }
 }
 
 /// Of a machine or a client. It is fit to be a host name, and so a file name too.
@@ -57,6 +56,8 @@ impl fmt::Display for Name {
 pub struct Certificate {
     pub name: Name,
     pub role: Role,
+    /// Without any, the role is for all keys.
+    pub prefixes: Option<Prefixes>,
     pub serial: u128,
     pub expires: SystemTime,
 }
@@ -65,7 +66,7 @@ impl Certificate {
     pub(crate) fn new(name: Name, role: Role, lifetime: Duration) -> Self {
         // Rises with time, and is random enough never to repeat.
         let serial = u128::from(microseconds_now()) << 64 | u128::from(rand::random::<u64>());
-        Self { name, role, serial, expires: SystemTime::now() + lifetime }
+        Self { name, role, prefixes: None, serial, expires: SystemTime::now() + lifetime }
     }
 
     /// The one that the authority signed, out of a `chain` that a handshake has verified.
@@ -88,9 +89,15 @@ impl Certificate {
             Ok(field.context("the certificate is not one of a torc node or client")?.as_str()?)
         }
         let (_, parsed) = parse_x509_certificate(der)?;
+        let unit = text(parsed.subject().iter_organizational_unit().next())?;
+        let (role, prefixes) = match unit.strip_suffix(LIMITED) {
+            Some(role) => (role, Some(Prefixes::in_certificate(&parsed)?)),
+            None => (unit, None),
+        };
         Ok(Self {
             name: text(parsed.subject().iter_common_name().next())?.parse()?,
-            role: text(parsed.subject().iter_organizational_unit().next())?.parse()?,
+            role: role.parse()?,
+            prefixes,
             serial: (&parsed.serial).try_into()?,
             expires: parsed.validity().not_after.to_datetime().into(),
         })
@@ -103,7 +110,14 @@ impl Certificate {
 
     pub(crate) fn params(&self) -> CertificateParams {
         let mut params = params(&self.name.0, self.expires);
-        params.distinguished_name.push(DnType::OrganizationalUnitName, self.role.to_string());
+        let mut unit = self.role.to_string();
+        if let Some(prefixes) = &self.prefixes {
+            unit += LIMITED;
+            let name =
+                |uri: String| SanType::URI(uri.try_into().expect("percent-encoding leaves only ASCII"));
+            params.subject_alt_names = prefixes.uris().into_iter().map(name).collect();
+        }
+        params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
         params.serial_number = Some(self.serial.to_be_bytes().to_vec().into());
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         if self.role == Role::Node {

@@ -21,7 +21,7 @@ pub struct Flags {
     /// The certificate of the ring's authority
     #[arg(long, value_name = "FILE", env = "TORC_CACERT", help_heading = "Certificates")]
     pub cacert: Option<PathBuf>,
-    /// A client's certificate; or, without the other two, a node's invitation, which can only read
+    /// A client's certificate; or, without the other two, a node's invitation, which shows the ring but no keys
     #[arg(long, value_name = "FILE", env = "TORC_CERT", help_heading = "Certificates")]
     pub cert: Option<PathBuf>,
     /// The key of that certificate

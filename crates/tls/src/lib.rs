@@ -1,7 +1,7 @@
 //! Who belongs to a ring, and connections that prove it. `docs/security.md` explains it for users.
 //!
 //! ```text
-//! authority ──► a client's certificate, which names a role
+//! authority ──► a client's certificate, which names a role, and perhaps key prefixes
 //!     ├───────► a node's certificate, in an invitation ──► one that the node signs for its present addresses
 //!     └───────► the list of revocations
 //! ```
@@ -13,6 +13,7 @@ mod connector;
 mod credentials;
 mod files;
 mod invitation;
+mod prefixes;
 mod refusal;
 mod revocations;
 mod stream;
@@ -25,7 +26,8 @@ pub use certificate::{Certificate, Name, Role};
 pub use connector::{Connector, Flags};
 pub use credentials::{Acceptor, Credentials, Dialler, Protocol};
 pub use invitation::Invitation;
+pub use prefixes::Prefixes;
 pub use refusal::explain_refusal;
 pub use revocations::Revocations;
 pub use stream::Stream;
-pub use visit::Visit;
+pub use visit::{Forbidden, Visit};

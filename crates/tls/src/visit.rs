@@ -1,16 +1,30 @@
 //! One HTTP/1 connection to a client port. It closes when it is dropped.
 
+use std::fmt;
+
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::Request;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{CONTENT_TYPE, HOST};
 use hyper::http::request::Builder;
+use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::task::JoinSet;
 
 use crate::Stream;
+
+/// The node has answered that the caller's certificate does not allow the call, for this reason.
+#[derive(Debug)]
+pub struct Forbidden(String);
+
+impl fmt::Display for Forbidden {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::error::Error for Forbidden {}
 
 pub struct Visit {
     node: String,
@@ -48,6 +62,7 @@ impl Visit {
             },
         };
         let body = body.collect().await?.to_bytes();
+        ensure!(head.status != StatusCode::FORBIDDEN, Forbidden(String::from_utf8_lossy(&body).into_owned()));
         ensure!(head.status.is_success(), "{}: {}", head.status, String::from_utf8_lossy(&body).trim());
         Ok(body)
     }

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use tokio::time::timeout;
-use torc_tls::{Authority, Certificate, Name, Revocations, Role};
+use torc_tls::{Authority, Certificate, Name, Prefixes, Revocations, Role};
 
 use crate::flags;
 
@@ -40,6 +41,12 @@ enum Action {
         terms: Terms,
         #[arg(long)]
         role: Role,
+        /// Limit the role to the keys that begin with this; give it once for each prefix
+        #[arg(long, value_name = "PREFIX", value_parser = flags::key())]
+        prefix: Vec<Bytes>,
+        /// Beside its own prefixes, let the client read the keys that begin with this
+        #[arg(long, value_name = "PREFIX", value_parser = flags::key(), requires = "prefix")]
+        read_prefix: Vec<Bytes>,
     },
     /// Revoke all certificates of these names, and tell the ring
     Revoke {
@@ -90,12 +97,12 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
                 println!("{}", file.display());
             }
         }
-        Action::Certify { terms, role } => {
+        Action::Certify { terms, role, prefix, read_prefix } => {
+            let is_limited = !prefix.is_empty();
+            let prefixes = is_limited.then_some(Prefixes { full: prefix, read_only: read_prefix });
             for name in &terms.names {
-                println!(
-                    "{}",
-                    authority.certify(name, role, terms.valid_for, &terms.out)?.arguments().join(" ")
-                );
+                let files = authority.certify(name, role, prefixes.as_ref(), terms.valid_for, &terms.out)?;
+                println!("{}", files.arguments().join(" "));
             }
         }
         Action::Revoke { names, keep_newest, endpoint } => {
@@ -143,12 +150,15 @@ async fn tell(authority: &Authority, node: &str) -> Result<()> {
 }
 
 fn describe(certificate: &Certificate, revocations: &Revocations) -> String {
-    let Certificate { name, role, expires, .. } = certificate;
+    let Certificate { name, role, prefixes, expires, .. } = certificate;
     let day = &humantime::format_rfc3339(*expires).to_string()[.."YYYY-MM-DD".len()];
     let state = match (revocations.contains(certificate), certificate.time_left().is_zero()) {
         (true, _) => "revoked".to_owned(),
         (_, true) => format!("expired on {day}"),
         _ => format!("good until {day}"),
     };
-    format!("{name:24} {role:11} {state}")
+    match prefixes {
+        Some(prefixes) => format!("{name:24} {role:11} {state}; {prefixes}"),
+        None => format!("{name:24} {role:11} {state}"),
+    }
 }

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use torc_node::Loss;
 use torc_protocol::report::{ContactReport, Report};
 use torc_survey::Survey;
-use torc_tls::{Connector, Flags, explain_refusal};
+use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -32,6 +32,7 @@ impl Caller {
 
     pub async fn look(&self, entrance: impl Display, only_once: bool) -> Result<Survey> {
         let first = self.report(&entrance).await.map_err(|error| match explain_refusal(&error) {
+            None if error.is::<Forbidden>() => error.context(format!("{entrance} refuses")),
             Some(why) => anyhow!("cannot talk with {entrance}: {why}"),
             None => anyhow!("no torc node answers at {entrance}: {}", error.root_cause()),
         })?;

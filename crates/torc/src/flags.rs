@@ -1,5 +1,11 @@
 //! Flags and values that several commands share.
 
+use std::os::unix::ffi::OsStringExt;
+
+use bytes::Bytes;
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use torc_protocol::api::MAX_KEY_BYTES;
+
 pub const DEFAULT_REPLICAS: u8 = 5;
 
 #[derive(clap::Args)]
@@ -28,4 +34,16 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 
 pub fn name(text: &str) -> Result<String, &'static str> {
     (1..=255).contains(&text.len()).then(|| text.to_owned()).ok_or("it must be 1 to 255 bytes long")
+}
+
+/// A key or a key prefix, as the very bytes that were typed. An empty one is most likely an unset shell variable,
+/// and as a prefix it would stand for every key.
+pub fn key() -> impl TypedValueParser<Value = Bytes> {
+    OsStringValueParser::new().try_map(|text| {
+        if (1..=MAX_KEY_BYTES).contains(&text.len()) {
+            Ok(Bytes::from(text.into_vec()))
+        } else {
+            Err(format!("it must be 1 to {MAX_KEY_BYTES} bytes long"))
+        }
+    })
 }

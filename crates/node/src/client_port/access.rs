@@ -1,5 +1,7 @@
-//! Which role may use which route. Everybody who has got in may read; what changes anything needs an admin,
-//! unless it is named here. So a new route is closed until somebody opens it.
+//! What a certificate allows on the client port: which keys, and which routes.
+//!
+//! A route that is not named here is closed to a client with prefixes, and to all but admins if it changes anything.
+//! So a new route is closed until somebody opens it.
 
 use std::sync::Arc;
 
@@ -9,35 +11,93 @@ use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use torc_tls::Role;
+use bytes::Bytes;
+use torc_etcd_api::{Rights, prefix_range};
+use torc_protocol::keys::KeyRange;
+use torc_tls::{Certificate, Role};
 
 use crate::door::Trust;
 
-const OPEN_TO_ALL: [&str; 3] = [
-    // etcd's API judges each call by what is in it.
+const OPEN_TO_ALL: [&str; 4] = [
+    // etcd's API judges each call by the keys in it.
     "/v3",
-    // A backup only reads.
-    "/hold/",
     // A list is believed for its signature, whoever brings it.
     "/revocations",
+    "/health",
+    "/version",
 ];
+/// Whoever may read keys may back them up.
+const HOLD: &str = "/hold/";
 
-pub fn guard(routes: Router, role: Option<Role>) -> Router {
-    routes.layer(from_fn_with_state(role, check))
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Access {
+    pub rights: Rights,
+    pub routes: Routes,
 }
 
-async fn check(State(role): State<Option<Role>>, request: Request, next: Next) -> Response {
-    if !request.method().is_safe() {
-        // A browser would show its owner's certificate on behalf of any page that it has open.
-        if request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin") {
-            return (StatusCode::FORBIDDEN, "a page from elsewhere may not do this").into_response();
-        }
-        let is_open = OPEN_TO_ALL.iter().any(|prefix| request.uri().path().starts_with(prefix));
-        if !is_open && role.is_some_and(|role| role != Role::Admin) {
-            return (StatusCode::FORBIDDEN, "this needs an admin's certificate").into_response();
-        }
+/// The routes that a caller may use beyond [`OPEN_TO_ALL`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Routes {
+    may_hold: bool,
+    /// The page and the reports show the borders of segments, which are made of keys.
+    may_see_the_ring: bool,
+    may_administer: bool,
+}
+
+impl Access {
+    /// In plain text there is no certificate, and anybody may do anything.
+    pub fn of(certificate: Option<&Certificate>) -> Self {
+        let role = certificate.map_or(Role::Admin, |certificate| certificate.role);
+        let prefixes = certificate.and_then(|certificate| certificate.prefixes.as_ref());
+        let ranges = |prefixes: &[Bytes]| Vec::from_iter(prefixes.iter().map(|prefix| prefix_range(prefix)));
+        let (full, read_only) = match prefixes {
+            Some(prefixes) => (ranges(&prefixes.full), ranges(&prefixes.read_only)),
+            None => (vec![KeyRange::ALL], Vec::new()),
+        };
+        let rights = match role {
+            Role::Node => Rights::new(Vec::new(), Vec::new()),
+            Role::ReadOnly => Rights::new([full, read_only].concat(), Vec::new()),
+            Role::ReadWrite | Role::Admin => Rights::new(read_only, full),
+        };
+        let routes = Routes {
+            may_hold: role != Role::Node,
+            may_see_the_ring: prefixes.is_none(),
+            may_administer: role == Role::Admin,
+        };
+        Self { rights, routes }
     }
-    next.run(request).await
+}
+
+impl Routes {
+    fn check(self, request: &Request) -> Result<(), &'static str> {
+        let path = request.uri().path();
+        let only_looks = request.method().is_safe();
+        // A browser would show its owner's certificate on behalf of any page that it has open.
+        if !only_looks && request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin") {
+            return Err("a page from elsewhere may not do this");
+        }
+        let (is_allowed, refusal) = if OPEN_TO_ALL.iter().any(|open| path.starts_with(open)) {
+            return Ok(());
+        } else if path.starts_with(HOLD) {
+            (self.may_hold, "this needs a client's certificate, and an invitation is not one")
+        } else if only_looks {
+            (self.may_see_the_ring, "a certificate that is limited to key prefixes may not look at the ring")
+        } else {
+            (self.may_administer, "this needs an admin's certificate")
+        };
+        if is_allowed { Ok(()) } else { Err(refusal) }
+    }
+}
+
+pub fn guard(router: Router, routes: Routes) -> Router {
+    router.layer(from_fn_with_state(routes, admit))
+}
+
+async fn admit(State(routes): State<Routes>, request: Request, next: Next) -> Response {
+    match routes.check(&request) {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => (StatusCode::FORBIDDEN, refusal).into_response(),
+    }
 }
 
 pub fn revocations(trust: Arc<Trust>) -> Router {

@@ -8,7 +8,7 @@ mod metrics;
 mod operator;
 mod ring;
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io::{self, Cursor};
 use std::pin::pin;
 use std::sync::Arc;
@@ -33,6 +33,7 @@ use torc_tls::Stream;
 
 use crate::door::{Door, Guest, Slot};
 use crate::driver::Handle;
+use access::Access;
 pub use operator::Loss;
 
 /// How HTTP/2's preface starts, and no HTTP/1 request.
@@ -49,11 +50,15 @@ pub async fn serve(door: Door, node: Handle) {
         .merge(ring::routes(node.clone()))
         .merge(door.trust().map(access::revocations).unwrap_or_default());
     let parting = node.parting();
-    let (by_role, budget) = (Mutex::new(HashMap::new()), Budget::default());
-    let host = move |Guest { stream, role, slot, .. }| {
-        let node = node.on_behalf_of(role);
-        let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), role);
-        let routes = by_role.lock().entry(role).or_insert_with(build).clone();
+    let budget = Budget::default();
+    // There are only as many kinds of access as the authority has certified.
+    let by_access = Mutex::new(BTreeMap::new());
+    let host = move |Guest { stream, certificate, slot, .. }| {
+        let access = Access::of(certificate.as_ref());
+        let node = node.on_behalf_of(access.rights.clone());
+        let routes = access.routes;
+        let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), routes);
+        let routes = by_access.lock().entry(access).or_insert_with(build).clone();
         let parting = node.parting();
         Client { node, routes, slot, tab: budget.open_tab() }.attend(stream, parting)
     };
@@ -63,7 +68,7 @@ pub async fn serve(door: Door, node: Handle) {
     }
 }
 
-/// One connection, with the node and the routes as its role sees them.
+/// One connection, with the node and the routes as its certificate lets it see them.
 struct Client<B> {
     node: B,
     routes: Router,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use nix::sys::resource::{Resource, getrlimit};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use torc_tls::{Certificate, Role, Stream};
+use torc_tls::{Certificate, Stream};
 
 use crate::listener::Listener;
 pub use log::log_failure;
@@ -41,7 +41,7 @@ pub struct Guest {
     pub stream: Stream,
     pub from: SocketAddr,
     /// None in plain text, where anybody may do anything.
-    pub role: Option<Role>,
+    pub certificate: Option<Certificate>,
     pub slot: Arc<Slot>,
 }
 
@@ -109,8 +109,8 @@ impl Porter {
             slot.hold(timeout(HANDSHAKE_PATIENCE, Box::pin(self.admit(socket, &slot)))).await???
         };
         let slot = Arc::new(self.inside.take(from.ip()));
-        let role = certificate.as_ref().map(|certificate| certificate.role);
-        let stay = Box::pin(host(Guest { stream, from, role, slot: slot.clone() }));
+        let stay =
+            Box::pin(host(Guest { stream, from, certificate: certificate.clone(), slot: slot.clone() }));
         slot.hold(while_valid(self.trust.as_deref().zip(certificate), stay)).await?
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use torc_etcd_api::{Backend, Identity, Member, Overview};
+use torc_etcd_api::{Backend, Identity, Member, Overview, Rights};
 use torc_protocol::SyncTicket;
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::events::Events;
@@ -14,7 +14,6 @@ use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::Report;
 use torc_protocol::time::Timestamp;
-use torc_tls::Role;
 
 use crate::meters::Meters;
 use crate::transport::Traffic;
@@ -48,8 +47,8 @@ pub struct Handle {
     /// Unset until the node has reached its ring.
     identity: Arc<OnceLock<Identity>>,
     is_parting: watch::Receiver<bool>,
-    /// That of the client on whose behalf it is used, if the client has a certificate.
-    role: Option<Role>,
+    /// Those of the client on whose behalf it is used.
+    rights: Arc<Rights>,
     pub meters: Arc<Meters>,
 }
 
@@ -60,11 +59,11 @@ impl Handle {
         is_parting: watch::Receiver<bool>,
         meters: Arc<Meters>,
     ) -> Self {
-        Self { commands, identity, is_parting, role: None, meters }
+        Self { commands, identity, is_parting, rights: Arc::new(Rights::everything()), meters }
     }
 
-    pub fn on_behalf_of(&self, role: Option<Role>) -> Self {
-        Self { role, ..self.clone() }
+    pub fn on_behalf_of(&self, rights: Rights) -> Self {
+        Self { rights: Arc::new(rights), ..self.clone() }
     }
 
     pub async fn leave(&self) {
@@ -136,8 +135,8 @@ impl Backend for Handle {
         result
     }
 
-    fn may_write(&self) -> bool {
-        self.role.is_none_or(Role::may_write)
+    fn rights(&self) -> &Rights {
+        &self.rights
     }
 
     fn identity(&self) -> Identity {
@@ -147,7 +146,7 @@ impl Backend for Handle {
     async fn overview(&self) -> Overview {
         let Some(Snapshot { report, .. }) = self.inspect().await else { return Overview::default() };
         let others = report.contacts.iter().filter(|contact| contact.peer.id != report.peer.id);
-        let scheme = if self.role.is_some() { "https" } else { "http" };
+        let scheme = if self.meters.trust.is_some() { "https" } else { "http" };
         let members = iter::once((report.peer, report.client_address))
             .chain(others.map(|contact| (contact.peer, contact.client_address)))
             .map(|(peer, client)| Member {

@@ -24,5 +24,5 @@ pub fn issue(folder: &Path, layout: &Layout, asked: bool) -> Result<Flags> {
     for place in layout.places().filter(|place| !place.invitation.exists()) {
         authority.invite(&place.name.parse()?, LIFETIME, &[], &place.invitation)?;
     }
-    authority.certify(&"admin".parse()?, Role::Admin, LIFETIME, folder)
+    authority.certify(&"admin".parse()?, Role::Admin, None, LIFETIME, folder)
 }

@@ -24,8 +24,12 @@ use crate::support::client::{branch, put, txn};
 use crate::support::fleet::Fleet;
 
 /// What a route needs of a caller.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Right {
+    /// Any certificate of the ring will do.
+    Enter,
+    SeeTheRing,
+    /// This and the next are for the key `k`.
     Read,
     Write,
     Administer,
@@ -45,23 +49,23 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
     let hidden_write_json = serde_json::to_string(&hidden_write).unwrap();
     let key = r#"{"key": "aw=="}"#;
     let http = [
-        (Read, "GET /", ""),
-        (Read, "GET /page/main.js", ""),
-        (Read, "GET /ring", ""),
-        (Read, "GET /ring/route?key=k", ""),
-        (Read, "GET /health", ""),
-        (Read, "GET /metrics", ""),
-        (Read, "GET /node", ""),
-        (Read, "GET /version", ""),
-        (Read, "GET /revocations", ""),
-        (Read, "POST /revocations", &list),
+        (SeeTheRing, "GET /", ""),
+        (SeeTheRing, "GET /page/main.js", ""),
+        (SeeTheRing, "GET /ring", ""),
+        (SeeTheRing, "GET /ring/route?key=k", ""),
+        (Enter, "GET /health", ""),
+        (SeeTheRing, "GET /metrics", ""),
+        (SeeTheRing, "GET /node", ""),
+        (Enter, "GET /version", ""),
+        (Enter, "GET /revocations", ""),
+        (Enter, "POST /revocations", &list),
         (Read, "POST /hold/1", ""),
         (Administer, "POST /recover", r#"{"lost": []}"#),
         (Read, "POST /v3/kv/range", key),
-        (Read, "POST /v3/kv/txn", ""),
-        (Read, "POST /v3/maintenance/status", ""),
-        (Read, "POST /v3/maintenance/alarm", ""),
-        (Read, "POST /v3/cluster/member/list", ""),
+        (Enter, "POST /v3/kv/txn", ""),
+        (Enter, "POST /v3/maintenance/status", ""),
+        (Enter, "POST /v3/maintenance/alarm", ""),
+        (Enter, "POST /v3/cluster/member/list", ""),
         (Write, "POST /v3/kv/put", key),
         (Write, "POST /v3beta/kv/put", key),
         (Write, "POST /v3alpha/kv/deleterange", key),
@@ -71,10 +75,10 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
     let key = message::encode(&pb::PutRequest { key: "k".into(), ..Default::default() });
     let grpc = [
         (Read, "KV/Range", key.clone()),
-        (Read, "KV/Txn", message::encode(&())),
-        (Read, "Maintenance/Status", message::encode(&())),
-        (Read, "Maintenance/Alarm", message::encode(&())),
-        (Read, "Cluster/MemberList", message::encode(&())),
+        (Enter, "KV/Txn", message::encode(&())),
+        (Enter, "Maintenance/Status", message::encode(&())),
+        (Enter, "Maintenance/Alarm", message::encode(&())),
+        (Enter, "Cluster/MemberList", message::encode(&())),
         (Write, "KV/Put", key.clone()),
         (Write, "KV/DeleteRange", key),
         (Write, "KV/Txn", message::encode(&hidden_write)),

@@ -3,6 +3,7 @@
 mod caller;
 mod floods;
 mod lifecycle;
+mod prefixes;
 mod refusals;
 #[path = "../support/mod.rs"]
 mod support;

@@ -69,22 +69,27 @@ async fn nobody_gets_in_who_does_not_belong() {
 
 #[tokio::test]
 async fn each_role_has_its_rights_and_no_more() {
+    use Right::*;
     let fleet = Fleet::found_with_tls(5).await;
     let node = fleet[0].client;
     let flags =
         ["read-only", "read-write", "admin"].map(|it| fleet.authority(&format!("certify {it} --role {it}")));
+    fleet.authority("certify limited-writer --role read-write --prefix k");
+    fleet.authority("certify limited-reader --role read-only --prefix k");
     for (caller, held) in [
-        (Caller::client(&fleet, "admin"), Right::Administer),
-        (Caller::client(&fleet, "read-write"), Right::Write),
-        (Caller::client(&fleet, "read-only"), Right::Read),
-        (Caller::node(&fleet, &fleet[1].invitation), Right::Read),
+        (Caller::client(&fleet, "admin"), &[Enter, SeeTheRing, Read, Write, Administer][..]),
+        (Caller::client(&fleet, "read-write"), &[Enter, SeeTheRing, Read, Write]),
+        (Caller::client(&fleet, "read-only"), &[Enter, SeeTheRing, Read]),
+        (Caller::client(&fleet, "limited-writer"), &[Enter, Read, Write]),
+        (Caller::client(&fleet, "limited-reader"), &[Enter, Read]),
+        (Caller::node(&fleet, &fleet[1].invitation), &[Enter, SeeTheRing]),
     ] {
         for (needed, route) in routes(&fleet) {
             let reception = eventually(async || match caller.visit(node, &route).await {
                 Reception::Failed(why) => Err(format!("{route:?}: {why}")),
                 reception => Ok(reception),
             });
-            let expected = if held >= needed { Reception::Served } else { Reception::Forbidden };
+            let expected = if held.contains(&needed) { Reception::Served } else { Reception::Forbidden };
             assert_eq!(reception.await, expected, "{held:?} on {route:?}");
         }
     }

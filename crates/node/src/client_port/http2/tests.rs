@@ -1,6 +1,7 @@
 //! What HTTP/2 clients may do, against a backend that answers when it is told to.
 
 use std::net::Ipv4Addr;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::http::HeaderMap;
@@ -8,7 +9,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
 use tokio::sync::{oneshot, watch};
 use torc_etcd_api::grpc::{MEDIA_TYPE, message};
-use torc_etcd_api::{Budget, Identity, Overview, json, pb};
+use torc_etcd_api::{Budget, Identity, Overview, Rights, json, pb};
 use torc_protocol::api::{Answer, Effect, Entry, MAX_REQUEST_BYTES, Outcome, Page, Refusal, Transaction};
 use torc_protocol::time::Timestamp;
 
@@ -38,8 +39,9 @@ impl Backend for Gate {
         })
     }
 
-    fn may_write(&self) -> bool {
-        true
+    fn rights(&self) -> &Rights {
+        static EVERYTHING: LazyLock<Rights> = LazyLock::new(Rights::everything);
+        &EVERYTHING
     }
 
     fn identity(&self) -> Identity {

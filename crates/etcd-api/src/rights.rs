@@ -1,0 +1,112 @@
+//! Which keys a client may read and write. Every call that names keys is judged here before it runs.
+
+use bytes::Bytes;
+use torc_protocol::api::{Operation, Transaction};
+use torc_protocol::keys::{End, KeyRange};
+
+/// Each list is in key order, and no two of its ranges touch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rights {
+    readable: Vec<KeyRange>,
+    writable: Vec<KeyRange>,
+}
+
+impl Rights {
+    /// Whatever may be written may be read too, since a write can ask for the value that it replaces.
+    pub fn new(mut readable: Vec<KeyRange>, writable: Vec<KeyRange>) -> Self {
+        readable.extend_from_slice(&writable);
+        Self { readable: join(readable), writable: join(writable) }
+    }
+
+    pub fn everything() -> Self {
+        Self::new(Vec::new(), vec![KeyRange::ALL])
+    }
+
+    /// Whether all of the range may be read, whichever keys exist in it.
+    pub fn may_read(&self, range: &KeyRange) -> bool {
+        self.readable.iter().any(|allowed| allowed.covers(range))
+    }
+
+    pub fn may_write(&self, range: &KeyRange) -> bool {
+        self.writable.iter().any(|allowed| allowed.covers(range))
+    }
+
+    /// Judges both branches, so that the verdict tells nothing about the data. A compare counts as a read.
+    pub fn allow(&self, transaction: &Transaction) -> bool {
+        let is_writable = |key: &Bytes| self.writable.iter().any(|allowed| allowed.contains(key));
+        let is_allowed = |operation: &Operation| match operation {
+            Operation::Read(read) => self.may_read(&read.range),
+            Operation::Put { key, .. } | Operation::Touch { key } => is_writable(key),
+            Operation::Delete { range } => self.may_write(range),
+            Operation::Nested(nested) => self.allow(nested),
+        };
+        transaction.conditions.iter().all(|condition| self.may_read(&condition.range))
+            && transaction.then.iter().chain(&transaction.otherwise).all(is_allowed)
+    }
+}
+
+/// All the keys that begin with `prefix`.
+pub fn prefix_range(prefix: &[u8]) -> KeyRange {
+    let end = match prefix.iter().rposition(|&byte| byte < u8::MAX) {
+        Some(last) => End::Before([&prefix[..last], &[prefix[last] + 1]].concat().into()),
+        None => End::Open,
+    };
+    KeyRange { start: Bytes::copy_from_slice(prefix), end }
+}
+
+/// Makes one range of any that overlap or touch.
+fn join(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+    ranges.sort();
+    let mut joined: Vec<KeyRange> = Vec::new();
+    for range in ranges {
+        match joined.last_mut() {
+            Some(last) if last.end >= End::Before(range.start.clone()) => *last = last.hull(&range),
+            _ => joined.push(range),
+        }
+    }
+    joined
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Neighbours at both ends of the bytes, so that prefixes touch and carry.
+    const LETTERS: [u8; 4] = [0, 1, 254, 255];
+
+    fn word(lengths: std::ops::Range<usize>) -> impl Strategy<Value = Vec<u8>> {
+        vec(proptest::sample::select(&LETTERS[..]), lengths)
+    }
+
+    /// Every key of up to three bytes, with one more letter to stand for the gap in the middle.
+    fn all_keys() -> Vec<Vec<u8>> {
+        let mut keys = vec![Vec::new()];
+        for index in 0..1 + 5 + 25 {
+            for letter in [0, 1, 100, 254, 255] {
+                keys.push([&keys[index][..], &[letter]].concat());
+            }
+        }
+        keys
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { failure_persistence: None, cases: 1024, ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_range_is_allowed_if_and_only_if_each_of_its_keys_has_a_prefix(
+            prefixes in vec(word(1..3), 0..6), start in word(1..3), end in proptest::option::of(word(1..3)),
+        ) {
+            let end = end.map_or(End::Open, |end| End::Before(end.into()));
+            let range = KeyRange { start: start.into(), end };
+            prop_assume!(!range.is_empty());
+            let rights = Rights::new(prefixes.iter().map(|prefix| prefix_range(prefix)).collect(), Vec::new());
+            let has_prefix = |key: &Vec<u8>| prefixes.iter().any(|prefix| key.starts_with(prefix));
+            let expected = all_keys().iter().filter(|key| range.contains(key)).all(has_prefix);
+            prop_assert_eq!(rights.may_read(&range), expected);
+            prop_assert!(!rights.may_write(&range));
+        }
+    }
+}

@@ -28,6 +28,14 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    /// All that it does, if that is one read.
+    pub(crate) fn only_read(&self) -> Option<&Read> {
+        match (&self.conditions[..], &self.then[..]) {
+            ([], [Operation::Read(read)]) => Some(read),
+            _ => None,
+        }
+    }
+
     /// A write counts even in a branch that would not run.
     pub fn may_write(&self) -> bool {
         self.then.iter().chain(&self.otherwise).any(|operation| match operation {

@@ -10,7 +10,7 @@
 
 use std::task::{Poll, ready};
 
-use super::patience;
+use super::round::patience;
 use crate::identity::NodeId;
 use crate::message::{Reply, Request};
 use crate::runtime::{Answered, Call, Context};

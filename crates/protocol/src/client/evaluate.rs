@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::facts::{Facts, Need, Seen};
 use crate::api::{
     Condition, Detail, Effect, Entry, MAX_ANSWER_BYTES, Operand, Operation, Outcome, Page, Read, Refusal,
     Relation, Transaction,
 };
 use crate::commit::Lineage;
-use crate::keys::{Direction, Key, KeyRange, Value};
+use crate::keys::{Key, KeyRange, Value};
 use crate::replica::{Observation, Row, Share, Version, Write};
 use crate::time::Timestamp;
 
@@ -16,51 +17,6 @@ use crate::time::Timestamp;
 const MAX_COMMIT_BYTES: usize = 24 << 20;
 /// Stands for the transaction's own timestamp, which is chosen last.
 const AT_COMMIT: Timestamp = Timestamp::MAX;
-
-/// Something that must be read: the first `limit` live keys of a range, now or in the past.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Need {
-    pub at: Option<Timestamp>,
-    pub range: KeyRange,
-    pub direction: Direction,
-    pub limit: usize,
-    pub detail: Detail,
-}
-
-impl Need {
-    fn all(range: KeyRange, detail: Detail) -> Self {
-        Self { at: None, range, direction: Direction::Ascending, limit: usize::MAX, detail }
-    }
-
-    pub fn first_key_now(&self) -> Need {
-        Self::all(KeyRange::single(&self.range.start), Detail::Keys)
-    }
-
-    /// The need that would meet this one as well.
-    pub fn with_values(&self) -> Option<Need> {
-        (self.detail != Detail::Values).then(|| Need { detail: Detail::Values, ..self.clone() })
-    }
-}
-
-#[derive(Debug)]
-pub(super) struct Seen {
-    /// As much of the range as was read before the limit was reached.
-    pub covered: KeyRange,
-    /// In the need's direction, with any tombstones that were listed. Empty if only a count was needed.
-    pub rows: Vec<Row>,
-    pub live: usize,
-    pub newest: Timestamp,
-}
-
-impl Seen {
-    pub fn observation(&self) -> Observation {
-        let mut rows: Vec<Row> = self.rows.iter().map(Row::without_value).collect();
-        rows.sort_by(|a, b| a.key.cmp(&b.key));
-        Observation { range: self.covered.clone(), rows }
-    }
-}
-
-pub(super) type Facts = BTreeMap<Need, Seen>;
 
 pub(super) struct Evaluation<'a> {
     /// Meaningless unless nothing is missing.
@@ -153,14 +109,6 @@ impl Transaction {
             .collect();
         let is_plain = !writes.is_empty() && writes.is_sorted_by(|a, b| a.key < b.key);
         is_plain.then_some(Share { scope: KeyRange::ALL, reads, writes })
-    }
-
-    /// All that it does, if that is one read.
-    pub(super) fn only_read(&self) -> Option<&Read> {
-        match (&self.conditions[..], &self.then[..]) {
-            ([], [Operation::Read(read)]) => Some(read),
-            _ => None,
-        }
     }
 
     /// Roughly what it touches.

@@ -7,24 +7,32 @@
 
 mod cut;
 mod evaluate;
+mod facts;
+mod fence_request;
 mod fetch;
 mod pages;
+mod paging;
 mod pass;
 mod reading;
+mod round;
 mod scan;
+mod shared_page;
 mod sharing;
 mod snapshot;
+mod timestamp_choice;
 
 use std::collections::BTreeSet;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use evaluate::{Evaluation, Facts, Need, evaluate};
+use evaluate::{Evaluation, evaluate};
+use facts::{Facts, Need};
 pub(crate) use fetch::Fetch;
 use pass::Pass;
-use reading::{Consistency, Reading};
+use reading::{Audience, Consistency, Findings, Reading};
+pub(crate) use shared_page::SharedPage;
 use sharing::Errand;
-pub(crate) use sharing::{PopularPages, SharedPage};
+pub(crate) use sharing::PopularPages;
 pub(crate) use snapshot::SharedSnapshots;
 
 use crate::api::{Answer, Outcome, Refusal, Transaction};
@@ -179,11 +187,9 @@ impl Operation {
                 }
                 Stage::Reading(reading) => {
                     match (ready!(reading.advance(cx)), reading.consistency) {
-                        (Ok((facts, _)), Consistency::At(_)) => self.facts.extend(facts),
-                        (Ok((facts, marked)), consistency) => {
-                            if reading.has_read_a_stamper
-                                && let Some(read) = sharing::only_page(&self.transaction)
-                            {
+                        (Ok(Findings { facts, .. }), Consistency::At(_)) => self.facts.extend(facts),
+                        (Ok(Findings { facts, marked, has_read_a_stamper }), consistency) => {
+                            if has_read_a_stamper && let Some(read) = sharing::only_page(&self.transaction) {
                                 cx.popular_pages.note(cx.now, read);
                             }
                             self.facts.extend(facts);
@@ -278,7 +284,12 @@ impl Operation {
         if let Some((past, need)) = missing.iter().find_map(|need| Some((need.at?, need))) {
             if !self.has_asked_the_time && past > cx.timestamp() + DOUBTFULLY_AHEAD {
                 let first_key = [need.first_key_now()].into_iter();
-                return go_on(Stage::AskingTheTime(Reading::new(cx, Consistency::Latest, first_key)));
+                return go_on(Stage::AskingTheTime(Reading::new(
+                    cx,
+                    Consistency::Latest,
+                    first_key,
+                    Audience::OneClient,
+                )));
             }
             return go_on(read_past(cx, past, missing.into_iter().filter(|need| need.at == Some(past)))?);
         }
@@ -326,7 +337,8 @@ impl Operation {
         self.facts.retain(|need, _| need.at.is_some());
         let is_implied = |need: &Need| need.with_values().is_some_and(|fuller| self.needs.contains(&fuller));
         let needs = self.needs.iter().filter(|need| !is_implied(need)).cloned();
-        Stage::Reading(Reading::new(cx, consistency, needs).shared(cx, self.is_for_peers))
+        let audience = if self.is_for_peers { Audience::Peers } else { Audience::OneClient };
+        Stage::Reading(Reading::new(cx, consistency, needs, audience))
     }
 
     fn retry(&mut self, cx: &mut Context, thwarted: Thwarted) -> Stage {
@@ -345,11 +357,6 @@ impl Operation {
     }
 }
 
-/// How long a reader waits for one view, or for one who reads on its behalf, before it tries another way.
-fn patience(cx: &Context) -> Duration {
-    cx.tuning.commit_patience + 4 * cx.detector.slow_round_trip()
-}
-
 fn read_past(cx: &mut Context, at: Timestamp, needs: impl Iterator<Item = Need>) -> Result<Stage, Refusal> {
     let now = cx.timestamp();
     if at > now + FURTHEST_AHEAD {
@@ -360,6 +367,6 @@ fn read_past(cx: &mut Context, at: Timestamp, needs: impl Iterator<Item = Need>)
         // Marking it now would let any client push the ring's clock ahead.
         Ok(Stage::Resting(cx.now + Duration::from_micros(at.0 - now.0)))
     } else {
-        Ok(Stage::Reading(Reading::new(cx, Consistency::At(at), needs)))
+        Ok(Stage::Reading(Reading::new(cx, Consistency::At(at), needs, Audience::OneClient)))
     }
 }

@@ -1,6 +1,6 @@
 //! The progress of reading one range, page by page.
 
-use super::evaluate::{Need, Seen};
+use super::facts::{Need, Seen};
 use super::pages::{Ending, Rows};
 use crate::api::Detail;
 use crate::keys::{Direction, KeyRange};

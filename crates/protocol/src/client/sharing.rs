@@ -3,23 +3,23 @@
 //! Such a page takes three rounds of its replicas, who are the ring's busiest nodes already. So a node that
 //! has read one asks a replica at its own site the next time. That replica lets callers gather for a moment
 //! and reads once, beginning after the last of them has come, which makes the answer right for each.
+//!
+//! This file is the caller's side. The replica's is `SharedPage`.
 
-use std::sync::Arc;
-use std::task::{Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
-use super::{Operation, patience};
-use crate::api::{self, Answer, Effect, Outcome, Page, Read, Transaction};
-use crate::events::Event;
+use super::round::patience;
+use crate::api::{Answer, Effect, Outcome, Page, Read, Transaction};
 use crate::identity::NodeId;
 use crate::keys::Direction;
 use crate::message::{Reply, Request};
-use crate::runtime::{Call, Caller, Context};
+use crate::runtime::{Call, Context};
 use crate::time::Instant;
 
 /// Between these, callers gather for a third of a round trip: the longer the reading, the less they feel it.
-const SHORTEST_GATHERING: Duration = Duration::from_millis(8);
-const LONGEST_GATHERING: Duration = Duration::from_millis(14);
+pub(super) const SHORTEST_GATHERING: Duration = Duration::from_millis(8);
+pub(super) const LONGEST_GATHERING: Duration = Duration::from_millis(14);
 /// How long a page counts as popular after it was last seen to be.
 const POPULAR_FOR: Duration = Duration::from_secs(10);
 const MAX_POPULAR: usize = 8;
@@ -53,7 +53,7 @@ pub(super) fn only_page(transaction: &Transaction) -> Option<&Read> {
     transaction.only_read().filter(|read| read.at.is_none() && read.limit.is_some())
 }
 
-/// The caller's side.
+/// A read that has been left to one of the page's replicas.
 #[derive(Debug)]
 pub(super) struct Errand {
     read: Read,
@@ -119,46 +119,5 @@ impl Errand {
             cx.detector.note_waiting(cx.now, self.sharer, self.began + wait / 4);
         }
         is_overdue && cx.detector.is_doubtful(cx.now, self.sharer)
-    }
-}
-
-/// The replica's side.
-#[derive(Debug)]
-pub(crate) struct SharedPage {
-    callers: Vec<Caller>,
-    begins_at: Instant,
-    operation: Operation,
-}
-
-impl SharedPage {
-    pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
-        let operation = Operation::for_peers(api::Operation::Read(read).into(), cx.now + patience(cx));
-        let gathering = (cx.detector.slow_round_trip() / 3).clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
-        Self { callers: vec![caller], begins_at: cx.now + gathering, operation }
-    }
-
-    pub fn is_gathering(&self, now: Instant) -> bool {
-        now < self.begins_at
-    }
-
-    /// Returns whether the caller will be answered from this reading.
-    pub fn admit(&mut self, now: Instant, read: &Read, caller: Caller) -> bool {
-        let is_welcome = self.is_gathering(now) && only_page(&self.operation.transaction) == Some(read);
-        self.callers.extend(is_welcome.then_some(caller));
-        is_welcome
-    }
-
-    pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
-        ready!(cx.sleep_until(self.begins_at));
-        let answer = ready!(self.operation.advance(cx, &mut Vec::new()));
-        let reply = match answer.map(|mut answer| (answer.timestamp, answer.outcome.effects.pop())) {
-            Ok((at, Some(Effect::Read(page)))) if page.weight() <= cx.tuning.chunk_bytes => {
-                cx.events.add(Event::PageShared, self.callers.len() as u64 - 1);
-                Reply::SharedPage { at, page: Arc::new(page), had_company: self.callers.len() > 1 }
-            }
-            _ => Reply::NotServing,
-        };
-        self.callers.iter().for_each(|&caller| cx.reply(caller, reply.clone()));
-        Poll::Ready(())
     }
 }

@@ -11,6 +11,9 @@
 //! - `client`: a request, from its first read to its answer;
 //! - `upkeep`: view changes, catching up, repair, balance and collection.
 
+// These join the rules in clippy.toml, which keep a run a function of its seed.
+#![warn(clippy::iter_over_hash_type, clippy::print_stdout, clippy::print_stderr)]
+
 pub mod api;
 pub mod config;
 pub mod events;

@@ -23,6 +23,7 @@ use crate::time::Timestamp;
 
 const VERSION: Version = Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8 };
 
+#[expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
 fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("golden/{name}.txt"));
     let lines = iter::once(format!("version {version}")).chain(lines);

@@ -53,6 +53,7 @@ impl Tasks {
     }
 
     /// In no particular order.
+    #[expect(clippy::disallowed_methods, reason = "the only caller takes a minimum")]
     pub fn operations(&self) -> impl Iterator<Item = &Operation> {
         self.tasks.values().filter_map(|(task, _)| match task {
             Task::Operation(operation) => Some(&**operation),

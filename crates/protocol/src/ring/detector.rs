@@ -162,6 +162,7 @@ impl Detector {
         self.peers.get(&node).and_then(|peer| peer.heard_at).is_some_and(|heard_at| now - heard_at < span)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a count is the same in any order")]
     pub fn count_heard_within(&self, now: Instant, span: Duration) -> u64 {
         self.peers.keys().filter(|&&node| self.heard_within(now, node, span)).count() as u64
     }
@@ -207,6 +208,7 @@ impl Detector {
         self.patience(now, node).saturating_sub(self.distance(node) * 5 / 4)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "each peer is kept or dropped by itself")]
     pub fn forget_strangers(&mut self, now: Instant) {
         self.peers.retain(|_, peer| now - peer.last_contact < FORGET_AFTER);
     }

@@ -50,6 +50,7 @@ impl Funnels {
     pub fn beat(&mut self, cx: &mut Context, ring: &Ring) {
         let span = cx.now - std::mem::replace(&mut self.counted_since, cx.now);
         let rate = std::mem::take(&mut self.packets) * 1000 / (span.as_millis() as u64).max(1);
+        #[expect(clippy::disallowed_methods, reason = "each entry is kept or dropped by itself")]
         self.ways.retain(|_, (heard_at, _)| cx.now - *heard_at < SILENT_AFTER);
         let enough = cx.tuning.crowded_packets / if self.is_crowded() { 4 } else { 3 } * 3;
         if rate < enough || cx.detector.count_heard_within(cx.now, span) < enough / SPARSE {

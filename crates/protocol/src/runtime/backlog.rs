@@ -42,6 +42,7 @@ impl Backlog {
     }
 
     /// Counts a request as a bulk write, if there is room for it.
+    #[expect(clippy::disallowed_methods, reason = "a sum is the same in any order")]
     pub fn takes_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
         let has_room = self.bulk.values().sum::<usize>() < MOST_BULK_BYTES;
         self.bulk.extend(has_room.then_some((request, bytes)));
@@ -56,6 +57,7 @@ impl Backlog {
         self.stuck
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the entries taken out are only counted")]
     pub fn beat(&mut self, now: Instant) {
         self.stuck += self.moving.extract_if(|_, came| now - *came >= STUCK_AFTER).count();
         self.stalled.retain(|_, noted| now - *noted < STALLED_FOR);

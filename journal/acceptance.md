@@ -37,7 +37,7 @@ so it caught a change of view half way. On 12 busy nodes with small segments and
 Thirty minutes each, with every fault, `--suspect-rate 0.005`, clocks up to 500 ms apart and 100% of the nodes replaced an hour.
 
 ```
-torc drill --nodes NODES --duration 30m --seed SEED
+torc-lab drill --nodes NODES --duration 30m --seed SEED
 ```
 
 | commit | nodes | seed | faults | calls | unanswered | slowest recovery of a commit | live nodes' seats evicted | straddled handoffs | |

@@ -23,7 +23,7 @@ next to every node. Losing power kills the process without closing its connectio
 
 ```
 torc node --data DIR --listen IP:7000 --client IP:2379 --site SITE --insecure --join PEERS
-torc drill --endpoints CLIENTS --duration 280s --clients 48
+torc-lab drill --endpoints CLIENTS --duration 280s --clients 48
 torc bench --endpoints CLIENTS --articles 20000 --rate 2000 --duration 270
 ```
 

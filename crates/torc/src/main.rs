@@ -46,10 +46,6 @@ enum Command {
     Import(copy::import::Args),
     /// Offer the Tallgrass workload to a ring, or to etcd, and check its answers
     Bench(torc_bench::Args),
-    /// Offer a load that piles up in one place: a sorted import, or a hot range, key or tail
-    Stress(torc_stress::Args),
-    /// Run a ring under load and faults, and check every answer against the promises
-    Drill(torc_drill::Args),
     /// Print the script with which a shell completes these commands
     Completions { shell: Shell },
 }
@@ -79,8 +75,6 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Restore(args) => block_on(copy::restore::run(args))?,
         Command::Import(args) => block_on(copy::import::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
-        Command::Stress(args) => torc_stress::run(args)?,
-        Command::Drill(args) => return torc_drill::run(args),
         Command::Completions { shell } => print_completions(shell)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -1,4 +1,4 @@
-//! The options of `torc drill`.
+//! The options of `torc-lab drill`.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -17,7 +17,7 @@ const LONG_RUN_MINUTES: u64 = 5;
 pub struct Args {
     /// Start no nodes and inject nothing: record and judge the ring at these client addresses, while you strike it
     #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
-    #[arg(conflicts_with_all = ["nodes", "replicas", "faults", "suspect_rate", "clock_spread_ms", "replace_percent", "require"])]
+    #[arg(conflicts_with_all = ["nodes", "replicas", "faults", "suspect_rate", "clock_spread_ms", "replace_percent", "require", "torc"])]
     pub endpoints: Vec<SocketAddr>,
 
     /// How many nodes to run, at three sites
@@ -77,6 +77,10 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
 
+    /// The torc binary to run [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    pub torc: Option<PathBuf>,
+
     // For --endpoints. The drill's own nodes speak plain text, on loopback.
     #[command(flatten)]
     pub certificates: torc_tls::Flags,
@@ -87,7 +91,20 @@ impl Args {
         ensure!([3, 5, 7].contains(&self.replicas), "--replicas must be 3, 5 or 7");
         ensure!(self.nodes >= self.replicas, "{0} replicas need at least {0} nodes", self.replicas);
         ensure!((0.0..=1.0).contains(&self.suspect_rate), "--suspect-rate must be between 0 and 1");
+        if self.owns_ring() {
+            self.find_torc()?;
+        }
         Ok(())
+    }
+
+    /// The path is absolute, so that it is never looked up in `PATH`.
+    pub(crate) fn find_torc(&self) -> anyhow::Result<PathBuf> {
+        let torc = match &self.torc {
+            Some(torc) => torc.clone(),
+            None => std::env::current_exe()?.with_file_name("torc"),
+        };
+        ensure!(torc.is_file(), "there is no torc binary at {}; build it, or give --torc", torc.display());
+        Ok(std::path::absolute(torc)?)
     }
 
     /// Whether the drill runs the nodes, or only watches a ring that is somebody else's.

@@ -1,4 +1,4 @@
-//! `torc drill`: a fault run on real processes that knows only torc's commands and its public API.
+//! `torc-lab drill`: a fault run on real processes that knows only torc's commands and its public API.
 //!
 //! Clients record what they send and get back while one fault after another strikes the ring. Each fault starts
 //! from a whole ring and stays within what the promises cover, so any wrong answer, and any failure to recover,

@@ -2,7 +2,6 @@
 
 mod crash;
 mod disk;
-mod drill;
 mod peer_port;
 mod receipts;
 mod recover;

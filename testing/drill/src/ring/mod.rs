@@ -5,7 +5,7 @@ mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,7 @@ pub type Id = usize;
 
 pub struct Ring<'a> {
     args: &'a Args,
+    torc: PathBuf,
     folder: &'a Path,
     rng: SmallRng,
     browser: Browser,
@@ -54,6 +55,7 @@ impl<'a> Ring<'a> {
         let (rng, browser) = (SmallRng::seed_from_u64(seed), Browser::default());
         Ok(Self {
             args,
+            torc: args.find_torc()?,
             folder,
             rng,
             browser,
@@ -102,7 +104,7 @@ impl<'a> Ring<'a> {
                 format!("--clock-offset-ms={offset}"),
                 format!("--segment-kib={SEGMENT_KIB}"),
             ];
-            self.nodes[id].start(&[entry, flaws].concat())?;
+            self.nodes[id].start(&self.torc, &[entry, flaws].concat())?;
         }
         self.publish_endpoints();
         Ok(())
@@ -203,7 +205,7 @@ impl<'a> Ring<'a> {
         let running: BTreeSet<_> = self.endpoints.lock().iter().copied().collect();
         try_join_all(running.iter().map(|node| self.browser.ensure_healthy(*node))).await?;
         let witness = *running.iter().choose(&mut rand::rng()).context("no node is running")?;
-        let status = Status::ask(witness).await?;
+        let status = Status::ask(&self.torc, witness).await?;
         status.ensure_whole(&running, self.args.replicas)?;
         self.status = status;
         Ok(())

@@ -46,15 +46,11 @@ impl Node {
         self.process.is_some()
     }
 
-    pub fn start(&mut self, options: &[String]) -> Result<()> {
+    pub fn start(&mut self, torc: &Path, options: &[String]) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log())?;
         // The kernel ends the node even if the drill is killed, and Ctrl-C reaches only the drill.
         let mut command = Command::new("setpriv");
-        command
-            .args(["--pdeathsig", "KILL"])
-            .arg(std::env::current_exe()?)
-            .process_group(0)
-            .kill_on_drop(true);
+        command.args(["--pdeathsig", "KILL"]).arg(torc).process_group(0).kill_on_drop(true);
         command.arg("node").arg("--data").arg(&self.disk).args(options);
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         command.args([format!("--site=site{}", self.site), format!("--host={self}")]);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -52,8 +53,8 @@ fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D:
 }
 
 impl Status {
-    pub async fn ask(endpoint: SocketAddr) -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
+    pub async fn ask(torc: &Path, endpoint: SocketAddr) -> Result<Self> {
+        let mut command = Command::new(torc);
         command.args(["status", "--once", "--json", "--endpoint", &endpoint.to_string()]).kill_on_drop(true);
         for variable in Flags::VARIABLES {
             command.env_remove(variable);

@@ -8,8 +8,8 @@ use clap::value_parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::prelude::*;
 
-use crate::store::{Node, Store};
-use crate::table::Table;
+use super::store::{Node, Store};
+use super::table::Table;
 
 const REPLICAS: u64 = 5;
 /// How many times the usual load the replicas of a hot range or tail get.

@@ -8,8 +8,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use torc_etcd_api::pb::request_op::Request;
 use torc_etcd_api::pb::{DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
 
-use crate::store::Store;
-use crate::table::Table;
+use super::store::Store;
+use super::table::Table;
 
 const ITEMS_PER_WRITE: u64 = 500;
 const AT_ONCE: usize = 8;

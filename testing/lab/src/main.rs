@@ -1,0 +1,38 @@
+//! The `torc-lab` command: tools that test torc from outside, and that an operator does not need.
+
+mod stress;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Tests torc from outside, through its commands and its public API
+#[derive(Parser)]
+#[command(name = "torc-lab", version)]
+enum Command {
+    /// Run a ring under load and faults, and check every answer against the promises
+    Drill(torc_drill::Args),
+    /// Offer a load that piles up in one place: a sorted import, or a hot range, key or tail
+    Stress(stress::Args),
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Drill(args) => torc_drill::run(args),
+        Command::Stress(args) => {
+            stress::run(args)?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}

@@ -19,6 +19,8 @@ pub mod config;
 pub mod events;
 pub mod formats;
 pub mod identity;
+#[cfg(feature = "invariants")]
+pub mod invariants;
 pub mod keys;
 pub mod report;
 pub mod store;

@@ -9,6 +9,7 @@ mod clients;
 mod dice;
 mod faults;
 mod healing;
+mod invariants;
 mod lookups;
 mod options;
 mod panics;

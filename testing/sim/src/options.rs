@@ -28,6 +28,9 @@ pub struct Options {
     /// Switches on a known wrong shortcut, which some seed should then expose
     #[arg(long, value_parser = named::<Bug>)]
     pub bug: Option<Bug>,
+    /// Judges only the answers and the healing, and not the nodes' own state
+    #[arg(long)]
+    pub no_invariants: bool,
 }
 
 /// Under its own name, because clap takes a plain `Vec` for a flag that is repeated.
@@ -62,6 +65,7 @@ impl fmt::Display for Options {
             self.suspect_rate.map(|rate| format!("suspect-rate {rate}")),
             self.default_tuning.then(|| "default-tuning".into()),
             self.bug.map(|bug| format!("bug {bug}")),
+            self.no_invariants.then(|| "no-invariants".into()),
         ];
         flags.into_iter().flatten().try_for_each(|flag| write!(f, " --{flag}"))
     }

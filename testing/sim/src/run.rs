@@ -74,8 +74,12 @@ impl Run {
     fn new(seed: u64, options: &Options, trace: Trace) -> Self {
         let mut dice = Dice::new(seed);
         let character = Character::draw(&mut dice.fork(), options);
+        let mut world = World::new(character.blueprint.clone(), dice.fork(), trace);
+        if options.no_invariants {
+            world.ignore_invariants();
+        }
         Self {
-            world: World::new(character.blueprint.clone(), dice.fork(), trace),
+            world,
             clients: Clients::new(character.load, dice.fork()),
             nemesis: Nemesis::new(&character, dice.fork()),
             healing: Healing::default(),

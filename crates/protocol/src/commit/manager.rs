@@ -140,6 +140,8 @@ impl Manager {
             None => Reply::Promised(docket.acceptor.accepted.clone()),
             Some(votes) => {
                 let at = votes.timestamp().unwrap_or_default();
+                #[cfg(feature = "invariants")]
+                cx.facts.accepted_votes(id, ballot, &votes);
                 docket.acceptor.accepted = Some((ballot, votes));
                 Reply::AcceptedVotes { at }
             }
@@ -156,6 +158,8 @@ impl Manager {
         home: &Key,
         decision: Decision,
     ) {
+        #[cfg(feature = "invariants")]
+        cx.facts.decided(id, &decision);
         self.open.remove(&id);
         if id.at > holding.progress.forgotten {
             holding.latest = holding.latest.max(id.at);

@@ -1,6 +1,8 @@
 //! One node, as a state machine that a driver feeds.
 
 mod dispatch;
+#[cfg(feature = "invariants")]
+mod inspection;
 mod lobby;
 mod membership;
 mod reporting;

@@ -28,8 +28,7 @@ pub(crate) use activity::Stamper;
 use fences::Fences;
 pub(crate) use fences::{FenceId, FenceToken};
 pub(crate) use fetch::Newest;
-use intents::Intents;
-pub(crate) use intents::{Intent, IntentKey, Observation, Share, TxnId, Write};
+pub(crate) use intents::{Intent, IntentKey, Intents, Observation, Share, TxnId, Write};
 #[cfg(test)]
 pub(crate) use page::Packer;
 pub(crate) use page::Page;
@@ -64,7 +63,7 @@ pub(crate) struct Replica {
     voids: Voids,
     parked: Vec<Parked>,
     pub waiters: Waiters,
-    ceiling: Timestamp,
+    pub ceiling: Timestamp,
     /// The ceiling before the last raise, and the write that raised it.
     former_ceiling: (Timestamp, SyncTicket),
     /// Stands in for the clock of earlier runs.

@@ -130,6 +130,8 @@ impl Replica {
         scope: &KeyRange,
         decision: &Decision,
     ) -> bool {
+        #[cfg(feature = "invariants")]
+        cx.facts.decided(id, decision);
         if let Decision::Commit { at, .. } = *decision {
             // Whoever overwrites what it read must come later, even after a restart.
             self.mark(cx, at);
@@ -178,6 +180,8 @@ impl Replica {
         decision: &Decision,
     ) {
         if let Some((row, holding)) = decision.row(write).zip(holdings.get_mut(&write.key)) {
+            #[cfg(feature = "invariants")]
+            cx.facts.committed(&row);
             self.apply(cx, holding, &row, source);
         }
     }

@@ -94,7 +94,7 @@ pub(crate) fn row_of(key: Key, record: &[u8]) -> Row {
     Row { key, version, value: Value::copy_from_slice(value) }
 }
 
-pub(super) fn newest(cx: &Context, key: &[u8]) -> Option<Version> {
+pub(crate) fn newest(cx: &Context, key: &[u8]) -> Option<Version> {
     cx.disk.store().get(Table::Current, key).map(|record| parse(&record).0)
 }
 

@@ -129,6 +129,8 @@ pub(crate) struct Context {
     pub directory: Directory,
     pub popular_pages: PopularPages,
     pub events: Events,
+    #[cfg(feature = "invariants")]
+    pub facts: crate::invariants::Facts,
     pub turn: Turn,
     /// Counts up, for whatever must be unique within this run.
     pub serial: u64,
@@ -162,6 +164,8 @@ impl Context {
             directory: Default::default(),
             popular_pages: Default::default(),
             events: Events::default(),
+            #[cfg(feature = "invariants")]
+            facts: Default::default(),
             turn: Turn { task, delivery: None, wake: Instant::NEVER },
             serial: 0,
             disk,

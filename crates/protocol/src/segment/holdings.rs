@@ -140,7 +140,11 @@ impl Holdings {
             holding.progress = Progress { level: since, horizon: since, swept: since, ..holding.progress };
             cx.clock.hear(cx.now, since);
             (holding.contents, holding.tenure, holding.fresh) = (Contents::Whole, Some(seat.tenure), true);
+            #[cfg(feature = "invariants")]
+            cx.facts.caught_up(&holding);
         }
+        #[cfg(feature = "invariants")]
+        cx.facts.adopted(view);
         self.0.insert(holding);
         batch.extend(self.overlapping(&touched).map(Holding::record));
         cx.disk.write(batch);

@@ -73,6 +73,8 @@ pub(crate) fn on_ballot(
             accepted: holding.accepted.clone(),
         }),
         Some(next) => {
+            #[cfg(feature = "invariants")]
+            cx.facts.accepted_views(ballot, &next);
             holding.accepted = Some((ballot, next));
             Reply::AcceptedView { voter }
         }

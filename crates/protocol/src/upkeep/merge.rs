@@ -135,6 +135,8 @@ impl Merge {
         holding.tenure = holding.view.member(cx.me.peer.id).map(|seat| seat.tenure);
         (holding.fresh, holding.latest) = (true, holding.latest.max(cx.timestamp()));
         holding.merged = cx.disk.write(vec![holding.record()]);
+        #[cfg(feature = "invariants")]
+        cx.facts.caught_up(holding);
         cx.count(if self.is_roll_call { Event::MergedFromRollCall } else { Event::MergedFromMajority });
         Poll::Ready(Ok(()))
     }

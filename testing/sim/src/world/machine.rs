@@ -141,6 +141,7 @@ impl World {
         machine.starts += 1;
         machine.process = Some(Process::new(node, clock, self.now));
         self.note(format_args!("{id:?} starts at site {}, its clock {skew:.3?} ahead", self.site(id)));
+        self.check_invariants(id);
         self.plan_turn(id, self.now);
     }
 
@@ -225,6 +226,8 @@ impl World {
     /// Tells one node that no replica of these keys exists any more.
     pub fn found_anew(&mut self, via: MachineId, range: KeyRange) {
         self.note(format_args!("an operator has {via:?} found {range:?} anew"));
+        // Committed writes are given up, and their range begins again without its watermarks.
+        self.ignore_invariants();
         let survivors = self.running().into_iter().filter_map(|id| Some(self.report(id)?.peer.id)).collect();
         self.feed(via, Input::FoundAnew(range, survivors));
     }

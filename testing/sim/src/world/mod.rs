@@ -22,6 +22,7 @@ use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 
 use crate::dice::Dice;
+use crate::invariants::Invariants;
 pub(crate) use agenda::Agenda;
 pub use calls::CallId;
 use calls::Calls;
@@ -90,6 +91,8 @@ pub struct World {
     past_events: Events,
     /// Set while a node's own code runs, so that a panic can be laid at its door.
     acting: Option<MachineId>,
+    /// `None` if they are ignored.
+    invariants: Option<Invariants>,
     packets_sent: u64,
     /// Estimated from the packets that were encoded.
     bytes_sent: u64,
@@ -114,6 +117,7 @@ impl World {
             destroyed: BTreeMap::new(),
             past_events: Events::default(),
             acting: None,
+            invariants: Some(Invariants::default()),
             packets_sent: 0,
             bytes_sent: 0,
             digest: DefaultHasher::new(),
@@ -123,6 +127,11 @@ impl World {
 
     pub fn now(&self) -> Duration {
         self.now
+    }
+
+    /// From now on only the answers are judged, and not the nodes' own state.
+    pub fn ignore_invariants(&mut self) {
+        self.invariants = None;
     }
 
     /// Runs until some node has taken one turn. Gives `None` once the time is `until`.

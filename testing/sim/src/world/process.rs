@@ -15,6 +15,7 @@ use super::agenda::Slot;
 use super::clock::Clock;
 use super::trace::Shown;
 use super::{CallId, Envelope, Happening, MachineId, World};
+use crate::invariants::RunRecord;
 
 /// Packets beyond this many are lost on a paused node, as in a full socket buffer.
 const PAUSED_INBOX: usize = 512;
@@ -41,6 +42,7 @@ pub(super) enum Input {
 pub(super) struct Process {
     pub node: Node,
     pub shown: Shown,
+    record: RunRecord,
     clock: Clock,
     started_at: Duration,
     inbox: Vec<Input>,
@@ -62,6 +64,7 @@ impl Process {
         Self {
             node,
             shown: Shown::default(),
+            record: RunRecord::default(),
             clock,
             started_at,
             inbox: Vec::new(),
@@ -230,6 +233,7 @@ impl World {
         self.acting = Some(id);
         let (outputs, wake) = process.run(self.now);
         self.trace_changes(id);
+        self.check_invariants(id);
         self.plan_turn(id, wake);
 
         let mut turn = Turn { machine: id, arrivals: Vec::new() };
@@ -253,6 +257,14 @@ impl World {
         }
         self.acting = None;
         turn
+    }
+
+    pub(super) fn check_invariants(&mut self, id: MachineId) {
+        if let (Some(invariants), Some(process)) = (&mut self.invariants, &mut self.machines[id.0].process)
+            && let Err(broken) = invariants.check(&mut process.node, &mut process.record)
+        {
+            panic!("broken invariant: {broken}");
+        }
     }
 
     /// Counts a packet into the digest, and passes some through the encoding used on the wire.

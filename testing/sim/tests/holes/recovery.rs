@@ -45,6 +45,8 @@ fn an_operator_recovers_the_half_of_a_split_that_the_survivors_never_learned() {
     let lower = Request::of([get("m00")]);
     assert!(!matches!(ring.call(survivor, lower, SECOND), Outcome::Answered(_)));
 
+    // The survivors choose a second view for an epoch whose first is lost with the majority.
+    ring.ignore_invariants();
     ring.declare_lost(lost);
     assert_eq!(read(&mut ring, survivor, Span::new("a", "z")).len(), 32);
     assert!(ring.events().get(Event::RecoveredByOperator) >= 2);

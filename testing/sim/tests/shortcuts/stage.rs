@@ -78,6 +78,10 @@ impl Casting {
         tune(&mut tuning);
         let layout = if self.at_one_site { Layout { sites: &[0], ..layout } } else { layout };
         let (mut ring, rules) = (Scenario::calm(self.seed, layout, tuning), Rules::default());
+        if self.bug.is_some() {
+            // A broken invariant would end the story before the bug has given its wrong answer.
+            ring.ignore_invariants();
+        }
         ring.settle();
         let in_force = rules.clone();
         ring.intercept(move |packet| {

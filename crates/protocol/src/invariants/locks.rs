@@ -1,0 +1,29 @@
+//! The write locks are exactly the writes of the intents, and a replica grants each to one transaction at a time.
+
+use super::require;
+use crate::keys::KeyRange;
+use crate::replica::Intents;
+
+pub(super) fn check(intents: &Intents) -> Result<(), String> {
+    let mut writes = 0;
+    for intent in intents.iter() {
+        for write in &intent.share.writes {
+            writes += 1;
+            let (id, key) = (intent.id, &write.key);
+            let holders = intents.writers_of(key);
+            require!(intent.share.scope.contains(key), "{id:?} writes {key:?} outside its scope");
+            require!(holders.iter().any(|lock| lock.id == id), "{id:?} writes {key:?} without a lock");
+            // An intent that was inherited, or granted by an earlier run, has no coordinator and may conflict.
+            if intent.coordinator.is_none() {
+                continue;
+            }
+            for rival in holders.iter().filter(|lock| lock.id != id).flat_map(|lock| intents.of(lock.id)) {
+                let is_granted = rival.coordinator.is_some() && rival.share.scope.contains(key);
+                require!(!is_granted, "{key:?} was granted to both {id:?} and {:?}", rival.id);
+            }
+        }
+    }
+    let locks = intents.writers_in(&KeyRange::ALL).count();
+    require!(locks == writes, "there are {locks} write locks for {writes} writes");
+    Ok(())
+}

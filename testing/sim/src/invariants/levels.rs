@@ -1,0 +1,59 @@
+//! A copy has every write up to its level. Levelling never looks below a level, so a write that is missing
+//! there stays missing, although a read may not show that until much later.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torc_protocol::Node;
+use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::time::Timestamp;
+
+#[derive(Default)]
+pub struct Levels {
+    writes: BTreeSet<(Timestamp, Key)>,
+    last_deletions: BTreeMap<Key, Timestamp>,
+    /// Every level that some copy has reached.
+    reached: BTreeMap<Timestamp, Vec<KeyRange>>,
+}
+
+impl Levels {
+    /// A write that no node had applied before must lie above every level.
+    pub fn check_write(&mut self, key: Key, at: Timestamp, is_deletion: bool) -> Result<(), String> {
+        if !self.writes.insert((at, key.clone())) {
+            return Ok(());
+        }
+        for (level, ranges) in self.reached.range(at..) {
+            if ranges.iter().any(|range| range.contains(&key)) {
+                return Err(format!(
+                    "{key:?} is written at {at:?}, but a copy had the level {level:?} already"
+                ));
+            }
+        }
+        if is_deletion {
+            let last = self.last_deletions.entry(key).or_default();
+            *last = at.max(*last);
+        }
+        Ok(())
+    }
+
+    /// The node must have each write that its level has passed, or a later one. Only a deleted key may be absent.
+    pub fn check_level(
+        &mut self,
+        node: &Node,
+        range: KeyRange,
+        from: Timestamp,
+        to: Timestamp,
+    ) -> Result<(), String> {
+        let passed = self.writes.range((from.next(), Key::new())..(to.next(), Key::new()));
+        for (at, key) in passed.filter(|(_, key)| range.contains(key)) {
+            let newest = node.newest_version(key).or_else(|| self.last_deletions.get(key).copied());
+            if newest < Some(*at) {
+                return Err(format!("its level is {to:?}, but it lacks the write of {key:?} at {at:?}"));
+            }
+        }
+        let ranges = self.reached.entry(to).or_default();
+        if !ranges.contains(&range) {
+            ranges.push(range);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! The invariants that span nodes and restarts. After every turn a node checks its own state and reports
+//! what it has done, and this compares those facts with all that any node has reported before.
+
+mod levels;
+mod views;
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use torc_protocol::Node;
+use torc_protocol::identity::RingId;
+use torc_protocol::invariants::{Ballot, Digest, Fact, Memory, Transaction};
+use torc_protocol::time::Timestamp;
+
+use levels::Levels;
+use views::{Views, Vouched};
+
+/// What is remembered of one run of one node.
+#[derive(Default)]
+pub struct RunRecord {
+    memory: Memory,
+    vouched: Vouched,
+}
+
+/// A founder that is rolled back may found a second ring, which owes nothing to the first.
+#[derive(Default)]
+pub struct Invariants(BTreeMap<Option<RingId>, RingRecord>);
+
+impl Invariants {
+    pub fn check(&mut self, node: &mut Node, run: &mut RunRecord) -> Result<(), String> {
+        for fact in node.check_invariants(&mut run.memory)? {
+            self.0.entry(node.ring_id()).or_default().check(node, run, fact)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct RingRecord {
+    views: Views,
+    levels: Levels,
+    proposed_views: BTreeMap<Ballot, Digest>,
+    proposed_votes: BTreeMap<(Transaction, Ballot), Digest>,
+    decisions: BTreeMap<Transaction, Option<Timestamp>>,
+}
+
+impl RingRecord {
+    fn check(&mut self, node: &Node, run: &mut RunRecord, fact: Fact) -> Result<(), String> {
+        match fact {
+            Fact::AdoptedView { range, epoch, members, view } => self.views.add(range, epoch, members, view),
+            Fact::AcceptedViews { ballot, views } => {
+                agree(&mut self.proposed_views, ballot, views, "a ballot has two views")
+            }
+            Fact::AcceptedVotes { transaction, ballot, votes } => agree(
+                &mut self.proposed_votes,
+                (transaction, ballot),
+                votes,
+                "a ballot has two sets of votes",
+            ),
+            Fact::Decided { transaction, at } => {
+                agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
+            }
+            Fact::Committed { key, at, is_deletion } => self.levels.check_write(key, at, is_deletion),
+            Fact::Levelled { range, from, to } => self.levels.check_level(node, range, from, to),
+            Fact::CaughtUp { range, epoch } => {
+                run.vouched.set(range, epoch);
+                Ok(())
+            }
+            Fact::Votes { run: voter, range, epoch } => {
+                self.views.check_voter(voter, &run.vouched, &range, epoch)?;
+                run.vouched.set(range, epoch);
+                Ok(())
+            }
+        }
+    }
+}
+
+/// Remembers the first value that each key is given, and refuses any other.
+fn agree<K: Ord + Copy + Debug, V: PartialEq + Copy + Debug>(
+    known: &mut BTreeMap<K, V>,
+    key: K,
+    value: V,
+    complaint: &str,
+) -> Result<(), String> {
+    let first = *known.entry(key).or_insert(value);
+    if first != value {
+        return Err(format!("{complaint}: {key:?} had {first:?}, and now has {value:?}"));
+    }
+    Ok(())
+}

@@ -35,7 +35,9 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Bulk writes take turns](bulk-writes.md) | Thousands of batches at an empty ring, and what an interrupted load leaves |
 | [Giving memory back](idle-memory.md) | What an idle node held on to, and the price of huge pages |
 | [Lookups on 10,000 nodes](lookups.md) | Old cards, long pointers, and a rest that was none |
+| [The runs on 400 nodes](four-hundred-nodes.md) | Both long runs at three sites in full, and the commands to repeat them |
 | [What 400 nodes changed](fleet.md) | Shared pages, funnels, and what only showed between sites |
+| [Where 0.1.0 falls short](shortfalls.md) | Sick machines, lost sites, long listings and the cost of an edit, measured before work on them began |
 | [Libraries](libraries.md) | Where the first choice was left |
 
 **Being looked after**
@@ -45,6 +47,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Certificates](certificates.md) | Invitations without addresses, revocation without a service, floods, and what TLS costs |
 | [Backups](backup.md) | A hold on the past that every packet repeats, and a restore that overwrites nothing |
 | [Rolling restarts](rolling-restarts.md) | Agreeing on a version without a round trip, and what a restart costs |
+| [The project's checks](checks.md) | Pinning Rust without a toolchain file, and keeping RocksDB from being compiled twice |
 | [Seeing the ring](seeing-the-ring.md) | How one node draws a ring that none of them knows, and what watching costs |
 
 [Acceptance runs](acceptance.md) says what the present version has been seen to do.

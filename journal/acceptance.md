@@ -5,7 +5,7 @@ failed on the way are in [the simulator's journal](simulator.md) and [the holes]
 
 ## Speed, on one machine
 
-[The way to peak](peak.md) has the present figures, and [Results](../docs/results.md) those of 400 nodes. The earlier ones follow.
+[The way to peak](peak.md) has the present figures, and [another entry](four-hundred-nodes.md) those of 400 nodes. The earlier ones follow.
 
 `ab83402`, on the quiet 32-core machine of [the baseline](baseline.md), which has etcd's figures. 25 nodes, 200,000 articles.
 

@@ -1,6 +1,6 @@
 # What 400 nodes changed
 
-The figures of record are in [the results](../docs/results.md). This is how they came about. Each line is one run on
+The figures of record are in [the results](four-hundred-nodes.md). This is how they came about. Each line is one run on
 virtual machines whose speed varies, most of them under a minute long, and often more than one thing changed between two.
 
 ## The problem
@@ -78,7 +78,7 @@ seated after 22 s. The pages of busy categories are the ones that suffer meanwhi
 ## A listing cut to pieces
 
 The large ring did stay down again, after a cut that overlapped with 600 nodes joining. Reads came back this time, to 90% after 30 s, and edits did not. The
-listing had been split into 115 segments, with 16,000 prepares a second held back by fences: see [the results](../docs/results.md#the-harder-days). Some 70 of
+listing had been split into 115 segments, with 16,000 prepares a second held back by fences: see [the results](four-hundred-nodes.md#the-harder-days). Some 70 of
 them were from the last half minute, most a tenth of a second wide or less, and those from ten seconds before the end were still being written.
 
 1. Edits that are seconds late land all over the listing's last stretch. The balancer then saw a busy range and no tail, and split it for its work.

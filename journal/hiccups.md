@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 400 nodes](../docs/results.md), 81 reads and 58 newest pages a second were late, of 85 misses allowed in all. The medians were far within
+[On 400 nodes](four-hundred-nodes.md), 81 reads and 58 newest pages a second were late, of 85 misses allowed in all. The medians were far within
 their limits, so the cause had to be rare delays. Among 400 nodes somebody is always having one. Three ways were found for it to spread:
 
 1. A read asked its reserves only when the *farthest* of its three replicas was overdue. A reserve is farther still, so that was too late.

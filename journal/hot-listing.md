@@ -79,5 +79,5 @@ is well. Since `8d32570`, the same run has 100% on time:
 ## Still open
 
 - The aim is 150 ms at p99 between sites, for commits and for the newest page. Neither is met at the farthest site; see
-  [the results](../docs/results.md#between-sites).
+  [the results](four-hundred-nodes.md#between-sites).
 - Writers of one *key* abort each other with no order of precedence. 48 clients got about 170 puts a second, with a p99 of 2.6 s.

@@ -4,7 +4,7 @@
 use tonic::Status;
 use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Refusal};
 
-use crate::memory::Full;
+use crate::memory::{Full, TooSlow};
 
 /// The text of the one error after which a write may or may not take effect.
 pub const OUTCOME_UNKNOWN: &str = "etcdserver: request timed out";
@@ -76,8 +76,10 @@ pub fn answer_withheld(path: &str) -> Status {
     refused(if only_read { Refusal::Overloaded } else { Refusal::OutcomeUnknown })
 }
 
-pub fn too_slow() -> Status {
-    Status::aborted("torc: the request took too long to arrive")
+impl From<TooSlow> for Status {
+    fn from(too_slow: TooSlow) -> Self {
+        Status::aborted(format!("torc: {too_slow}"))
+    }
 }
 
 pub fn permission_denied() -> Status {

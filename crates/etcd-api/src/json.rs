@@ -14,15 +14,14 @@ use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::time::timeout;
 use tonic::{Code, Status};
 use torc_protocol::api::MAX_REQUEST_BYTES;
 
 use crate::backend::Backend;
 use crate::census::is_crowded_json;
 use crate::deadline;
-use crate::error::{Invalid, answer_withheld, too_slow, unimplemented};
-use crate::memory::{BODY_PATIENCE, Charge, Tab};
+use crate::error::{Invalid, answer_withheld, unimplemented};
+use crate::memory::{Charge, Tab};
 use crate::pb;
 use crate::service::{ETCD_VERSION, Reply, Service};
 use crate::translate::Call;
@@ -72,7 +71,7 @@ pub async fn serve<Answer: Future<Output = Response>>(
     let answer = async {
         let (head, body) = request.into_parts();
         let (mut charge, target) = (tab.begin_call(&head)?, head.uri.clone());
-        let body = timeout(BODY_PATIENCE, receive(body, &mut charge)).await.map_err(|_| too_slow())??;
+        let body = tab.await_body(receive(body, &mut charge)).await??;
         let (head, body) = whole(route(Request::from_parts(head, body.into())).await).await.into_parts();
         let body = charge.until_sent(body).map_err(|_| answer_withheld(target.path()))?;
         Ok(Response::from_parts(head, body))

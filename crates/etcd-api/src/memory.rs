@@ -4,11 +4,12 @@
 //! budget, and however many try, they leave a newcomer as much as each of them has.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::http::request::Parts;
 use bytes::Bytes;
+use torc_protocol::refusals::RefusalReason;
 
 const BUDGET_BYTES: usize = 512 << 20;
 /// A connection that holds less than this is never refused.
@@ -16,21 +17,44 @@ const ASSURED_BYTES: usize = 32 << 10;
 /// What a call takes without its headers and bodies. An answer of this size is paid for already.
 const CALL_BYTES: usize = 2 << 10;
 /// For the whole of a request's body to arrive.
-pub const BODY_PATIENCE: Duration = Duration::from_secs(60);
+const BODY_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the node holds too much for this connection")]
 pub struct Full;
 
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the request took too long to arrive")]
+pub struct TooSlow;
+
 /// A node's.
 #[derive(Default)]
 pub struct Budget {
     held: Arc<AtomicUsize>,
+    refusals: Arc<Refusals>,
+}
+
+/// Counts the calls that the budget has ended.
+#[derive(Default)]
+struct Refusals {
+    full: AtomicU64,
+    slow: AtomicU64,
 }
 
 impl Budget {
     pub fn open_tab(&self) -> Tab {
-        Tab(Arc::new(Sums { by_all: self.held.clone(), held: 0.into(), settled: 0.into() }))
+        Tab(Arc::new(Sums {
+            by_all: self.held.clone(),
+            refusals: self.refusals.clone(),
+            held: 0.into(),
+            settled: 0.into(),
+        }))
+    }
+
+    /// How many calls have been refused here, of which the protocol knows nothing.
+    pub fn refusals(&self) -> [(RefusalReason, u64); 2] {
+        let Refusals { full, slow } = &*self.refusals;
+        [(RefusalReason::ClientMemory, full.load(Relaxed)), (RefusalReason::SlowRequest, slow.load(Relaxed))]
     }
 }
 
@@ -40,6 +64,7 @@ pub struct Tab(Arc<Sums>);
 
 struct Sums {
     by_all: Arc<AtomicUsize>,
+    refusals: Arc<Refusals>,
     held: AtomicUsize,
     settled: AtomicUsize,
 }
@@ -50,6 +75,14 @@ impl Tab {
         let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
         let mut charge = Charge { tab: self.clone(), bytes: 0 };
         charge.add(CALL_BYTES + target + headers.sum::<usize>()).map(|()| charge)
+    }
+
+    /// Waits for a request's body, but no longer than it may hold its memory.
+    pub(crate) async fn await_body<T>(&self, body: impl Future<Output = T>) -> Result<T, TooSlow> {
+        tokio::time::timeout(BODY_PATIENCE, body).await.map_err(|_| {
+            self.0.refusals.slow.fetch_add(1, Relaxed);
+            TooSlow
+        })
     }
 
     /// Returns once the connection has held memory for all of `patience` without finishing a call.
@@ -73,8 +106,9 @@ pub struct Charge {
 impl Charge {
     /// Size alone is no reason to refuse, so even the largest answer can be given.
     pub fn add(&mut self, bytes: usize) -> Result<(), Full> {
-        let Sums { by_all, held, .. } = &*self.tab.0;
+        let Sums { by_all, held, refusals, .. } = &*self.tab.0;
         if held.load(Relaxed) >= ASSURED_BYTES.max(BUDGET_BYTES.saturating_sub(by_all.load(Relaxed))) {
+            refusals.full.fetch_add(1, Relaxed);
             return Err(Full);
         }
         by_all.fetch_add(bytes, Relaxed);
@@ -100,7 +134,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Sums { by_all, held, settled } = &*self.tab.0;
+        let Sums { by_all, held, settled, .. } = &*self.tab.0;
         by_all.fetch_sub(self.bytes, Relaxed);
         held.fetch_sub(self.bytes, Relaxed);
         settled.fetch_add(1, Relaxed);
@@ -131,11 +165,20 @@ mod tests {
         assert_eq!(hoards[0].bytes >> 20, BUDGET_BYTES >> 21);
         assert!(budget.held.load(Relaxed) < BUDGET_BYTES + 100 * 2 * ASSURED_BYTES);
 
+        assert!(budget.refusals().contains(&(RefusalReason::ClientMemory, 100)));
+
         let answer = call(&budget.open_tab()).unwrap().until_sent(vec![0; 1 << 20]).unwrap();
         drop(hoards);
         assert!(budget.held.load(Relaxed) > answer.len());
         drop(answer);
         assert_eq!(budget.held.load(Relaxed), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_never_arrives_is_refused_and_counted() {
+        let budget = Budget::default();
+        assert!(budget.open_tab().await_body(std::future::pending::<()>()).await.is_err());
+        assert!(budget.refusals().contains(&(RefusalReason::SlowRequest, 1)));
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
+use torc_etcd_api::Budget;
 use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
 
 use crate::door::Trust;
@@ -25,6 +26,8 @@ pub struct Meters {
     pub request_seconds: Family<Labels<1>, Histogram>,
     pub sync_seconds: Histogram,
     pub trust: Option<Arc<Trust>>,
+    /// The memory that clients hold, which also counts the calls that it refuses.
+    pub budget: Budget,
     /// The members of those families by [`Kind`], which spares each request the search.
     by_kind: [KindMeters; Kind::COUNT],
     data: PathBuf,
@@ -84,7 +87,15 @@ impl Meters {
                 seconds: request_seconds.get_or_create_owned(&[kind]),
             }
         });
-        Self { requests, request_seconds, sync_seconds: histogram(), trust, by_kind, data }
+        Self {
+            requests,
+            request_seconds,
+            sync_seconds: histogram(),
+            trust,
+            budget: Budget::default(),
+            by_kind,
+            data,
+        }
     }
 
     pub fn time_request(&self, transaction: &Transaction) -> Stopwatch<'_> {

@@ -2,6 +2,8 @@
 
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
+use crate::refusals::RefusalReason;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, VariantArray, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Event {
@@ -69,24 +71,48 @@ pub enum Event {
 }
 
 #[derive(Clone, Debug)]
-pub struct Events([u64; Event::COUNT]);
+pub struct Events {
+    events: [u64; Event::COUNT],
+    refusals: [u64; RefusalReason::COUNT],
+}
 
 impl Default for Events {
     fn default() -> Self {
-        Self([0; Event::COUNT])
+        Self { events: [0; Event::COUNT], refusals: [0; RefusalReason::COUNT] }
     }
 }
 
 impl Events {
     pub fn add(&mut self, event: Event, count: u64) {
-        self.0[event as usize] += count;
+        self.events[event as usize] += count;
     }
 
     pub fn get(&self, event: Event) -> u64 {
-        self.0[event as usize]
+        self.events[event as usize]
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Event, u64)> {
-        Event::VARIANTS.iter().copied().zip(self.0)
+        Event::VARIANTS.iter().copied().zip(self.events)
+    }
+
+    pub fn add_refusals(&mut self, reason: RefusalReason, count: u64) {
+        self.refusals[reason as usize] += count;
+    }
+
+    pub fn refused_for(&self, reason: RefusalReason) -> u64 {
+        self.refusals[reason as usize]
+    }
+
+    pub fn refusals(&self) -> impl Iterator<Item = (RefusalReason, u64)> {
+        RefusalReason::VARIANTS.iter().copied().zip(self.refusals)
+    }
+
+    pub fn add_all(&mut self, other: &Events) {
+        for (event, count) in other.iter() {
+            self.add(event, count);
+        }
+        for (reason, count) in other.refusals() {
+            self.add_refusals(reason, count);
+        }
     }
 }

@@ -22,6 +22,7 @@ pub mod identity;
 #[cfg(feature = "invariants")]
 pub mod invariants;
 pub mod keys;
+pub mod refusals;
 pub mod report;
 pub mod store;
 pub mod time;

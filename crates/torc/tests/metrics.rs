@@ -35,4 +35,13 @@ async fn a_node_has_the_figures_that_the_alerts_need_and_they_follow_a_loss() {
     await_sample(&fleet[0], "torc_segments_without_majority 0").await;
     fleet.kill([2, 3]).await;
     await_sample(&fleet[0], "torc_segments_without_majority 1").await;
+
+    let before = fleet[0].refusals("deadline").await;
+    let get = support::etcdctl(fleet[0].client).args(["--command-timeout=1s", "get", "k"]).output().unwrap();
+    assert!(!get.status.success());
+    eventually(async || {
+        let has_risen = fleet[0].refusals("deadline").await > before;
+        has_risen.then_some(()).ok_or("the read was not counted as refused at its deadline".to_owned())
+    })
+    .await;
 }

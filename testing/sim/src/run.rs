@@ -125,6 +125,9 @@ impl Run {
         tally.extend(self.nemesis.struck.iter().map(|(fault, &count)| (format!("fault.{fault}"), count)));
         let events = self.world.events();
         tally.extend(events.iter().map(|(event, count)| (format!("node.{}", <&str>::from(event)), count)));
+        tally.extend(
+            events.refusals().map(|(reason, count)| (format!("refusal.{}", <&str>::from(reason)), count)),
+        );
         tally
     }
 }

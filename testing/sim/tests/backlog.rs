@@ -3,6 +3,7 @@
 use torc_checker::Request;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::refusals::RefusalReason;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -27,6 +28,7 @@ fn only_a_few_wait_for_a_segment_that_is_out_of_reach() {
     lose(&mut ring, |envelope| (envelope.from < MachineId(2)) != (envelope.to < MachineId(2)));
     flood(&mut ring, "early", 2);
     assert_eq!(flood(&mut ring, "late", 4), 1.0);
+    assert!(ring.events().refused_for(RefusalReason::StalledSegment) >= u64::from(4 * PER_SECOND));
     heal(&mut ring);
     flood(&mut ring, "healing", 2);
     assert_eq!(flood(&mut ring, "after", 2), 0.0);

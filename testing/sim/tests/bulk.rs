@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use torc_checker::{Outcome, Request};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::refusals::RefusalReason;
 use torc_sim::script::{PROMISE, SECOND, heal, put, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
@@ -85,6 +86,7 @@ fn a_queue_that_is_longer_than_the_timeout_still_moves() {
     assert!(committed[1499] - committed[1000] >= 50);
     // Whoever is not served is turned away in good time, and so has sent nothing in vain.
     assert!(ring.events().get(Event::RequestShed) > 0);
+    assert_eq!(ring.events().refused_for(RefusalReason::BulkQueue), ring.events().get(Event::RequestShed));
     assert_eq!(ring.events().get(Event::RequestRefused), 0);
 }
 

@@ -14,15 +14,14 @@ use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use prost::Message;
-use tokio::time::timeout;
 use tonic::Status;
 use torc_protocol::api::MAX_REQUEST_BYTES;
 
 use crate::backend::Backend;
 use crate::census::is_crowded_txn;
 use crate::deadline;
-use crate::error::{Invalid, answer_withheld, too_slow, unimplemented};
-use crate::memory::{BODY_PATIENCE, Tab};
+use crate::error::{Invalid, answer_withheld, unimplemented};
+use crate::memory::Tab;
 use crate::pb;
 use crate::service::Service;
 pub use cork::{Cork, Corked};
@@ -68,7 +67,7 @@ async fn answer(backend: &impl Backend, tab: &Tab, request: Request<RecvStream>)
     let method = method.ok_or_else(unimplemented)?;
     let mut charge = tab.begin_call(&head)?;
     let body = message::receive_bytes(&mut stream, MAX_MESSAGE_BYTES, |bytes| charge.add(bytes));
-    let body = timeout(BODY_PATIENCE, body).await.map_err(|_| too_slow())??;
+    let body = tab.await_body(body).await??;
     let answer = dispatch(Service(backend), method, deadline::timeout(&head.headers), body).await?;
     charge.until_sent(answer).map_err(|_| answer_withheld(head.uri.path()))
 }

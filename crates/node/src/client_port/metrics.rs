@@ -12,6 +12,7 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use strum::VariantArray;
 use tokio::task::spawn_blocking;
+use torc_protocol::events::Events;
 use torc_protocol::report::{Purpose, Report, SeatReport};
 
 use crate::driver::{Handle, Snapshot};
@@ -27,6 +28,7 @@ pub async fn render(node: Handle) -> Option<String> {
         describe_process(&mut registry);
         let own = registry.sub_registry_with_prefix("torc");
         describe_meters(own, &node.meters);
+        describe_refusals(own, &node.meters, &snapshot.events);
         describe_node(own, snapshot);
         let mut text = String::new();
         encode(&mut text, &registry).expect("a string takes any text");
@@ -65,6 +67,16 @@ fn describe_meters(registry: &mut Registry, meters: &Meters) {
         gauge(registry, "certificate_expiry_timestamp_seconds", "When its invitation ends", expiry.as_secs());
         registry.register("handshakes_refused", "Callers without a good certificate", trust.refusals.clone());
     }
+}
+
+fn describe_refusals(registry: &mut Registry, meters: &Meters, events: &Events) {
+    let by_reason = Family::<Labels<1>, Counter>::default();
+    for (reason, count) in events.refusals().chain(meters.budget.refusals()) {
+        by_reason.get_or_create(&[("reason", reason.into())]).inc_by(count);
+    }
+    let help = "Requests that this node has refused, by reason. Those that begin with replica_ were a peer's, \
+                which tries again or elsewhere, and all others were a client's";
+    registry.register("refusals", help, by_reason);
 }
 
 fn describe_node(registry: &mut Registry, snapshot: Snapshot) {

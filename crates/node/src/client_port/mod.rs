@@ -28,7 +28,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
-use torc_etcd_api::{Backend, Budget, Tab, json};
+use torc_etcd_api::{Backend, Tab, json};
 use torc_tls::Stream;
 
 use crate::door::{Door, Guest, Slot};
@@ -50,7 +50,6 @@ pub async fn serve(door: Door, node: Handle) {
         .merge(ring::routes(node.clone()))
         .merge(door.trust().map(access::revocations).unwrap_or_default());
     let parting = node.parting();
-    let budget = Budget::default();
     // There are only as many kinds of access as the authority has certified.
     let by_access = Mutex::new(BTreeMap::new());
     let host = move |Guest { stream, certificate, slot, .. }| {
@@ -60,7 +59,8 @@ pub async fn serve(door: Door, node: Handle) {
         let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), routes);
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();
         let parting = node.parting();
-        Client { node, routes, slot, tab: budget.open_tab() }.attend(stream, parting)
+        let tab = node.meters.budget.open_tab();
+        Client { node, routes, slot, tab }.attend(stream, parting)
     };
     tokio::select! {
         () = door.serve(host) => {}

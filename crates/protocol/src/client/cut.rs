@@ -39,7 +39,9 @@ impl Cut {
         let gives_up_at = cx.now + patience(cx);
         let first_round = calls.find(|call| call.view().name() == stamper);
         let mut cut = Self { stamper, at, abreast: None, call: None, gives_up_at };
-        first_round.inspect(|call| cut.cover(call));
+        if let Some(call) = first_round {
+            cut.cover(call);
+        }
         cut
     }
 
@@ -54,7 +56,9 @@ impl Cut {
                 if self.abreast.is_some() {
                     return Poll::Ready(Some(self.at));
                 }
-                self.call.take().inspect(|call| self.cover(call));
+            }
+            if let Some(call) = self.call.take() {
+                self.cover(&call);
             }
             let view = ready!(cx.view_of(&self.stamper.key));
             let abreast = self.abreast.as_deref().unwrap_or_default();
@@ -67,9 +71,10 @@ impl Cut {
             let members = cx.nearest_first(&view, self.at.0 as usize % view.members.len());
             let behind = members.iter().filter(|member| !abreast.contains(&member.peer.id));
             let targets = behind.map(|member| (member.peer, Request::Mark { at: self.at }));
-            self.call = Some(match asks_all {
-                true => Call::each(cx, &view, &self.stamper.key, targets),
-                false => Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - abreast.len()),
+            self.call = Some(if asks_all {
+                Call::each(cx, &view, &self.stamper.key, targets)
+            } else {
+                Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - abreast.len())
             });
         }
         Poll::Ready(None)

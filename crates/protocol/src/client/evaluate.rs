@@ -100,8 +100,13 @@ impl Transaction {
         writes.sort_by(|a, b| a.key.cmp(&b.key));
         let mut read_keys = BTreeSet::new();
         for Condition { range, operand, .. } in &self.conditions {
-            let key = range.only_key().filter(|_| !matches!(operand, Operand::Value(_)))?;
-            read_keys.extend(writes.binary_search_by(|write| write.key.cmp(key)).is_err().then_some(range));
+            if matches!(operand, Operand::Value(_)) {
+                return None;
+            }
+            let key = range.only_key()?;
+            if writes.binary_search_by(|write| write.key.cmp(key)).is_err() {
+                read_keys.insert(range);
+            }
         }
         let reads = read_keys
             .into_iter()

@@ -12,6 +12,7 @@ use crate::api::{Answer, Detail, Effect, Entry, Outcome, Page, Read, Refusal, Tr
 use crate::events::Event;
 use crate::keys::Key;
 use crate::message::{Reply, Request};
+use crate::refusals::RefusalReason;
 use crate::replica::Newest;
 use crate::runtime::{Call, Context, RequestId};
 use crate::time::{Instant, Timestamp};
@@ -41,7 +42,9 @@ impl Fetch {
         fetches.sort_unstable_by(|a, b| (&b.key, &b.readers).cmp(&(&a.key, &a.readers)));
         fetches.dedup_by(|next, first| {
             let is_shared = next.key == first.key;
-            first.readers.extend(is_shared.then_some(next.readers[0]));
+            if is_shared {
+                first.readers.push(next.readers[0]);
+            }
             is_shared
         });
         cx.events.add(Event::ReadShared, (arrived - fetches.len()) as u64);
@@ -57,11 +60,14 @@ impl Fetch {
             && cx.sleep_until(deadline).is_ready()
         {
             self.readers.pop();
-            answer(request, Err(Refusal::Unavailable));
+            cx.count_refusal(RefusalReason::Deadline);
+            answer(request, Err(RefusalReason::Deadline.into()));
         }
         if !self.readers.is_empty() {
             let copies = std::iter::repeat_n(ready!(self.read(cx)), self.readers.len());
-            self.readers.iter().zip(copies).for_each(|(&(_, request), copy)| answer(request, Ok(copy)));
+            for (&(_, request), copy) in self.readers.iter().zip(copies) {
+                answer(request, Ok(copy));
+            }
         }
         Poll::Ready(())
     }
@@ -87,7 +93,9 @@ impl Fetch {
                 Reply::NothingAbove(written) => Some(*written) > reach,
                 _ => true,
             };
-            if let Some(best) = best.filter(|_| !call.replies().any(knows_more)) {
+            if let Some(best) = best
+                && !call.replies().any(knows_more)
+            {
                 return Poll::Ready(answer_from(best, &self.key, *at));
             }
             cx.count(Event::ValueRefetched);
@@ -97,10 +105,12 @@ impl Fetch {
 
     fn ask(&self, cx: &mut Context) -> Poll<(Call, Timestamp)> {
         let view = ready!(cx.view_of(&self.key));
-        let (at, turn, majority) = (cx.timestamp(), cx.rng.usize(..1 << 16), view.majority());
+        let at = cx.timestamp();
+        let rotation = cx.rng.usize(..1 << 16);
+        let majority = view.majority();
         // A reserve sends the value too, since it may stand in for the nearest.
         let request = |rank| Request::Fetch { at, with_value: rank == 0 || rank >= majority };
-        let members = cx.nearest_first(&view, turn).into_iter().enumerate();
+        let members = cx.nearest_first(&view, rotation).into_iter().enumerate();
         let targets = members.map(|(rank, member)| (member.peer, request(rank)));
         Poll::Ready((Call::hedged(cx, &view, &self.key, targets, majority), at))
     }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use crate::api::{Operation, Refusal, Transaction};
+use crate::api::{Operation, Transaction};
 use crate::keys::Key;
 use crate::message::{Message, Reply, Request};
+use crate::refusals::RefusalReason;
 use crate::replica::TxnId;
 use crate::runtime::{Call, Context, LONGEST_STAY};
 use crate::segment::View;
@@ -46,7 +47,8 @@ impl Pass {
             below += own;
             2 * below >= cost
         })?;
-        let (key, id) = (key.clone(), TxnId { at: cx.timestamp(), nonce: cx.rng.u64(..) });
+        let key = key.clone();
+        let id = TxnId { at: cx.timestamp(), nonce: cx.rng.u64(..) };
         let timeout = deadline - cx.now;
         let waits_until = cx.now + (timeout - TIME_TO_COMMIT.min(timeout / 2));
         Some(Self {
@@ -62,7 +64,7 @@ impl Pass {
     }
 
     /// Ready once the write may go ahead. One that is thinly spread over many segments may at once.
-    pub fn obtain(&mut self, cx: &mut Context, transaction: &Transaction) -> Poll<Result<(), Refusal>> {
+    pub fn obtain(&mut self, cx: &mut Context, transaction: &Transaction) -> Poll<Result<(), RefusalReason>> {
         while !self.is_held {
             let Some(call) = &mut self.call else {
                 let view = ready!(cx.view_of(&self.key));
@@ -82,14 +84,16 @@ impl Pass {
                 polled => ready!(polled).is_ok(),
             };
             if call.replies().any(|reply| matches!(reply, Reply::Pass { is_granted: true })) {
-                (self.call, self.is_held, self.queued_until) = (None, true, None);
+                self.call = None;
+                self.is_held = true;
+                self.queued_until = None;
                 break;
             }
             // A hedge may have been granted one.
             self.hand_back(cx);
             self.queued_until = is_answered.then(|| cx.now + patience(cx));
             if is_answered && cx.now >= self.waits_until {
-                return Poll::Ready(Err(Refusal::Overloaded));
+                return Poll::Ready(Err(RefusalReason::BulkQueue));
             }
         }
         Poll::Ready(Ok(()))
@@ -118,9 +122,12 @@ impl Pass {
 
     /// Also withdraws the question.
     pub fn hand_back(&mut self, cx: &mut Context) {
-        (self.call, self.is_held) = (None, false);
+        self.call = None;
+        self.is_held = false;
         if let Some(view) = self.asked_in.take() {
-            view.peers().for_each(|peer| cx.send(peer, Message::PassReturned(self.id)));
+            for peer in view.peers() {
+                cx.send(peer, Message::PassReturned(self.id));
+            }
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::Operation;
+use super::operation::Operation;
 use super::round::patience;
 use super::sharing::{LONGEST_GATHERING, SHORTEST_GATHERING, only_page};
 use crate::api::{self, Effect, Read};

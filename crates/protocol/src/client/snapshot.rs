@@ -16,6 +16,7 @@ use crate::events::Event;
 use crate::identity::Peer;
 use crate::keys::{Key, KeyRange};
 use crate::message::{Reply, Request};
+use crate::refusals::RefusalReason;
 use crate::replica::{FenceId, FenceToken};
 use crate::runtime::{Call, Caller, Context};
 use crate::segment::View;
@@ -67,9 +68,11 @@ pub(crate) struct SharedSnapshots {
 }
 
 impl SharedSnapshots {
-    pub fn enlist(&mut self, caller: Caller, ranges: Vec<KeyRange>, failures: u32) {
+    pub fn enlist(&mut self, cx: &mut Context, caller: Caller, ranges: Vec<KeyRange>, failures: u32) {
         if self.readers.len() < MAX_READERS {
             self.readers.push(Reader { caller, ranges, failures });
+        } else {
+            cx.count_refusal(RefusalReason::ReplicaFenceReaders);
         }
     }
 
@@ -90,14 +93,14 @@ impl SharedSnapshots {
             match ready!(attempt.advance(cx)) {
                 Some(at) => {
                     cx.count(Event::SnapshotFenced);
-                    self.readers
-                        .drain(..self.served)
-                        .for_each(|reader| cx.reply(reader.caller, Reply::Established(at)));
+                    for reader in self.readers.drain(..self.served) {
+                        cx.reply(reader.caller, Reply::Established(at));
+                    }
                 }
                 None => {
-                    self.readers
-                        .drain(..self.served)
-                        .for_each(|reader| cx.reply(reader.caller, Reply::NotServing));
+                    for reader in self.readers.drain(..self.served) {
+                        cx.reply(reader.caller, Reply::NotServing);
+                    }
                     if attempt.round != Round::Release {
                         attempt.next_round(cx, Round::Release);
                     }

@@ -87,7 +87,8 @@ impl Commit {
                 Err(Failure::Aborted)
             }
         };
-        let parts = self.locked.shares.iter().filter(|_| outcome.is_ok()).map(Part::of).collect();
+        let parts =
+            if outcome.is_ok() { self.locked.shares.iter().map(Part::of).collect() } else { Vec::new() };
         let finisher =
             self.has_relayed().then(|| Finisher::of_decided(self.id, self.home.clone(), decision, parts));
         Poll::Ready((outcome, finisher))
@@ -97,8 +98,9 @@ impl Commit {
     pub fn abandon(&self, cx: &mut Context) -> Option<Finisher> {
         if !self.has_relayed() {
             self.locked.abort(cx);
+            return None;
         }
-        self.has_relayed().then(|| Finisher::of_undecided(self.id, self.home.clone()))
+        Some(Finisher::of_undecided(self.id, self.home.clone()))
     }
 
     fn has_relayed(&self) -> bool {

@@ -187,7 +187,9 @@ impl Locking {
                 unlock(cx, prepare, &view);
             }
         }
-        self.shares.iter().for_each(|(prepare, call)| unlock(cx, prepare, call.view()));
+        for (prepare, call) in &self.shares {
+            unlock(cx, prepare, call.view());
+        }
     }
 }
 
@@ -227,7 +229,9 @@ impl Locked {
     }
 
     pub fn abort(&self, cx: &mut Context) {
-        self.shares.iter().for_each(|held| unlock(cx, &held.prepare, &held.view));
+        for held in &self.shares {
+            unlock(cx, &held.prepare, &held.view);
+        }
     }
 }
 

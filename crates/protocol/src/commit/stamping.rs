@@ -66,7 +66,11 @@ impl Votes {
     }
 
     pub(super) fn take_stamp(&mut self, cx: &Context, home: &KeyRange, stamp: Timestamp) {
-        let own = self.0.iter_mut().filter(|vote| home.contains(&vote.scope.start));
-        own.filter(|_| !cx.planted(Bug::StampBeforeLocks)).for_each(|vote| vote.at = vote.at.max(stamp));
+        if cx.planted(Bug::StampBeforeLocks) {
+            return;
+        }
+        for vote in self.0.iter_mut().filter(|vote| home.contains(&vote.scope.start)) {
+            vote.at = vote.at.max(stamp);
+        }
     }
 }

@@ -12,6 +12,7 @@ use crate::identity::Sender;
 use crate::keys::KeyRange;
 use crate::local::Local;
 use crate::message::{Message, Reply, Request};
+use crate::refusals::RefusalReason;
 use crate::runtime::{Ballot, Caller, Context, Haste, Output};
 use crate::segment::{Contents, Origin, SegmentRef, View};
 use crate::upkeep;
@@ -136,6 +137,7 @@ impl Node {
             Request::Fetch { .. } | Request::Read { .. } | Request::SharePage(_) | Request::Prepare(_)
                 if cx.pressure.is_hopeless() =>
             {
+                cx.count_refusal(RefusalReason::ReplicaLoadShedding);
                 return cx.reply(caller, Reply::NotServing);
             }
             Request::Fetch { at, with_value } => {
@@ -224,13 +226,14 @@ impl Node {
             is_admitted = is_admitted || page.admit(cx.now, &read, caller);
             page.is_gathering(cx.now)
         });
-        match is_admitted {
-            true => {}
-            false if gathering.len() == MAX_GATHERING => cx.reply(caller, Reply::NotServing),
-            false => {
-                gathering.push(tasks.spawn(Task::SharedPage(Box::new(SharedPage::new(cx, read, caller)))))
-            }
+        if is_admitted {
+            return;
         }
+        if gathering.len() == MAX_GATHERING {
+            cx.count_refusal(RefusalReason::ReplicaSharedPages);
+            return cx.reply(caller, Reply::NotServing);
+        }
+        gathering.push(tasks.spawn(Task::SharedPage(Box::new(SharedPage::new(cx, read, caller)))));
     }
 
     fn enlist(&mut self, caller: Caller, segment: &SegmentRef, ranges: Vec<KeyRange>, failures: u32) {
@@ -241,7 +244,7 @@ impl Node {
         let spawn = || self.tasks.spawn(Task::Snapshots(span.clone(), SharedSnapshots::default()));
         let task = *self.snapshots.entry(span.clone()).or_insert_with(spawn);
         if let Some(Task::Snapshots(_, snapshots)) = self.tasks.get_mut(task) {
-            snapshots.enlist(caller, ranges, failures);
+            snapshots.enlist(&mut self.cx, caller, ranges, failures);
         }
     }
 }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use super::Node;
 use super::tasks::Task;
-use crate::api::{Refusal, Transaction};
+use crate::api::Transaction;
 use crate::client::{Fetch, Operation};
+use crate::refusals::RefusalReason;
 use crate::runtime::RequestId;
 use crate::time::Instant;
 
@@ -23,6 +24,11 @@ struct Arrival {
     transaction: Transaction,
     deadline: Instant,
     waits_until: Instant,
+}
+
+enum Admitted {
+    Fetch(Fetch),
+    Operation(Box<Operation>),
 }
 
 #[derive(Debug, Default)]
@@ -43,47 +49,68 @@ impl Node {
         self.cx.pressure.note_input(now);
         self.cx.backlog.begin(now, request);
         if self.cx.backlog.len() - self.answers.len() > self.cx.tuning.max_requests {
-            return self.answers.push((request, Err(Refusal::Overloaded)));
+            return self.refuse(request, RefusalReason::MaxRequests);
         }
-        let (deadline, waits_until) = (now + timeout, now + LONGEST_WAIT.min(timeout));
+        let deadline = now + timeout;
+        let waits_until = now + LONGEST_WAIT.min(timeout);
         self.lobby.waiting.push_back(Arrival { request, transaction, deadline, waits_until });
     }
 
     /// Runs at the end of a turn, so that readers of one key who came in it can share their work.
     pub(super) fn let_requests_in(&mut self) {
-        let Self { cx, lobby, answers, tasks, .. } = self;
         let mut fetches = Vec::new();
-        while let Some(first) = lobby.waiting.front() {
-            let open = cx.backlog.len() - answers.len() - lobby.waiting.len();
+        while let Some(first) = self.lobby.waiting.front() {
+            let cx = &mut self.cx;
+            let open = cx.backlog.len() - self.answers.len() - self.lobby.waiting.len();
             let has_room = cx.admission.admits(cx.now, open.saturating_sub(cx.backlog.stuck()));
-            let is_flooded = cx.now < lobby.flooded_until;
+            let is_flooded = cx.now < self.lobby.flooded_until;
             let may_wait = cx.now < first.waits_until && !is_flooded;
-            let Some(Arrival { request, transaction, deadline, .. }) =
-                lobby.waiting.pop_front_if(|_| has_room || !may_wait)
-            else {
+            if !has_room && may_wait {
                 break;
-            };
-            if !has_room && !is_flooded {
-                lobby.flooded_until = cx.now + FLOOD_LASTS;
             }
+            let Some(arrival) = self.lobby.waiting.pop_front() else { break };
+            let request = arrival.request;
             if !has_room {
-                answers.push((request, Err(Refusal::Overloaded)));
-            } else if self.farewell_beats > 1 || cx.is_stopping || cx.is_backed_up(transaction.ranges()) {
-                // A node that is cut off must not pass for a busy one, or its clients would stay.
-                answers.push((request, Err(Refusal::Unavailable)));
-            } else if let Some(fetch) = Fetch::of(request, &transaction, deadline) {
-                match open > 0 && cx.sheds(transaction.ranges()) {
-                    true => answers.push((request, Err(Refusal::Overloaded))),
-                    false => fetches.push(fetch),
+                if !is_flooded {
+                    self.lobby.flooded_until = cx.now + FLOOD_LASTS;
                 }
-            } else {
-                match Operation::admit(cx, request, transaction, deadline, open == 0) {
-                    Ok(operation) => _ = tasks.spawn(Task::Operation(Box::new(operation))),
-                    Err(refusal) => answers.push((request, Err(refusal))),
-                }
+                self.refuse(request, RefusalReason::ConcurrencyLimit);
+                continue;
+            }
+            match self.admit(arrival, open == 0) {
+                Ok(Admitted::Fetch(fetch)) => fetches.push(fetch),
+                Ok(Admitted::Operation(operation)) => _ = self.tasks.spawn(Task::Operation(operation)),
+                Err(reason) => self.refuse(request, reason),
             }
         }
-        Fetch::share(cx, &mut fetches);
-        fetches.into_iter().for_each(|fetch| _ = tasks.spawn(Task::Fetch(fetch)));
+        Fetch::share(&mut self.cx, &mut fetches);
+        for fetch in fetches {
+            self.tasks.spawn(Task::Fetch(fetch));
+        }
+    }
+
+    /// Decides on a request for which the concurrency limit has room.
+    fn admit(&mut self, arrival: Arrival, is_alone: bool) -> Result<Admitted, RefusalReason> {
+        let Arrival { request, transaction, deadline, .. } = arrival;
+        let cx = &mut self.cx;
+        if self.farewell_beats > 1 || cx.is_stopping {
+            return Err(RefusalReason::Stopping);
+        }
+        if cx.is_backed_up(transaction.ranges()) {
+            return Err(RefusalReason::StalledSegment);
+        }
+        let Some(fetch) = Fetch::of(request, &transaction, deadline) else {
+            let operation = Operation::admit(cx, request, transaction, deadline, is_alone)?;
+            return Ok(Admitted::Operation(Box::new(operation)));
+        };
+        if !is_alone && cx.sheds(transaction.ranges()) {
+            return Err(RefusalReason::LoadShedding);
+        }
+        Ok(Admitted::Fetch(fetch))
+    }
+
+    fn refuse(&mut self, request: RequestId, reason: RefusalReason) {
+        self.cx.count_refusal(reason);
+        self.answers.push((request, Err(reason.into())));
     }
 }

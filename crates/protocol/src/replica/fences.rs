@@ -18,6 +18,7 @@ use crate::config::Bug;
 use crate::events::Event;
 use crate::keys::KeyRange;
 use crate::message::Reply;
+use crate::refusals::RefusalReason;
 use crate::runtime::{Caller, Context};
 use crate::segment::{Holding, SegmentRef};
 use crate::time::{Instant, Timestamp};
@@ -64,18 +65,25 @@ pub(super) struct Fences {
 
 impl Fences {
     /// Returns whether the prepare has to wait.
-    pub fn defer(&mut self, caller: Caller, holding: &Holding, prepare: &Arc<Prepare>) -> bool {
+    pub fn defer(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        holding: &Holding,
+        prepare: &Arc<Prepare>,
+    ) -> bool {
         let in_the_way = self.standing.iter().filter(|fence| prepare.share.writes_in(&fence.ranges));
         let behind: Vec<FenceToken> = in_the_way.map(|fence| fence.token).collect();
-        let must_wait = !behind.is_empty();
-        if must_wait
-            && self.deferred.len() < MAX_DEFERRED
-            && self.deferred.iter().all(|waiting| waiting.postponed.caller != caller)
-        {
+        if behind.is_empty() {
+            return false;
+        }
+        if self.deferred.len() >= MAX_DEFERRED {
+            cx.count_refusal(RefusalReason::ReplicaDeferredPrepares);
+        } else if self.deferred.iter().all(|waiting| waiting.postponed.caller != caller) {
             let postponed = Postponed { caller, segment: holding.segment(), prepare: prepare.clone() };
             self.deferred.push(Deferred { postponed, behind });
         }
-        must_wait
+        true
     }
 
     pub fn covers(&self, share: &Share) -> bool {
@@ -124,7 +132,12 @@ impl Replica {
         if let Some(fence) = standing.iter().find(|fence| fence.id == id) {
             return Reply::Fenced { token: fence.token, youngest };
         }
-        if standing.len() >= MAX_FENCES || cx.now < self.fences.none_until {
+        if standing.len() >= MAX_FENCES {
+            cx.count_refusal(RefusalReason::ReplicaFenceLimit);
+            return Reply::NotServing;
+        }
+        if cx.now < self.fences.none_until {
+            cx.count_refusal(RefusalReason::ReplicaFenceBackoff);
             return Reply::NotServing;
         }
         self.waiters.refuse_fenced(cx, &ranges);

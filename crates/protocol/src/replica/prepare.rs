@@ -14,6 +14,7 @@ use crate::config::Bug;
 use crate::events::Event;
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
+use crate::refusals::RefusalReason;
 use crate::runtime::{Caller, Context};
 use crate::segment::{Heat, Holding, Holdings};
 use crate::store::Source;
@@ -38,7 +39,7 @@ impl Replica {
         prepare: Arc<Prepare>,
     ) {
         if self.intents.of(prepare.id).all(|held| !held.share.scope.overlaps(&prepare.share.scope))
-            && self.fences.defer(caller, holding, &prepare)
+            && self.fences.defer(cx, caller, holding, &prepare)
         {
             return cx.count(Event::PrepareDeferred);
         }
@@ -61,14 +62,12 @@ impl Replica {
             return cx.reply(caller, Reply::Conflict);
         }
         if let Some((_, junior)) = obstacle {
-            return match self.waiters.add(
-                cx.now,
-                Postponed { caller, segment: holding.segment(), prepare },
-                junior,
-            ) {
-                true => cx.count(Event::PrepareWaited),
-                false => cx.reply(caller, Reply::Conflict),
-            };
+            let postponed = Postponed { caller, segment: holding.segment(), prepare };
+            if self.waiters.add(cx.now, postponed, junior) {
+                return cx.count(Event::PrepareWaited);
+            }
+            cx.count_refusal(RefusalReason::ReplicaLockWaiters);
+            return cx.reply(caller, Reply::Conflict);
         }
         let Prepare { id, first_tried, home, share, is_blind, stamper, had_choice } =
             Arc::unwrap_or_clone(prepare);

@@ -10,6 +10,7 @@ use super::locks::ids;
 use super::{Account, Intent, Page, Readout, Replica, Stamper, TxnId};
 use crate::keys::{Direction, Key, KeyRange};
 use crate::message::Reply;
+use crate::refusals::RefusalReason;
 use crate::runtime::{Caller, Context};
 use crate::segment::{Holding, Holdings, SegmentRef};
 use crate::time::{Instant, Timestamp};
@@ -124,7 +125,9 @@ impl Replica {
     ) {
         if awaited.is_empty() {
             self.answer(cx, holding, caller, owed);
-        } else if self.parked.len() < MAX_PARKED && self.parked.iter().all(|parked| parked.caller != caller) {
+        } else if self.parked.len() >= MAX_PARKED {
+            cx.count_refusal(RefusalReason::ReplicaParkedReads);
+        } else if self.parked.iter().all(|parked| parked.caller != caller) {
             let segment = holding.segment();
             self.parked.push(Parked { caller, segment, owed, awaited, since: cx.now, landed: 0 });
         }

@@ -37,7 +37,9 @@ pub(crate) struct Admission {
 impl Admission {
     pub fn admits(&mut self, now: Instant, in_progress: usize) -> bool {
         self.in_progress = in_progress;
-        self.limit.take_if(|_| now - self.held_back_at > CALM);
+        if now - self.held_back_at > CALM {
+            self.limit = None;
+        }
         let is_full = self.limit.is_some_and(|limit| in_progress >= limit);
         if is_full {
             self.held_back_at = now;
@@ -49,7 +51,9 @@ impl Admission {
     /// queue, and grows for every round at once when a site is lost.
     pub fn note_round(&mut self, began: Instant, distance: Duration, now: Instant, is_strained: bool) {
         // The pile from before the limit says nothing of it.
-        self.rounds.extend((began >= self.imposed_at).then(|| (now - began).saturating_sub(distance)));
+        if began >= self.imposed_at {
+            self.rounds.push((now - began).saturating_sub(distance));
+        }
         if self.rounds.len() >= FEWEST_ROUNDS && now - self.window_began >= WINDOW {
             self.adjust(now, is_strained);
             self.window_began = now;
@@ -64,14 +68,19 @@ impl Admission {
         let aim = self.usual + if self.limit.is_some() { QUEUEING_UNDER_LIMIT } else { TOLERABLE_QUEUEING };
         let limit = match self.limit {
             None if slow <= aim || !(is_strained || self.in_progress >= CROWD) => {
-                return self.usual = ((self.usual * 7 + slow) / 8).min(self.usual + DRIFT);
+                self.usual = ((self.usual * 7 + slow) / 8).min(self.usual + DRIFT);
+                return;
             }
             None => {
-                (self.imposed_at, self.held_back_at) = (now, now);
+                self.imposed_at = now;
+                self.held_back_at = now;
                 self.in_progress.min(CROWD)
             }
             // So few requests make no queue: the rounds have become longer for another reason.
-            Some(LOWEST_LIMIT) if slow > aim && !is_strained => return self.usual += (slow - aim) / 4,
+            Some(LOWEST_LIMIT) if slow > aim && !is_strained => {
+                self.usual += (slow - aim) / 4;
+                return;
+            }
             // Rounds tell of the limit as it was when they began, so each window makes a part of the correction.
             Some(limit) => (limit as f32 * aim.div_duration_f32(slow).powf(0.3).clamp(0.7, 1.3)) as usize,
         };

@@ -37,15 +37,19 @@ impl Backlog {
     }
 
     pub fn end(&mut self, request: RequestId) {
-        self.stuck -= usize::from(self.moving.remove(&request).is_none());
+        if self.moving.remove(&request).is_none() {
+            self.stuck -= 1;
+        }
         self.bulk.remove(&request);
     }
 
     /// Counts a request as a bulk write, if there is room for it.
     #[expect(clippy::disallowed_methods, reason = "a sum is the same in any order")]
-    pub fn takes_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
+    pub fn reserve_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
         let has_room = self.bulk.values().sum::<usize>() < MOST_BULK_BYTES;
-        self.bulk.extend(has_room.then_some((request, bytes)));
+        if has_room {
+            self.bulk.insert(request, bytes);
+        }
         has_room
     }
 

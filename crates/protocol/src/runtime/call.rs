@@ -98,7 +98,8 @@ impl Call {
         count: usize,
     ) -> Self {
         let mut call = Self::unsent(cx, view, key, targets);
-        (call.timed, call.gauges_queues) = (true, true);
+        call.timed = true;
+        call.gauges_queues = true;
         let first = call.targets.iter().take(count).map(|target| target.peer.id);
         call.leeway = first.map(|node| cx.detector.leeway(cx.now, node)).max().unwrap_or_default();
         for _ in 0..count {
@@ -125,7 +126,8 @@ impl Call {
     pub fn patient(mut self, patience: Duration) -> Self {
         self.next_nudge = self.began + patience;
         self.repeat_after = self.repeat_after.max(patience);
-        (self.timed, self.gauges_queues) = (false, false);
+        self.timed = false;
+        self.gauges_queues = false;
         self
     }
 
@@ -226,7 +228,8 @@ impl Call {
         }
         if std::mem::take(&mut self.gauges_queues) {
             let distances = self.answers().map(|answered| cx.detector.distance(answered.from.peer.id));
-            let (distance, is_strained) = (distances.max().unwrap_or_default(), cx.knows_of_strain());
+            let distance = distances.max().unwrap_or_default();
+            let is_strained = cx.knows_of_strain();
             cx.admission.note_round(self.began, distance, cx.now, is_strained);
         }
         Poll::Ready(Ok(()))
@@ -338,7 +341,10 @@ impl Call {
 
     fn ask_reserve(&mut self, cx: &mut Context) -> bool {
         let next = self.targets.iter().position(|target| matches!(target.state, State::InReserve));
-        next.inspect(|&index| self.ask(cx, index)).is_some()
+        if let Some(index) = next {
+            self.ask(cx, index);
+        }
+        next.is_some()
     }
 
     fn ask(&mut self, cx: &mut Context, index: usize) {

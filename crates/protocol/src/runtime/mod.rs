@@ -34,6 +34,7 @@ use crate::config::{Bug, Tuning};
 use crate::events::{Event, Events};
 use crate::identity::{Incarnation, Location, Peer, Sender};
 use crate::message::{Message, Packet, Reply};
+use crate::refusals::RefusalReason;
 use crate::report::Report;
 use crate::ring::{Detector, Directory};
 use crate::time::{Clock, Instant, Timestamp};
@@ -197,6 +198,10 @@ impl Context {
 
     pub fn count(&mut self, event: Event) {
         self.events.add(event, 1);
+    }
+
+    pub fn count_refusal(&mut self, reason: RefusalReason) {
+        self.events.add_refusals(reason, 1);
     }
 
     pub fn next_serial(&mut self) -> u64 {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::{Caller, Context, Shed};
 use crate::message::Reply;
+use crate::refusals::RefusalReason;
 use crate::replica::TxnId;
 use crate::time::Instant;
 
@@ -57,8 +58,11 @@ impl Context {
         self.sluice.passing.remove(&id);
         self.sluice.waiting.insert(id, Claim { caller, cost, until: self.now + stay.min(LONGEST_STAY) });
         self.issue_passes();
-        let must_go = stay.is_zero() || self.sluice.waiting.len() > MOST_WAITING;
-        if must_go && self.sluice.waiting.remove(&id).is_some() {
+        let is_full = self.sluice.waiting.len() > MOST_WAITING;
+        if (stay.is_zero() || is_full) && self.sluice.waiting.remove(&id).is_some() {
+            if is_full {
+                self.count_refusal(RefusalReason::ReplicaBulkQueue);
+            }
             self.reply(caller, Reply::Pass { is_granted: false });
         }
     }
@@ -95,7 +99,9 @@ impl Context {
             let is_granted = self.now <= claim.until;
             self.reply(claim.caller, Reply::Pass { is_granted });
             let until = self.now + self.tuning.commit_patience + TIME_FOR_BYTES * claim.cost as u32;
-            self.sluice.passing.extend(is_granted.then_some((id, Claim { until, ..claim })));
+            if is_granted {
+                self.sluice.passing.insert(id, Claim { until, ..claim });
+            }
         }
     }
 }

@@ -119,6 +119,7 @@ async fn greedy_clients_take_bounded_memory_and_a_busy_one_is_served() {
     };
     assert_eq!(status.code(), Code::ResourceExhausted);
     assert_grew_less_than(1024 * MIB, before);
+    assert!(node.refusals("client_memory").await > 400);
 
     client.call(Transport::Json, &Request::RequestRange(large)).await.unwrap();
     let small = Request::RequestRange(pb::RangeRequest { key: "small".into(), ..Default::default() });

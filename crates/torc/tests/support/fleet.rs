@@ -185,6 +185,18 @@ pub struct Node {
 }
 
 impl Node {
+    /// How many requests it has refused for `reason`, by its metrics.
+    pub async fn refusals(&self, reason: &str) -> u64 {
+        let text =
+            reqwest::get(format!("http://{}/metrics", self.client)).await.unwrap().text().await.unwrap();
+        let name = format!(r#"torc_refusals_total{{reason="{reason}"}} "#);
+        text.lines()
+            .find_map(|line| line.strip_prefix(&name))
+            .expect("every reason is listed")
+            .parse()
+            .unwrap()
+    }
+
     pub fn start(&mut self, options: &[String]) {
         assert!(self.process.is_none(), "node{} is running already", self.number);
         let log = File::options().create(true).append(true).open(self.data.with_extension("log")).unwrap();

@@ -179,7 +179,7 @@ impl World {
     pub fn events(&self) -> Events {
         let mut events = self.past_events.clone();
         for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
-            process.node.events().iter().for_each(|(event, count)| events.add(event, count));
+            events.add_all(process.node.events());
         }
         events
     }

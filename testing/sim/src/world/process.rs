@@ -315,7 +315,7 @@ impl World {
         if let Some(slot) = process.next_turn {
             self.agenda.cancel(slot);
         }
-        process.node.events().iter().for_each(|(event, count)| self.past_events.add(event, count));
+        self.past_events.add_all(process.node.events());
         let unread = process.inbox.iter().filter_map(|input| match input {
             Input::Request { call, .. } => Some(*call),
             _ => None,

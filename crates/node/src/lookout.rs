@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use torc_protocol::report::Report;
+use torc_protocol::report::{Report, TOLERABLE_CLOCK_OFFSET_MS};
 
 use crate::driver::Handle;
 use crate::meters::Space;
@@ -23,7 +23,7 @@ struct Trouble {
     is_present: fn(&Signs) -> bool,
 }
 
-const TROUBLES: [Trouble; 4] = [
+const TROUBLES: [Trouble; 5] = [
     Trouble {
         name: "alone",
         warning: "no other node answers; check --join, the firewall and the invitation",
@@ -48,6 +48,12 @@ const TROUBLES: [Trouble; 4] = [
         patience: Duration::ZERO,
         is_present: |signs| signs.space.as_ref().is_some_and(|space| space.free < space.total / 20),
     },
+    Trouble {
+        name: "keeps_restarting",
+        warning: "this node's last runs were all short, so it gets no data until it has stayed up for a while",
+        patience: Duration::ZERO,
+        is_present: |signs| signs.report.keeps_restarting,
+    },
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,20 +65,35 @@ enum State {
 
 pub async fn keep_watch(node: Handle) {
     let mut states = [State::Absent; TROUBLES.len()];
+    let mut logged_offset_ms = 0;
     while let Some(snapshot) = node.inspect().await {
         let signs = Signs { report: snapshot.report, space: node.meters.space().ok() };
         for (trouble, state) in TROUBLES.iter().zip(&mut states) {
             *state = trouble.follow(*state, (trouble.is_present)(&signs), Instant::now());
+        }
+        let offset_ms = signs.report.clock_offset_ms;
+        if offset_ms.abs_diff(logged_offset_ms) > TOLERABLE_CLOCK_OFFSET_MS {
+            log_clock_offset(&signs.report);
+            logged_offset_ms = offset_ms;
         }
         drop(signs);
         sleep(ROUND).await;
     }
 }
 
+fn log_clock_offset(report: &Report) {
+    let offset_ms = report.clock_offset_ms;
+    if report.has_wrong_clock() {
+        tracing::warn!(offset_ms, "this machine's clock is off from its peers'; data is not affected");
+    } else {
+        tracing::info!(offset_ms, "this machine's clock agrees with its peers' again");
+    }
+}
+
 impl Trouble {
     fn follow(&self, state: State, is_present: bool, now: Instant) -> State {
         match (state, is_present) {
-            (State::Absent, true) => State::Since(now),
+            (State::Absent, true) => self.follow(State::Since(now), true, now),
             (State::Since(start), true) if now - start >= self.patience => {
                 tracing::warn!(trouble = self.name, "{}", self.warning);
                 State::Logged

@@ -25,6 +25,7 @@ const PARTING_TIME: Duration = Duration::from_millis(100);
 /// After SIGINT, for the commits in hand. One that is abandoned keeps its keys locked until others notice.
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
+const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -50,6 +51,11 @@ pub enum Error {
     Data(PathBuf, #[source] OpenError),
     #[error("{0} belongs to another ring than this node's data; correct --join, or use an empty folder")]
     ForeignRing(SocketAddr),
+    #[error(
+        "a copy of this data folder is already running at {0}, so this node has stopped; nothing was lost. \
+         To move the node here, stop the other one first. To run both, give this one an empty folder"
+    )]
+    AnotherRun(SocketAddr),
     #[error("cannot set up the process")]
     Process(#[from] io::Error),
 }
@@ -106,6 +112,7 @@ async fn serve(mut settings: Settings) -> Result<(Ending, Syncer), Error> {
     tokio::spawn(client_port::serve(clients, node.clone()));
     tokio::spawn(lookout::keep_watch(node.clone()));
     tokio::spawn(keep_tidy(node.clone(), settings.release_memory));
+    tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
     }
@@ -114,26 +121,34 @@ async fn serve(mut settings: Settings) -> Result<(Ending, Syncer), Error> {
 
     let ending = loop {
         tokio::select! {
-            _ = interrupt.recv() => {
-                _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
-                sleep(PARTING_TIME).await;
-                break Ok(Ending::Interrupted);
-            }
-            _ = terminate.recv() => {
-                tracing::info!("handing over; SIGINT stops at once");
-                node.leave().await;
-            }
-            stop = &mut driving => {
-                sleep(PARTING_TIME).await;
-                break match stop.expect("the protocol broke one of its invariants") {
-                    Stop::HandedOver => Ok(Ending::HandedOver),
-                    Stop::NobodyToTakeOver => Ok(Ending::NobodyToTakeOver),
-                    Stop::ForeignRing(seed) => Err(Error::ForeignRing(seed)),
-                };
-            }
-        }
+                    _ = interrupt.recv() => {
+                        _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
+                        sleep(PARTING_TIME).await;
+                        break Ok(Ending::Interrupted);
+                    }
+                    _ = terminate.recv() => {
+                        tracing::info!("handing over; SIGINT stops at once");
+                        node.leave().await;
+                    }
+                    stop = &mut driving => {
+                        sleep(PARTING_TIME).await;
+                        break match stop.expect("the protocol broke one of its invariants") {
+                            Stop::HandedOver => Ok(Ending::HandedOver),
+                            Stop::NobodyToTakeOver => Ok(Ending::NobodyToTakeOver),
+                            Stop::ForeignRing(seed) => Err(Error::ForeignRing(seed)),
+        Stop::AnotherRun(address) => Err(Error::AnotherRun(address)),
+                        };
+                    }
+                }
     };
     Ok((ending?, syncer))
+}
+
+async fn follow_wall_clock(node: Handle, settings: Settings) {
+    loop {
+        sleep(READ_WALL_CLOCK_EVERY).await;
+        node.note_wall_clock(settings.wall_clock()).await;
+    }
 }
 
 async fn keep_tidy(node: Handle, release_memory: fn()) {

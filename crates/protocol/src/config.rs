@@ -28,6 +28,8 @@ pub struct Tuning {
     pub repair_after: Duration,
     /// How long a whole site may be away before its replicas are made again elsewhere.
     pub site_grace: Duration,
+    /// How long a run must last not to count as short. A node whose last few were all short loses its seats.
+    pub steady_after: Duration,
     /// The unit of all patience with commits. Others finish one whose coordinator is silent well within it.
     pub commit_patience: Duration,
     /// How long a commit may take to reach its managers. Decisions are remembered at least this long.
@@ -71,6 +73,7 @@ impl Default for Tuning {
             suspect_rate: 0.0,
             repair_after: Duration::from_secs(4),
             site_grace: Duration::from_secs(600),
+            steady_after: Duration::from_secs(120),
             commit_patience: Duration::from_millis(400),
             max_lateness: Duration::from_secs(5),
             fence_patience: Duration::from_millis(150),

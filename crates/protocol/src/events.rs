@@ -68,6 +68,8 @@ pub enum Event {
     VersionsCollected,
     TombstonesCollected,
     DecisionsForgotten,
+    /// Some segment did not confirm a commit in good time, so its managers keep it apart from their dockets.
+    CommitRetained,
 }
 
 #[derive(Clone, Debug)]

@@ -76,6 +76,7 @@ impl Local {
         let deletions = dockets.map(|(_, deletion)| deletion).collect();
         cx.disk.write(deletions);
         self.manager.discard(&range, Timestamp::MAX);
+        self.manager.release(cx, |commit| range.contains(&commit.home));
         self.replica.discard(cx, &mut self.holdings, &range, |_| true);
         if let Some(holding) = self.holdings.get_mut(key) {
             holding.contents = Contents::Nothing;

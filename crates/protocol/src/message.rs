@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::api::{Page, Read};
-use crate::commit::{Baton, Decision, Prepare, Votes};
-use crate::identity::{Charter, NodeId, Peer, Sender};
+use crate::commit::{Baton, Decision, Prepare, Retained, Votes};
+use crate::identity::{Charter, Incarnation, NodeId, Peer, Sender};
 use crate::keys::{Key, KeyRange};
 use crate::replica::{Account, FenceId, FenceToken, Newest, Prepared, Query, Readout, Row, TxnId, Write};
 use crate::report::Report;
@@ -120,6 +120,11 @@ pub(crate) enum Message {
 
     /// A bulk write has its locks, or needs its pass no more.
     PassReturned(TxnId),
+    /// To the address at which a view seats another run of the sender.
+    AreYouRunning,
+    StillRunning {
+        asker: Incarnation,
+    },
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.
@@ -210,6 +215,8 @@ pub(crate) enum Request {
         cost: usize,
         stay: Duration,
     },
+    /// Has the managers remember a commit however far their floor rises.
+    Retain(Arc<Retained>),
 }
 
 impl Request {
@@ -281,7 +288,7 @@ pub(crate) enum Reply {
     },
     Outbid(Ballot),
     Surveyed(Survey),
-    LedgerPage(LedgerPage),
+    LedgerPage(Box<LedgerPage>),
     Chunk(Box<Chunk>),
     /// The journal no longer reaches back to where the pull began.
     Truncated,
@@ -294,6 +301,7 @@ pub(crate) enum Reply {
     Pass {
         is_granted: bool,
     },
+    Retained,
 }
 
 impl Message {

@@ -10,6 +10,9 @@ use crate::formats::Versions;
 use crate::identity::{Charter, Location, NodeId, Peer};
 use crate::keys::{Key, KeyRange};
 
+/// A larger offset is pointed out, although it does no harm to data.
+pub const TOLERABLE_CLOCK_OFFSET_MS: u64 = 5000;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub peer: Peer,
@@ -27,6 +30,10 @@ pub struct Report {
     pub position: Option<(u8, Key)>,
     /// Whether it is handing its segments over.
     pub leaving: bool,
+    /// Whether its last few runs were all short.
+    pub keeps_restarting: bool,
+    /// How far its wall clock is ahead of the median of its contacts' and its own. Zero while that is unknown.
+    pub clock_offset_ms: i64,
     pub bytes: u64,
     /// Its donor's gift, if that has a limit.
     pub max_bytes: Option<u64>,
@@ -46,15 +53,22 @@ pub struct Report {
     pub intents: usize,
     /// Transactions that this node manages and does not know to be finished.
     pub open_dockets: usize,
+    /// Commits that this node remembers for segments which cannot confirm them.
+    pub retained_commits: usize,
 }
 
 impl Report {
+    pub fn has_wrong_clock(&self) -> bool {
+        self.clock_offset_ms.unsigned_abs() > TOLERABLE_CLOCK_OFFSET_MS
+    }
+
     /// The node as others would list it.
     pub fn as_contact(&self) -> ContactReport {
         ContactReport {
             peer: self.peer,
             client_address: self.client_address,
             suspected: false,
+            keeps_restarting: self.keeps_restarting,
             leaving: self.leaving,
             location: self.location.clone(),
         }
@@ -71,6 +85,7 @@ pub struct ContactReport {
     pub peer: Peer,
     pub client_address: SocketAddr,
     pub suspected: bool,
+    pub keeps_restarting: bool,
     /// Whether it was handing its segments over when this node last heard of it.
     #[serde(default)]
     pub leaving: bool,

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Serialize;
 use torc_protocol::identity::Location;
+use torc_protocol::report::Report;
 
 use crate::{Segment, Standing, Survey, abridge};
-use Gravity::{Mending, NeedsPerson, Well};
+use Gravity::{Mending, NeedsPerson, Notice, Well};
 
 const NODES_NAMED: usize = 3;
 /// Beyond this share of all gifts, repairs begin to run out of places to go.
@@ -17,6 +18,8 @@ const FULL_SHARE: f64 = 0.85;
 #[serde(rename_all = "snake_case")]
 pub enum Gravity {
     Well,
+    /// Something is wrong with a machine, and the ring does without it or is not harmed by it.
+    Notice,
     Mending,
     NeedsPerson,
 }
@@ -42,6 +45,7 @@ impl Survey {
         let gravity = concerns.first().map_or(Well, |gravest| gravest.gravity);
         let headline = match gravity {
             Well => "All is well: every key has all its replicas, and nothing needs a person.",
+            Notice => "Every key has all its replicas, but some machines are worth a look.",
             Mending => "Nothing needs a person: the ring is mending itself.",
             NeedsPerson => "The ring needs a person.",
         };
@@ -61,7 +65,8 @@ fn concerns(survey: &Survey) -> Vec<Concern> {
         ));
     }
     let flaws = flawed_ranges(survey, replicas).chain(fullness(survey));
-    strangers(survey).chain(cut_off(survey)).chain(flaws).collect()
+    let ailments = [cut_off(survey), restarting(survey), wrong_clocks(survey)].into_iter().flatten();
+    strangers(survey).chain(ailments).chain(flaws).collect()
 }
 
 /// The ring replaces such nodes as it does dead ones, so only somebody who asks at one of them has to act.
@@ -75,6 +80,31 @@ fn cut_off(survey: &Survey) -> Option<Concern> {
          has expired or been revoked."
     );
     Some(Concern { gravity, text })
+}
+
+fn restarting(survey: &Survey) -> Option<Concern> {
+    let nodes = Vec::from_iter(survey.restarting().iter().map(ToString::to_string));
+    if nodes.is_empty() {
+        return None;
+    }
+    let text = format!(
+        "The torc at {} keeps restarting, so its replicas go to other nodes until it stays up. Its log may say why.",
+        name_some(nodes, NODES_NAMED)
+    );
+    Some(Concern { gravity: Notice, text })
+}
+
+fn wrong_clocks(survey: &Survey) -> Option<Concern> {
+    let describe = |node: &Report| format!("{} ({:+} s)", node.client_address, node.clock_offset_ms / 1000);
+    let nodes = Vec::from_iter(survey.nodes.iter().filter(|node| node.has_wrong_clock()).map(describe));
+    if nodes.is_empty() {
+        return None;
+    }
+    let text = format!(
+        "The clock is off at {}. That does no harm to data, but certificates may seem invalid there.",
+        name_some(nodes, NODES_NAMED)
+    );
+    Some(Concern { gravity: Notice, text })
 }
 
 /// One concern for each pair of releases that cannot talk.

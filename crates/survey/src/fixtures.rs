@@ -44,6 +44,8 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         vitals: Vitals::default(),
         position: None,
         leaving: false,
+        keeps_restarting: false,
+        clock_offset_ms: 0,
         bytes: 0,
         max_bytes: None,
         ops_per_second: 0,
@@ -55,6 +57,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         copies: Vec::new(),
         intents: 0,
         open_dockets: 0,
+        retained_commits: 0,
     }
 }
 

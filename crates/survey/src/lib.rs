@@ -12,7 +12,7 @@ mod route;
 mod second_look;
 mod segments;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
 
 use tokio::task::{JoinSet, spawn_blocking};
@@ -105,6 +105,14 @@ impl Survey {
     pub fn is_cut_off(&self, node: &Report) -> bool {
         let answered = |contact: &ContactReport| self.nodes.iter().any(|other| other.peer == contact.peer);
         node.contacts.iter().all(|contact| contact.suspected) && node.contacts.iter().any(answered)
+    }
+
+    /// The client addresses of the nodes that keep restarting. Most of the time only others can say so.
+    pub fn restarting(&self) -> BTreeSet<SocketAddr> {
+        let contacts = self.nodes.iter().flat_map(|node| &node.contacts).filter(|it| it.keeps_restarting);
+        let down = contacts.map(|it| it.client_address).filter(|address| self.silent.contains(address));
+        let up = self.nodes.iter().filter(|node| node.keeps_restarting).map(|node| node.client_address);
+        up.chain(down).collect()
     }
 
     /// The index of the segment that holds `key`.

@@ -22,6 +22,9 @@ use clap::{CommandFactory, Parser};
 use clap_complete::Shell;
 use torc_protocol::formats;
 
+/// The exit code of a node whose folder already runs elsewhere. Starting it again would not help.
+const ANOTHER_RUN: u8 = 3;
+
 /// An ordered, transactional key-value store on a ring of peers
 #[derive(Parser)]
 #[command(name = "torc", version = formats::RELEASE, long_version = long_version())]
@@ -59,7 +62,10 @@ fn main() -> ExitCode {
     let line = config_file::complete(Command::command(), env::args_os().collect());
     line.and_then(|line| run(Command::parse_from(line))).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        ExitCode::FAILURE
+        match error.downcast_ref() {
+            Some(torc_node::Error::AnotherRun(_)) => ExitCode::from(ANOTHER_RUN),
+            _ => ExitCode::FAILURE,
+        }
     })
 }
 

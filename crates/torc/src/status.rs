@@ -57,6 +57,8 @@ fn as_json(survey: &Survey) -> Value {
             "wire": node.speaks,
             "bytes": node.bytes,
             "ops_per_second": node.ops_per_second,
+            "clock_offset_ms": node.clock_offset_ms,
+            "keeps_restarting": node.keeps_restarting,
         })
     };
     let segment = |segment: &Segment| {
@@ -75,6 +77,7 @@ fn as_json(survey: &Survey) -> Value {
         "nodes": Vec::from_iter(survey.nodes.iter().map(node)),
         "segments": Vec::from_iter(survey.segments.iter().map(segment)),
         "silent": survey.silent,
+        "keeps_restarting": survey.restarting(),
     })
 }
 

@@ -107,6 +107,7 @@ fn shorten_timings(tuning: &mut Tuning, dice: &mut Dice) {
     tuning.max_lateness = dice.millis(500.0, 3e3);
     tuning.fence_patience = dice.millis(20.0, 150.0);
     tuning.history = dice.millis(2e3, 10e3);
+    tuning.steady_after = dice.millis(5e3, 60e3);
 }
 
 fn weather(dice: &mut Dice, faults: &[Fault]) -> Weather {

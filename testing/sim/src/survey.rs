@@ -117,11 +117,11 @@ impl Survey {
     }
 
     pub(crate) fn demand_no_leftovers(&self) -> Result<(), String> {
-        self.reports.values().try_for_each(|report| match (report.intents, report.open_dockets) {
-            (0, 0) => Ok(()),
-            (intents, dockets) => {
-                let machine = MachineId::at(report.peer.address);
-                Err(format!("leftovers: {machine:?} has {intents} intents and {dockets} open dockets"))
+        self.reports.values().try_for_each(|report| match (report.intents, report.open_dockets + report.retained_commits) {
+(0, 0) => Ok(()),
+(intents, dockets) => {
+let machine = MachineId::at(report.peer.address);
+                Err(format!("leftovers: {machine:?} has {intents} intents and {dockets} open dockets or retained commits"))
             }
         })
     }

@@ -123,9 +123,17 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         ("contacts_suspected", "Contacts that seem dead", suspected),
         ("intents", "Transactions that hold locks here", report.intents),
         ("open_dockets", "Unfinished transactions managed here", report.open_dockets),
+        (
+            "retained_commits",
+            "Commits kept here for segments that cannot confirm them",
+            report.retained_commits,
+        ),
+        ("keeps_restarting", "1 if this node's last runs were all short", report.keeps_restarting.into()),
     ] {
         gauge(registry, name, help, level);
     }
+    let offset = ConstGauge::new(report.clock_offset_ms as f64 / 1000.0);
+    registry.register("clock_offset_seconds", "How far the wall clock is ahead of its peers' median", offset);
     gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
     gauge(registry, "work_per_second", "Work as a replica, in reads of one key", report.ops_per_second);
     if let Some(gift) = report.max_bytes {

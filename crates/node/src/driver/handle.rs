@@ -29,6 +29,7 @@ pub enum Command {
     DeclareOutdated(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
+    WallClock(Timestamp),
     Tidy(oneshot::Sender<bool>),
     Inspect(oneshot::Sender<Snapshot>),
     Enquire(SocketAddr, oneshot::Sender<Report>),
@@ -68,6 +69,10 @@ impl Handle {
 
     pub async fn leave(&self) {
         self.command(Command::Leave).await;
+    }
+
+    pub async fn note_wall_clock(&self, wall: Timestamp) {
+        self.command(Command::WallClock(wall)).await;
     }
 
     /// Has the store give up idle memory, and says whether it was quiet enough for that.

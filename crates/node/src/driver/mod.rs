@@ -140,6 +140,7 @@ impl Driver {
                 self.winding_down = Some(is_idle);
             }
             Command::Hold(at) => self.node.hold(now, at),
+            Command::WallClock(wall) => self.node.note_wall_clock(now, wall),
             Command::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
             Command::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
+use super::announcement::Part;
 use super::chain::{Chain, ChainEnd};
-use super::finisher::Part;
 use super::locking::Held;
 use super::recovery::{Recovered, Recovery};
 use super::stamping::Stamping;
@@ -90,7 +90,7 @@ impl Commit {
         let parts =
             if outcome.is_ok() { self.locked.shares.iter().map(Part::of).collect() } else { Vec::new() };
         let finisher =
-            self.has_relayed().then(|| Finisher::of_decided(self.id, self.home.clone(), decision, parts));
+            self.has_relayed().then(|| Finisher::of_decided(cx, self.id, self.home.clone(), decision, parts));
         Poll::Ready((outcome, finisher))
     }
 

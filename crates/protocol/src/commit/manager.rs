@@ -3,6 +3,10 @@
 //! Its state for one transaction is a docket. A docket is closed when a majority of every touched
 //! segment has the outcome on disk, and stays on disk until the segment's `forgotten` passes it.
 //! So above that floor, "no docket" really means "nothing accepted".
+//!
+//! A segment without a majority can confirm nothing, and one open docket would hold the floor back for all the
+//! later ones. So a docket is also closed once a majority of the managers has *retained* the commit, in a record
+//! that no floor removes. Each keeps that record until it has seen every segment confirm.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -22,6 +26,8 @@ use crate::store::{Change, Table, decode};
 use crate::time::{Instant, Timestamp};
 
 const FLOOR_KEY: &[u8] = b"floor";
+const RETAINED_PREFIX: &[u8] = b"retained/";
+const RETAINED_END: &[u8] = b"retained0";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Acceptor {
@@ -40,6 +46,19 @@ pub(crate) struct DocketRow {
     id: TxnId,
     home: Key,
     docket: Docket,
+}
+
+/// A commit that some of its segments have not confirmed in good time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Retained {
+    pub id: TxnId,
+    pub home: Key,
+    pub decision: Decision,
+    pub unconfirmed: Vec<KeyRange>,
+}
+
+fn retained_place(id: TxnId) -> Vec<u8> {
+    [RETAINED_PREFIX, &id.at.0.to_be_bytes(), &id.nonce.to_be_bytes()].concat()
 }
 
 #[derive(Debug)]
@@ -66,6 +85,9 @@ fn save(cx: &mut Context, id: TxnId, home: &Key, docket: Docket) {
 #[derive(Debug, Default)]
 pub(crate) struct Manager {
     open: BTreeMap<TxnId, OpenDocket>,
+    retained: BTreeMap<TxnId, Retained>,
+    /// Those among them that this node has yet to begin announcing.
+    unannounced: Vec<Retained>,
     /// The ballots that may bring in votes, 0 and the takeover, are refused for ids at or below this.
     floor: Timestamp,
 }
@@ -80,7 +102,47 @@ impl Manager {
             }
             ControlFlow::Continue(())
         });
+        cx.disk.store().scan(
+            Table::Meta,
+            RETAINED_PREFIX,
+            Some(RETAINED_END),
+            Direction::Ascending,
+            &mut |_, record| {
+                let commit: Retained = decode(record);
+                manager.unannounced.push(commit.clone());
+                manager.retained.insert(commit.id, commit);
+                ControlFlow::Continue(())
+            },
+        );
         manager
+    }
+
+    pub fn retained(&self) -> impl ExactSizeIterator<Item = &Retained> {
+        self.retained.values()
+    }
+
+    pub fn retains(&self, id: TxnId) -> bool {
+        self.retained.contains_key(&id)
+    }
+
+    pub fn take_unannounced(&mut self) -> Vec<Retained> {
+        std::mem::take(&mut self.unannounced)
+    }
+
+    pub fn retain(&mut self, cx: &mut Context, commit: Retained) {
+        if !self.retains(commit.id) {
+            cx.disk.write(vec![Change::put(Table::Meta, retained_place(commit.id), &commit)]);
+            self.unannounced.push(commit.clone());
+            self.retained.insert(commit.id, commit);
+        }
+    }
+
+    /// Deletes the retained commits that `which` picks.
+    pub fn release(&mut self, cx: &mut Context, which: impl Fn(&Retained) -> bool) {
+        let released = self.retained.extract_if(.., |_, commit| which(commit));
+        cx.disk.write(
+            released.map(|(id, _)| Change::Delete { table: Table::Meta, key: retained_place(id) }).collect(),
+        );
     }
 
     /// Oldest first.
@@ -204,6 +266,9 @@ impl Manager {
         id: TxnId,
         home: &Key,
     ) -> Result<&mut OpenDocket, Reply> {
+        if let Some(commit) = self.retained.get(&id) {
+            return Err(Reply::Closed(commit.decision.clone()));
+        }
         if id.at <= holding.progress.forgotten {
             return Err(Reply::Forgotten);
         }

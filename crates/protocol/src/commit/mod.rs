@@ -6,6 +6,7 @@
 //! segment, the home. The outcome and the timestamp follow from the chosen values, so anyone can
 //! finish a transaction with a higher ballot.
 
+mod announcement;
 mod chain;
 mod coordinator;
 mod finisher;
@@ -16,11 +17,12 @@ mod stamping;
 
 use std::sync::Arc;
 
+pub(crate) use announcement::Announcement;
 pub(crate) use chain::Baton;
 pub(crate) use coordinator::{Commit, Failure};
 pub(crate) use finisher::Finisher;
 pub(crate) use locking::{Locked, Locking, Thwarted};
-pub(crate) use manager::{DocketRow, Manager};
+pub(crate) use manager::{DocketRow, Manager, Retained};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Key, KeyRange};

@@ -77,11 +77,11 @@ impl Recovery {
             };
             let polled = call.poll_majority(cx);
             let view = call.view().clone();
-            let (mut found, mut rival) = (None, None);
+            let (mut found, mut rival, mut forgetful) = (None, None, 0);
             for reply in call.replies() {
                 match reply {
                     Reply::Closed(decision) => return Poll::Ready(Recovered::Closed(decision.clone())),
-                    Reply::Forgotten => return Poll::Ready(Recovered::Forgotten),
+                    Reply::Forgotten => forgetful += 1,
                     Reply::Outbid(ballot) => rival = rival.max(Some(*ballot)),
                     Reply::Promised(accepted) => {
                         found = found.into_iter().chain(accepted.clone()).max_by_key(|(ballot, _)| *ballot)
@@ -89,11 +89,20 @@ impl Recovery {
                     _ => {}
                 }
             }
+            // It takes a majority to show that the commit has not been retained.
+            if forgetful >= view.majority() {
+                return Poll::Ready(Recovered::Forgotten);
+            }
             if let Some(rival) = rival {
                 self.give_way(cx, rival);
                 continue;
             }
             let superseded = ready!(polled).is_err();
+            if forgetful > 0 {
+                // The others will soon have the same floor.
+                self.give_way(cx, Ballot::default());
+                continue;
+            }
             match std::mem::replace(&mut self.phase, Phase::Idle { until: cx.now }) {
                 Phase::Promise(_, ballot) if !superseded => {
                     let votes = found.map(|(_, votes)| votes).unwrap_or_default();

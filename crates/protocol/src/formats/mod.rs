@@ -15,9 +15,9 @@ use crate::Packet;
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
 /// one node at a time.
-pub const WIRE: Versions = Versions { oldest: 7, newest: 7 };
+pub const WIRE: Versions = Versions { oldest: 8, newest: 8 };
 /// Of everything in a data folder.
-pub const DISK: u32 = 4;
+pub const DISK: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Versions {

@@ -49,7 +49,10 @@ impl Node {
 
             Message::Probe(probe) => ring.on_probe(cx, probe),
             Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
-            Message::ForeignRing | Message::Relayed(_) => {}
+            Message::ForeignRing
+            | Message::Relayed(_)
+            | Message::AreYouRunning
+            | Message::StillRunning { .. } => {}
             Message::Relay { to, packet } => cx.send(to, Message::Relayed(packet)),
             Message::Lookup(lookup) => {
                 let is_member =
@@ -203,11 +206,15 @@ impl Node {
                 manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes))
             }
 
+            Request::Retain(commit) => {
+                manager.retain(cx, Arc::unwrap_or_clone(commit));
+                Reply::Retained
+            }
             Request::PromiseView { ballot } => upkeep::on_ballot(cx, holding, ballot, None),
             Request::AcceptView { ballot, next } => upkeep::on_ballot(cx, holding, ballot, Some(next)),
             Request::Survey => upkeep::on_survey(cx, holding, replica, manager),
             Request::Ledger(cursor) => {
-                let reply = upkeep::on_ledger(cx, holding, replica, &cursor);
+                let reply = upkeep::on_ledger(cx, holding, replica, manager, &cursor);
                 return cx.reply(caller, reply);
             }
             Request::Pull(cursor) => {

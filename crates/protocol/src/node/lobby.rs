@@ -11,7 +11,7 @@ use super::tasks::Task;
 use crate::api::Transaction;
 use crate::client::{Fetch, Operation};
 use crate::refusals::RefusalReason;
-use crate::runtime::RequestId;
+use crate::runtime::{Context, RequestId};
 use crate::time::Instant;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
@@ -38,7 +38,10 @@ pub(super) struct Lobby {
 }
 
 impl Lobby {
-    pub fn next_due(&self) -> Instant {
+    pub fn next_due(&self, cx: &Context) -> Instant {
+        if cx.clock.may_be_behind(cx.now) {
+            return self.waiting.iter().map(|arrival| arrival.deadline).min().unwrap_or(Instant::NEVER);
+        }
         self.waiting.front().map_or(Instant::NEVER, |first| first.waits_until)
     }
 }
@@ -58,6 +61,10 @@ impl Node {
 
     /// Runs at the end of a turn, so that readers of one key who came in it can share their work.
     pub(super) fn let_requests_in(&mut self) {
+        // A read would be given a revision from long ago, and a commit would come too late for its managers.
+        if self.cx.clock.may_be_behind(self.cx.now) {
+            return self.refuse_expired();
+        }
         let mut fetches = Vec::new();
         while let Some(first) = self.lobby.waiting.front() {
             let cx = &mut self.cx;
@@ -107,6 +114,16 @@ impl Node {
             return Err(RefusalReason::LoadShedding);
         }
         Ok(Admitted::Fetch(fetch))
+    }
+
+    fn refuse_expired(&mut self) {
+        for arrival in std::mem::take(&mut self.lobby.waiting) {
+            if arrival.deadline <= self.cx.now {
+                self.refuse(arrival.request, RefusalReason::Deadline);
+            } else {
+                self.lobby.waiting.push_back(arrival);
+            }
+        }
     }
 
     fn refuse(&mut self, request: RequestId, reason: RefusalReason) {

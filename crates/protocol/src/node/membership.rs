@@ -80,7 +80,7 @@ impl Node {
     /// first that answers its knock, and the ring's id from the first of that gathering who knows one.
     pub(super) fn is_welcome(&mut self, packet: &Packet) -> bool {
         let cx = &mut self.cx;
-        if packet.to.is_some_and(|to| to != cx.me.peer.id) || packet.from.peer.id == cx.me.peer.id {
+        if packet.to.is_some_and(|to| to != cx.me.peer.id) {
             return false;
         }
         let address: SocketAddr = packet.from.peer.address;
@@ -143,10 +143,12 @@ impl Node {
         if !self.owes_founding() {
             return;
         }
-        let Self { cx, identity, ring, .. } = self;
+        let Self { cx, identity, ring, local, .. } = self;
         if let (Founding::Gathering, Some(charter)) = (&identity.founding, &mut identity.charter)
             && let Some(view) = first_view(cx, ring, charter.replicas.into())
         {
+            // The ring's time begins at its founder's wall clock.
+            local.replica.mark(cx, cx.wall_clock.read(cx.now));
             charter.ring = Some(RingId(cx.me.incarnation.0));
             identity.founding = Founding::Proclaimed(Arc::new(view));
             identity.proclaimed = identity.save(&mut cx.disk);

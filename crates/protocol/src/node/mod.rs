@@ -6,6 +6,7 @@ mod inspection;
 mod lobby;
 mod membership;
 mod reporting;
+mod runs;
 mod tasks;
 mod watchdog;
 
@@ -15,11 +16,12 @@ use std::task::Poll;
 
 use lobby::Lobby;
 pub(crate) use membership::Identity;
+use runs::Restarts;
 use tasks::{Span, Task, Tasks};
 use watchdog::Watchdog;
 
 use crate::api::{Answer, HOLD_LASTS, Refusal};
-use crate::commit::Finisher;
+use crate::commit::{Announcement, Finisher};
 use crate::config::Config;
 use crate::events::{Event, Events};
 use crate::identity::{Incarnation, NodeId, Peer, Sender};
@@ -31,7 +33,7 @@ use crate::report::Vitals;
 use crate::ring::{Card, Funnels, Ring};
 use crate::runtime::{CallId, Context, Disk, Hold, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
 use crate::store::{Store, Tidied};
-use crate::time::{Instant, Timestamp};
+use crate::time::{Instant, Timestamp, WallClock};
 use crate::upkeep::Upkeep;
 
 /// After handing over, a node waits at most this many beats for the requests that it is serving.
@@ -42,6 +44,7 @@ const FAREWELL_BEATS: u32 = 10;
 pub struct Node {
     cx: Context,
     identity: Identity,
+    restarts: Restarts,
     ring: Ring,
     funnels: Funnels,
     local: Local,
@@ -75,6 +78,7 @@ impl Node {
         let (mut rng, mut disk) = (fastrand::Rng::with_seed(seed), Disk::new(store));
         let identity = Identity::load_or_create(&mut disk, &mut rng, found_with_replicas);
         let me = Sender { peer: Peer { id: identity.id, address }, incarnation: Incarnation(rng.u64(1..)) };
+        let restarts = Restarts::count_this_start(&mut disk, &identity, now);
         let mut tasks = Tasks::new(TaskId(rng.u64(..1 << 48)));
         let upkeep_task = tasks.spawn(Task::Upkeep);
         disk.sync_by(now);
@@ -94,7 +98,9 @@ impl Node {
             terms: Default::default(),
             leaving: false,
             is_enrolled: false,
-            issued: wall,
+            keeps_restarting: restarts.are_frequent(),
+            wall_lead: None,
+            issued: cx.timestamp(),
         };
         Self {
             ring: Ring::new(&cx, card, seeds.clone()),
@@ -102,6 +108,7 @@ impl Node {
             funnels: Funnels::default(),
             cx,
             identity,
+            restarts,
             local,
             upkeep: Upkeep::default(),
             tasks,
@@ -128,7 +135,9 @@ impl Node {
 
     fn unpack(&mut self, packet: Packet, through: Option<Peer>) {
         let now = self.cx.now;
-        if packet.clock.0 < Timestamp::MAX.0 / 2
+        if packet.from.peer.id == self.identity.id {
+            self.on_packet_from_own_disk(&packet);
+        } else if packet.clock.0 < Timestamp::MAX.0 / 2
             && self.cx.disk.is_synced(self.started)
             && self.is_welcome(&packet)
         {
@@ -205,6 +214,17 @@ impl Node {
         self.cx.holds.add(Hold { at, until });
     }
 
+    /// Says what the wall clock shows now. It may show anything: this moves no timestamp.
+    pub fn note_wall_clock(&mut self, now: Instant, wall: Timestamp) {
+        self.cx.wall_clock = WallClock { shown: wall, shown_at: now };
+    }
+
+    /// Pushes this node's clock, and so the ring's time, ahead. No real input does, but no answer may depend on that.
+    #[cfg(feature = "planted-bugs")]
+    pub fn force_clock(&mut self, now: Instant, to: Timestamp) {
+        self.cx.clock.hear(now, to);
+    }
+
     /// Has the store give up idle memory. Returns whether it was quiet enough for that.
     pub fn tidy(&mut self) -> bool {
         self.cx.disk.tidy() != Tidied::TooBusy
@@ -263,7 +283,7 @@ impl Node {
         let own = self
             .next_beat
             .min(self.watchdog.next_round)
-            .min(self.lobby.next_due())
+            .min(self.lobby.next_due(&self.cx))
             .min(self.cx.disk.sync_due())
             .min(self.cx.outbox.next_due());
         own.min(self.tasks.next_wake()).min(self.local.replica.next_fence_expiry())
@@ -285,6 +305,8 @@ impl Node {
 
     fn beat(&mut self) {
         self.tend_founding();
+        self.note_steady_run();
+        self.ask_after_other_runs();
         let Self { cx, local, ring, upkeep, .. } = self;
         // Uneven beats keep the nodes of a ring that started together from acting in step.
         self.next_beat = cx.now + cx.tuning.probe_interval * 7 / 8 + cx.jitter(cx.tuning.probe_interval / 4);
@@ -297,6 +319,9 @@ impl Node {
         cx.tend_sluice();
         cx.directory.forget_old_lookups(cx.now);
         local.replica.forget_stale_readers(cx.now);
+        for commit in local.manager.take_unannounced() {
+            self.tasks.spawn(Task::Retained(Announcement::of_retained(&commit)));
+        }
         self.tasks.wake(self.upkeep_task);
 
         if let Some(stop) = ring.card.leaving.then(|| upkeep.departure(cx, local, ring)).flatten() {
@@ -340,6 +365,7 @@ impl Node {
             Task::Snapshots(span, snapshots) => {
                 snapshots.advance(cx).map(|()| _ = self.snapshots.remove(span))
             }
+            Task::Retained(announcement) => announcement.advance_retained(cx, &mut local.manager),
             Task::SharedPage(page) => page.advance(cx),
             Task::Upkeep => {
                 self.upkeep.advance(cx, local, &self.ring);

@@ -29,6 +29,7 @@ impl Node {
             peer: card.peer,
             client_address: card.client_address,
             suspected: cx.detector.suspects(card.peer.id),
+            keeps_restarting: card.keeps_restarting,
             leaving: card.leaving,
             location: card.location.clone(),
         };
@@ -62,6 +63,10 @@ impl Node {
             vitals: self.vitals.clone(),
             position: card.position.clone().map(|position| (position.arc, position.key)),
             leaving: card.leaving,
+            keeps_restarting: card.keeps_restarting,
+            clock_offset_ms: card
+                .wall_lead
+                .map_or(0, |lead| lead.saturating_sub(ring.median_wall_lead(cx)) / 1000),
             bytes: card.load.bytes,
             max_bytes: Some(cx.tuning.max_bytes).filter(|&most| most < u64::MAX),
             ops_per_second: card.load.work,
@@ -73,6 +78,7 @@ impl Node {
             copies: upkeep.copies(),
             intents: local.replica.intents.len(),
             open_dockets: local.manager.open_dockets().len(),
+            retained_commits: local.manager.retained().len(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 
 use crate::client::{Fetch, Operation, SharedPage, SharedSnapshots};
-use crate::commit::Finisher;
+use crate::commit::{Announcement, Finisher};
 use crate::keys::Key;
 use crate::runtime::TaskId;
 use crate::time::Instant;
@@ -18,6 +18,7 @@ pub(super) enum Task {
     Fetch(Fetch),
     Operation(Box<Operation>),
     Finisher(Finisher),
+    Retained(Announcement),
     Snapshots(Span, SharedSnapshots),
     SharedPage(Box<SharedPage>),
     Upkeep,

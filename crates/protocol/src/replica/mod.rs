@@ -72,7 +72,9 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn load(cx: &mut Context) -> Self {
-        let ceiling = cx.disk.load(Table::Meta, CEILING_KEY).unwrap_or_default();
+        let ceiling: Timestamp = cx.disk.load(Table::Meta, CEILING_KEY).unwrap_or_default();
+        // The ring's time had got this far. Starting at the ceiling itself would push it on with every restart.
+        cx.clock.hear(cx.now, ceiling - CEILING_STEP);
         Self {
             intents: Intents::load(cx),
             activity: Activity::default(),

@@ -48,6 +48,10 @@ pub(crate) struct Card {
     /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so
     /// nobody may count on it.
     pub is_enrolled: bool,
+    /// Whether its last few runs were all short, so that it should hold no seats.
+    pub keeps_restarting: bool,
+    /// How many microseconds its wall clock is ahead of the ring's time, once it knows that.
+    pub wall_lead: Option<i64>,
     pub issued: Timestamp,
 }
 

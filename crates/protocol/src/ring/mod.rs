@@ -132,6 +132,16 @@ impl Ring {
         let card = Arc::make_mut(&mut self.card);
         change(card);
         card.issued = cx.timestamp();
+        let wall_lead = cx.wall_clock.read(cx.now).0.wrapping_sub(card.issued.0) as i64;
+        card.wall_lead = (!cx.clock.may_be_behind(cx.now)).then_some(wall_lead);
+    }
+
+    /// How many microseconds the median wall clock is ahead of the ring's time, which stands still while every node is down.
+    pub fn median_wall_lead(&self, cx: &Context) -> i64 {
+        let cards = self.contacts.live(cx).into_iter().chain([&self.card]);
+        let mut leads: Vec<i64> = cards.filter_map(|card| card.wall_lead).collect();
+        leads.sort_unstable();
+        leads.get(leads.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Asks for a sign of life, without counting its absence against the peer.
@@ -238,6 +248,11 @@ impl Ring {
 
     pub fn on_probe_reply(&mut self, cx: &mut Context, reply: ProbeReply) {
         let node = reply.card.peer.id;
+        if cx.clock.may_be_behind(cx.now) {
+            cx.clock.note_answer(reply.sent);
+            // Nobody keeps a card that seems to have been issued long ago.
+            self.update_card(cx, |_| {});
+        }
         let believed = cx.rng.f64() >= cx.tuning.suspect_rate;
         cx.detector.note_probe_reply(node, believed);
         cx.detector.note_round_trip(cx.now, node, reply.sent);

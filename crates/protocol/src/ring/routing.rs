@@ -36,16 +36,22 @@ impl Lookup {
 }
 
 impl Ring {
-    /// Every arc leads to the same view, so repeated lookups get round dead nodes by chance.
+    /// Every arc leads to the same view, so repeated lookups get round dead nodes by chance. With no view at all, a
+    /// request is waiting and has nobody else to ask, so the lookup takes two routes at once.
     pub fn look_up(&self, cx: &mut Context, key: Key, arcs: u8) {
         let known = cx.directory.epoch_at(&key);
-        let target = Position { arc: cx.rng.u8(..arcs), key };
-        // If the position is our own, we are the owner who does not know, and anyone may know better.
-        let next = self.next_hop(cx, &target).or_else(|| cx.rng.choice(self.contacts.live(cx)));
-        if let Some(next) = next {
-            cx.count(Event::LookupBegun);
-            let lookup = Lookup { origin: cx.me.peer, target, known, hops: 0, passed_by: None };
-            self.pass_on(cx, next.peer, lookup);
+        let first_arc = cx.rng.u8(..arcs);
+        let routes = if known == Epoch::default() { 2 } else { 1 };
+        for route in 0..routes {
+            // Arcs that lie far apart seldom share a hop.
+            let target = Position { arc: (first_arc + route * (arcs / 2)) % arcs, key: key.clone() };
+            // If the position is our own, we are the owner who does not know, and anyone may know better.
+            let next = self.next_hop(cx, &target).or_else(|| cx.rng.choice(self.contacts.live(cx)));
+            if let Some(next) = next {
+                cx.count(Event::LookupBegun);
+                let lookup = Lookup { origin: cx.me.peer, target, known, hops: 0, passed_by: None };
+                self.pass_on(cx, next.peer, lookup);
+            }
         }
     }
 

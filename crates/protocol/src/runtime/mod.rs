@@ -37,7 +37,10 @@ use crate::message::{Message, Packet, Reply};
 use crate::refusals::RefusalReason;
 use crate::report::Report;
 use crate::ring::{Detector, Directory};
-use crate::time::{Clock, Instant, Timestamp};
+use crate::time::{Clock, Instant, Timestamp, WallClock};
+
+/// In probe intervals. A running node reads its clock at least once in each.
+const LONGEST_GAP: u32 = 4;
 
 /// Chosen by the driver, to match answers to requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,6 +74,8 @@ pub enum Stop {
     NobodyToTakeOver,
     /// This seed belongs to another ring than the node's disk does.
     ForeignRing(SocketAddr),
+    /// A copy of this node's disk is running at this address, and holds its seats.
+    AnotherRun(SocketAddr),
 }
 
 /// Counts up from a random start, so that a reply meant for an earlier run matches no task.
@@ -118,6 +123,7 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub rng: fastrand::Rng,
     pub clock: Clock,
+    pub wall_clock: WallClock,
     pub holds: Holds,
     pub disk: Disk,
     pub outbox: Outbox,
@@ -151,9 +157,10 @@ impl Context {
             now,
             me,
             location: Location::default(),
+            clock: Clock::new(now, tuning.probe_interval * LONGEST_GAP),
+            wall_clock: WallClock { shown: wall, shown_at: now },
             tuning,
             rng,
-            clock: Clock::new(now, wall),
             holds: Default::default(),
             outbox: Outbox::new(me.peer.id),
             pressure: Default::default(),

@@ -56,7 +56,7 @@ pub(crate) struct Holding {
     pub promised: Ballot,
     pub accepted: Option<(Ballot, Vec<Arc<View>>)>,
 
-    /// Whether it caught up during this run, so that it cannot have been rolled back.
+    /// Whether it caught up during this run, and no other run has held the seat since. Only then has it forgotten nothing.
     #[serde(skip)]
     pub fresh: bool,
     /// The write that made it so.
@@ -148,10 +148,10 @@ impl Holding {
     /// new name, or finds that it has been relieved under that name. A join waits until every member votes in both
     /// halves, so only an old copy of a disk can have missed two.
     pub(super) fn tenure_in(&self, later: &View, me: Sender) -> Option<Tenure> {
-        let seats = later.members.iter().map(|member| (member.peer, member.tenure));
+        let seats = later.members.iter().map(Member::as_predecessor);
         let former = later.members.iter().flat_map(Member::predecessors).copied();
         let mut mine =
-            seats.chain(former).filter(|(peer, _)| peer.id == me.peer.id).map(|(_, tenure)| tenure);
+            seats.chain(former).filter(|holder| holder.peer.id == me.peer.id).map(|holder| holder.tenure);
         self.tenure.map(|held| mine.find(|tenure| tenure.is_joined_from(held)).unwrap_or(held))
     }
 

@@ -55,6 +55,14 @@ pub(crate) struct Member {
     pub origin: Origin,
 }
 
+/// A former holder of a seat, as the last view that seated it had it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    pub peer: Peer,
+    pub incarnation: Incarnation,
+    pub tenure: Tenure,
+}
+
 /// Where a member's share of the segment's past is to be found until it has caught up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
@@ -63,7 +71,7 @@ pub(crate) enum Origin {
     /// It took over from the first of `predecessors`, who may not have caught up with the next, and
     /// so on. They all keep their data until this member has caught up.
     Relieves {
-        predecessors: Vec<(Peer, Tenure)>,
+        predecessors: Vec<Predecessor>,
         evicted: bool,
         /// Whether the seat may have voted since the first of them held it.
         has_gap: bool,
@@ -75,7 +83,7 @@ pub(crate) enum Origin {
     /// Its seat's past was empty, or an operator has given it up.
     Excused,
     /// An operator has given up on this very node, and nobody was there to take its seat.
-    Lost { predecessors: Vec<(Peer, Tenure)> },
+    Lost { predecessors: Vec<Predecessor> },
     /// Like a founder, in a range whose past up to `since` an operator has given up.
     Refounder { since: Timestamp },
 }
@@ -91,7 +99,7 @@ impl Origin {
     }
 
     /// Giving a member up does not give up those whom it took over from: it may never have caught up.
-    pub fn excused(predecessors: Vec<(Peer, Tenure)>) -> Self {
+    pub fn excused(predecessors: Vec<Predecessor>) -> Self {
         match predecessors.is_empty() {
             true => Origin::Excused,
             false => Origin::Relieves { predecessors, evicted: true, has_gap: true, is_excused: true },
@@ -100,12 +108,16 @@ impl Origin {
 }
 
 impl Member {
+    pub fn as_predecessor(&self) -> Predecessor {
+        Predecessor { peer: self.peer, incarnation: self.incarnation, tenure: self.tenure }
+    }
+
     pub fn is_lost(&self) -> bool {
         matches!(self.origin, Origin::Lost { .. })
     }
 
     /// The latest first.
-    pub fn predecessors(&self) -> &[(Peer, Tenure)] {
+    pub fn predecessors(&self) -> &[Predecessor] {
         match &self.origin {
             Origin::Relieves { predecessors, .. } | Origin::Lost { predecessors } => predecessors,
             _ => &[],
@@ -134,7 +146,7 @@ impl View {
     /// The former members whose data may still be needed, each with the arc on which it sat.
     pub fn relieved(&self) -> impl Iterator<Item = (u8, Peer)> {
         let seats = (0..).zip(&self.members);
-        seats.flat_map(|(arc, member)| member.predecessors().iter().map(move |&(peer, _)| (arc, peer)))
+        seats.flat_map(|(arc, member)| member.predecessors().iter().map(move |former| (arc, former.peer)))
     }
 
     pub fn arc_of(&self, node: NodeId) -> Option<usize> {
@@ -147,7 +159,8 @@ impl View {
 
     /// The arcs on which a member has taken over from `node`, and may still need its data.
     pub fn relievers_of(&self, node: NodeId) -> impl Iterator<Item = usize> {
-        let relieves = move |member: &Member| member.predecessors().iter().any(|(peer, _)| peer.id == node);
+        let relieves =
+            move |member: &Member| member.predecessors().iter().any(|former| former.peer.id == node);
         (0..self.members.len()).filter(move |&arc| relieves(&self.members[arc]))
     }
 

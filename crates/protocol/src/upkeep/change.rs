@@ -226,8 +226,7 @@ impl Change {
                 let origin = match incumbent.origin {
                     Origin::Lost { .. } => Origin::excused(incumbent.predecessors().to_vec()),
                     _ => Origin::Relieves {
-                        predecessors: [&[(incumbent.peer, incumbent.tenure)], incumbent.predecessors()]
-                            .concat(),
+                        predecessors: [&[incumbent.as_predecessor()], incumbent.predecessors()].concat(),
                         evicted,
                         has_gap: false,
                         is_excused: matches!(incumbent.origin, Origin::Relieves { is_excused: true, .. }),
@@ -282,7 +281,7 @@ impl Change {
         for (arc, member) in next.members.iter_mut().enumerate() {
             let promise = self.promises().find(|(from, _)| from.peer.id == member.peer.id);
             let mut predecessors = member.predecessors().to_vec();
-            predecessors.retain(|(peer, _)| !self.is_given_up(peer.id));
+            predecessors.retain(|former| !self.is_given_up(former.peer.id));
             match (promise, stand_ins.iter().find(|(seat, _)| *seat == arc)) {
                 (None, Some((_, stand_in))) => {
                     *member = Member { origin: Origin::excused(predecessors), ..stand_in.clone() }

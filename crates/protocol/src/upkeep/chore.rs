@@ -105,6 +105,9 @@ fn next_chore(
         Wish::Recover { lost: lost.clone(), stand_ins }
     } else if !holding.is_intact() {
         Wish::Learn
+    } else if seat.peer.address != cx.me.peer.address && !has_had_time {
+        // The run at that address may be alive, and has been asked.
+        return None;
     } else if seat.incarnation != cx.me.incarnation {
         Wish::Reseat
     } else if !holding.is_voter(cx.me) {

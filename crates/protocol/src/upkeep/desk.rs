@@ -1,5 +1,6 @@
 //! What a node is doing about one segment, and what it has heard from the other members.
-//! A desk lasts for one epoch: a new view cancels whatever was under way, but for a copy for balance.
+//! A desk lasts for one epoch. A new view cancels whatever was under way, except a handoff: views may change
+//! more often than a copy takes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,10 +8,10 @@ use std::time::Duration;
 use super::chore::Chore;
 use super::handoff::Handoff;
 use super::sweep::Sweeper;
-use crate::identity::{NodeId, Peer, Sender};
-use crate::ring::REST;
+use crate::identity::{NodeId, Peer, Sender, Tenure};
+use crate::ring::{Card, REST};
 use crate::runtime::{Ballot, Context};
-use crate::segment::{Joining, Standing, View};
+use crate::segment::{Holding, Joining, Standing, View};
 use crate::time::{Instant, Timestamp};
 
 /// In probe intervals: how long a standing says something about its sender's health.
@@ -29,6 +30,8 @@ struct Heard {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Offer {
     pub arc: usize,
+    /// Of the member who is to be replaced.
+    pub tenure: Tenure,
     pub candidate: Peer,
     /// When it was made, or when its candidate last fetched something from here.
     pub since: Instant,
@@ -59,13 +62,37 @@ pub(super) struct Desk {
     /// What this node's last standing said.
     pub is_resting: bool,
     heard: BTreeMap<NodeId, Heard>,
+    /// When each member last sent a standing, in this epoch or an earlier one, or else when it was first expected to.
+    last_heard: BTreeMap<NodeId, Instant>,
     /// Those who are copying from here, and the level beyond which sweeping would set them back.
     pins: BTreeMap<NodeId, (Instant, Timestamp)>,
 }
 
 impl Desk {
-    pub fn new(now: Instant) -> Self {
-        Self { opened: now, last_busy: now, ..Self::default() }
+    pub fn new(now: Instant, view: &View) -> Self {
+        let last_heard = view.peers().map(|peer| (peer.id, now)).collect();
+        Self { opened: now, last_busy: now, last_heard, ..Self::default() }
+    }
+
+    /// Begins the epoch of the view that `holding` has just adopted, and keeps what a repair needs to go on.
+    pub fn carry_over(&mut self, cx: &Context, holding: &Holding, card: &Card) {
+        let view = &holding.view;
+        let old = std::mem::replace(self, Self::new(cx.now, view));
+        // If this node was out of touch itself, the others' silence says nothing about them.
+        if old.healthy(cx).len() >= view.majority() {
+            for (node, heard_at) in &mut self.last_heard {
+                *heard_at = old.last_heard.get(node).copied().unwrap_or(cx.now);
+            }
+        }
+        self.pins = old.pins;
+        self.offer = old.offer.filter(|offer| {
+            view.members[offer.arc].tenure == offer.tenure && view.arc_of(offer.candidate.id).is_none()
+        });
+        if let Some(Chore::Handoff(mut handoff)) = old.chore
+            && handoff.carry_over(holding, card)
+        {
+            self.chore = Some(Chore::Handoff(handoff));
+        }
     }
 
     pub fn handoff(&self) -> Option<&Handoff> {
@@ -76,11 +103,12 @@ impl Desk {
     }
 
     pub fn hear(&mut self, now: Instant, from: Sender, standing: Standing) {
+        self.last_heard.insert(from.peer.id, now);
         self.heard.insert(from.peer.id, Heard { at: now, from, standing });
     }
 
     pub fn last_heard(&self, node: NodeId) -> Instant {
-        self.heard.get(&node).map_or(self.opened, |heard| heard.at)
+        self.last_heard.get(&node).copied().unwrap_or(self.opened)
     }
 
     /// Whether the member said lately that it votes.

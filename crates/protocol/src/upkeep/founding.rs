@@ -2,6 +2,7 @@
 //! Each seats the node that draws it, and any others: placement is corrected later.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::placement::Shortfall;
 use crate::identity::NodeId;
@@ -26,7 +27,8 @@ pub(crate) fn view_anew(
     range: KeyRange,
     survivors: &[NodeId],
 ) -> Option<View> {
-    let now = cx.timestamp();
+    // The ring's time may have fallen back in an outage, to the last that the survivors had logged.
+    let now = cx.timestamp() + Duration::from_micros(ring.median_wall_lead(cx).try_into().unwrap_or(0));
     let origin = Origin::Refounder { since: whole_buckets(now) };
     // The lost nodes may have been heard from only a moment ago.
     let members = gather(cx, ring, replicas, origin, |node| survivors.contains(&node))?;

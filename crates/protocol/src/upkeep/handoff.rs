@@ -84,22 +84,22 @@ impl Handoff {
         self.pull.is_leisurely = reason == Reason::Balance;
     }
 
-    /// Whether the copy goes on under the segment's next view. All arcs tend to move the same segment
-    /// at once, and would otherwise each set the others back to the start. The source must be the giver,
-    /// and still in the same tenure and run, so that its copy is the one that this began with.
+    /// Whether the copy goes on under the segment's next view. The seat must still be the one that was offered, and
+    /// the source still in the same tenure and run, so that its copy is the one that this began with. Whatever the
+    /// copy misses, the merge makes up for.
     pub fn carry_over(&mut self, holding: &Holding, card: &Card) -> bool {
-        let Invitation { view, arc, reason, source, .. } = &self.invitation;
-        let seat = |view: &View| {
-            view.members.get(usize::from(*arc)).map(|seat| (seat.peer, seat.incarnation, seat.tenure))
-        };
+        let Invitation { view: old, arc, reason, source, .. } = &self.invitation;
+        let (new, arc) = (&holding.view, usize::from(*arc));
+        let source_in = |view: &View| view.member(source.peer.id).map(Member::as_predecessor);
+        let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
         self.pull.ask_again();
-        *reason == Reason::Balance
-            && self.is_copying()
+        self.is_copying()
             && holding.is_intact()
-            && holding.range == view.range
-            && seat(&holding.view) == seat(view)
-            && seat(view).is_some_and(|(peer, ..)| peer == source.peer)
-            && fits(holding, usize::from(*arc), card)
+            && new.range == old.range
+            && new.members[arc].tenure == old.members[arc].tenure
+            && source_in(new) == source_in(old)
+            && new.arc_of(card.peer.id).is_none()
+            && (is_needed_wherever_it_lands || fits(holding, arc, card))
     }
 
     /// Ready once the invitation has lapsed, which it cannot while the change of view is under way.

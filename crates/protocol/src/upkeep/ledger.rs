@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::intake::{Failed, Intake};
-use crate::commit::DocketRow;
+use crate::commit::{DocketRow, Manager, Retained};
 use crate::events::Event;
 use crate::identity::Sender;
 use crate::keys::Key;
@@ -35,14 +35,22 @@ pub(crate) enum LedgerCursor {
 pub(crate) struct LedgerPage {
     pub intents: Vec<Intent>,
     dockets: Vec<DocketRow>,
+    retained: Vec<Retained>,
     forgotten: Timestamp,
     next: Option<LedgerCursor>,
 }
 
 /// The source's side.
-pub(crate) fn on_ledger(cx: &Context, holding: &Holding, replica: &Replica, cursor: &LedgerCursor) -> Reply {
+pub(crate) fn on_ledger(
+    cx: &Context,
+    holding: &Holding,
+    replica: &Replica,
+    manager: &Manager,
+    cursor: &LedgerCursor,
+) -> Reply {
     let forgotten = holding.progress.forgotten;
-    let mut page = LedgerPage { intents: Vec::new(), dockets: Vec::new(), forgotten, next: None };
+    let mut page =
+        LedgerPage { intents: Vec::new(), dockets: Vec::new(), retained: Vec::new(), forgotten, next: None };
     match cursor {
         _ if !holding.is_source() => return Reply::NotServing,
         LedgerCursor::Intents(first) => {
@@ -64,6 +72,12 @@ pub(crate) fn on_ledger(cx: &Context, holding: &Holding, replica: &Replica, curs
             }
         }
         LedgerCursor::Dockets(start) => {
+            // They are few: only what was in flight when some segment lost its majority.
+            if start.is_empty() {
+                page.retained.extend(
+                    manager.retained().filter(|commit| holding.range.contains(&commit.home)).cloned(),
+                );
+            }
             let dockets = Timeline {
                 table: Table::Dockets,
                 range: &holding.range,
@@ -80,7 +94,7 @@ pub(crate) fn on_ledger(cx: &Context, holding: &Holding, replica: &Replica, curs
             page.next = stopped_at.map(LedgerCursor::Dockets);
         }
     }
-    Reply::LedgerPage(page)
+    Reply::LedgerPage(Box::new(page))
 }
 
 /// The heir's side, for one source.
@@ -116,6 +130,7 @@ impl Inheritance {
                 local.replica.intents.insert(cx, intent);
             }
             page.dockets.into_iter().for_each(|row| local.manager.inherit(cx, holding, row));
+            page.retained.into_iter().for_each(|commit| local.manager.retain(cx, commit));
             match page.next {
                 Some(next) => self.cursor = next,
                 None => return Poll::Ready(Ok(())),
@@ -139,7 +154,7 @@ impl Inheritance {
         ready!(call.poll_count(cx, 1)).map_err(|_| Failed)?;
         let answered = self.call.take().and_then(|(call, _)| call.into_answers().next()).ok_or(Failed)?;
         Poll::Ready(match answered.reply {
-            Reply::LedgerPage(page) if answered.from.incarnation == self.source.incarnation => Ok(page),
+            Reply::LedgerPage(page) if answered.from.incarnation == self.source.incarnation => Ok(*page),
             _ => Err(Failed),
         })
     }

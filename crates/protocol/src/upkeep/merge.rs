@@ -188,10 +188,13 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<Sources> {
 
     let mut sources: Vec<_> = surveys.iter().filter(|(_, survey)| survey.voter).copied().collect();
     if let Origin::Relieves { predecessors, has_gap: false, .. } = &view.member(cx.me.peer.id)?.origin
-        && let Some(&(peer, tenure)) = predecessors.first()
+        && let Some(former) = predecessors.first()
     {
-        sources
-            .extend(survey_of(peer.id).filter(|(_, survey)| survey.fresh && survey.tenure == Some(tenure)));
+        // Another run of the same disk may be fresh too, but of an earlier time.
+        let was_the_holder = |(from, survey): &&(Sender, Survey)| {
+            from.incarnation == former.incarnation && survey.fresh && survey.tenure == Some(former.tenure)
+        };
+        sources.extend(survey_of(former.peer.id).filter(was_the_holder));
     }
     let needed = if cx.planted(Bug::MergeFromOne) { 1 } else { view.majority() };
     if sources.len() >= needed {
@@ -201,9 +204,9 @@ fn choose_sources(cx: &Context, call: &Call) -> Option<Sources> {
 
     // Whether the seat's past is on a disk that has answered, or was given up; nothing if unknown.
     let is_accounted_for = |member: &Member| {
-        let itself = (!member.is_lost()).then_some((member.peer, member.tenure));
-        for &(holder, tenure) in itself.iter().chain(member.predecessors()) {
-            if survey_of(holder.id)?.1.tenure == Some(tenure) {
+        let itself = (!member.is_lost()).then(|| member.as_predecessor());
+        for holder in itself.iter().chain(member.predecessors()) {
+            if survey_of(holder.peer.id)?.1.tenure == Some(holder.tenure) {
                 return Some(true);
             }
         }

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use balance::Balancer;
 pub(crate) use change::{ViewPromise, on_ballot};
-use chore::Chore;
+
 use desk::{Desk, Past};
 pub(crate) use founding::{first_view, view_anew};
 use handoff::Handoff;
@@ -95,20 +95,13 @@ impl Upkeep {
         ring: &mut Ring,
         touched: &KeyRange,
     ) {
-        self.desks.retain(|key, desk| {
-            if !touched.contains(key) {
-                return true;
+        self.desks.retain(|key, desk| match local.holdings.get(key) {
+            _ if !touched.contains(key) => true,
+            Some(holding) if holding.range.start == key => {
+                desk.carry_over(cx, holding, &ring.card);
+                true
             }
-            let holding = local.holdings.get(key);
-            let chore = desk.chore.take_if(|chore| match chore {
-                Chore::Handoff(handoff) => {
-                    holding.is_some_and(|holding| handoff.carry_over(holding, &ring.card))
-                }
-                _ => false,
-            });
-            *desk = Desk::new(cx.now);
-            desk.chore = chore;
-            desk.chore.is_some()
+            _ => false,
         });
         self.open_desks(cx, local);
         self.send_standings(cx, local, ring, touched);
@@ -186,7 +179,7 @@ impl Upkeep {
         };
         self.desks.retain(|key, desk| desk.chore.is_some() || local.holdings.get(key).is_some_and(matters));
         for holding in local.holdings.iter().filter(|holding| matters(holding)) {
-            self.desks.entry(holding.range.start.clone()).or_insert_with(|| Desk::new(cx.now));
+            self.desks.entry(holding.range.start.clone()).or_insert_with(|| Desk::new(cx.now, &holding.view));
         }
     }
 

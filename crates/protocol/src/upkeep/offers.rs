@@ -38,7 +38,9 @@ impl Upkeep {
             .filter(|card| !card.leaving && !self.shunned.contains_key(&card.peer.id))
             .collect();
         let scale = Scale::new(&cx.tuning, contacts.iter().chain([&ring.card]).map(|card| &**card));
-        let candidates = Candidates { live, willing, scale };
+        let known = ring.contacts.all().chain([&ring.card]);
+        let restarting = known.filter(|card| card.keeps_restarting).map(|card| card.peer.id).collect();
+        let candidates = Candidates { live, willing, restarting, scale };
         let terms = self.balancer.terms(cx, &local.holdings, &candidates);
         ring.update_card(cx, |card| card.terms = terms);
         let leaving: Vec<NodeId> = contacts
@@ -51,7 +53,8 @@ impl Upkeep {
         let (mut proposals, is_cluttered) = (Vec::new(), scale.is_cluttered(cx, &local.holdings));
         for holding in local.holdings.iter() {
             let key = &holding.range.start;
-            let Some(desk) = self.desks.get(key).filter(|desk| is_steward(cx, holding, desk)) else {
+            let Some(desk) = self.desks.get(key).filter(|desk| is_steward(cx, holding, desk, &candidates))
+            else {
                 continue;
             };
             if let Some(proposal) = vacancy(cx, holding, desk, &candidates, |node| leaving.contains(&node)) {
@@ -86,7 +89,7 @@ impl Upkeep {
         }
         for proposal in proposals {
             ring.watch(proposal.to);
-            self.invite(cx, proposal);
+            self.invite(cx, proposal, &candidates);
         }
     }
 
@@ -98,11 +101,12 @@ impl Upkeep {
         }
     }
 
-    fn invite(&mut self, cx: &mut Context, proposal: Proposal) {
+    fn invite(&mut self, cx: &mut Context, proposal: Proposal, candidates: &Candidates) {
         let Proposal { holding, arc, reason, ceiling, to: candidate } = proposal;
         let Some(desk) = self.desks.get_mut(&holding.range.start) else { return };
         let renewed = desk.offer.filter(|offer| (offer.arc, offer.candidate) == (arc, candidate));
-        let offer = *desk.offer.insert(renewed.unwrap_or(Offer { arc, candidate, since: cx.now }));
+        let tenure = holding.view.members[arc].tenure;
+        let offer = *desk.offer.insert(renewed.unwrap_or(Offer { arc, tenure, candidate, since: cx.now }));
         let slowest_copy =
             Duration::from_secs(MAX_HANDOFFS as u64 * holding.bytes / cx.tuning.copy_bandwidth.max(1));
         if cx.now - offer.since > cx.tuning.probe_interval * OFFER_PATIENCE + slowest_copy {
@@ -110,7 +114,8 @@ impl Upkeep {
         }
         // The sources take turns, so that no single survivor has to send everything. For balance it is
         // the giver, whose seat is the only one that is sure to outlast the copy.
-        let healthy = desk.healthy(cx);
+        let mut healthy = desk.healthy(cx);
+        healthy.retain(|(member, _)| candidates.is_steady(member.peer.id));
         let in_turn = cx.rng.choice(&healthy).filter(|_| reason != Reason::Balance);
         let source = in_turn.map_or(cx.me, |&(source, _)| source);
         let (view, load) = (holding.view.clone(), holding.load());
@@ -148,7 +153,7 @@ impl Upkeep {
             && ahead.bytes / BACKLOG_SECONDS < cx.tuning.copy_bandwidth
             && self.balancer.welcomes(cx, &local.holdings, &key, invitation.load, invitation.ceiling);
         let is_possible = arc < holding.view.members.len() && holding.view.arc_of(cx.me.peer.id).is_none();
-        let desk = self.desks.entry(key.clone()).or_insert_with(|| Desk::new(cx.now));
+        let desk = self.desks.entry(key.clone()).or_insert_with(|| Desk::new(cx.now, &invitation.view));
         match &mut desk.chore {
             Some(Chore::Handoff(handoff)) if handoff.invitation.arc == invitation.arc => {
                 handoff.renew(cx.now, invitation.reason)

@@ -24,10 +24,21 @@ pub(super) struct Candidates<'a> {
     pub live: Vec<&'a Arc<Card>>,
     /// Those who are not leaving, and have not just said no.
     pub willing: Vec<&'a Arc<Card>>,
+    /// Every known node, live or not, that keeps restarting.
+    pub restarting: Vec<NodeId>,
     pub scale: Scale,
 }
 
 impl<'a> Candidates<'a> {
+    pub fn is_steady(&self, node: NodeId) -> bool {
+        !self.restarting.contains(&node)
+    }
+
+    /// Those who may be given a seat that need not move.
+    pub fn steady(&self) -> impl Iterator<Item = &'a Arc<Card>> {
+        self.willing.iter().copied().filter(|card| !card.keeps_restarting)
+    }
+
     /// Of one who may go on with what it has begun.
     pub fn card_of(&self, peer: Peer) -> Option<&'a Arc<Card>> {
         self.live.iter().copied().find(|card| card.peer == peer && !card.leaving)
@@ -45,13 +56,22 @@ impl<'a> Candidates<'a> {
         self.outside(view).min_by_key(|card| {
             let need = (!(is_small && card.is_spare()), self.scale.is_busy(card));
             let lot = xxh3_64_with_seed(&view.range.start, card.peer.id.0 ^ view.members[arc].peer.id.0);
-            (Shortfall::with(view, arc, &card.location), holding.bytes >= card.terms.room, need, lot)
+            (
+                card.keeps_restarting,
+                Shortfall::with(view, arc, &card.location),
+                holding.bytes >= card.terms.room,
+                need,
+                lot,
+            )
         })
     }
 }
 
-pub(super) fn is_steward(cx: &Context, holding: &Holding, desk: &Desk) -> bool {
-    let first = holding.view.peers().find(|peer| peer.id == cx.me.peer.id || desk.is_healthy(cx, peer.id));
+/// One that keeps restarting comes last, since an offer lapses when nobody renews it.
+pub(super) fn is_steward(cx: &Context, holding: &Holding, desk: &Desk, candidates: &Candidates) -> bool {
+    let healthy =
+        holding.view.peers().filter(|peer| peer.id == cx.me.peer.id || desk.is_healthy(cx, peer.id));
+    let first = healthy.min_by_key(|peer| !candidates.is_steady(peer.id));
     holding.is_serving(cx.me) && first.is_some_and(|peer| peer.id == cx.me.peer.id)
 }
 
@@ -77,10 +97,20 @@ pub(super) fn vacancy<'a>(
             .or_else(|| candidates.heir(cx, holding, arc))
     };
     let arcs = || 0..view.members.len();
-    // The longest absent first, so that a second failure does not undo a copy that is under way.
-    let mut absent: Vec<_> =
-        arcs().filter_map(|arc| Some((absent_since(cx, view, desk, arc)?, arc))).collect();
-    absent.sort();
+    // If most of a group keep restarting, the cause is something that they share, such as their power or their operator.
+    let is_mostly_steady =
+        view.peers().filter(|peer| candidates.is_steady(peer.id)).count() >= view.majority();
+    let restarting_since = |arc: usize| {
+        let is_worth_replacing = is_mostly_steady
+            && !candidates.is_steady(view.members[arc].peer.id)
+            && !heir_to(arc)?.keeps_restarting;
+        is_worth_replacing.then_some(cx.now)
+    };
+    let mut absent: Vec<_> = arcs()
+        .filter_map(|arc| Some((absent_since(cx, view, desk, arc).or_else(|| restarting_since(arc))?, arc)))
+        .collect();
+    // The one that is being copied comes first, so that a second failure does not undo that, and then the longest absent.
+    absent.sort_by_key(|&(since, arc)| (desk.offer.is_none_or(|offer| offer.arc != arc), since));
     let repair = absent.into_iter().find_map(|(absent_since, arc)| {
         let heir = heir_to(arc)?;
         // A whole site that is away usually comes back, and copying it all elsewhere is not free.
@@ -98,7 +128,7 @@ pub(super) fn vacancy<'a>(
     let placement = || {
         let shortfall = Some(Shortfall::of_view(view))
             .filter(|now| *now != Shortfall::default() && healthy == view.members.len())?;
-        let moves = arcs().filter_map(|arc| Some((arc, heir_to(arc)?)));
+        let moves = arcs().filter_map(|arc| Some((arc, heir_to(arc).filter(|heir| !heir.keeps_restarting)?)));
         let rate = |(arc, heir): &(usize, &Arc<Card>)| {
             (Shortfall::with(view, *arc, &heir.location), !heir.is_spare())
         };

@@ -125,8 +125,17 @@ impl World {
         self.start_ahead(id, skew);
     }
 
-    /// The same, with a wall clock that is fast by `skew`.
+    /// The same, but the node's own clock is forced `skew` ahead of the true time, which no real input does.
     pub fn start_ahead(&mut self, id: MachineId, skew: Duration) {
+        self.start_with(id, skew, !skew.is_zero());
+    }
+
+    /// The same, with a wall clock that is fast by `skew`.
+    pub fn start_with_fast_wall_clock(&mut self, id: MachineId, skew: Duration) {
+        self.start_with(id, skew, false);
+    }
+
+    fn start_with(&mut self, id: MachineId, skew: Duration, forces_clock: bool) {
         let Machine { disk: Some(disk), process: None, .. } = &self.machines[id.0] else { return };
         let store = disk.mount();
         self.machines[id.0].seeds = self.choose_seeds(id);
@@ -134,7 +143,11 @@ impl World {
         let wall = WALL_CLOCK_AT_ZERO + self.now + skew;
 
         self.acting = Some(id);
-        let node = Node::start(self.config(id), store, self.dice.seed(), clock.read(Duration::ZERO), wall);
+        let mut node =
+            Node::start(self.config(id), store, self.dice.seed(), clock.read(Duration::ZERO), wall);
+        if forces_clock {
+            node.force_clock(clock.read(Duration::ZERO), wall);
+        }
         self.acting = None;
 
         let machine = &mut self.machines[id.0];
@@ -240,6 +253,12 @@ impl World {
 
     pub(crate) fn is_in_ring(&self, id: MachineId) -> bool {
         self.report(id).is_some_and(|report| report.charter.is_some())
+    }
+
+    /// Whether the two machines run, or ran, the same node.
+    pub(super) fn was_copied(&self, one: MachineId, other: MachineId) -> bool {
+        let node = |id| self.last_report(id).map(|report| report.peer.id);
+        one != other && node(other).is_none_or(|theirs| Some(theirs) == node(one))
     }
 
     fn swap_disk(&mut self, id: MachineId, disk: Option<Disk>) {

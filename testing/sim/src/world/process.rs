@@ -286,6 +286,7 @@ impl World {
         match reason {
             Stop::HandedOver if self.is_leaving(id) => self.destroy(id),
             Stop::NobodyToTakeOver if self.is_leaving(id) => self.crash(id),
+            Stop::AnotherRun(address) if self.was_copied(id, MachineId::at(address)) => self.crash(id),
             _ => panic!("the node stopped without cause: {reason:?}"),
         }
     }

@@ -1,8 +1,12 @@
 //! Schedules that once broke a promise. Most were found by reading the protocol, where random seeds
 //! had missed them; `journal/holes-found-by-attack.md` tells their stories.
 
+mod clocks;
 mod collection;
 mod commit;
+mod crash_loops;
 mod founding;
 mod recovery;
+mod stranded;
+mod twins;
 mod views;

@@ -102,7 +102,7 @@ impl Balancer {
         let excess = if is_standing_in { excess.min(0.0) } else { excess };
         let dearest = price(cx, scale, u64::MAX);
         self.overwork = (self.overwork + excess * cx.tuning.probe_interval.as_secs_f64()).clamp(0.0, dearest);
-        let mut takers: Vec<&Card> = candidates.willing.iter().map(|card| &***card).collect();
+        let mut takers: Vec<&Card> = candidates.steady().map(|card| &**card).collect();
         takers.retain(|card| !scale.is_pinned(card));
         // Among equals, givers should not all pick the same.
         cx.rng.shuffle(&mut takers);

@@ -179,14 +179,16 @@ pub(in crate::upkeep) fn gathering<'a>(
         strays.extend((ours != theirs).then_some((arc, card)));
     }
     let strays: Vec<_> = strays.into_iter().map(|(arc, card)| Some((arc, card?))).collect::<Option<_>>()?;
-    if strays.iter().any(|(_, card)| scale.is_pinned(card) || card.terms.room <= holding.bytes) {
+    if strays
+        .iter()
+        .any(|(_, card)| scale.is_pinned(card) || card.keeps_restarting || card.terms.room <= holding.bytes)
+    {
         return None;
     }
     let direct = strays.iter().find(|(arc, card)| fits(holding, *arc, card));
     direct.map(|(arc, card)| proposal(*arc, card.peer)).or_else(|| {
         let &(arc, _) = cx.rng.choice(&strays)?;
-        let others =
-            candidates.willing.iter().filter(|card| fits(holding, arc, card) && !scale.is_pinned(card));
+        let others = candidates.steady().filter(|card| fits(holding, arc, card) && !scale.is_pinned(card));
         Some(proposal(arc, cx.rng.choice(others.collect::<Vec<_>>())?.peer))
     })
 }

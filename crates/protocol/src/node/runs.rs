@@ -1,0 +1,86 @@
+//! The other runs of this node: those that came before, and one that a copy of its disk may have started elsewhere.
+//!
+//! No answer depends on any of this. Two runs of one disk are safe, since each must catch up whenever it takes a
+//! seat from the other. But they would go on taking it for ever, so a run first asks at the address of the one that
+//! is seated, and stops if that answers.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use super::{Identity, Node};
+use crate::message::{Message, Packet};
+use crate::runtime::{Disk, Output, Stop};
+use crate::store::{Change, Table};
+use crate::time::Instant;
+
+const STARTS_KEY: &[u8] = b"starts";
+/// After so many short runs in a row, a node is more trouble to its groups than it is worth.
+const SHORT_RUNS: u32 = 3;
+
+#[derive(Debug)]
+pub(super) struct Restarts {
+    /// How often the node has started since it last ran for `Tuning::steady_after`.
+    starts: u32,
+    started_at: Instant,
+}
+
+impl Restarts {
+    pub fn count_this_start(disk: &mut Disk, identity: &Identity, now: Instant) -> Self {
+        let mut starts = 0;
+        // A disk that belongs to no ring stays blank.
+        if identity.charter.is_some() {
+            starts = disk.load(Table::Meta, STARTS_KEY).unwrap_or(0u32).saturating_add(1);
+            disk.write(vec![Change::put(Table::Meta, STARTS_KEY, &starts)]);
+        }
+        Self { starts, started_at: now }
+    }
+
+    pub fn are_frequent(&self) -> bool {
+        self.starts > SHORT_RUNS
+    }
+}
+
+impl Node {
+    pub(super) fn note_steady_run(&mut self) {
+        let Self { cx, restarts, ring, .. } = self;
+        if restarts.starts > 0 && cx.now - restarts.started_at >= cx.tuning.steady_after {
+            restarts.starts = 0;
+            cx.disk.write(vec![Change::put(Table::Meta, STARTS_KEY, &restarts.starts)]);
+            cx.disk.sync_soon(cx.now);
+            ring.update_card(cx, |card| card.keeps_restarting = false);
+        }
+    }
+
+    pub(super) fn ask_after_other_runs(&mut self) {
+        for address in self.addresses_of_other_runs() {
+            self.cx.outbox.knock(address, Message::AreYouRunning);
+        }
+    }
+
+    pub(super) fn on_packet_from_own_disk(&mut self, packet: &Packet) {
+        let (me, other) = (self.cx.me, packet.from);
+        let is_seated_there = self.addresses_of_other_runs().contains(&other.peer.address);
+        for message in &packet.messages {
+            match message {
+                // If each holds some seats and asks the other, only one may answer, or both would stop.
+                Message::AreYouRunning if is_seated_there && other.incarnation > me.incarnation => {}
+                Message::AreYouRunning if other.incarnation != me.incarnation => {
+                    self.cx
+                        .outbox
+                        .knock(other.peer.address, Message::StillRunning { asker: other.incarnation });
+                }
+                Message::StillRunning { asker } if is_seated_there && *asker == me.incarnation => {
+                    return self.notices.push(Output::Stop(Stop::AnotherRun(other.peer.address)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Where the newest views seat this node, other than here.
+    fn addresses_of_other_runs(&self) -> BTreeSet<SocketAddr> {
+        let me = self.cx.me.peer;
+        let seats = self.local.holdings.iter().filter_map(|holding| holding.view.member(me.id));
+        seats.map(|seat| seat.peer.address).filter(|&address| address != me.address).collect()
+    }
+}

@@ -1,0 +1,86 @@
+//! Wall clocks that are far off.
+
+use std::time::Duration;
+
+use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn page(ring: &mut Scenario, via: MachineId, revision: Option<i64>) -> Option<i64> {
+    let request = Request::of([Step::Read(Read { revision, ..Read::of(Span::new("a", "z")) })]);
+    match ring.call(via, request, PROMISE) {
+        Outcome::Answered(response) => Some(response.revision),
+        _ => None,
+    }
+}
+
+fn ring_with_a_revision() -> (Scenario, i64) {
+    let mut ring = Scenario::calm(1, Layout::even(6, 5), Tuning::default());
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
+    let revision = page(&mut ring, MachineId(0), None).expect("the ring is calm");
+    (ring, revision)
+}
+
+fn restart_with_fast_clock(ring: &mut Scenario, node: MachineId, by: Duration) {
+    ring.crash(node);
+    ring.start_with_fast_wall_clock(node, by);
+}
+
+#[test]
+fn a_fast_clock_moves_no_revision_and_is_reported() {
+    let (mut ring, before) = ring_with_a_revision();
+    let newcomer = ring.add_machine();
+    for node in [newcomer, MachineId(0)] {
+        restart_with_fast_clock(&mut ring, node, HOUR);
+    }
+    ring.run_for(200 * SECOND);
+    for node in ring.running() {
+        assert!(page(&mut ring, node, Some(before)).is_some());
+        assert!(page(&mut ring, node, None).is_some_and(|now| now - before < 210_000_000));
+        let offset = if [newcomer, MachineId(0)].contains(&node) { 3_600_000 } else { 0 };
+        assert!(ring.report(node).unwrap().clock_offset_ms.abs_diff(offset) < 100);
+    }
+}
+
+#[test]
+fn a_hold_lasts_although_every_clock_is_set_ahead_in_a_power_cut() {
+    let (mut ring, held) = ring_with_a_revision();
+    for _ in 0..4 {
+        ring.hold(MachineId(0), held);
+        ring.run_for(100 * SECOND);
+    }
+    restart_with_fast_clock(&mut ring, MachineId(5), HOUR);
+    ring.run_for(100 * SECOND);
+    assert!(page(&mut ring, MachineId(0), Some(held)).is_some());
+
+    let recent = page(&mut ring, MachineId(0), None).expect("the ring is calm");
+    for node in ring.running() {
+        restart_with_fast_clock(&mut ring, node, 1000 * HOUR);
+    }
+    ring.run_for(100 * SECOND);
+    assert!(page(&mut ring, MachineId(0), Some(recent)).is_some());
+    ring.judge().unwrap();
+}
+
+/// Its own clock has stood still, so a commit that it dated would be refused as too late.
+#[test]
+fn a_node_asks_the_time_before_it_serves_after_a_pause_or_a_start() {
+    let (mut ring, _) = ring_with_a_revision();
+    let [paused, stopped] = [MachineId(1), MachineId(2)];
+    ring.pause(paused);
+    ring.crash(stopped);
+    for n in 0..60 {
+        write(&mut ring, MachineId(0), |attempt| Request::of([put("k", format!("{n} {attempt}"))]));
+        ring.run_for(10 * SECOND);
+    }
+    ring.resume(paused);
+    ring.start(stopped);
+    let calls = [paused, stopped].map(|via| {
+        ring.submit(via, via.0, Request::of([put(&format!("{via:?}"), format!("{via:?}"))]), PROMISE)
+    });
+    ring.run_for(PROMISE);
+    assert!(calls.iter().all(|&call| matches!(ring.outcome(call), Some(Outcome::Answered(_)))));
+}

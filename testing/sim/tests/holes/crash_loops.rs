@@ -1,0 +1,79 @@
+//! A member that is started again and again changes its groups' views more often than a copy takes.
+
+use std::time::Duration;
+
+use torc_checker::Request;
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Survey};
+
+/// One segment that takes about twenty seconds to copy, with its members, and three spares.
+pub fn ring_with_slow_copies() -> (Scenario, Vec<MachineId>) {
+    let tuning = Tuning { copy_bandwidth: 40 << 10, chunk_bytes: 16 << 10, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), tuning);
+    ring.settle();
+    for batch in 0..20 {
+        write(&mut ring, MachineId(0), |attempt| {
+            Request::of((0..50).map(|n| put(&format!("m{batch}/{n}"), format!("{attempt} {batch} {n:0800}"))))
+        });
+    }
+    let members = ring.settle().group_of("m").machines();
+    (ring, members)
+}
+
+fn sits(ring: &Scenario, node: MachineId) -> bool {
+    Survey::of(ring).group_of("m").machines().contains(&node)
+}
+
+/// It is down for `down` seconds of every `period`. Gives the time until `is_done`.
+fn keep_restarting(
+    ring: &mut Scenario,
+    node: MachineId,
+    (down, period): (u32, u32),
+    is_done: impl Fn(&Scenario) -> bool,
+) -> Option<Duration> {
+    let began = ring.now();
+    for second in 0..600 {
+        if second % period == 0 {
+            ring.crash(node);
+        }
+        if second % period == down {
+            ring.start(node);
+        }
+        ring.run_for(SECOND);
+        if is_done(ring) {
+            return Some(ring.now() - began);
+        }
+    }
+    None
+}
+
+#[test]
+fn a_dead_member_is_replaced_and_then_the_one_that_keeps_restarting() {
+    // The first member is the steward.
+    for (dead, looper) in [(0, 4), (4, 0), (0, 1)] {
+        for rhythm in [(10, 12), (10, 20), (0, 3), (1, 12), (1, 60)] {
+            let (mut ring, members) = ring_with_slow_copies();
+            let (dead, looper) = (members[dead], members[looper]);
+            ring.destroy(dead);
+            let repaired = keep_restarting(&mut ring, looper, rhythm, |ring| !sits(ring, dead));
+            let evicted = keep_restarting(&mut ring, looper, rhythm, |ring| !sits(ring, looper));
+            println!("{looper:?} {rhythm:?}: repaired after {repaired:?}, evicted {evicted:?} later");
+            assert!(repaired.is_some_and(|took| took < 90 * SECOND) && evicted.is_some());
+            assert_eq!(keep_restarting(&mut ring, looper, rhythm, |ring| sits(ring, looper)), None);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_stayed_up_is_trusted_again() {
+    let mut ring = Scenario::calm(1, Layout::even(6, 5), Tuning::default());
+    let is_flagged =
+        |ring: &Scenario| ring.report(MachineId(1)).is_some_and(|report| report.keeps_restarting);
+    assert!(keep_restarting(&mut ring, MachineId(1), (1, 5), is_flagged).is_some());
+    ring.run_for(Tuning::default().steady_after + SECOND);
+    assert!(!is_flagged(&ring));
+    ring.crash(MachineId(1));
+    ring.start(MachineId(1));
+    assert!(!is_flagged(&ring));
+}

@@ -1,0 +1,59 @@
+//! A transaction commits, and one of its segments loses its majority before it hears of that.
+
+use torc_checker::{Outcome, Request, Span};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Survey};
+
+/// Gives the ring and the cut-off members of `z`'s group, if the coordinator has made `a`'s segment the home.
+fn strand(seed: u64) -> Option<(Scenario, Vec<MachineId>)> {
+    let tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(seed, Layout::even(30, 5), tuning);
+    write(&mut ring, MachineId(0), filler);
+    ring.run_for(PROMISE);
+    let survey = ring.settle();
+    let [home, other] = ["a", "z"].map(|key| survey.group_of(key).machines());
+    let absent: Vec<_> = other.into_iter().filter(|node| !home.contains(node)).collect();
+
+    lose(&mut ring, |it| it.carries("Decide"));
+    let outcome = ring.call(home[0], Request::of([put("a", "a"), put("z", "z")]), PROMISE);
+    assert!(matches!(outcome, Outcome::Answered(_)));
+    let cut_off = absent.clone();
+    lose(&mut ring, move |it| cut_off.contains(&it.from) || cut_off.contains(&it.to));
+    ring.run_for(SECOND);
+    let is_home = home.iter().all(|&node| ring.report(node).is_some_and(|report| report.open_dockets > 0));
+    (is_home && absent.len() == 5).then_some((ring, absent))
+}
+
+#[test]
+fn the_home_goes_on_forgetting_and_the_commit_outlasts_all_its_managers() {
+    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+    let via = ring
+        .running()
+        .into_iter()
+        .find(|node| !absent.contains(node) && !Survey::of(&ring).group_of("a").machines().contains(node))
+        .unwrap();
+    let write_for_a_while = |ring: &mut Scenario| {
+        let forgotten = ring.events().get(Event::DecisionsForgotten);
+        for _ in 0..20 {
+            let now = ring.now();
+            write(ring, via, |attempt| Request::of([put("a", format!("{now:?} {attempt}"))]));
+            ring.run_for(SECOND);
+        }
+        ring.events().get(Event::DecisionsForgotten) - forgotten
+    };
+    write_for_a_while(&mut ring);
+    assert!(write_for_a_while(&mut ring) >= 5 * 10, "the five managers should forget about a run a second");
+
+    let managers = Survey::of(&ring).group_of("a").machines();
+    for manager in managers.into_iter().filter(|&manager| manager != via) {
+        ring.leave(manager);
+        ring.run_for(2 * PROMISE);
+    }
+    heal(&mut ring);
+    ring.run_for(2 * PROMISE);
+    assert_eq!(read(&mut ring, via, Span::key("z")), ["z"]);
+    assert!(ring.running().into_iter().all(|node| ring.report(node).unwrap().retained_commits == 0));
+    ring.judge().unwrap();
+}

@@ -48,6 +48,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Backups](backup.md) | A hold on the past that every packet repeats, and a restore that overwrites nothing |
 | [Rolling restarts](rolling-restarts.md) | Agreeing on a version without a round trip, and what a restart costs |
 | [The project's checks](checks.md) | Pinning Rust without a toolchain file, and keeping RocksDB from being compiled twice |
+| [Refusals](refusals.md) | Counting each by its reason, and which controls the random runs never reach |
 | [Seeing the ring](seeing-the-ring.md) | How one node draws a ring that none of them knows, and what watching costs |
 
 [Acceptance runs](acceptance.md) says what the present version has been seen to do.

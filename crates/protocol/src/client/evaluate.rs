@@ -76,9 +76,11 @@ impl Outcome {
                 Effect::Read(page) => {
                     let timestamps =
                         page.entries.iter_mut().flat_map(|entry| [&mut entry.created, &mut entry.modified]);
-                    timestamps
-                        .filter(|timestamp| **timestamp == AT_COMMIT)
-                        .for_each(|timestamp| *timestamp = at);
+                    for timestamp in timestamps {
+                        if *timestamp == AT_COMMIT {
+                            *timestamp = at;
+                        }
+                    }
                 }
                 Effect::Written | Effect::Deleted { .. } => {}
             }
@@ -268,7 +270,9 @@ impl<'a> Run<'a> {
 
     /// The live rows that a need yields once the transaction's own writes are laid over them.
     fn live_rows(&mut self, need: Need) -> Vec<Row> {
-        let (range, direction, is_present) = (need.range.clone(), need.direction, need.at.is_none());
+        let range = need.range.clone();
+        let direction = need.direction;
+        let is_present = need.at.is_none();
         let Some(seen) = self.fact(need) else { return Vec::new() };
         let mut rows: Vec<Row> = Vec::with_capacity(seen.live);
         if is_present {

@@ -74,7 +74,9 @@ impl From<Readout> for Witness {
 }
 
 pub(super) fn merge_next(cx: &mut Context, slice: &Slice, witnesses: &mut [Witness]) -> Merged {
-    let (mut testimonies, mut level, mut needed_level) = (Vec::new(), None, Timestamp::ZERO);
+    let mut testimonies = Vec::new();
+    let mut level = None;
+    let mut needed_level = Timestamp::ZERO;
     for Witness { accounts, with_values, swept, level: theirs } in witnesses.iter_mut() {
         match accounts.next() {
             Some(Account::Page(page)) => {

@@ -35,7 +35,8 @@ impl Scan {
     /// What to ask of `range`. Only the segments that come next are asked for rows.
     pub fn slice(&self, range: KeyRange, rank: usize) -> Slice {
         let limit = if rank < self.width { self.need.limit - self.seen.live } else { 0 };
-        let (values, tombstones) = (self.need.detail == Detail::Values, self.is_in_doubt && rank == 0);
+        let values = self.need.detail == Detail::Values;
+        let tombstones = self.is_in_doubt && rank == 0;
         Slice { range, direction: self.need.direction, limit, values, tombstones }
     }
 

@@ -132,7 +132,8 @@ impl Attempt {
             pieces.extend(ready!(tiling).into_iter().map(|tile| (tile.view, tile.range)));
         }
         let post = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
-            let (id, key) = (FenceId(cx.rng.u64(..)), ranges[0].start.clone());
+            let id = FenceId(cx.rng.u64(..));
+            let key = ranges[0].start.clone();
             let members = cx.nearest_first(&view, 0);
             let targets = members
                 .iter()

@@ -37,7 +37,8 @@ impl Baton {
         caller: Caller,
         segment: &SegmentRef,
     ) {
-        let (id, view) = (self.id, holding.view.clone());
+        let id = self.id;
+        let view = holding.view.clone();
         let Some(stamp) = replica.stamp(cx, id, self.votes.keys_in(&view.range)) else {
             return cx.reply(caller, Reply::NotServing);
         };
@@ -51,7 +52,8 @@ impl Baton {
         if manager.has_accepted(id) {
             return;
         }
-        let (ballot, votes) = (Ballot::default(), Arc::new(self.votes));
+        let ballot = Ballot::default();
+        let votes = Arc::new(self.votes);
         replica.raise_frontier(cx, votes.timestamp().unwrap_or_default());
         let reply = manager.on_ballot(cx, holding, (id, &segment.key), ballot, Some(votes.clone()));
         if matches!(reply, Reply::AcceptedVotes { .. }) {
@@ -93,7 +95,8 @@ impl Chain {
         let named: Vec<Peer> = members.iter().map(|member| member.peer).collect();
         let onward = named[1..].iter().rev().filter_map(|peer| held.view.arc_of(peer.id));
         let baton = Baton { id, votes: votes.clone(), onward: onward.map(|arc| arc as u8).collect() };
-        let (call, segment) = (cx.new_call_id(), SegmentRef { key: home.clone(), epoch: held.view.epoch });
+        let call = cx.new_call_id();
+        let segment = SegmentRef { key: home.clone(), epoch: held.view.epoch };
         cx.send(named[0], Message::Request { call, segment, request: Request::Baton(baton) });
         // There and back again, and the steps within a site.
         let patience = named.iter().map(|peer| cx.detector.patience(cx.now, peer.id));

@@ -52,7 +52,8 @@ impl Commit {
     pub fn begin(cx: &mut Context, locked: Locked, lineages: &[Lineage]) -> Self {
         let shares = &locked.shares;
         let Prepare { id, home, .. } = &*shares[0].prepare;
-        let (id, home) = (*id, home.clone());
+        let id = *id;
+        let home = home.clone();
         let vote = |held: &Held| {
             let scope = held.prepare.share.scope.clone();
             let lineages = lineages.iter().filter(|lineage| scope.contains(&lineage.key)).cloned().collect();
@@ -139,14 +140,17 @@ impl Commit {
                     let call = Call::everyone(cx, &view, &self.home, request);
                     Stage::Relaying(ballot, Some(call.patient(cx.tuning.commit_patience)))
                 }
-                Stage::Relaying(ballot, Some(call)) => match call.poll_majority(cx) {
-                    _ if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes { .. })) => {
+                Stage::Relaying(ballot, Some(call)) => {
+                    let polled = call.poll_majority(cx);
+                    if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes { .. })) {
                         recover()
+                    } else {
+                        match ready!(polled) {
+                            Ok(()) => return Poll::Ready(Some(self.votes.decision())),
+                            Err(_) => Stage::Relaying(*ballot, None),
+                        }
                     }
-                    Poll::Pending => return Poll::Pending,
-                    Poll::Ready(Ok(())) => return Poll::Ready(Some(self.votes.decision())),
-                    Poll::Ready(Err(_)) => Stage::Relaying(*ballot, None),
-                },
+                }
                 Stage::Recovering(recovery) => {
                     return recovery.advance(cx).map(|recovered| match recovered {
                         Recovered::Decided(votes) => Some(votes.decision()),

@@ -161,7 +161,8 @@ impl Locking {
         self.displaced.retain(|prepare| {
             let Poll::Ready(tiles) = touched_tiles(cx, &prepare.share) else { return true };
             for tile in tiles {
-                let (home, stamper) = (prepare.home.clone(), prepare.stamper.clone());
+                let home = prepare.home.clone();
+                let stamper = prepare.stamper.clone();
                 let piece = Prepare { share: prepare.share.within(&tile.range), home, stamper, ..**prepare };
                 let (piece, mut call) = ask(cx, &tile, piece, self.patience);
                 _ = call.poll(cx);

@@ -1,4 +1,4 @@
-//! All that waits for the disk, on other threads than the node's: syncing the log, and folding it.
+//! All that waits for the disk, on other threads than the node's: syncing the WAL, and checkpointing it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,21 +9,21 @@ use std::{fs, io, mem};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use torc_wal::{Contents, DirectFile, FrameBuffer, Lsn, SyncPoint, SyncPointFile, Writer, files};
 
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
-use crate::log::{self, Appender, Draft, Position, Volume};
-use crate::mark::SyncMark;
-use crate::open::open;
 use crate::options::Sizes;
+use crate::{checkpoint, recovery};
 
-/// Of two things that fail together only one may be told the cause, so each lets the other speak.
-const LAST_WORDS: Duration = Duration::from_millis(250);
+/// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
+const EXIT_DELAY: Duration = Duration::from_millis(250);
 /// A writer who is this far ahead of the disk waits for it.
-const LARGEST_DRAFT: usize = 64 << 20;
-/// After this long, a file is folded even if it is only a little full, which frees its memory.
-const PATIENCE_WITH_A_FILE: Duration = Duration::from_secs(60);
-const A_LITTLE_FULL: usize = 16;
+const MAX_UNWRITTEN_WEIGHT: usize = 64 << 20;
+/// After this long, a file is checkpointed even if it is only a little full, which frees the memory of its changes.
+const OLD_FILE_AGE: Duration = Duration::from_secs(60);
+/// An old file is full at this fraction of the usual size.
+const OLD_FILE_DIVISOR: usize = 16;
 
 /// Makes a [`DiskStore`](crate::DiskStore)'s writes durable, without holding up further ones.
 #[derive(Clone)]
@@ -37,53 +37,58 @@ impl Syncer {
 }
 
 pub struct Disk {
-    pending: Mutex<Pending>,
-    scribe: Mutex<Scribe>,
+    unwritten: Mutex<Unwritten>,
+    active: Mutex<ActiveFile>,
     tables: Arc<Tables>,
     sizes: Sizes,
 }
 
+/// What the node has written since the last sync began.
 #[derive(Default)]
-struct Pending {
-    draft: Draft,
-    /// What its changes take in memory until they are folded.
+pub struct Unwritten {
+    pub frames: FrameBuffer,
+    /// The whole value of each put that refers to another row.
+    pub values: Vec<Bytes>,
+    /// What the changes take in memory until they are checkpointed.
     weight: usize,
-    wants_folding: bool,
+    wants_checkpoint: bool,
 }
 
-struct Scribe {
-    appender: Appender,
-    mark: SyncMark,
-    /// Changes places with the pending one.
-    draft: Draft,
-    /// Of the newest file.
+/// The newest file of the WAL. Whoever syncs holds this for as long as that takes.
+struct ActiveFile {
+    wal: Writer<DirectFile>,
+    sync_point: SyncPointFile,
+    /// Changes places with the unwritten frames, so that the node can go on while those are written.
+    frames: FrameBuffer,
+    values: Vec<Bytes>,
     weight: usize,
     begun: Instant,
-    /// Gives back what it has read, whose memory the next one can use.
-    folding: Option<JoinHandle<Volume>>,
+    /// The checkpoint of the file before. It gives back what it has read, whose memory the next one can use.
+    checkpoint: Option<JoinHandle<Contents>>,
 }
 
 struct Tables {
     engine: Engine,
-    folded: AtomicU64,
+    checkpointed: AtomicU64,
     /// Dropped after `engine`, so that the folder stays locked until that has closed.
     folder: Folder,
 }
 
 impl Disk {
     pub fn open(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
-        let (engine, appender) = open(&folder)?;
-        let (mark, folded) = (folder.sync_mark()?, appender.start.into());
-        let scribe = Scribe {
-            appender,
-            mark,
-            draft: Draft::default(),
+        let (engine, wal) = recovery::open(&folder)?;
+        let checkpointed = AtomicU64::new(wal.start());
+        let active = ActiveFile {
+            wal,
+            sync_point: SyncPointFile::open(&folder.store())?,
+            frames: FrameBuffer::default(),
+            values: Vec::new(),
             weight: 0,
             begun: Instant::now(),
-            folding: None,
+            checkpoint: None,
         };
-        let tables = Arc::new(Tables { engine, folded, folder });
-        Ok(Self { pending: Mutex::default(), scribe: scribe.into(), tables, sizes })
+        let tables = Arc::new(Tables { engine, checkpointed, folder });
+        Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, sizes })
     }
 
     pub fn engine(&self) -> &Engine {
@@ -94,26 +99,28 @@ impl Disk {
         &self.tables.folder
     }
 
-    /// The engine has the log up to here.
-    pub fn folded(&self) -> Position {
-        self.tables.folded.load(Ordering::Acquire)
+    /// The engine has the WAL up to here.
+    pub fn checkpointed(&self) -> Lsn {
+        self.tables.checkpointed.load(Ordering::Acquire)
     }
 
-    /// Drafts one frame, whose changes take `weight` in memory, and returns its size.
-    pub fn append(&self, weight: usize, fill: impl FnOnce(&mut Draft)) -> usize {
-        let mut pending = self.pending.lock();
-        let size = pending.draft.frame(fill);
-        pending.weight += weight;
-        if pending.weight > LARGEST_DRAFT {
-            drop(pending);
+    /// Buffers one frame with the entries that `fill` adds, which take `weight` in memory. Returns the frame's size.
+    pub fn append(&self, weight: usize, fill: impl FnOnce(&mut Unwritten)) -> usize {
+        let mut unwritten = self.unwritten.lock();
+        unwritten.frames.begin_frame();
+        fill(&mut unwritten);
+        let size = unwritten.frames.end_frame();
+        unwritten.weight += weight;
+        if unwritten.weight > MAX_UNWRITTEN_WEIGHT {
+            drop(unwritten);
             self.sync();
         }
         size
     }
 
-    /// However little the log holds. The memory that this takes is not kept for the next fold.
-    pub fn fold_at_next_sync(&self) {
-        self.pending.lock().wants_folding = true;
+    /// Asks for a checkpoint however little the WAL holds. The memory that it takes is not kept for the next one.
+    pub fn checkpoint_at_next_sync(&self) {
+        self.unwritten.lock().wants_checkpoint = true;
     }
 
     pub fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {
@@ -121,84 +128,106 @@ impl Disk {
     }
 
     fn sync(&self) {
-        let scribe = &mut *self.scribe.lock();
-        let is_wanted = mem::take(&mut self.pending.lock().wants_folding);
-        self.or_stop("write", self.write_out(scribe));
-        self.or_stop("sync", scribe.appender.sync());
-        // A mark that stays behind is still true, and a failing disk will fail the log too.
-        let _ = scribe.mark.set(scribe.appender.start..scribe.appender.end);
+        let active = &mut *self.active.lock();
+        let wants_checkpoint = mem::take(&mut self.unwritten.lock().wants_checkpoint);
+        self.or_stop("write", self.write_out(active));
+        self.or_stop("sync", active.wal.sync());
+        let synced =
+            SyncPoint { file_start: active.wal.start(), end: active.wal.end(), offset: active.wal.offset() };
+        // A sync point that stays behind is still true, and a failing disk will fail the WAL too.
+        let _ = active.sync_point.set(synced);
 
-        let is_old = is_wanted || scribe.begun.elapsed() > PATIENCE_WITH_A_FILE;
-        // A node that has gone quiet has no use for the last fold's memory.
-        scribe.folding.take_if(|folding| is_old && folding.is_finished()).map(JoinHandle::join);
-        let is_full = scribe.weight >= self.full_weight(!is_old);
-        // The file after an empty one would have the same name, and be removed by its fold.
-        if (is_full || is_wanted) && scribe.appender.end > scribe.appender.start {
-            self.or_stop("write", self.begin_next_file(scribe, !is_old));
+        let is_busy = !wants_checkpoint && active.begun.elapsed() <= OLD_FILE_AGE;
+        // A node that has gone quiet has no use for the last checkpoint's memory.
+        if !is_busy && active.checkpoint.as_ref().is_some_and(JoinHandle::is_finished) {
+            drop(active.await_checkpoint());
         }
-        if is_wanted {
-            scribe.draft = Draft::default();
-            self.pending.lock().draft.shrink();
+        // Each sync takes at least a block, so a file of many small ones is far longer than their weight.
+        let is_full = active.weight.max(synced.offset as usize) >= self.full_size(is_busy);
+        // The file after an empty one would have the same name, and be removed by its checkpoint.
+        if (is_full || wants_checkpoint) && synced.end > synced.file_start {
+            self.or_stop("write", self.begin_next_file(active, is_busy));
+        }
+        if wants_checkpoint {
+            active.frames = FrameBuffer::default();
+            let mut unwritten = self.unwritten.lock();
+            unwritten.frames.shrink_to_fit();
+            unwritten.values.shrink_to_fit();
         }
     }
 
-    fn full_weight(&self, is_busy: bool) -> usize {
-        self.sizes.log_file / if is_busy { 1 } else { A_LITTLE_FULL }
+    fn full_size(&self, is_busy: bool) -> usize {
+        if is_busy { self.sizes.wal_file } else { self.sizes.wal_file / OLD_FILE_DIVISOR }
     }
 
-    fn write_out(&self, scribe: &mut Scribe) -> io::Result<()> {
-        let mut pending = self.pending.lock();
-        mem::swap(&mut pending.draft, &mut scribe.draft);
-        scribe.weight += mem::take(&mut pending.weight);
-        drop(pending);
-        scribe.appender.append(&mut scribe.draft)
+    fn write_out(&self, active: &mut ActiveFile) -> io::Result<()> {
+        let mut unwritten = self.unwritten.lock();
+        mem::swap(&mut unwritten.frames, &mut active.frames);
+        active.values.append(&mut unwritten.values);
+        active.weight += mem::take(&mut unwritten.weight);
+        drop(unwritten);
+        active.wal.append(&mut active.frames)
     }
 
-    /// Waits for the last fold. That holds syncs back, and so the writers, when the engine cannot keep up.
-    fn begin_next_file(&self, scribe: &mut Scribe, is_busy: bool) -> io::Result<()> {
-        let last = scribe.await_fold();
-        let next = Appender::create(&self.folder().store(), scribe.appender.end)?;
-        let Appender { start, end, values, .. } = mem::replace(&mut scribe.appender, next);
-        // Replicas take the same writes, and should not all fold at the same moment.
-        (scribe.weight, scribe.begun) = (fastrand::usize(..=self.full_weight(is_busy) / 4), Instant::now());
+    /// Waits for the last checkpoint. That holds syncs back, and so the writers, when the engine cannot keep up.
+    fn begin_next_file(&self, active: &mut ActiveFile, is_busy: bool) -> io::Result<()> {
+        let buffer = active.await_checkpoint();
+        let full_file = active.wal.start()..active.wal.end();
+        let values = mem::take(&mut active.values);
+        active.wal = files::create(&self.folder().store(), full_file.end)?;
+        // Replicas take the same writes, and should not all checkpoint at the same moment.
+        active.weight = fastrand::usize(..=self.full_size(is_busy) / 4);
+        active.begun = Instant::now();
         let tables = self.tables.clone();
-        let fold = move || tables.or_stop("write", tables.fold(last, start..end, &values, is_busy));
-        scribe.folding = Some(thread::Builder::new().name("fold".into()).spawn(fold)?);
+        let work = move || tables.or_stop("write", tables.checkpoint(buffer, full_file, &values, is_busy));
+        active.checkpoint = Some(thread::Builder::new().name("checkpoint".into()).spawn(work)?);
         Ok(())
     }
 }
 
 impl Drop for Disk {
     fn drop(&mut self) {
-        let scribe = &mut *self.scribe.lock();
-        let _ = self.write_out(scribe).and_then(|()| scribe.appender.file.trim());
-        scribe.await_fold();
+        let active = &mut *self.active.lock();
+        if self.write_out(active).is_ok() {
+            let length = active.wal.offset();
+            let _ = active.wal.file_mut().truncate(length);
+        }
+        active.await_checkpoint();
     }
 }
 
-impl Scribe {
-    fn await_fold(&mut self) -> Volume {
-        self.folding.take().map(|folding| folding.join().expect("a fold does not panic")).unwrap_or_default()
+impl ActiveFile {
+    fn await_checkpoint(&mut self) -> Contents {
+        match self.checkpoint.take() {
+            Some(thread) => thread.join().expect("a checkpoint does not panic"),
+            None => Contents::default(),
+        }
     }
 }
 
 impl Tables {
-    fn fold(
+    /// A busy node keeps both the file and the memory for the next time.
+    fn checkpoint(
         &self,
-        last: Volume,
-        Range { start, end }: Range<Position>,
+        mut contents: Contents,
+        file: Range<Lsn>,
         values: &[Bytes],
         is_busy: bool,
-    ) -> Result<Volume, OpenError> {
-        let volume = last.replace(&self.folder.store(), start)?;
-        if volume.end != end {
-            return Err(OpenError::Damaged(format!("its log cannot be read beyond position {}", volume.end)));
-        }
-        self.engine.fold(&volume, values)?;
-        self.folded.store(end, Ordering::Release);
+    ) -> Result<Contents, OpenError> {
         let store = self.folder.store();
-        if is_busy { log::recycle(&store, start) } else { fs::remove_file(log::path(&store, start)) }?;
-        Ok(if is_busy { volume } else { Volume::default() })
+        files::read(&store, file.start, &mut contents)?;
+        if contents.end() != file.end {
+            return Err(OpenError::wal_ends_at(contents.end()));
+        }
+        checkpoint::run(&self.engine, &contents, values)?;
+        self.checkpointed.store(file.end, Ordering::Release);
+        if is_busy {
+            files::recycle(&store, file.start)?;
+            Ok(contents)
+        } else {
+            fs::remove_file(files::path(&store, file.start))?;
+            Ok(Contents::default())
+        }
     }
 
     fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {
@@ -217,7 +246,7 @@ impl Tables {
         } else {
             tracing::error!("all that was synced is kept: make room or mend the disk, and start again");
         }
-        thread::sleep(LAST_WORDS);
+        thread::sleep(EXIT_DELAY);
         // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
         signal_hook::low_level::exit(1)
     }

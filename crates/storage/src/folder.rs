@@ -3,9 +3,9 @@
 //!
 //! ```text
 //! FORMAT       the version of everything below
-//! store/       the engine's files, and the log's
+//! store/       the engine's files, and the WAL's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
-//! store/SYNCED how far the log is known to have been synced
+//! store/SYNCED how far the WAL is known to have been synced
 //! damaged-N/   a former store/, kept for a person to look at
 //! ```
 
@@ -14,14 +14,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use torc_protocol::formats::DISK as FORMAT;
-
-use crate::mark::SyncMark;
+use torc_wal::Lsn;
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
 const FORMAT_PREFIX: &str = "torc data format ";
 const DAMAGE_NOTE: &str = "DAMAGE";
-const SYNC_MARK: &str = "SYNCED";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -47,6 +45,10 @@ pub enum OpenError {
 }
 
 impl OpenError {
+    pub(crate) fn wal_ends_at(end: Lsn) -> Self {
+        Self::Damaged(format!("its WAL cannot be read beyond LSN {end}"))
+    }
+
     /// A full or failing disk is not damage: the data may be whole once the cause is gone.
     pub(crate) fn is_damage(&self) -> bool {
         match self {
@@ -99,7 +101,10 @@ impl Folder {
         write_durably(&draft, &format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
         fs::rename(draft, self.path.join(FORMAT_FILE))?;
         self.sync()?;
-        Ok(self.path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())?)
+        if let Some(parent) = self.path.parent() {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(())
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
@@ -110,7 +115,7 @@ impl Folder {
         self.path.join("store")
     }
 
-    /// A first start that was cut short leaves a store with neither tables nor a log.
+    /// A first start that was cut short leaves a store with neither tables nor a WAL.
     pub(crate) fn has_used_store(&self) -> io::Result<bool> {
         if !self.store().try_exists()? {
             return Ok(false);
@@ -119,10 +124,6 @@ impl Folder {
         Ok(files
             .iter()
             .any(|file| file.path().extension().is_some_and(|kind| kind == "sst" || kind == "log")))
-    }
-
-    pub(crate) fn sync_mark(&self) -> io::Result<SyncMark> {
-        SyncMark::open(&self.store().join(SYNC_MARK))
     }
 
     pub(crate) fn note_damage(&self, what: &str) -> io::Result<()> {

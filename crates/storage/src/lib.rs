@@ -1,24 +1,23 @@
 //! The protocol's store, on a real disk.
 //!
-//! Changes go to a `log`, and to a `cache` in memory that answers most reads. File by file, the log is
-//! folded into RocksDB, the `engine`, which so sees few and sorted writes, and none on a request's path.
+//! Changes go to a write-ahead log (WAL), and to a `cache` in memory that answers most reads. Each full file of the WAL
+//! is checkpointed into RocksDB, the `engine`, which so sees few and sorted writes, and none on a request's path.
 //!
 //! Writes never wait for a sync; a [`Syncer`] makes them durable from another thread. Once the store
 //! is open, any failure of the disk ends the process, so no caller ever sees a doubtful answer.
+//! `docs/storage.md` argues why a crash at any point is safe, and lists what is assumed of the disk.
 
-mod blocks;
 mod cache;
+mod checkpoint;
 mod disk;
 mod engine;
 mod folder;
-mod log;
-mod lull;
+mod idle;
 mod manifest;
-mod mark;
-mod open;
 mod options;
-mod quotes;
+mod recovery;
 mod store;
+mod value_ref;
 
 pub use disk::Syncer;
 pub use folder::{Folder, OpenError};

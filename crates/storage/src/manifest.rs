@@ -1,5 +1,6 @@
 //! RocksDB's list of its files. It forgives a last record that is cut short, but not one that lost power has left in part
-//! as zeros or rubbish, so such an end has to be cut off for it.
+//! as zeros or rubbish, so such an end has to be cut off for it. The options make RocksDB write a new manifest for each
+//! change, but it allows itself some appends even so, as when it creates the tables.
 //!
 //! ```text
 //! block     32 KiB of fragments, padded where no header fits
@@ -37,7 +38,8 @@ pub fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Resu
 
 /// Where the last record before any flaw ends.
 fn sound_length(bytes: &[u8]) -> usize {
-    let (mut at, mut sound) = (0, 0);
+    let mut at = 0;
+    let mut sound = 0;
     while let Some((kind, size)) = bytes.get(at..).and_then(fragment) {
         at += size;
         if matches!(kind, WHOLE_RECORD | LAST_PART) {

@@ -18,13 +18,13 @@ const DELETED_RUN: usize = 16_384;
 pub struct Sizes {
     /// For the newest versions of keys that are in use.
     pub cache: usize,
-    /// A file of the log ends once its changes take this much memory. A restart folds two at most.
-    pub log_file: usize,
+    /// A file of the WAL ends once it is this long, or its changes take this much memory. A restart replays two at most.
+    pub wal_file: usize,
 }
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { cache: 320 * MIB, log_file: 64 * MIB }
+        Self { cache: 320 * MIB, wal_file: 64 * MIB }
     }
 }
 
@@ -39,14 +39,18 @@ impl Sizes {
 }
 
 pub fn database() -> Result<Options, rocksdb::Error> {
-    let mut options = Options::default().get_options_from_string("allow_fallocate=false")?;
+    let mut options =
+        Options::default().get_options_from_string("allow_fallocate=false;max_manifest_space_amp_pct=0")?;
+    // RocksDB would append to its manifest, and so write a block again that holds synced records. With no room
+    // to grow, each change makes a new manifest, which takes the place of the old one only once it is synced.
+    options.set_max_manifest_file_size(1);
     options.create_if_missing(true);
     options.create_missing_column_families(true);
     options.set_arena_block_size(64 * KIB);
 
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
-    // Trickles table files out, so that a sync of the log does not queue behind a whole one.
+    // Trickles table files out, so that a sync of the WAL does not queue behind a whole one.
     options.set_bytes_per_sync(MIB as u64);
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);
@@ -62,22 +66,23 @@ pub fn database() -> Result<Options, rocksdb::Error> {
 
 pub fn column_families(cache: &Cache) -> Vec<ColumnFamilyDescriptor> {
     let describe = |&table| ColumnFamilyDescriptor::new(<&str>::from(table), for_table(table, cache));
-    // Each fold leaves a few tiny files of notes on how far it has come.
-    let mut notes = Options::default();
-    notes.set_level_zero_file_num_compaction_trigger(12);
-    let notes = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, notes);
-    Table::VARIANTS.iter().map(describe).chain([notes]).collect()
+    // Each checkpoint leaves a few tiny files that record its progress.
+    let mut progress = Options::default();
+    progress.set_level_zero_file_num_compaction_trigger(12);
+    let progress = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, progress);
+    Table::VARIANTS.iter().map(describe).chain([progress]).collect()
 }
 
 fn for_table(table: Table, cache: &Cache) -> Options {
-    let (mut options, mut blocks) = (Options::default(), BlockBasedOptions::default());
+    let mut options = Options::default();
+    let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(cache);
     // Whole indexes would stay in memory, and grow with the data. Their parts go through the cache.
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     options.set_compression_type(DBCompressionType::None);
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
-        // Each fold spans all the keys, so merging more of them at once rewrites the rest less often.
+        // Each checkpoint spans all the keys, so merging more of them at once rewrites the rest less often.
         // Nodes that began together must not compact together: several at once stall a disk that they share.
         options.set_level_zero_file_num_compaction_trigger(fastrand::i32(10..=20));
         options.set_level_zero_slowdown_writes_trigger(30);
@@ -88,7 +93,7 @@ fn for_table(table: Table, cache: &Cache) -> Options {
         options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
         options.set_compression_options(-14, -4, 0, 0);
     } else {
-        // A fold overlaps the end of a timeline, and so has the last file written again.
+        // A checkpoint overlaps the end of a table that is ordered by time, and so has the last file written again.
         options.set_target_file_size_base(2 * MIB as u64);
     }
     // These values are written once, and their files go whole when they have expired.

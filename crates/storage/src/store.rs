@@ -1,4 +1,4 @@
-//! The store as the protocol sees it. A write goes to the caches and to a draft of the log, and waits
+//! The store as the protocol sees it. A write goes to the caches and to the WAL's buffer, and waits
 //! for nothing. A read goes to the engine only for what the caches do not know.
 
 use std::cell::RefCell;
@@ -9,26 +9,27 @@ use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, Source, Store, Table, Tidied, Visitor};
+use torc_wal::{Action, Entry, Lsn};
 
 use crate::cache::{Cache, Row, SLOT_BYTES, Span, successor};
-use crate::disk::{Disk, Syncer};
-use crate::engine::fold_rank;
+use crate::checkpoint;
+use crate::disk::{Disk, Syncer, Unwritten};
 use crate::folder::{Folder, OpenError};
-use crate::log::{Action, Draft, Entry, Position};
-use crate::lull::Lull;
+use crate::idle::IdleDetector;
 use crate::options::Sizes;
-use crate::quotes::Quote;
+use crate::value_ref::ValueRef;
 
-/// A scan fetches this many rows at first, and then four times as many each time, within these bounds.
-const FETCHED_ROWS: (usize, usize) = (16, 256);
+/// A scan fetches this many rows at first, and then four times as many each time.
+const FIRST_FETCHED_ROWS: usize = 16;
+const MOST_FETCHED_ROWS: usize = 256;
 const FETCHED_BYTES: usize = 256 << 10;
 
 pub struct DiskStore {
     disk: Arc<Disk>,
     caches: Vec<RefCell<Cache>>,
-    /// Where the next batch will lie in the log.
-    written: Position,
-    lull: Lull,
+    /// Where the next batch will lie in the WAL.
+    written: Lsn,
+    idleness: IdleDetector,
 }
 
 impl DiskStore {
@@ -40,10 +41,13 @@ impl DiskStore {
     pub fn open_with(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
         let disk = Arc::new(Disk::open(folder, sizes)?);
         let caches = Table::VARIANTS.iter().map(|&table| Cache::new(sizes.cache_of(table)).into()).collect();
-        let store = Self { written: disk.folded(), lull: Lull::new(disk.folded()), disk, caches };
+        let written = disk.checkpointed();
+        let store = Self { disk, caches, written, idleness: IdleDetector::new(written) };
         // A table that starts out empty is known whole, until it outgrows its cache.
         if store.written == 0 {
-            store.caches.iter().for_each(|cache| cache.borrow_mut().learn_gaps(&Span::new(&[], None)));
+            for cache in &store.caches {
+                cache.borrow_mut().learn_gaps(&Span::new(&[], None));
+            }
         }
         Ok(store)
     }
@@ -70,13 +74,20 @@ impl DiskStore {
     /// Teaches the cache the near end of `span`.
     fn fetch(&self, table: Table, span: &Span, direction: Direction, most_rows: usize) {
         let cache = &mut *self.caches[table as usize].borrow_mut();
-        (0..most_rows / 4).for_each(|_| cache.trim(self.disk.folded()));
-        let (mut covered, mut rows, mut bytes) = (span.clone(), 0, 0);
+        for _ in 0..most_rows / 4 {
+            cache.trim(self.disk.checkpointed());
+        }
+        let mut covered = span.clone();
+        let mut rows = 0;
+        let mut bytes = 0;
         let scanned = self.disk.engine().scan(table, span, direction, &mut |key, value| {
             cache.learn(key, Some(Bytes::copy_from_slice(value)));
-            (rows, bytes) = (rows + 1, bytes + value.len());
+            rows += 1;
+            bytes += value.len();
+            if rows < most_rows && bytes < FETCHED_BYTES {
+                return ControlFlow::Continue(());
+            }
             match direction {
-                _ if rows < most_rows && bytes < FETCHED_BYTES => return ControlFlow::Continue(()),
                 Direction::Ascending => covered.end = Some(successor(key)),
                 Direction::Descending => covered.start = key.into(),
             }
@@ -89,7 +100,7 @@ impl DiskStore {
 
 impl Store for DiskStore {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        self.lull.note_read();
+        self.idleness.note_read();
         let cache = &self.caches[table as usize];
         match cache.borrow().get(key) {
             Row::Present(value) => return Some(value),
@@ -99,65 +110,75 @@ impl Store for DiskStore {
         let value = self.disk.or_stop("read", self.disk.engine().get(table, key));
         // It is taken while a scan of this table is under way.
         if let Ok(mut cache) = cache.try_borrow_mut() {
-            cache.trim(self.disk.folded());
+            cache.trim(self.disk.checkpointed());
             cache.learn(key, value.clone());
         }
         value
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
-        self.lull.note_read();
-        let (mut span, mut rows) = (Span::new(start, end), FETCHED_ROWS.0);
+        self.idleness.note_read();
+        let mut span = Span::new(start, end);
+        let mut most_rows = FIRST_FETCHED_ROWS;
         while !span.is_empty() {
-            let rest = self.caches[table as usize].borrow().scan(&span, direction, visit);
-            let Some(rest) = rest.filter(|rest| !rest.is_empty()) else { return };
-            self.fetch(table, &rest, direction, rows);
-            (span, rows) = (rest, FETCHED_ROWS.1.min(4 * rows));
+            let unknown = self.caches[table as usize].borrow().scan(&span, direction, visit);
+            match unknown {
+                Some(rest) if !rest.is_empty() => span = rest,
+                _ => return,
+            }
+            self.fetch(table, &span, direction, most_rows);
+            most_rows = MOST_FETCHED_ROWS.min(4 * most_rows);
         }
     }
 
     fn write(&mut self, batch: Vec<Change>) {
-        let (at, folded) = (self.written + 1, self.disk.folded());
-        let (caches, weight) =
-            (&mut self.caches, batch.iter().map(|change| change.weight() + SLOT_BYTES).sum());
-        let fill =
-            |draft: &mut Draft| batch.into_iter().for_each(|change| apply(change, caches, draft, at, folded));
-        self.written += self.disk.append(weight, fill) as u64;
+        let changed_at = self.written + 1;
+        let checkpointed = self.disk.checkpointed();
+        let weight = batch.iter().map(|change| change.weight() + SLOT_BYTES).sum();
+        let frame_size = self.disk.append(weight, |wal| {
+            for change in batch {
+                apply(change, &mut self.caches, wal, changed_at, checkpointed);
+            }
+        });
+        self.written += frame_size as u64;
     }
 
     fn tidy(&mut self) -> Tidied {
         let cached_bytes = self.caches.iter_mut().map(|cache| cache.get_mut().bytes()).sum();
-        if !self.lull.end_round(self.written, cached_bytes) {
+        self.idleness.end_round(self.written, cached_bytes);
+        if !self.idleness.is_idle() {
             return Tidied::TooBusy;
         }
-        self.caches.iter_mut().for_each(|cache| cache.get_mut().shrink(self.disk.folded()));
-        if self.lull.has_just_begun() {
-            self.disk.engine().forget_blocks();
+        for cache in &mut self.caches {
+            cache.get_mut().shrink(self.disk.checkpointed());
         }
-        if !self.lull.calls_for_a_fold() {
+        if self.idleness.has_just_become_idle() {
+            self.disk.engine().empty_block_cache();
+        }
+        if !self.idleness.take_due_checkpoint() {
             return Tidied::Done;
         }
-        self.disk.fold_at_next_sync();
+        self.disk.checkpoint_at_next_sync();
         Tidied::WantsSync
     }
 }
 
-fn apply(change: Change, caches: &mut [RefCell<Cache>], draft: &mut Draft, at: Position, folded: Position) {
+fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at: Lsn, checkpointed: Lsn) {
     let (Change::Put { table, .. }
     | Change::Repeat { table, .. }
     | Change::Delete { table, .. }
     | Change::DeleteRange { table, .. }) = change;
-    let unquoted = match &change {
-        Change::Repeat { value, source, .. } => quote(table, value, source, caches, draft),
+    let prefix_length = match &change {
+        Change::Repeat { value, source, .. } => log_value_ref(table, value, source, caches, wal),
         _ => None,
     };
     let cache = caches[table as usize].get_mut();
-    let mut log = |action, key: &[u8], operand: &[u8]| draft.add(Entry { action, table, key, operand });
+    let mut log = |action, key: &[u8], operand: &[u8]| wal.frames.add(Entry { action, table, key, operand });
     match change {
         Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => {
             cache.put(&key, value, at, |value, was_absent| {
                 let action = if was_absent { Action::Create } else { Action::Put };
-                log(action, &key, &value[..unquoted.unwrap_or(value.len())]);
+                log(action, &key, &value[..prefix_length.unwrap_or(value.len())]);
             });
         }
         Change::Delete { key, .. } => {
@@ -173,26 +194,28 @@ fn apply(change: Change, caches: &mut [RefCell<Cache>], draft: &mut Draft, at: P
             }
         }
     }
-    cache.trim(folded);
+    cache.trim(checkpointed);
 }
 
-/// Logs a quote if the source is in memory and as it is said to be. Gives how much of `value` is left to log.
-fn quote(
+/// Logs a reference to the source if that is in memory and as it is said to be. Gives how much of `value` is left to log.
+fn log_value_ref(
     table: Table,
     value: &Bytes,
     source: &Source,
     caches: &[RefCell<Cache>],
-    draft: &mut Draft,
+    wal: &mut Unwritten,
 ) -> Option<usize> {
     let Row::Present(row) = caches[source.table as usize].borrow().get(&source.key) else { return None };
-    let (head, quote) = Quote::ending(value, &row, source.bytes.clone())
-        .filter(|_| fold_rank(table) < fold_rank(source.table))?;
-    draft.add(Entry {
-        action: Action::Quote,
+    if !checkpoint::may_refer(table, source.table) {
+        return None;
+    }
+    let (prefix, value_ref) = ValueRef::split_suffix(value, &row, source.bytes.clone())?;
+    wal.frames.add(Entry {
+        action: Action::ValueRef,
         table: source.table,
         key: &source.key,
-        operand: &quote.to_bytes(),
+        operand: &value_ref.to_bytes(),
     });
-    draft.values.push(value.clone());
-    Some(head.len())
+    wal.values.push(value.clone());
+    Some(prefix.len())
 }

@@ -1,4 +1,4 @@
-//! A process is killed at any moment: while it writes, folds, recycles a file, or recovers from the last kill.
+//! A process is killed at any moment: while it writes, checkpoints, recycles a file, or recovers from the last kill.
 //! Then its unsynced sectors are torn. What it finds next must be a prefix of its batches, with all that were synced.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,7 @@ use fastrand::Rng;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
+use torc_wal::{SyncPointFile, files};
 
 const WORK_IN: &str = "TORC_TEST_WORK_IN";
 const TABLES: [Table; 2] = [Table::Current, Table::Journal];
@@ -135,7 +136,7 @@ fn recover(path: &Path, sizes: Sizes, rng: &mut Rng) -> (DiskStore, Model, u64) 
 
 /// Prints how many batches are sure to last, which may therefore never fall.
 fn work(path: &Path, rng: &mut Rng) {
-    let sizes = Sizes { cache: (1 << 20) >> rng.u8(..12), log_file: (512 << 10) >> rng.u8(..6) };
+    let sizes = Sizes { cache: (1 << 20) >> rng.u8(..12), wal_file: (512 << 10) >> rng.u8(..6) };
     println!("\nopening");
     let (mut store, mut model, found) = recover(path, sizes, rng);
     let (written, syncer) = (&*Box::leak(Box::new(AtomicU64::new(found))), store.syncer());
@@ -168,20 +169,19 @@ fn run_and_kill(path: &Path, lines: usize, rng: &mut Rng) -> Vec<u64> {
     early.into_iter().chain(output).filter_map(|line| line.parse().ok()).collect()
 }
 
-/// Overwrites some of the newest log file's sectors beyond the last sync, as lost power may.
+/// Overwrites some of the newest WAL file's sectors beyond the last sync, as lost power may.
 fn tear(store: &Path, rng: &mut Rng) {
-    let start =
-        |path: &Path| u64::from_str_radix(path.file_stem()?.to_str()?.strip_prefix("changes-")?, 16).ok();
-    let files = fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
-    let (start, log) = files.filter_map(|path| Some((start(&path)?, path))).max().unwrap();
-    let synced = u64::from_le_bytes(fs::read(store.join("SYNCED")).unwrap()[8..].try_into().unwrap());
-    let mut bytes = fs::read(&log).unwrap();
-    for sector in bytes[synced.saturating_sub(start) as usize..].chunks_mut(SECTOR) {
+    let start = *files::list(store).unwrap().last().unwrap();
+    let synced = SyncPointFile::open(store).unwrap().get().unwrap();
+    let unsynced_from = if synced.file_start == start { synced.offset as usize } else { 0 };
+    let wal = files::path(store, start);
+    let mut bytes = fs::read(&wal).unwrap();
+    for sector in bytes[unsynced_from..].chunks_mut(SECTOR) {
         if rng.u8(..8) == 0 {
             sector.fill(rng.u8(..2));
         }
     }
-    fs::write(log, bytes).unwrap();
+    fs::write(wal, bytes).unwrap();
 }
 
 #[test]
@@ -205,9 +205,9 @@ fn a_kill_at_any_moment_leaves_a_prefix_with_all_that_was_synced() {
 }
 
 #[test]
-fn a_log_file_does_not_end_while_it_is_empty() {
+fn a_wal_file_does_not_end_while_it_is_empty() {
     let dir = tempfile::tempdir().unwrap();
-    let (rng, sizes) = (&mut Rng::with_seed(0), Sizes { cache: 0, log_file: 0 });
+    let (rng, sizes) = (&mut Rng::with_seed(0), Sizes { cache: 0, wal_file: 0 });
     let (mut store, ..) = recover(dir.path(), sizes, rng);
     store.write(batch(1));
     (0..2).for_each(|_| store.syncer().sync());

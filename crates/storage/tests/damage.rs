@@ -21,7 +21,7 @@ fn put_rows(store: &mut DiskStore, rows: Range<u32>) {
     }
 }
 
-/// A closed store whose rows are all still in its log.
+/// A closed store whose rows are all still in its WAL.
 fn filled() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     let mut store = open(dir.path());
@@ -46,6 +46,11 @@ fn edit(file: &Path, how: impl FnOnce(&mut Vec<u8>)) {
     fs::write(file, bytes).unwrap();
 }
 
+/// Every row ends with a byte that is not zero, and only padding follows the last.
+fn end_of_frames(wal: &[u8]) -> usize {
+    wal.iter().rposition(|&byte| byte != 0).unwrap() + 1
+}
+
 fn flip_a_bit(file: &Path) {
     edit(file, |bytes| {
         let middle = bytes.len() / 2;
@@ -60,7 +65,7 @@ fn assert_starts_over(path: &Path) {
 }
 
 #[test]
-fn a_flipped_bit_in_the_log_sets_the_store_aside() {
+fn a_flipped_bit_in_the_wal_sets_the_store_aside() {
     let dir = filled();
     flip_a_bit(&largest_file(dir.path(), ".log"));
     assert_starts_over(dir.path());
@@ -78,7 +83,7 @@ fn a_missing_file_sets_the_store_aside() {
 
 /// What is left of a recycled file's earlier use may look like a write that was cut short.
 #[test]
-fn a_missing_end_of_the_log_is_noticed_behind_a_recycled_file() {
+fn a_missing_end_of_the_wal_is_noticed_behind_a_recycled_file() {
     let (dir, further) = (filled(), filled());
     let mut store = open(further.path());
     put_rows(&mut store, 0..ROWS);
@@ -91,7 +96,7 @@ fn a_missing_end_of_the_log_is_noticed_behind_a_recycled_file() {
 #[test]
 fn a_write_cut_short_loses_only_itself() {
     let dir = filled();
-    edit(&largest_file(dir.path(), ".log"), |bytes| bytes.truncate(bytes.len() - 50));
+    edit(&largest_file(dir.path(), ".log"), |bytes| bytes.truncate(end_of_frames(bytes) - 50));
     assert_eq!(rows(&open(dir.path())), ROWS - 1);
 }
 
@@ -170,7 +175,10 @@ fn a_flipped_bit_in_the_manifest_loses_nothing_or_sets_the_store_aside_as_it_is(
 #[test]
 fn damage_to_the_last_synced_write_is_no_torn_tail() {
     let dir = filled();
-    edit(&largest_file(dir.path(), ".log"), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    edit(&largest_file(dir.path(), ".log"), |bytes| {
+        let last = end_of_frames(bytes) - 1;
+        bytes[last] ^= 1;
+    });
     assert_starts_over(dir.path());
 }
 

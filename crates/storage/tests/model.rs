@@ -102,14 +102,14 @@ fn agrees_with_ordered_maps_across_restarts() {
     }
 }
 
-/// Rows are evicted, fetched and folded all the time, and most of them live long enough to reach the engine.
+/// Rows are evicted, fetched and checkpointed all the time, and most of them live long enough to reach the engine.
 #[test]
 fn agrees_with_ordered_maps_when_little_fits_in_memory() {
     let dir = tempfile::tempdir().unwrap();
     let (mut rng, mut model) = (Rng::with_seed(2), Model::new());
     let mut hints = rng.clone();
     for cache in [0, 8 << 10, 32 << 10, 1 << 20] {
-        let sizes = Sizes { cache, log_file: 48 << 10 };
+        let sizes = Sizes { cache, wal_file: 48 << 10 };
         let mut store = DiskStore::open_with(Folder::claim(dir.path()).unwrap(), sizes).unwrap();
         for _ in 0..1000 {
             (0..rng.usize(..30)).for_each(|_| compare(&store, &model, &mut rng));

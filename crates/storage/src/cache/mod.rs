@@ -1,7 +1,7 @@
-//! The part of one table that is in memory: every row changed since the last fold, and rows read lately.
+//! The part of one table that is in memory: every row changed since the last checkpoint, and rows read lately.
 //!
 //! It also knows where there are no rows, so it can answer scans and misses. Wherever it knows
-//! nothing, nothing has changed since the last fold, and the engine has the truth.
+//! nothing, nothing has changed since the last checkpoint, and the engine has the truth.
 
 mod index;
 mod sieve;
@@ -14,8 +14,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::Visitor;
+use torc_wal::Lsn;
 
-use crate::log::Position;
 use index::Index;
 
 const LEAF_SLOTS: usize = 32;
@@ -49,8 +49,8 @@ struct Slot {
     row: Row,
     /// Whether it is known that no row lies between this slot and the next.
     is_gap_known: bool,
-    /// The engine may be wrong about the row and the gap until it has folded the log up to here.
-    changed_at: Position,
+    /// The engine may be wrong about the row and the gap until the WAL is checkpointed up to here.
+    changed_at: Lsn,
     was_read: Cell<bool>,
     /// The size of a far larger value that this one replaced. The allocator can seldom use that memory for
     /// small things, so it is still counted: otherwise a great delete would fill the cache a second time.
@@ -63,9 +63,9 @@ pub struct Cache {
     allowance: usize,
     /// In the leaf at which eviction goes on.
     hand: Key,
-    /// How often the hand has gone round since the last fold, or since it had learned a fair number of bytes.
+    /// How often the hand has gone round since the last checkpoint, or since it had learned a fair number of bytes.
     rounds: u8,
-    folded: Position,
+    checkpointed: Lsn,
     learned: usize,
 }
 
@@ -130,7 +130,7 @@ impl Cache {
             ballast: 0,
         };
         let (bytes, leaves) = (first.bytes(), Index::new(vec![first]));
-        Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, folded: 0, learned: 0 }
+        Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, checkpointed: 0, learned: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -220,7 +220,7 @@ impl Cache {
     }
 
     /// Shows the value to `log`, with whether the key was known to be absent.
-    pub fn put(&mut self, key: &[u8], value: Bytes, at: Position, log: impl FnOnce(&[u8], bool)) {
+    pub fn put(&mut self, key: &[u8], value: Bytes, at: Lsn, log: impl FnOnce(&[u8], bool)) {
         self.edit(key, |slot| {
             log(&value, matches!(slot.row, Row::Absent));
             slot.changed_at = at;
@@ -232,7 +232,7 @@ impl Cache {
         });
     }
 
-    pub fn delete(&mut self, key: &[u8], at: Position) {
+    pub fn delete(&mut self, key: &[u8], at: Lsn) {
         let place = self.leaves.find(key);
         let leaf = &mut self.leaves[place];
         let index = floor(leaf, key);
@@ -252,28 +252,28 @@ impl Cache {
         }
     }
 
-    pub fn delete_span(&mut self, span: &Span, at: Position) {
+    pub fn delete_span(&mut self, span: &Span, at: Lsn) {
         self.cover(span, |slot| (slot.row, slot.changed_at) = (Row::Absent, at));
     }
 
-    /// If it is too large, gives up what is folded and was not read lately, in one leaf.
-    pub fn trim(&mut self, folded: Position) {
-        if folded > self.folded || self.learned > self.allowance / 8 {
-            (self.folded, self.learned, self.rounds) = (folded, 0, 0);
+    /// If it is too large, gives up what is checkpointed and was not read lately, in one leaf.
+    pub fn trim(&mut self, checkpointed: Lsn) {
+        if checkpointed > self.checkpointed || self.learned > self.allowance / 8 {
+            (self.checkpointed, self.learned, self.rounds) = (checkpointed, 0, 0);
         }
         // The first round may only have found every row to be in use.
         if self.bytes > self.allowance && self.rounds <= 2 {
-            self.rounds += u8::from(self.thin_out_a_leaf(folded));
+            self.rounds += u8::from(self.thin_out_a_leaf(checkpointed));
         }
     }
 
     /// Does the same in many leaves, however small it is.
-    pub fn shrink(&mut self, folded: Position) {
-        (0..LEAVES_SHRUNK_AT_ONCE).find(|_| self.thin_out_a_leaf(folded));
+    pub fn shrink(&mut self, checkpointed: Lsn) {
+        (0..LEAVES_SHRUNK_AT_ONCE).find(|_| self.thin_out_a_leaf(checkpointed));
     }
 
     /// Returns whether that was the last, so that the hand begins again.
-    fn thin_out_a_leaf(&mut self, folded: Position) -> bool {
+    fn thin_out_a_leaf(&mut self, checkpointed: Lsn) -> bool {
         let place = self.leaves.find(&self.hand);
         self.hand = self.leaves.after(place).map(|next| self.leaves[next][0].key.clone()).unwrap_or_default();
         let leaf = &mut self.leaves[place];
@@ -281,7 +281,7 @@ impl Cache {
         let first = &mut leaf[0];
         if let Row::Present(value) = &first.row
             && !first.was_read.take()
-            && first.changed_at <= folded
+            && first.changed_at <= checkpointed
         {
             self.bytes -= value.len();
             first.row = Row::Unknown;
@@ -291,8 +291,8 @@ impl Cache {
             if is_needless {
                 before.changed_at = before.changed_at.max(slot.changed_at);
             } else if slot.was_read.take()
-                || slot.changed_at > folded
-                || before.is_gap_known && before.changed_at > folded
+                || slot.changed_at > checkpointed
+                || before.is_gap_known && before.changed_at > checkpointed
             {
                 return false;
             }

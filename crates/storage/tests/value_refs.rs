@@ -1,4 +1,6 @@
-//! Values that are logged once survive a fold that is cut short at any step.
+//! Values that are logged once survive a checkpoint that is cut short at any step.
+
+mod power_cut;
 
 use std::fs;
 use std::path::Path;
@@ -46,7 +48,7 @@ fn commit(store: &mut DiskStore, edit: u8) {
     store.syncer().sync();
 }
 
-/// The engine has the first version and the second intent, and the log has two more commits.
+/// The engine has the first version and the second intent, and the WAL has two more commits.
 fn edited() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     let mut store = open(dir.path());
@@ -89,37 +91,23 @@ fn a_value_is_logged_once() {
     assert_whole(&open(dir.path()));
 }
 
-/// Every step of a fold ends with a record in the engine's manifest.
+/// Every step of a checkpoint ends with a write to the engine's manifest.
 #[test]
-fn a_fold_can_be_taken_up_after_any_of_its_steps() {
-    const RECORD_HEADER: usize = 7;
-    /// Three tables, and a note after each.
+fn a_checkpoint_can_be_taken_up_after_any_of_its_steps() {
+    /// Three tables, and a record of progress after each.
     const STEPS: usize = 6;
-    let dir = edited();
-    let before = files(dir.path(), "");
-    drop(open(dir.path()));
-    let after = files(dir.path(), "");
-    let (name, manifest) = &files(dir.path(), "MANIFEST")[0];
-
-    let end_of_record = |&start: &usize| {
-        let &[.., low, high, _] = manifest[start..].first_chunk::<RECORD_HEADER>()?;
-        Some(start + RECORD_HEADER + usize::from(u16::from_le_bytes([low, high])))
-    };
-    let ends: Vec<_> = std::iter::successors(Some(0), end_of_record).collect();
-    for &end in ends.iter().rev().take(STEPS + 1) {
-        fs::remove_dir_all(dir.path().join("store")).unwrap();
-        fs::create_dir(dir.path().join("store")).unwrap();
-        for files in [&before, &after, &vec![(name.clone(), manifest[..end].to_vec())]] {
-            restore(dir.path(), files);
-        }
-        assert_whole(&open(dir.path()));
+    if let Some(path) = power_cut::child_folder() {
+        open(&path);
+        return;
     }
+    let check = |path: &Path, _: &str| assert_whole(&open(path));
+    assert!(power_cut::during_each_write(edited().path(), "/store/MANIFEST-", check) > STEPS);
 }
 
 #[test]
-fn a_quote_of_a_row_that_has_changed_sets_the_store_aside() {
+fn a_reference_to_a_row_that_has_changed_sets_the_store_aside() {
     let (dir, other) = (edited(), tempfile::tempdir().unwrap());
-    // An engine that has come as far in its log, by other edits.
+    // An engine that has come as far in its WAL, by other edits.
     let mut store = open(other.path());
     (8..=9).for_each(|edit| prepare(&mut store, edit));
     commit(&mut store, 8);
@@ -131,9 +119,9 @@ fn a_quote_of_a_row_that_has_changed_sets_the_store_aside() {
     assert!(open(other.path()).replaces_damaged());
 }
 
-/// Reading it again for each quote would make this restart take most of a minute.
+/// Reading it again for each reference would make this restart take most of a minute.
 #[test]
-fn one_intent_in_the_engine_may_be_quoted_thousands_of_times() {
+fn one_intent_in_the_engine_may_be_referred_to_thousands_of_times() {
     let values: Vec<Bytes> = (0..8000u32).map(|number| number.to_be_bytes().repeat(250).into()).collect();
     let dir = tempfile::tempdir().unwrap();
     let intent = Change::Put { table: Table::Intents, key: KEY.into(), value: values.concat().into() };

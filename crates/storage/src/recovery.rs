@@ -1,0 +1,99 @@
+//! Brings the engine up to the end of the WAL, or finds that the store is damaged.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use torc_wal::{Contents, DirectFile, Lsn, SyncPoint, SyncPointFile, Writer, files};
+
+use crate::engine::Engine;
+use crate::folder::{Folder, OpenError};
+use crate::{checkpoint, manifest};
+
+/// Gives an engine that holds everything, and an empty WAL after it. A damaged store is set aside,
+/// and an empty one takes its place.
+pub fn open(folder: &Folder) -> Result<(Engine, Writer<DirectFile>), OpenError> {
+    match recover(folder) {
+        Err(error) if error.is_damage() => {
+            let place = folder.set_store_aside()?;
+            tracing::error!("the store is damaged ({error}); moved it to {} to begin empty", place.display());
+            recover(folder)
+        }
+        recovered => recovered,
+    }
+}
+
+fn recover(folder: &Folder) -> Result<(Engine, Writer<DirectFile>), OpenError> {
+    let store = folder.store();
+    if let Some(damage) = folder.noted_damage() {
+        return Err(OpenError::Damaged(damage));
+    }
+    // RocksDB would take the store for a new one and clear it out.
+    if folder.has_used_store()? && !store.join("CURRENT").try_exists()? {
+        return Err(OpenError::Damaged("its CURRENT file is missing".into()));
+    }
+    let engine = open_engine(&store)?;
+    let checkpointed = engine.checkpointed()?;
+    let sync_point = SyncPointFile::open(&store)?;
+    let starts = files::list(&store)?;
+    let needed = &starts[starts.partition_point(|&start| start < checkpointed)..];
+    let end = find_end(&store, checkpointed, needed, sync_point.get()?)?;
+
+    // A mere process crash leaves writes in the page cache, and nothing may be built on those.
+    for &start in needed {
+        File::open(files::path(&store, start))?.sync_data()?;
+    }
+    sync_point.reset()?;
+    // A torn tail is neither cut off nor written over. It goes with its file, once that is checkpointed.
+    let wal = files::create(&store, end)?;
+    for &start in needed.iter().filter(|&&start| start < end) {
+        let mut contents = Contents::default();
+        files::read(&store, start, &mut contents)?;
+        checkpoint::redo(&engine, &contents)?;
+    }
+    for &start in starts.iter().filter(|&&start| start < end) {
+        fs::remove_file(files::path(&store, start))?;
+    }
+    folder.sync()?;
+    Ok((engine, wal))
+}
+
+/// Any beginning of the manifest describes the engine as it once was. That will do if all its files are still there, and
+/// the WAL from its last checkpoint on, and these go only once the records after them have been synced.
+fn open_engine(store: &Path) -> Result<Engine, OpenError> {
+    let lacks_nothing = || {
+        let Ok(checkpointed) = Engine::open_read_only(store).and_then(|engine| engine.checkpointed()) else {
+            return false;
+        };
+        files::list(store).is_ok_and(|starts| starts.contains(&checkpointed))
+    };
+    match Engine::open(store).map_err(OpenError::from) {
+        Err(error) if error.is_damage() && manifest::cut_at_flaw(store, lacks_nothing)? => {
+            tracing::warn!("dropped the torn end of the engine's manifest ({error})");
+            Ok(Engine::open(store)?)
+        }
+        opened => opened,
+    }
+}
+
+/// Where the valid frames end, if nothing that is known to have been synced lies beyond.
+fn find_end(store: &Path, checkpointed: Lsn, starts: &[Lsn], synced: SyncPoint) -> Result<Lsn, OpenError> {
+    if starts.is_empty() && checkpointed > 0 {
+        return Err(OpenError::wal_ends_at(checkpointed));
+    }
+    let mut end = checkpointed;
+    let mut is_old_copy = false;
+    let mut contents = Contents::default();
+    for &start in starts {
+        if start != end {
+            return Err(OpenError::wal_ends_at(end));
+        }
+        files::read(store, start, &mut contents)?;
+        end = contents.end();
+        // A copy that was taken while the node ran is merely old, and the protocol expects old disks.
+        is_old_copy = start == synced.file_start && contents.file_length() < synced.offset;
+    }
+    if end < synced.end && !is_old_copy {
+        return Err(OpenError::wal_ends_at(end));
+    }
+    Ok(end)
+}

@@ -1,0 +1,58 @@
+//! The WAL is a chain of files in one folder, each named for the LSN at which it begins. A file is synced whole
+//! before the next one exists, and none is appended to after a restart.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::block_file::DirectFile;
+use crate::frame::Lsn;
+use crate::reader::Contents;
+use crate::writer::Writer;
+
+const SPARE: &str = "changes.spare";
+/// Files differ a little in length. Rounding up to this lets one buffer serve them all.
+const BUFFER_STEP: usize = 8 << 20;
+
+pub fn path(folder: &Path, start: Lsn) -> PathBuf {
+    folder.join(format!("changes-{start:016x}.log"))
+}
+
+/// The LSN at which each file begins, in order.
+pub fn list(folder: &Path) -> io::Result<Vec<Lsn>> {
+    let mut starts = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        if let Some(start) = entry?.file_name().to_str().and_then(start_in_name) {
+            starts.push(start);
+        }
+    }
+    starts.sort();
+    Ok(starts)
+}
+
+/// Begins a file, in place of any that has the same start.
+pub fn create(folder: &Path, start: Lsn) -> io::Result<Writer<DirectFile>> {
+    let path = path(folder, start);
+    // Writing over an old file spares each sync the file system's own records.
+    let is_recycled = fs::rename(folder.join(SPARE), &path).is_ok();
+    let file = File::options().write(true).create(true).truncate(!is_recycled).open(path)?;
+    file.sync_all()?;
+    File::open(folder)?.sync_all()?;
+    Ok(Writer::new(DirectFile::new(file)?, start))
+}
+
+/// Reads a file into the memory of an earlier one, because fresh pages cost more than all the rest of a checkpoint.
+pub fn read(folder: &Path, start: Lsn, into: &mut Contents) -> io::Result<()> {
+    let file = File::open(path(folder, start))?;
+    into.reserve((file.metadata()?.len() as usize).next_multiple_of(BUFFER_STEP));
+    into.read(file, start)
+}
+
+/// Keeps a file that is no longer needed, to be written over. Its frames are valid at no later LSN.
+pub fn recycle(folder: &Path, start: Lsn) -> io::Result<()> {
+    fs::rename(path(folder, start), folder.join(SPARE))
+}
+
+fn start_in_name(name: &str) -> Option<Lsn> {
+    Lsn::from_str_radix(name.strip_prefix("changes-")?.strip_suffix(".log")?, 16).ok()
+}

@@ -1,0 +1,19 @@
+//! The write-ahead log (WAL). Every change is first appended here, and this is all that a sync waits for.
+//!
+//! A batch of changes is one checksummed frame. A [`Writer`] appends the frames of one sync in one write, which begins
+//! on a new block, so a block that holds a synced frame is never written again. [`Contents`] reads a file back as far
+//! as its first flaw. Neither touches a file except through [`BlockFile`] and [`std::io::Read`], which lets the simulator
+//! run them over a disk of its own. `docs/storage.md` draws the bytes and argues why a crash is safe.
+
+mod block_file;
+pub mod files;
+mod frame;
+mod reader;
+mod sync_point;
+mod writer;
+
+pub use block_file::{BLOCK_BYTES, BlockFile, DirectFile};
+pub use frame::{Action, Entry, FrameBuffer, Lsn};
+pub use reader::Contents;
+pub use sync_point::{SyncPoint, SyncPointFile};
+pub use writer::Writer;

@@ -1,0 +1,57 @@
+//! Places frames in the blocks of a file.
+
+use std::io;
+
+use crate::block_file::{BLOCK_BYTES, BlockFile};
+use crate::frame::{FrameBuffer, Lsn};
+
+/// Appends to one file of the WAL.
+pub struct Writer<F> {
+    file: F,
+    start: Lsn,
+    end: Lsn,
+    offset: u64,
+}
+
+impl<F: BlockFile> Writer<F> {
+    /// Begins at the front of `file`, over whatever it holds.
+    pub fn new(file: F, start: Lsn) -> Self {
+        Self { file, start, end: start, offset: 0 }
+    }
+
+    pub fn start(&self) -> Lsn {
+        self.start
+    }
+
+    pub fn end(&self) -> Lsn {
+        self.end
+    }
+
+    /// Where in the file the next write will begin.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    pub fn file_mut(&mut self) -> &mut F {
+        &mut self.file
+    }
+
+    /// Writes the frames, and leaves the buffer empty.
+    ///
+    /// The rest of the last block is padded and never used. To fill it later would mean writing that block again, and a
+    /// power cut during that write could destroy the synced frames at its front.
+    pub fn append(&mut self, frames: &mut FrameBuffer) -> io::Result<()> {
+        let size = frames.bytes.len();
+        frames.fill_in_checksums(self.end);
+        frames.bytes.resize(size.next_multiple_of(BLOCK_BYTES), 0);
+        self.file.write_blocks(self.offset, &frames.bytes)?;
+        self.end += size as u64;
+        self.offset += frames.bytes.len() as u64;
+        frames.clear();
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()
+    }
+}

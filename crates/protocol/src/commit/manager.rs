@@ -266,11 +266,13 @@ impl Manager {
         id: TxnId,
         home: &Key,
     ) -> Result<&mut OpenDocket, Reply> {
-        if let Some(commit) = self.retained.get(&id) {
-            return Err(Reply::Closed(commit.decision.clone()));
-        }
+        // Whoever is told "closed" closes the other dockets too. Above the floor, a retained commit does not show
+        // that this is safe, since only this manager may have it.
         if id.at <= holding.progress.forgotten {
-            return Err(Reply::Forgotten);
+            return Err(match self.retained.get(&id) {
+                Some(commit) => Reply::Closed(commit.decision.clone()),
+                None => Reply::Forgotten,
+            });
         }
         if !self.open.contains_key(&id)
             && let Some(DocketRow { docket: Docket::Closed(decision), .. }) =

@@ -4,7 +4,7 @@ use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Survey};
+use torc_sim::{Envelope, Layout, MachineId, Scenario, Survey};
 
 /// Gives the ring and the cut-off members of `z`'s group, if the coordinator has made `a`'s segment the home.
 fn strand(seed: u64) -> Option<(Scenario, Vec<MachineId>)> {
@@ -55,5 +55,33 @@ fn the_home_goes_on_forgetting_and_the_commit_outlasts_all_its_managers() {
     ring.run_for(2 * PROMISE);
     assert_eq!(read(&mut ring, via, Span::key("z")), ["z"]);
     assert!(ring.running().into_iter().all(|node| ring.report(node).unwrap().retained_commits == 0));
+    ring.judge().unwrap();
+}
+
+/// A recovery that hears of the commit from that manager must not close the others' dockets on its word.
+#[test]
+fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
+    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+    let managers = Survey::of(&ring).group_of("a").machines();
+    let keeper = managers[4];
+    let lose_besides = |ring: &mut Scenario, is_lost: fn(&Envelope) -> bool| {
+        let absent = absent.clone();
+        lose(ring, move |it| {
+            absent.contains(&it.from) || absent.contains(&it.to) || (it.to != keeper && is_lost(it))
+        });
+    };
+
+    // The coordinator is the first manager. It reaches only the keeper, and so do the recoveries.
+    lose_besides(&mut ring, |it| carries_any(it, &["Retain", "PromiseVotes"]));
+    ring.run_for(2 * PROMISE);
+    assert!(ring.report(keeper).is_some_and(|report| report.retained_commits > 0));
+    ring.destroy(managers[0]);
+    ring.destroy(keeper);
+    lose_besides(&mut ring, |_| false);
+    ring.run_for(2 * PROMISE);
+
+    heal(&mut ring);
+    ring.run_for(2 * PROMISE);
+    assert_eq!(read(&mut ring, managers[1], Span::key("z")), ["z"]);
     ring.judge().unwrap();
 }

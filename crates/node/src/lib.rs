@@ -5,6 +5,7 @@
 
 mod client_port;
 mod door;
+mod drill_file;
 mod driver;
 mod listener;
 mod lookout;

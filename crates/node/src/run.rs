@@ -18,7 +18,7 @@ use crate::door::{Door, Port, Trust};
 use crate::driver::{Driver, Handle};
 use crate::listener::Listener;
 use crate::meters::Meters;
-use crate::{Settings, client_port, lookout, pace};
+use crate::{Settings, client_port, drill_file, lookout, pace};
 
 /// Lets the last answers and farewells reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
@@ -110,6 +110,9 @@ async fn serve(mut settings: Settings) -> Result<(Ending, Syncer), Error> {
     let (driver, node) = Driver::start(settings.config.clone(), settings.wall_clock(), store, peers, meters)?;
     tracing::info!(peers = %settings.config.address, clients = %settings.config.client_address, "listening");
     tokio::spawn(client_port::serve(clients, node.clone()));
+    if let Some(file) = settings.drill_file.clone() {
+        tokio::spawn(drill_file::follow(file, node.clone(), settings.config.tuning.copy_bandwidth));
+    }
     tokio::spawn(lookout::keep_watch(node.clone()));
     tokio::spawn(keep_tidy(node.clone(), settings.release_memory));
     tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));

@@ -10,6 +10,7 @@ use torc_protocol::time::Timestamp;
 use torc_storage::Folder;
 
 use crate::Error;
+use crate::drill_file::Overrides;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -21,6 +22,8 @@ pub struct Settings {
     pub insecure: bool,
     /// Shifts the wall clock, for fault drills.
     pub clock_offset_ms: i64,
+    /// Where a fault drill changes that offset, and the bandwidth for copies, while the node runs.
+    pub drill_file: Option<PathBuf>,
     /// Has the allocator return its free memory to the system. It is called only while the node is quiet.
     pub release_memory: fn(),
 }
@@ -62,7 +65,9 @@ impl Settings {
 
     pub(crate) fn wall_clock(&self) -> Timestamp {
         let wall = Timestamp::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let offset = Duration::from_millis(self.clock_offset_ms.unsigned_abs());
-        if self.clock_offset_ms < 0 { wall - offset } else { wall + offset }
+        let overrides = self.drill_file.as_deref().and_then(|file| Overrides::read(file).ok());
+        let offset_ms = overrides.and_then(|it| it.clock_offset_ms).map_or(self.clock_offset_ms, i64::from);
+        let offset = Duration::from_millis(offset_ms.unsigned_abs());
+        if offset_ms < 0 { wall - offset } else { wall + offset }
     }
 }

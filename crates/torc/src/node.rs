@@ -85,6 +85,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
     #[arg(value_parser = value_parser!(i64).range(-YEAR_MS..=YEAR_MS), help_heading = "Fault drills")]
     clock_offset_ms: i64,
+    /// Read this JSON file every second; its `clock_offset_ms` and `copy_mib_per_second` override those flags
+    #[arg(long, value_name = "FILE", help_heading = "Fault drills")]
+    drill_file: Option<PathBuf>,
     /// Split segments at this size, so that little data makes many [default: by the ring's data]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=MIB))]
     #[arg(help_heading = "Fault drills")]
@@ -143,6 +146,7 @@ impl Args {
             invitation: self.invitation,
             insecure: self.insecure,
             clock_offset_ms: self.clock_offset_ms,
+            drill_file: self.drill_file,
             release_memory: crate::allocator::release_memory,
         })
     }

@@ -23,6 +23,7 @@ pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
 pub enum Command {
     Submit { transaction: Transaction, timeout: Duration, reply: Reply },
     Synced(SyncTicket),
+    SetCopyBandwidth(u64),
     Leave,
     WindDown(watch::Sender<bool>),
     DeclareLost(Vec<NodeId>),
@@ -65,6 +66,10 @@ impl Handle {
 
     pub fn on_behalf_of(&self, rights: Rights) -> Self {
         Self { rights: Arc::new(rights), ..self.clone() }
+    }
+
+    pub async fn set_copy_bandwidth(&self, bytes_per_second: u64) {
+        self.command(Command::SetCopyBandwidth(bytes_per_second)).await;
     }
 
     pub async fn leave(&self) {

@@ -134,6 +134,7 @@ impl Driver {
                 self.node.submit(now, request, transaction, timeout);
             }
             Command::Synced(ticket) => self.node.synced(now, ticket),
+            Command::SetCopyBandwidth(bytes_per_second) => self.node.set_copy_bandwidth(bytes_per_second),
             Command::Leave => self.node.leave(now),
             Command::WindDown(is_idle) => {
                 self.node.wind_down();

@@ -299,6 +299,11 @@ impl Node {
         self.cx.backlog.len() == 0 && self.finishing.is_empty()
     }
 
+    /// Copies that are under way go on at the new rate.
+    pub fn set_copy_bandwidth(&mut self, bytes_per_second: u64) {
+        self.cx.tuning.copy_bandwidth = bytes_per_second;
+    }
+
     pub fn events(&self) -> &Events {
         &self.cx.events
     }

@@ -40,6 +40,10 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::value_variants().to_vec(), hide_default_value = true)]
     pub faults: Vec<Fault>,
 
+    /// Inject each of the faults once, in the order given, however long that takes
+    #[arg(long, conflicts_with_all = ["duration", "endpoints"])]
+    pub once: bool,
+
     /// The share of probes on which a node declares a live peer dead
     #[arg(long, default_value_t = 0.005)]
     pub suspect_rate: f64,

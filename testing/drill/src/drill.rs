@@ -41,9 +41,9 @@ pub struct Drill<'a> {
     pub args: &'a Args,
     pub rng: SmallRng,
     pub ring: Ring<'a>,
-    pub firewall: Option<Firewall>,
     pub load: Arc<Load>,
     pub trials: Vec<Trial>,
+    firewall: Option<Firewall>,
     clients: JoinSet<()>,
     journal: Vec<String>,
     struck: BTreeMap<Fault, Vec<usize>>,
@@ -89,6 +89,10 @@ impl Drill<'_> {
         Ok(())
     }
 
+    pub fn firewall(&self) -> Result<&Firewall> {
+        self.firewall.as_ref().context("this fault needs a firewall")
+    }
+
     async fn conduct(&mut self) -> Ending {
         if let Err(error) = self.found().await {
             return Ending::unread(error.context("at the start"));
@@ -113,6 +117,12 @@ impl Drill<'_> {
         let began = Instant::now();
         let (mut deck, mut replaced) = (Vec::new(), 0);
         self.recover().await.context("before any fault")?;
+        if self.args.once {
+            for &fault in &self.args.faults {
+                self.strike(fault).await?;
+            }
+            return Ok(());
+        }
         while began.elapsed() < self.args.duration {
             let per_hour = self.args.nodes as f64 * f64::from(self.args.replace_percent) / 100.0;
             let due = (per_hour * began.elapsed().as_secs_f64() / 3600.0) as usize;
@@ -156,7 +166,7 @@ impl Drill<'_> {
     }
 
     /// On the clock of the history.
-    fn note(&mut self, what: String) {
+    pub fn note(&mut self, what: String) {
         let line = format!("{:9.3} s  {what}", self.load.now() as f64 / 1e6);
         println!("{line}");
         self.journal.push(line);

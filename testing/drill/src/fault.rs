@@ -6,16 +6,18 @@ use std::fmt::{self, Display, Formatter};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::ValueEnum;
 use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
 
+use crate::clocks::Moment;
 use crate::coordinator;
 use crate::drill::Drill;
 use crate::ring::{Id, SITES};
+use crate::twins::Fate;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Fault {
@@ -47,11 +49,32 @@ pub enum Fault {
     PartitionHalves,
     /// Some nodes hear the others, but are not heard
     PartitionOneWay,
+    /// A copy of a running node's disk starts at another address; one of the two must exit and say why
+    Twin,
+    /// A node is paused, a copy of its disk votes while a minority is cut off and is then killed, and the node wakes
+    TwinDies,
+    /// The same, but the copy is still running when the node wakes; one of the two must exit and say why
+    TwinStays,
+    /// One node is lost, and another is killed every 3 s while copies are slow; both must be replaced
+    CrashLoop,
+    /// The wall clocks of two running nodes jump by hours, one forwards and one backwards
+    ClockJump,
+    /// Two nodes restart with such clocks
+    ClockAtRestart,
+    /// Two new nodes join with such clocks, and later SIGTERM to two old ones
+    ClockAtJoin,
 }
 
 impl Fault {
     pub(crate) fn needs_firewall(self) -> bool {
-        matches!(self, Self::PartitionSite | Self::PartitionHalves | Self::PartitionOneWay)
+        matches!(
+            self,
+            Self::PartitionSite
+                | Self::PartitionHalves
+                | Self::PartitionOneWay
+                | Self::TwinDies
+                | Self::TwinStays
+        )
     }
 }
 
@@ -77,6 +100,16 @@ impl Drill<'_> {
                 nodes.retain(|id| self.ring.nodes[*id].site == site);
                 nodes.len()
             }
+            Fault::Twin | Fault::TwinDies | Fault::TwinStays => {
+                let cell = &self.load.cells()[self.rng.random_range(0..self.args.keys)];
+                nodes = self.ring.members_at(&self.load.on_the_wire(cell));
+                1
+            }
+            Fault::CrashLoop => {
+                nodes = self.ring.members_at(&self.load.ballast_key());
+                self.args.spare().min(2)
+            }
+            Fault::ClockJump | Fault::ClockAtRestart | Fault::ClockAtJoin => 2,
             Fault::Blackout => nodes.len(),
             Fault::PartitionHalves => nodes.len() / 2,
             Fault::PartitionOneWay => self.rng.random_range(1..nodes.len()),
@@ -147,6 +180,13 @@ impl Drill<'_> {
             Fault::PartitionSite | Fault::PartitionHalves | Fault::PartitionOneWay => {
                 self.partition(victims, fault == Fault::PartitionOneWay, outage).await
             }
+            Fault::Twin => self.run_twin_beside(victims[0]).await,
+            Fault::TwinDies => self.run_twin_instead_of(victims[0], Fate::Dies).await,
+            Fault::TwinStays => self.run_twin_instead_of(victims[0], Fate::Stays).await,
+            Fault::CrashLoop => self.crash_loop(victims).await,
+            Fault::ClockJump => self.falsify_clocks(victims, Moment::WhileRunning).await,
+            Fault::ClockAtRestart => self.falsify_clocks(victims, Moment::AtRestart).await,
+            Fault::ClockAtJoin => self.falsify_clocks(victims, Moment::BeforeJoining).await,
         }
     }
 
@@ -164,7 +204,7 @@ impl Drill<'_> {
     }
 
     async fn partition(&self, victims: &[Id], one_way: bool, outage: Duration) -> Result<()> {
-        let firewall = self.firewall.as_ref().context("partitions need a firewall")?;
+        let firewall = self.firewall()?;
         let side = |is_cut_off| -> Vec<SocketAddr> {
             let ids = self.ring.running().into_iter().filter(|id| victims.contains(id) == is_cut_off);
             ids.map(|id| self.ring.nodes[id].peer).collect()
@@ -178,19 +218,19 @@ impl Drill<'_> {
         firewall.heal()
     }
 
-    async fn stop(&mut self, victims: &[Id], signal: Signal) -> Result<()> {
+    pub async fn stop(&mut self, victims: &[Id], signal: Signal) -> Result<()> {
         for &id in victims {
             self.ring.stop(id, signal).await?;
         }
         Ok(())
     }
 
-    fn wipe(&mut self, victims: &[Id]) -> Result<()> {
+    pub fn wipe(&mut self, victims: &[Id]) -> Result<()> {
         victims.iter().try_for_each(|id| self.ring.nodes[*id].wipe())
     }
 
     /// A new node at the site of each victim, so that the sites stay equal.
-    fn add_successors(&mut self, victims: &[Id]) -> Result<()> {
+    pub fn add_successors(&mut self, victims: &[Id]) -> Result<()> {
         victims.iter().try_for_each(|id| self.ring.add(self.ring.nodes[*id].site))
     }
 }

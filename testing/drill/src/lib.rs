@@ -5,13 +5,17 @@
 //! is the ring's. No process that the drill starts outlives it. Given a ring that already runs, it only records and judges.
 
 mod args;
+mod clocks;
 mod coordinator;
+mod crash_loop;
 mod drill;
 mod fault;
 mod firewall;
 mod load;
 mod report;
+mod retry;
 mod ring;
+mod twins;
 mod witness;
 
 use std::fs::{self, File};

@@ -27,6 +27,22 @@ fn a_minute_of_faults_breaks_no_promise() {
 }
 
 #[test]
+fn two_runs_of_one_disk_lose_no_write_and_one_of_them_stops() {
+    let faults = if can_partition() { "--faults=twin,twin-dies,twin-stays" } else { "--faults=twin" };
+    assert_passes(&["--once", "--rate=200", faults]);
+}
+
+#[test]
+fn a_crash_loop_does_not_stop_repair() {
+    assert_passes(&["--once", "--rate=200", "--faults=crash-loop"]);
+}
+
+#[test]
+fn wrong_clocks_move_no_revision_and_are_reported() {
+    assert_passes(&["--once", "--rate=200", "--faults=clock-jump,clock-at-restart,clock-at-join"]);
+}
+
+#[test]
 fn a_ring_that_already_runs_can_be_judged_again_and_again() {
     let folder = tempfile::tempdir().unwrap();
     let mut ring = LocalRing::start(folder.path());

@@ -4,14 +4,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 use tonic::transport::{Channel, Endpoint};
 use torc_checker::{Operation, Outcome, Request, Response};
+use torc_etcd_api::pb::PutRequest;
 use torc_etcd_api::pb::kv_client::KvClient;
 
 use super::{Load, wire};
+use crate::retry::retry;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -77,6 +80,31 @@ impl Client {
         }
         self.load.record_ended(index, operation.clone());
         Some(operation)
+    }
+
+    /// For a key that the checker does not judge.
+    pub async fn put_unrecorded(&mut self, key: Bytes, value: Bytes) -> Result<()> {
+        self.wander().await;
+        let mut kv = self.connection.take().context("no connection")?;
+        kv.put(wire::with_deadline(PutRequest { key, value, ..Default::default() })).await?;
+        self.connection = Some(kv);
+        Ok(())
+    }
+
+    /// Like [`insist`](Self::insist), but only this node will do.
+    pub async fn insist_at(
+        &mut self,
+        node: SocketAddr,
+        patience: Duration,
+        request: impl Fn() -> Request,
+    ) -> Result<Response> {
+        retry(patience, RETRY_PAUSE, async || {
+            self.connect_to(node).await;
+            let operation = self.call(request()).await.with_context(|| format!("cannot reach {node}"))?;
+            let response = operation.response().cloned();
+            response.with_context(|| format!("{node} did not answer {}", operation.request))
+        })
+        .await
     }
 
     /// Tries node after node until one answers. Each try is a fresh `request`, since values are written only once.

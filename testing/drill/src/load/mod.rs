@@ -2,6 +2,7 @@
 
 mod aim;
 mod client;
+mod extras;
 mod wire;
 
 use std::collections::BTreeMap;

@@ -194,7 +194,7 @@ impl Wire {
     }
 }
 
-fn with_deadline<T>(message: T) -> tonic::Request<T> {
+pub fn with_deadline<T>(message: T) -> tonic::Request<T> {
     let mut request = tonic::Request::new(message);
     request.set_timeout(DEADLINE);
     request

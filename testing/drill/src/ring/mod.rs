@@ -1,11 +1,13 @@
 //! The node processes under test, and what can be done to them.
 
 mod node;
+mod seat;
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,14 +21,15 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use crate::args::Args;
-pub use node::Node;
-pub use status::Borders;
-use status::{Browser, Status};
+use crate::retry::retry;
+pub use node::{Node, Overrides};
+pub use seat::Seat;
+pub use status::{Borders, Browser, Status};
 
 pub const SITES: usize = 3;
 /// A few cells fill a segment, so that transactions span groups, and the growing listing keeps splitting its own.
 const SEGMENT_KIB: usize = 16;
-const POLL: Duration = Duration::from_millis(250);
+pub const POLL: Duration = Duration::from_millis(250);
 /// A ring must look whole for this long, since news of a fault takes a moment to reach its status.
 const STEADY: Duration = Duration::from_secs(1);
 
@@ -41,7 +44,7 @@ pub struct Ring<'a> {
     torc: PathBuf,
     folder: &'a Path,
     rng: SmallRng,
-    browser: Browser,
+    pub browser: Browser,
     pub nodes: Vec<Node>,
     pub endpoints: Endpoints,
     /// As of when the ring was last seen whole.
@@ -75,39 +78,85 @@ impl<'a> Ring<'a> {
         self.status.segments_on(&ids.iter().map(|id| self.nodes[*id].client).collect())
     }
 
+    /// The nodes that had a seat for this key when the ring was last whole.
+    pub fn members_at(&self, key: &[u8]) -> Vec<Id> {
+        let mut ids = self.running();
+        ids.retain(|id| self.status.is_member_at(key, self.nodes[*id].client));
+        ids
+    }
+
+    pub fn client_addresses(&self) -> BTreeSet<SocketAddr> {
+        self.endpoints.lock().iter().copied().collect()
+    }
+
     /// Starts a new node with an empty disk. The first one founds the ring.
     pub fn add(&mut self, site: usize) -> Result<()> {
+        let id = self.add_machine(site)?;
+        self.start(&[id])
+    }
+
+    /// It has addresses, but as yet no disk and no process.
+    pub fn add_machine(&mut self, site: usize) -> Result<Id> {
         let number = u16::try_from(self.nodes.len() + 1).context("the drill has run out of addresses")?;
         self.nodes.push(Node::new(number, site, self.folder));
-        self.start(&[self.nodes.len() - 1])
+        Ok(self.nodes.len() - 1)
+    }
+
+    /// Copies a node's disk as of one instant to a new machine, which it returns. The node is left paused.
+    pub async fn pause_and_copy(&mut self, original: Id) -> Result<Id> {
+        let twin = self.add_machine(self.nodes[original].site)?;
+        let node = &self.nodes[original];
+        node.signal(Signal::SIGSTOP)?;
+        retry(self.args.patience, Duration::from_millis(5), async || {
+            ensure!(node.is_paused(), "{node} did not pause");
+            Ok(())
+        })
+        .await?;
+        node.copy_disk_to(&self.nodes[twin]).await?;
+        Ok(twin)
     }
 
     pub fn start(&mut self, ids: &[Id]) -> Result<()> {
-        let members: BTreeSet<_> = self.running().into_iter().chain(ids.iter().copied()).collect();
+        let members = self.running().into_iter().chain(ids.iter().copied()).collect();
         for &id in ids {
-            // The oldest are the likeliest to be in the ring already.
-            let peers: Vec<_> = members
-                .iter()
-                .filter(|other| **other != id)
-                .take(5)
-                .map(|other| self.nodes[*other].peer.to_string())
-                .collect();
-            let entry = if peers.is_empty() {
-                vec!["--found".to_owned(), format!("--replicas={}", self.args.replicas)]
-            } else {
-                vec![format!("--join={}", peers.join(","))]
-            };
             let spread = i64::from(self.args.clock_spread_ms);
-            let offset = self.rng.random_range(0..=spread) - spread / 2;
-            let flaws = vec![
-                format!("--suspect-rate={}", self.args.suspect_rate),
-                format!("--clock-offset-ms={offset}"),
-                format!("--segment-kib={SEGMENT_KIB}"),
-            ];
-            self.nodes[id].start(&self.torc, &[entry, flaws].concat())?;
+            let offset_ms = self.rng.random_range(0..=spread) - spread / 2;
+            self.start_among(id, &members, offset_ms)?;
         }
+        Ok(())
+    }
+
+    pub fn start_with_clock(&mut self, id: Id, offset_ms: i64) -> Result<()> {
+        self.start_among(id, &self.running().into_iter().collect(), offset_ms)
+    }
+
+    fn start_among(&mut self, id: Id, members: &BTreeSet<Id>, offset_ms: i64) -> Result<()> {
+        // The oldest are the likeliest to be in the ring already.
+        let peers: Vec<_> = members
+            .iter()
+            .filter(|other| **other != id)
+            .take(5)
+            .map(|other| self.nodes[*other].peer.to_string())
+            .collect();
+        let entry = if peers.is_empty() {
+            vec!["--found".to_owned(), format!("--replicas={}", self.args.replicas)]
+        } else {
+            vec![format!("--join={}", peers.join(","))]
+        };
+        let flaws = vec![
+            format!("--suspect-rate={}", self.args.suspect_rate),
+            format!("--clock-offset-ms={offset_ms}"),
+            format!("--segment-kib={SEGMENT_KIB}"),
+        ];
+        self.set_overrides(&[id], Overrides::default())?;
+        self.nodes[id].start(&self.torc, &[entry, flaws].concat())?;
         self.publish_endpoints();
         Ok(())
+    }
+
+    /// They last until they are set again or the node restarts.
+    pub fn set_overrides(&self, ids: &[Id], overrides: Overrides) -> Result<()> {
+        ids.iter().try_for_each(|id| self.nodes[*id].set_overrides(overrides))
     }
 
     pub fn signal(&self, ids: &[Id], signal: Signal) -> Result<()> {
@@ -128,6 +177,12 @@ impl<'a> Ring<'a> {
     /// Asks a node to stop, and waits until it has. After SIGTERM it must report success.
     pub async fn stop(&mut self, id: Id, signal: Signal) -> Result<()> {
         self.signal(&[id], signal)?;
+        let status = self.await_exit(id).await?;
+        ensure!(status.success() || signal != Signal::SIGTERM, "{} left with {status}", self.nodes[id]);
+        Ok(())
+    }
+
+    pub async fn await_exit(&mut self, id: Id) -> Result<ExitStatus> {
         let deadline = Instant::now() + self.args.patience;
         let status = loop {
             self.count_events(&[id]).await;
@@ -138,8 +193,7 @@ impl<'a> Ring<'a> {
             sleep(POLL).await;
         };
         self.publish_endpoints();
-        ensure!(status.success() || signal != Signal::SIGTERM, "{} left with {status}", self.nodes[id]);
-        Ok(())
+        Ok(status)
     }
 
     /// Lets the nodes' disks run full for a while. A node that has to write meanwhile must stop, and say why.
@@ -201,11 +255,22 @@ impl<'a> Ring<'a> {
         Ok(sums)
     }
 
+    pub async fn ask_status(&self) -> Result<Status> {
+        Status::ask(&self.torc, self.any_client_address()?).await
+    }
+
+    pub async fn ask_status_text(&self) -> Result<String> {
+        Status::print(&self.torc, self.any_client_address()?, &[]).await
+    }
+
+    fn any_client_address(&self) -> Result<SocketAddr> {
+        self.client_addresses().into_iter().choose(&mut rand::rng()).context("no node is running")
+    }
+
     async fn ensure_whole(&mut self) -> Result<()> {
-        let running: BTreeSet<_> = self.endpoints.lock().iter().copied().collect();
+        let running = self.client_addresses();
         try_join_all(running.iter().map(|node| self.browser.ensure_healthy(*node))).await?;
-        let witness = *running.iter().choose(&mut rand::rng()).context("no node is running")?;
-        let status = Status::ask(&self.torc, witness).await?;
+        let status = self.ask_status().await?;
         status.ensure_whole(&running, self.args.replicas)?;
         self.status = status;
         Ok(())

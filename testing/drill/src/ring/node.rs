@@ -9,9 +9,17 @@ use std::process::{ExitStatus, Stdio};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use serde::Serialize;
 use tokio::process::{Child, Command};
 
 const LAST_WORDS_BYTES: u64 = 4096;
+
+/// What a node's `--drill-file` says. It changes those flags while the node runs.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Overrides {
+    pub clock_offset_ms: Option<i64>,
+    pub copy_mib_per_second: Option<u32>,
+}
 
 pub struct Node {
     pub number: u16,
@@ -52,6 +60,7 @@ impl Node {
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).arg(torc).process_group(0).kill_on_drop(true);
         command.arg("node").arg("--data").arg(&self.disk).args(options);
+        command.arg("--drill-file").arg(self.drill_file());
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         command.args([format!("--site=site{}", self.site), format!("--host={self}")]);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -63,6 +72,38 @@ impl Node {
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill(self.pid()?, signal)?)
+    }
+
+    /// Replaces the file in one step, so that the node never reads half of it.
+    pub fn set_overrides(&self, overrides: Overrides) -> Result<()> {
+        let draft = self.disk.with_extension("draft");
+        fs::write(&draft, serde_json::to_vec(&overrides)?)?;
+        Ok(fs::rename(draft, self.drill_file())?)
+    }
+
+    /// Whether every thread has stopped. A signal takes a moment, and a write that is under way ends first.
+    pub fn is_paused(&self) -> bool {
+        self.thread_states().is_ok_and(|states| states.chars().all(|state| state == 'T'))
+    }
+
+    /// Unlike [`reap`](Self::reap), it leaves the exit status to be collected.
+    pub fn has_ended(&self) -> bool {
+        self.thread_states().is_ok_and(|states| states == "Z")
+    }
+
+    /// The letter that Linux shows for each thread of the process.
+    fn thread_states(&self) -> Result<String> {
+        let mut states = String::new();
+        for thread in fs::read_dir(format!("/proc/{}/task", self.pid()?))? {
+            let stat = fs::read_to_string(thread?.path().join("stat"))?;
+            let (_, after_name) = stat.rsplit_once(") ").context("a thread has no state")?;
+            states.extend(after_name.chars().next());
+        }
+        Ok(states)
+    }
+
+    pub fn read_log(&self) -> Result<String> {
+        Ok(fs::read_to_string(self.log())?)
     }
 
     /// How the process ended, if it has done so since the last call.
@@ -97,14 +138,22 @@ impl Node {
     /// Kills the node, unless it has met the full disk and stopped as it should.
     pub async fn end_on_full_disk(&mut self) -> Result<()> {
         let Some(status) = self.reap()? else { return self.kill().await };
-        let log = fs::read_to_string(self.log())?;
+        let log = self.read_log()?;
         let advises = log.lines().last().is_some_and(|line| line.contains("make room"));
         ensure!(status.code() == Some(1) && advises, "{self} did not explain why it ended with {status}");
         Ok(())
     }
 
     pub async fn back_up(&self) -> Result<()> {
-        succeed(Command::new("cp").arg("-a").args([&self.disk, &self.backup()]))
+        self.copy_disk(&self.backup()).await
+    }
+
+    pub async fn copy_disk_to(&self, twin: &Node) -> Result<()> {
+        self.copy_disk(&twin.disk).await
+    }
+
+    async fn copy_disk(&self, to: &Path) -> Result<()> {
+        succeed(Command::new("cp").arg("-a").arg(&self.disk).arg(to))
             .await
             .with_context(|| format!("cannot copy the disk of {self}"))
     }
@@ -117,6 +166,10 @@ impl Node {
 
     fn backup(&self) -> PathBuf {
         self.disk.with_extension("old")
+    }
+
+    fn drill_file(&self) -> PathBuf {
+        self.disk.with_extension("json")
     }
 
     fn log(&self) -> PathBuf {

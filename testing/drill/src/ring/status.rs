@@ -19,11 +19,14 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Status {
     nodes: Vec<Listed>,
     segments: Vec<Segment>,
+    #[serde(default)]
+    pub keeps_restarting: BTreeSet<SocketAddr>,
 }
 
 #[derive(Deserialize)]
 struct Listed {
     client: SocketAddr,
+    clock_offset_ms: Option<i64>,
 }
 
 #[derive(Deserialize)]
@@ -54,8 +57,17 @@ fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D:
 
 impl Status {
     pub async fn ask(torc: &Path, endpoint: SocketAddr) -> Result<Self> {
+        let json = Self::print(torc, endpoint, &["--json"]).await?;
+        serde_json::from_str(&json).context("torc status printed no status")
+    }
+
+    /// What `torc status` prints with these further options.
+    pub async fn print(torc: &Path, endpoint: SocketAddr, options: &[&str]) -> Result<String> {
         let mut command = Command::new(torc);
-        command.args(["status", "--once", "--json", "--endpoint", &endpoint.to_string()]).kill_on_drop(true);
+        command
+            .args(["status", "--once", "--endpoint", &endpoint.to_string()])
+            .args(options)
+            .kill_on_drop(true);
         for variable in Flags::VARIABLES {
             command.env_remove(variable);
         }
@@ -65,7 +77,15 @@ impl Status {
             "torc status failed: {}",
             String::from_utf8_lossy(&output.stderr).trim()
         );
-        serde_json::from_slice(&output.stdout).context("torc status printed no status")
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    pub fn clock_offset_ms(&self, node: SocketAddr) -> Option<i64> {
+        self.nodes.iter().find(|listed| listed.client == node)?.clock_offset_ms
+    }
+
+    pub fn is_member_at(&self, key: &[u8], node: SocketAddr) -> bool {
+        self.segments.iter().any(|segment| segment.borders.contains(key) && segment.members.contains(&node))
     }
 
     pub fn segments_on(&self, nodes: &BTreeSet<SocketAddr>) -> Vec<Borders> {
@@ -115,7 +135,12 @@ impl Browser {
         Ok(self.get(node, "metrics").await?.lines().filter_map(event).collect())
     }
 
-    async fn get(&self, node: SocketAddr, page: &str) -> Result<String> {
+    pub async fn gauge(&self, node: SocketAddr, name: &str) -> Result<Option<f64>> {
+        let page = self.get(node, "metrics").await?;
+        Ok(page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()))
+    }
+
+    pub(super) async fn get(&self, node: SocketAddr, page: &str) -> Result<String> {
         let body = timeout(PAGE_TIMEOUT, self.0.get(node, &format!("/{page}"))).await??;
         Ok(String::from_utf8(body.into())?)
     }

@@ -57,15 +57,11 @@ impl Drill<'_> {
             self.ring.nodes[twin].wipe()?;
         }
         self.ring.signal(&[original], Signal::SIGCONT)?;
-        let played = match staged {
-            Ok(missed) => self.question_the_forgetful(original, &missed, &key).await,
-            Err(reason) => Err(reason),
-        };
-        self.firewall()?.heal()?;
-        match played {
-            Ok(()) => self.note(format!("  the original and those that missed {key} were asked for it")),
-            Err(reason) => self.note(format!("  the story ended early: {reason:#}")),
+        match staged {
+            Ok(missed) => self.question_the_forgetful(original, &missed, &key).await?,
+            Err(reason) => self.note(format!("  no write was hidden from a minority: {reason:#}")),
         }
+        self.firewall()?.heal()?;
 
         if fate == Fate::Stays {
             self.await_one_exit([original, twin]).await?;
@@ -94,11 +90,11 @@ impl Drill<'_> {
         Ok(MissedWrite { minority: minority.to_vec(), rest, epoch })
     }
 
-    async fn question_the_forgetful(&self, original: Id, missed: &MissedWrite, key: &Key) -> Result<()> {
+    async fn question_the_forgetful(&mut self, original: Id, missed: &MissedWrite, key: &Key) -> Result<()> {
         // It needs one of the others to take its seat back, or to learn that it may not.
         let me = self.ring.nodes[original].peer;
         let is_back = |seat: &Seat| seat.epoch > missed.epoch && seat.has_member(me);
-        let waking = self.await_seat(original, key, is_back).await;
+        let has_seat = self.await_seat(original, key, is_back).await.is_ok();
         self.firewall()?.separate(&[me], &self.peers(&missed.rest))?;
 
         let forgetful = [&missed.minority[..], &[original]].concat();
@@ -107,7 +103,9 @@ impl Drill<'_> {
             self.read_through(&forgetful, key).await;
             sleep(POLL).await;
         }
-        waking.map(drop)
+        let state = if has_seat { "back in its seat" } else { "without its seat" };
+        self.note(format!("  those that missed {key} were asked for it, with the original {state}"));
+        Ok(())
     }
 
     async fn await_seat(&self, id: Id, key: &Key, is_awaited: impl Fn(&Seat) -> bool) -> Result<Seat> {

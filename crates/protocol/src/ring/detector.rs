@@ -2,6 +2,7 @@
 //! All of that may be wrong. Only [`Detector::clock_of`] has a part in whether an answer is right.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(600);
 struct Observations {
     last_contact: Instant,
     heard_at: Option<Instant>,
+    /// Where its last packet came from.
+    address: Option<SocketAddr>,
     /// What was asked before this had to wait for a connection, and says nothing of the distance.
     connected_at: Instant,
     clock: (Incarnation, Timestamp),
@@ -76,6 +79,7 @@ impl Detector {
             peer.connected_at = now;
         }
         (peer.last_contact, peer.heard_at, peer.late_until) = (now, Some(now), now);
+        peer.address = Some(from.peer.address);
         peer.health = health;
         if health.shed > Shed(0) {
             self.overloads_until = now + LATE_FOR;
@@ -138,6 +142,10 @@ impl Detector {
         if peer.heard_at.is_none_or(|heard_at| heard_at <= asked_at) {
             peer.late_until = now + LATE_FOR;
         }
+    }
+
+    pub fn last_address(&self, node: NodeId) -> Option<SocketAddr> {
+        self.peers.get(&node)?.address
     }
 
     pub fn suspected_since(&self, node: NodeId) -> Option<Instant> {

@@ -96,7 +96,7 @@ impl Default for Tuning {
     }
 }
 
-/// Tempting shortcuts that give wrong answers. They exist only under the `planted-bugs` feature,
+/// Tempting shortcuts that give wrong answers or break another promise. They exist only under the `planted-bugs` feature,
 /// so that the simulator can prove that it notices each one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::EnumString, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
@@ -143,4 +143,18 @@ pub enum Bug {
     TrustOldDisk,
     /// A stale disk keeps its keys although their tombstones are gone.
     KeepCollectedKeys,
+    /// A run keeps its vote while another run of its disk holds the seat.
+    VoteAfterAnotherRun,
+    /// Two runs of one disk do not ask after each other.
+    IgnoreOtherRuns,
+    /// Every new view throws away the copy that is under way.
+    RestartCopies,
+    /// A node that keeps restarting does not say so.
+    HideRestarts,
+    /// A node's clock follows its wall clock.
+    TrustWallClock,
+    /// A node's clock follows a jump of its monotonic clock.
+    CountUnseenTime,
+    /// A docket stays open until every segment has confirmed the commit.
+    NeverRetain,
 }

@@ -25,6 +25,10 @@ pub struct Character {
     pub faults_last: Duration,
     /// Whether the faults begin before the ring is founded.
     pub troubled_founding: bool,
+    /// Whether a revision from before the faults is held throughout. Few runs do so, since it stops all collection.
+    pub holds_a_revision: bool,
+    /// The faults that come once more after the healing, and must be overcome while they last.
+    pub ordeals: Vec<Fault>,
 }
 
 impl Character {
@@ -33,13 +37,19 @@ impl Character {
         let drawn = Fault::VARIANTS.iter().copied().filter(|_| dice.chance(share_on)).collect();
         let faults: Vec<Fault> = options.faults.clone().unwrap_or(drawn);
         let faults_last = dice.millis(15e3, 30e3);
+        let troubled_founding = dice.chance(0.1) && !faults.is_empty();
+        let has_only_jumps = faults.contains(&Fault::ClockJump) && !faults.contains(&Fault::Clock);
+        let mut ordeals = vec![Fault::Stranding, Fault::CrashLoop];
+        ordeals.retain(|fault| dice.chance(0.3) && faults.contains(fault));
         Self {
             blueprint: blueprint(&mut dice.fork(), options, &faults),
             weather: weather(&mut dice.fork(), &faults),
             load: load(&mut dice.fork(), faults_last),
             fault_gap: dice.millis(400.0, 4e3),
             aimed: dice.one_of([0.0, 0.5, 0.9]),
-            troubled_founding: dice.chance(0.1) && !faults.is_empty(),
+            holds_a_revision: dice.chance(0.25) && has_only_jumps && !troubled_founding,
+            troubled_founding,
+            ordeals,
             faults_last,
             faults,
         }

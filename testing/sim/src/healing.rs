@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torc_checker::Outcome;
+use torc_checker::{Outcome, Request, Response};
 use torc_protocol::identity::NodeId;
 
 use crate::clients::Clients;
 use crate::spread::Spread;
 use crate::survey::{EveryKey, Survey};
-use crate::world::World;
+use crate::world::{MachineId, World};
 
 /// How long a group must wait for a destroyed disk before an operator is called.
 const OPERATOR_DELAY: Duration = Duration::from_secs(8);
+/// How long after one twin has stopped the other must still be running.
+const TWINS_SETTLE: Duration = Duration::from_secs(2);
 /// With more wrong suspicions than this in each round of probes, pointers are never all right at once.
 const TOLERABLE_SUSPICIONS: f64 = 0.5;
 
@@ -37,6 +39,7 @@ impl Healing {
         world.running().into_iter().for_each(|id| world.resume(id));
 
         let patience = patience(world);
+        self.part_twins(world)?;
         world.await_that(patience, |world| {
             self.tend(world);
             let leaver = world.running().into_iter().find(|&id| world.is_leaving(id));
@@ -57,26 +60,43 @@ impl Healing {
         }
 
         world.note(format_args!("=== the ring is whole; every kind of operation must succeed"));
-        serve_every_kind(world, clients, patience)?;
-        world.await_that(patience, |world| match world.open_calls() {
-            0 => Survey::of(world).demand_no_leftovers(),
-            open => Err(format!("{open} calls are still open")),
-        })?;
+        serve_every_kind(world, clients, patience)
+    }
 
-        world.note(format_args!("=== the final read"));
-        let mut readers = world.running().into_iter().cycle();
-        world.await_that(patience, |world| {
-            let via = readers.next().expect("a whole ring has nodes");
-            match world.call(via, clients.final_read(), Duration::from_secs(30)) {
-                Outcome::Answered(_) => Ok(()),
-                Outcome::Refused | Outcome::Unknown => Err("the final read gets no answer".into()),
+    /// Of two runs of one disk that claim the same seat, one must stop by itself and the other go on. The operator then
+    /// destroys the one that has stopped. Twins at one address cannot talk, so there the operator has to choose.
+    fn part_twins(&mut self, world: &mut World) -> Result<(), String> {
+        for id in world.machines() {
+            if world.twin_of(id).is_some_and(|twin| world.share_an_address(id, twin)) {
+                world.destroy(id);
             }
-        })
+        }
+        world.machines().into_iter().for_each(|id| world.start(id));
+        if world.machines().into_iter().all(|id| world.twin_of(id).is_none()) {
+            return Ok(());
+        }
+        world.await_that(patience(world), |world| {
+            self.tend(world);
+            world.machines().into_iter().try_for_each(|id| demand_no_rivalry(world, id))
+        })?;
+        world.run_for(TWINS_SETTLE);
+        for id in world.machines() {
+            let Some(twin) = world.twin_of(id) else { continue };
+            if world.has_yielded(id) && world.has_yielded(twin) {
+                return Err(format!("the twins {id:?} and {twin:?} have both stopped"));
+            }
+            world.destroy(if world.has_yielded(id) { id } else { twin });
+        }
+        Ok(())
     }
 
     /// Does what the ring's keepers would: starts machines, replaces lost ones, and answers for lost disks.
-    fn tend(&mut self, world: &mut World) -> Survey {
-        world.machines().into_iter().for_each(|id| world.start(id));
+    pub fn tend(&mut self, world: &mut World) -> Survey {
+        for id in world.machines() {
+            if !world.has_yielded(id) {
+                world.start(id);
+            }
+        }
         let staying = world.machines().into_iter().filter(|&id| !world.is_leaving(id)).count();
         (staying..world.blueprint.nodes).for_each(|_| _ = world.add_machine());
         for id in world.running() {
@@ -95,6 +115,37 @@ impl Healing {
         }
         survey
     }
+}
+
+fn demand_no_rivalry(world: &World, id: MachineId) -> Result<(), String> {
+    let Some(twin) = world.twin_of(id) else { return Ok(()) };
+    let (Some(ours), Some(theirs)) = (world.report(id), world.report(twin)) else { return Ok(()) };
+    match ours.seats.iter().find(|seat| theirs.seats.iter().any(|other| other.range.overlaps(&seat.range))) {
+        Some(seat) => Err(format!("the twins {id:?} and {twin:?} both run, and both claim {:?}", seat.range)),
+        None => Ok(()),
+    }
+}
+
+pub fn await_no_leftovers(world: &mut World) -> Result<(), String> {
+    world.await_that(patience(world), |world| match world.open_calls() {
+        0 => Survey::of(world).demand_no_leftovers(),
+        open => Err(format!("{open} calls are still open")),
+    })
+}
+
+/// Tries one node after another. `what` names the request in the complaint.
+pub fn insist(world: &mut World, what: &str, request: impl Fn(usize) -> Request) -> Result<Response, String> {
+    let mut attempts = world.running().into_iter().cycle().enumerate();
+    let mut answer = None;
+    world.await_that(patience(world), |world| {
+        let (attempt, via) = attempts.next().expect("a whole ring has nodes");
+        match world.call(via, request(attempt), Duration::from_secs(30)) {
+            Outcome::Answered(response) => answer = Some(response),
+            Outcome::Refused | Outcome::Unknown => return Err(format!("{what} gets no answer")),
+        }
+        Ok(())
+    })?;
+    Ok(answer.expect("the demand was met"))
 }
 
 fn serve_every_kind(world: &mut World, clients: &mut Clients, patience: Duration) -> Result<(), String> {

@@ -12,6 +12,7 @@ mod healing;
 mod invariants;
 mod lookups;
 mod options;
+mod ordeals;
 mod panics;
 mod run;
 mod scenario;

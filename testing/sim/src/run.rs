@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torc_checker::Outcome;
+use torc_checker::{Outcome, Read, Request, Span, Step};
 
 use crate::character::Character;
 use crate::clients::Clients;
 use crate::dice::Dice;
-use crate::faults::Nemesis;
+use crate::faults::{Fault, Nemesis};
 use crate::healing::{self, Healing};
 use crate::options::Options;
-use crate::panics;
 use crate::survey::{EveryKey, Survey};
 use crate::world::{Trace, World};
+use crate::{ordeals, panics};
 
 /// Counts by name, of what the simulator did and of the nodes' own events.
 pub type Tally = BTreeMap<String, u64>;
@@ -68,6 +68,7 @@ struct Run {
     clients: Clients,
     nemesis: Nemesis,
     healing: Healing,
+    dice: Dice,
 }
 
 impl Run {
@@ -84,15 +85,24 @@ impl Run {
             nemesis: Nemesis::new(&character, dice.fork()),
             healing: Healing::default(),
             character,
+            dice,
         }
     }
 
     fn live(&mut self) -> Result<(), String> {
-        let Self { character, world, clients, nemesis, healing } = self;
+        let Self { character, world, clients, nemesis, healing, dice } = self;
         world.note(format_args!("{character:#?}"));
+        if !character.faults.contains(&Fault::Clock) {
+            world.watch_ring_time();
+        }
         add_machines(world);
         if !character.troubled_founding {
             await_founding(world)?;
+        }
+        if character.holds_a_revision {
+            let first = healing::insist(world, "the first read", |_| clients.final_read())?;
+            world.hold_everywhere(first.revision);
+            clients.skip_ended_calls(world);
         }
 
         world.note(format_args!("=== load and faults begin"));
@@ -105,7 +115,24 @@ impl Run {
             nemesis.act(world);
             clients.act(world);
         }
-        healing.run(world, clients)
+        healing.run(world, clients)?;
+
+        if character.ordeals.contains(&Fault::Stranding) {
+            ordeals::strand_a_participant(world, clients, dice)?;
+        }
+        healing::await_no_leftovers(world)?;
+        if character.ordeals.contains(&Fault::CrashLoop) {
+            ordeals::repair_beside_a_crash_loop(world, healing, &mut nemesis.budget, dice)?;
+        }
+
+        world.note(format_args!("=== the final read"));
+        if let Some(revision) = world.held_revision() {
+            // The world objects if this is refused as compacted.
+            let read = Read { revision: Some(revision), ..Read::of(Span::new("a", "z")) };
+            world.call(world.running()[0], Request::of([Step::Read(read)]), Duration::from_secs(5));
+        }
+        healing::insist(world, "the final read", |_| clients.final_read())?;
+        Ok(())
     }
 
     fn tally(&self) -> Tally {

@@ -48,8 +48,10 @@ impl Survey {
     }
 
     pub(crate) fn new(reports: impl Iterator<Item = Report>) -> Self {
-        let reports: BTreeMap<_, _> = reports.map(|report| (report.peer.id, report)).collect();
-        let groups = newest_views(&reports.values().flat_map(|report| &report.seats).collect::<Vec<_>>());
+        // Twins report under one id, and either may be the only one to know a view.
+        let reports: Vec<_> = reports.collect();
+        let groups = newest_views(&reports.iter().flat_map(|report| &report.seats).collect::<Vec<_>>());
+        let reports = reports.into_iter().map(|report| (report.peer.id, report)).collect();
         Self { reports, groups }
     }
 

@@ -113,6 +113,7 @@ impl Retention {
     fn advance(&mut self, cx: &mut Context, home: &Key, announcement: &Announcement) -> Poll<()> {
         loop {
             *self = match self {
+                Self::NotBefore(_) if cx.planted(Bug::NeverRetain) => return Poll::Pending,
                 Self::NotBefore(due) => {
                     ready!(cx.sleep_until(*due));
                     let managers = ready!(cx.view_of(home));

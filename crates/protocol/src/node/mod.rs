@@ -13,6 +13,7 @@ mod watchdog;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::task::Poll;
+use std::time::Duration;
 
 use lobby::Lobby;
 pub(crate) use membership::Identity;
@@ -22,7 +23,7 @@ use watchdog::Watchdog;
 
 use crate::api::{Answer, HOLD_LASTS, Refusal};
 use crate::commit::{Announcement, Finisher};
-use crate::config::Config;
+use crate::config::{Bug, Config};
 use crate::events::{Event, Events};
 use crate::identity::{Incarnation, NodeId, Peer, Sender};
 use crate::keys::KeyRange;
@@ -33,7 +34,7 @@ use crate::report::Vitals;
 use crate::ring::{Card, Funnels, Ring};
 use crate::runtime::{CallId, Context, Disk, Hold, Output, RequestId, Stop, SyncTicket, TaskId, Turn};
 use crate::store::{Store, Tidied};
-use crate::time::{Instant, Timestamp, WallClock};
+use crate::time::{Clock, Instant, Timestamp, WallClock};
 use crate::upkeep::Upkeep;
 
 /// After handing over, a node waits at most this many beats for the requests that it is serving.
@@ -84,6 +85,9 @@ impl Node {
         disk.sync_by(now);
         let mut cx = Context::new(me, tuning, rng, disk, upkeep_task, now, wall);
         cx.location = location.clone();
+        if cx.planted(Bug::CountUnseenTime) {
+            cx.clock = Clock::new(now, Duration::MAX);
+        }
         let local = Local::load(&mut cx);
         for holding in local.holdings.iter() {
             cx.directory.learn(&holding.view);
@@ -98,7 +102,7 @@ impl Node {
             terms: Default::default(),
             leaving: false,
             is_enrolled: false,
-            keeps_restarting: restarts.are_frequent(),
+            keeps_restarting: restarts.are_frequent() && !cx.planted(Bug::HideRestarts),
             wall_lead: None,
             issued: cx.timestamp(),
         };
@@ -310,6 +314,9 @@ impl Node {
 
     fn beat(&mut self) {
         self.tend_founding();
+        if self.cx.planted(Bug::TrustWallClock) {
+            self.cx.clock.hear(self.cx.now, self.cx.wall_clock.read(self.cx.now));
+        }
         self.note_steady_run();
         self.ask_after_other_runs();
         let Self { cx, local, ring, upkeep, .. } = self;

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use super::{Identity, Node};
+use crate::config::Bug;
 use crate::message::{Message, Packet};
 use crate::runtime::{Disk, Output, Stop};
 use crate::store::{Change, Table};
@@ -52,6 +53,9 @@ impl Node {
     }
 
     pub(super) fn ask_after_other_runs(&mut self) {
+        if self.cx.planted(Bug::IgnoreOtherRuns) {
+            return;
+        }
         for address in self.addresses_of_other_runs() {
             self.cx.outbox.knock(address, Message::AreYouRunning);
         }

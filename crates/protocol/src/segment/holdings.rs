@@ -143,7 +143,9 @@ impl Holdings {
             #[cfg(feature = "invariants")]
             cx.facts.caught_up(&holding);
         }
-        if view.member(cx.me.peer.id).is_some_and(|seat| seat.incarnation != cx.me.incarnation) {
+        if view.member(cx.me.peer.id).is_some_and(|seat| seat.incarnation != cx.me.incarnation)
+            && !cx.planted(Bug::VoteAfterAnotherRun)
+        {
             // Another run of this disk holds the seat, and may vote for what this one never hears of.
             holding.fresh = false;
         }

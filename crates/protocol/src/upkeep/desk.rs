@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::chore::Chore;
 use super::handoff::Handoff;
 use super::sweep::Sweeper;
+use crate::config::Bug;
 use crate::identity::{NodeId, Peer, Sender, Tenure};
 use crate::ring::{Card, REST};
 use crate::runtime::{Ballot, Context};
@@ -90,6 +91,7 @@ impl Desk {
         });
         if let Some(Chore::Handoff(mut handoff)) = old.chore
             && handoff.carry_over(holding, card)
+            && !cx.planted(Bug::RestartCopies)
         {
             self.chore = Some(Chore::Handoff(handoff));
         }

@@ -98,6 +98,11 @@ impl Clients {
         self.never_answered = Kind::all().collect();
     }
 
+    /// The calls so far were not these clients' own.
+    pub fn skip_ended_calls(&mut self, world: &World) {
+        self.calls_seen = world.ended_calls().len();
+    }
+
     pub fn never_answered(&self) -> &BTreeSet<Kind> {
         &self.never_answered
     }

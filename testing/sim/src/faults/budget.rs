@@ -3,6 +3,7 @@
 //! A survivor has synced a complete copy, and has been neither destroyed since nor rolled back since it
 //! last began to vote. A group may have chosen a view that nobody has reported yet, and that view may
 //! name any recent casualty. So each casualty counts against every group until it is made good in all.
+//! Two copies of one disk count as one that may be old, until one of them is gone and the other is made good.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,8 +36,13 @@ impl Budget {
 
         // Disks also go after a graceful leave, and a view may come to name a disk that is long gone.
         let destroyed = world.destroyed().iter().filter(|&(&node, &since)| is_missed(node, since));
-        let casualties: BTreeSet<_> =
+        let mut casualties: BTreeSet<_> =
             destroyed.chain(&self.victims).map(|(&node, _)| node).chain([victim]).collect();
+        for pair in world.twins() {
+            if is_missed(pair.node, pair.parted_at.unwrap_or(world.now())) {
+                casualties.insert(pair.node);
+            }
+        }
         let bears_it = |group: &Group| {
             let others = group.members.iter().filter(|member| !casualties.contains(&member.id));
             let incomplete = others.filter(|member| !on_disk.is_complete(group, member.id)).count();

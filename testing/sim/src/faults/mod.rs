@@ -2,6 +2,7 @@
 
 mod budget;
 mod lookout;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use crate::character::Character;
 use crate::clients::Load;
 use crate::dice::Dice;
 use crate::world::{Agenda, Grudge, Image, Links, MachineId, Partition, Turn, World};
-use budget::Budget;
+pub use budget::Budget;
 use lookout::Lookout;
 
 /// Of all disks at once, the oldest so many. To restore each takes a survey of the whole ring.
@@ -47,12 +48,23 @@ pub enum Fault {
     RollBack,
     /// A node or a site falls behind with its input.
     Overload,
+    /// A copy of a disk runs beside the original.
+    Twin,
+    /// A node restarts again and again. After the healing, it may do so beside a dead member.
+    CrashLoop,
+    /// A wall clock is set hours ahead or back, or a monotonic clock leaps ahead.
+    ClockJump,
+    /// After the healing, a segment loses its majority in the midst of commits.
+    Stranding,
 }
 
 impl Fault {
-    /// The others are part of the weather or the blueprint, and never let up.
+    /// The others are part of the weather or the blueprint and never let up, or come after the healing.
     pub fn strikes(self) -> bool {
-        !matches!(self, Self::Loss | Self::Duplication | Self::Delay | Self::Clock | Self::Suspicion)
+        !matches!(
+            self,
+            Self::Loss | Self::Duplication | Self::Delay | Self::Clock | Self::Suspicion | Self::Stranding
+        )
     }
 }
 
@@ -71,6 +83,17 @@ enum Deed {
         node: NodeId,
         copy: Box<Image>,
     },
+    StartTwin {
+        original: MachineId,
+        node: NodeId,
+        copy: Box<Image>,
+    },
+    /// Unless its twin has gone first.
+    DestroyTwin(MachineId),
+    ClaimAddress(MachineId),
+    Inflict(Fault, MachineId),
+    /// A crash whose restart is planned already.
+    Kill(MachineId),
 }
 
 pub struct Nemesis {
@@ -81,7 +104,7 @@ pub struct Nemesis {
     plans: Agenda<Deed>,
     aimed: f64,
     lookout: Lookout,
-    budget: Budget,
+    pub budget: Budget,
     partitions: u64,
     /// How many more turns of coordinators pass before one of them is struck, and by what.
     ambush: Option<(usize, Fault)>,
@@ -122,6 +145,12 @@ impl Nemesis {
                 Deed::Mend(number) if number == self.partitions => world.partition(None),
                 Deed::Mend(_) => {}
                 Deed::RollBack { machine, node, copy } => self.roll_back(world, machine, node, copy),
+                Deed::StartTwin { original, node, copy } => self.start_twin(world, original, node, *copy),
+                Deed::DestroyTwin(machine) if world.twin_of(machine).is_some() => world.destroy(machine),
+                Deed::DestroyTwin(_) => {}
+                Deed::ClaimAddress(machine) => world.claim_address(machine),
+                Deed::Inflict(fault, victim) => self.attempt(world, fault, victim),
+                Deed::Kill(machine) => world.crash(machine),
             }
         }
     }
@@ -218,16 +247,27 @@ impl Nemesis {
                 world.destroy(victim);
                 self.later(world, Deed::Add { site: world.site(victim) });
             }
-            Fault::Wipe if self.may_lose(world, victim) => {
+            // Twins may share an address, which two different nodes must not.
+            Fault::Wipe if world.twin_of(victim).is_none() && self.may_lose(world, victim) => {
                 world.wipe(victim);
                 self.later(world, Deed::Start(victim));
             }
 
             Fault::RollBack => {
                 let victims = if self.dice.chance(0.3) { world.machines() } else { vec![victim] };
-                victims.into_iter().take(MAX_BACKUPS).for_each(|victim| self.back_up(world, victim));
+                for machine in victims.into_iter().take(MAX_BACKUPS) {
+                    if let Some((node, copy)) = back_up(world, machine) {
+                        self.later(world, Deed::RollBack { machine, node, copy });
+                    }
+                }
                 return false;
             }
+            Fault::Twin => {
+                self.clone_disk(world, victim);
+                return false;
+            }
+            Fault::CrashLoop => self.crash_loop(world, victim),
+            Fault::ClockJump => self.jump_clock(world, victim),
             _ => return false,
         }
         true
@@ -269,18 +309,30 @@ impl Nemesis {
         });
     }
 
-    /// Copies a disk, to put the copy in its place later.
-    fn back_up(&mut self, world: &World, machine: MachineId) {
-        // A copy from before the node joined would be a wipe by another name.
-        let joined = world.report_from_disk(machine).filter(|report| report.charter.is_some());
-        if let (Some(report), Some(copy)) = (joined, world.copy_disk(machine)) {
-            world.note(format_args!("{machine:?} has its disk copied"));
-            self.later(world, Deed::RollBack { machine, node: report.peer.id, copy: copy.into() });
+    fn crash_loop(&mut self, world: &World, victim: MachineId) {
+        let uptime = self.dice.millis(100.0, 3e3);
+        let downtime = self.dice.millis(10.0, 2e3);
+        for round in 0..self.dice.among(3..=10) as u32 {
+            let at = world.now() + (uptime + downtime) * round;
+            self.plans.plan(at, Deed::Kill(victim));
+            self.plans.plan(at + downtime, Deed::Start(victim));
+        }
+    }
+
+    fn jump_clock(&mut self, world: &mut World, victim: MachineId) {
+        let seconds = self.dice.magnitude(600.0, 100.0 * 3600.0) as i64;
+        if self.dice.chance(0.3) {
+            return world.jump_monotonic_clock(victim, Duration::from_secs(seconds.unsigned_abs()));
+        }
+        world.set_wall_clock(victim, self.dice.one_of([seconds, -seconds]));
+        if self.dice.chance(0.3) {
+            // It then starts with the wrong time too.
+            self.crash(world, [victim].into());
         }
     }
 
     fn roll_back(&mut self, world: &mut World, machine: MachineId, node: NodeId, copy: Box<Image>) {
-        if world.destroyed().contains_key(&node) {
+        if world.node_on(machine) != Some(node) {
             return;
         }
         if self.budget.spend(world, node) {
@@ -310,4 +362,12 @@ impl Nemesis {
 
 fn site_of(world: &World, member: MachineId) -> BTreeSet<MachineId> {
     world.machines().into_iter().filter(|&other| world.site(other) == world.site(member)).collect()
+}
+
+/// A copy from before the node joined would be a wipe by another name, so there is none.
+fn back_up(world: &World, machine: MachineId) -> Option<(NodeId, Box<Image>)> {
+    let report = world.report_from_disk(machine).filter(|report| report.charter.is_some())?;
+    let copy = world.copy_disk(machine)?;
+    world.note(format_args!("{machine:?} has its disk copied"));
+    Some((report.peer.id, copy.into()))
 }

@@ -100,6 +100,12 @@ impl World {
             Some(refusal) => self.note(format_args!("{call:?} ends: {operation} ({refusal:?})")),
             None => self.note(format_args!("{call:?} ends: {operation}")),
         }
+        if let Some(ring_time) = &mut self.ring_time {
+            ring_time.note_answer(&operation);
+            if refusal == Some(Refusal::Collected) {
+                ring_time.check_compacted(self.now, self.blueprint.tuning.history, &operation);
+            }
+        }
         self.calls.place_in_ended.insert(call, self.calls.ended.len());
         self.calls.ended.push(operation);
     }

@@ -20,6 +20,10 @@ impl Clock {
         Self { origin, ticks_per_second: (speed * MILLION as f64) as u64 }
     }
 
+    pub fn jump(&mut self, by: Duration) {
+        self.origin += by.as_micros() as u64;
+    }
+
     /// What the clock shows once the process has run for `uptime`.
     pub fn read(&self, uptime: Duration) -> Instant {
         Instant(self.origin + uptime.as_micros() as u64 * self.ticks_per_second / MILLION)

@@ -9,17 +9,17 @@ use torc_checker::Revision;
 use torc_protocol::Node;
 use torc_protocol::config::Config;
 use torc_protocol::identity::{Location, NodeId};
-use torc_protocol::keys::KeyRange;
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::Report;
 use torc_protocol::time::{Instant, Timestamp};
 
 use super::World;
 use super::clock::Clock;
 use super::disk::{Disk, Image};
+use super::jumps::WALL_CLOCK_AT_ZERO;
 use super::process::{Input, Process};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
-const WALL_CLOCK_AT_ZERO: Timestamp = Timestamp(1_800_000_000_000_000);
 const SEEDS: usize = 3;
 
 /// Machine `n7` has the address 10.0.0.7. Numbers are never used twice.
@@ -45,7 +45,16 @@ impl fmt::Debug for MachineId {
 
 pub(super) struct Machine {
     site: u8,
-    host: usize,
+    pub host: usize,
+    /// Its own number, unless it was started in a twin's place.
+    pub address: MachineId,
+    /// The machine that gets the packets for this machine's number.
+    pub receiver: MachineId,
+    /// Whose disk it had when it last started.
+    pub node: Option<NodeId>,
+    /// Whether its last run stopped because a twin was running.
+    pub has_yielded: bool,
+    pub wall_offset_secs: i64,
     /// Only the first disk of the first machine may found a ring.
     founder: bool,
     seeds: Vec<MachineId>,
@@ -104,18 +113,28 @@ impl World {
     }
 
     pub fn add_machine_at(&mut self, site: u8) -> MachineId {
+        let id = self.install_machine(site, Image::default());
+        self.start(id);
+        id
+    }
+
+    pub(super) fn install_machine(&mut self, site: u8, image: Image) -> MachineId {
         let id = MachineId(self.machines.len());
         self.machines.push(Machine {
             site,
             host: id.0 / self.blueprint.nodes_per_host,
+            address: id,
+            receiver: id,
+            node: None,
+            has_yielded: false,
+            wall_offset_secs: 0,
             founder: id.0 == 0,
             seeds: Vec::new(),
-            disk: Some(Disk::default()),
+            disk: Some(Disk::holding(image)),
             disk_busy_until: Duration::ZERO,
             starts: 0,
             process: None,
         });
-        self.start(id);
         id
     }
 
@@ -140,15 +159,17 @@ impl World {
         let store = disk.mount();
         self.machines[id.0].seeds = self.choose_seeds(id);
         let clock = Clock::draw(&mut self.dice, self.blueprint.clock_drift);
-        let wall = WALL_CLOCK_AT_ZERO + self.now + skew;
+        let wall = self.wall_clock(id) + skew;
 
         self.acting = Some(id);
         let mut node =
             Node::start(self.config(id), store, self.dice.seed(), clock.read(Duration::ZERO), wall);
         if forces_clock {
-            node.force_clock(clock.read(Duration::ZERO), wall);
+            node.force_clock(clock.read(Duration::ZERO), WALL_CLOCK_AT_ZERO + self.now + skew);
         }
         self.acting = None;
+        let is_blank = node.ring_id().is_none();
+        self.note_node(id, node.report().peer.id);
 
         let machine = &mut self.machines[id.0];
         machine.starts += 1;
@@ -156,6 +177,14 @@ impl World {
         self.note(format_args!("{id:?} starts at site {}, its clock {skew:.3?} ahead", self.site(id)));
         self.check_invariants(id);
         self.plan_turn(id, self.now);
+        if let Some(ring_time) = &mut self.ring_time
+            && !is_blank
+        {
+            ring_time.note_restart();
+        }
+        if let Some(revision) = self.held_revision() {
+            self.hold(id, revision);
+        }
     }
 
     /// Cuts the power. Does nothing if the machine is not running.
@@ -255,14 +284,24 @@ impl World {
         self.report(id).is_some_and(|report| report.charter.is_some())
     }
 
-    /// Whether the two machines run, or ran, the same node.
-    pub(super) fn was_copied(&self, one: MachineId, other: MachineId) -> bool {
-        let node = |id| self.last_report(id).map(|report| report.peer.id);
-        one != other && node(other).is_none_or(|theirs| Some(theirs) == node(one))
+    /// The machine that gets the packets for an address now, unless it is gone.
+    pub(crate) fn machine_at(&self, address: MachineId) -> Option<MachineId> {
+        let receiver = self.machines[address.0].receiver;
+        self.machines[receiver.0].disk.is_some().then_some(receiver)
+    }
+
+    pub(crate) fn node_on(&self, id: MachineId) -> Option<NodeId> {
+        self.machines[id.0].node
+    }
+
+    pub(crate) fn homes_of_open_dockets(&self, id: MachineId) -> Vec<Key> {
+        self.process(id).map_or(Vec::new(), |process| process.node.homes_of_open_dockets())
     }
 
     fn swap_disk(&mut self, id: MachineId, disk: Option<Disk>) {
-        self.destroyed.extend(self.last_report(id).map(|report| (report.peer.id, self.now)));
+        if !self.part_from_twin(id) {
+            self.destroyed.extend(self.last_report(id).map(|report| (report.peer.id, self.now)));
+        }
         self.crash(id);
         self.machines[id.0].disk = disk;
         self.machines[id.0].founder = false;
@@ -277,13 +316,13 @@ impl World {
     }
 
     fn config(&self, id: MachineId) -> Config {
-        let Machine { founder, seeds, .. } = &self.machines[id.0];
+        let Machine { founder, seeds, address, .. } = &self.machines[id.0];
         Config {
-            address: id.address(1),
-            client_address: id.address(2),
+            address: address.address(1),
+            client_address: address.address(2),
             location: self.location(id),
             found_with_replicas: founder.then_some(self.blueprint.replicas),
-            seeds: seeds.iter().map(|seed| seed.address(1)).collect(),
+            seeds: seeds.iter().map(|seed| self.machines[seed.0].address.address(1)).collect(),
             tuning: self.blueprint.tuning.clone(),
         }
     }

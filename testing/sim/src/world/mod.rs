@@ -7,10 +7,13 @@ mod agenda;
 mod calls;
 mod clock;
 mod disk;
+mod jumps;
 mod machine;
 mod network;
 mod process;
+mod ring_time;
 mod trace;
+mod twins;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -34,7 +37,9 @@ pub use network::{Envelope, Fate};
 pub(crate) use network::{Grudge, Links, Partition};
 use process::Input;
 pub use process::Turn;
+use ring_time::RingTime;
 pub use trace::Trace;
+use twins::Twins;
 
 /// More packets in flight than this, for each machine, is a storm that feeds itself.
 const MAX_BACKLOG: usize = 20_000;
@@ -87,12 +92,15 @@ pub struct World {
     network: Network,
     calls: Calls,
     destroyed: BTreeMap<NodeId, Duration>,
+    twins: Vec<Twins>,
     /// Of the processes that have ended.
     past_events: Events,
     /// Set while a node's own code runs, so that a panic can be laid at its door.
     acting: Option<MachineId>,
     /// `None` if they are ignored.
     invariants: Option<Invariants>,
+    /// `None` unless it is watched.
+    ring_time: Option<RingTime>,
     packets_sent: u64,
     /// Estimated from the packets that were encoded.
     bytes_sent: u64,
@@ -118,6 +126,8 @@ impl World {
             past_events: Events::default(),
             acting: None,
             invariants: Some(Invariants::default()),
+            ring_time: None,
+            twins: Vec::new(),
             packets_sent: 0,
             bytes_sent: 0,
             digest: DefaultHasher::new(),
@@ -132,6 +142,14 @@ impl World {
     /// From now on only the answers are judged, and not the nodes' own state.
     pub fn ignore_invariants(&mut self) {
         self.invariants = None;
+    }
+
+    /// Changes the settings of every node, whether it runs now or starts later.
+    pub(crate) fn retune(&mut self, change: impl Fn(&mut Tuning)) {
+        change(&mut self.blueprint.tuning);
+        for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
+            change(process.node.tuning_mut());
+        }
     }
 
     /// Runs until some node has taken one turn. Gives `None` once the time is `until`.

@@ -29,21 +29,30 @@ const MAX_PACKETS_A_SECOND: usize = 20_000;
 const ENCODE_ONE_IN: u64 = 16;
 
 pub(super) enum Input {
-    Packet { from: MachineId, packet: Packet },
-    Request { call: CallId, transaction: Transaction, timeout: Duration },
+    Packet {
+        from: MachineId,
+        packet: Packet,
+    },
+    Request {
+        call: CallId,
+        transaction: Transaction,
+        timeout: Duration,
+    },
     Synced(SyncTicket),
     Leave,
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
+    /// The wall clock has been set.
+    WallClock,
 }
 
 pub(super) struct Process {
     pub node: Node,
     pub shown: Shown,
     record: RunRecord,
-    clock: Clock,
+    pub clock: Clock,
     started_at: Duration,
     inbox: Vec<Input>,
     next_turn: Option<Slot>,
@@ -85,7 +94,7 @@ impl Process {
     }
 
     /// Gives the node its inputs and takes its outputs; also returns when it next wants a turn.
-    fn run(&mut self, time: Duration) -> (Vec<Output>, Duration) {
+    fn run(&mut self, time: Duration, wall: Timestamp) -> (Vec<Output>, Duration) {
         let began = (time - self.turn_length(time).min(time)).max(mem::replace(&mut self.last_turn, time));
         let now = self.clock.read(began - self.started_at);
         for input in mem::take(&mut self.inbox) {
@@ -96,6 +105,7 @@ impl Process {
                 Input::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
                 Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
                 Input::Hold(at) => self.node.hold(now, at),
+                Input::WallClock => self.node.note_wall_clock(now, wall),
                 Input::Leave => self.node.leave(now),
                 Input::Request { call, transaction, timeout } => {
                     self.owed.insert(call, now + timeout);
@@ -228,10 +238,17 @@ impl World {
 
     pub(super) fn take_turn(&mut self, id: MachineId) -> Turn {
         self.trace_inputs(id, &self.process(id).expect("a crash cancels the next turn").inbox);
+        let wall = self.wall_clock(id);
         let process = self.machines[id.0].process.as_mut().expect("a crash cancels the next turn");
         process.next_turn = None;
         self.acting = Some(id);
-        let (outputs, wake) = process.run(self.now);
+        let (outputs, wake) = process.run(self.now, wall);
+        if let Some(ring_time) = &mut self.ring_time {
+            if let Some(ring) = process.node.ring_id() {
+                ring_time.note_ring(self.now, ring, wall);
+            }
+            ring_time.note_turn(process.turn_length(self.now));
+        }
         self.trace_changes(id);
         self.check_invariants(id);
         self.plan_turn(id, wake);
@@ -241,8 +258,12 @@ impl World {
         for output in outputs {
             match output {
                 Output::Send { to, mut packet, bulk } => {
+                    if let Some(ring_time) = &self.ring_time {
+                        ring_time.check_clock(self.now, packet.clock());
+                    }
                     packet.backdate(self.blueprint.clock_lag);
-                    let to = MachineId::at(to);
+                    let address = self.machines.get(MachineId::at(to).0);
+                    let to = address.expect("a packet to an address that nobody ever had").receiver;
                     let packet = self.take_in(id, to, packet);
                     turn.arrivals.extend(self.send(Envelope { from: id, to, packet, bulk }));
                 }
@@ -269,7 +290,6 @@ impl World {
 
     /// Counts a packet into the digest, and passes some through the encoding used on the wire.
     fn take_in(&mut self, from: MachineId, to: MachineId, packet: Packet) -> Packet {
-        assert!(to.0 < self.machines.len(), "a packet to an address that nobody ever had");
         self.packets_sent += 1;
         (self.now, from, to).hash(&mut self.digest);
         if !self.packets_sent.is_multiple_of(ENCODE_ONE_IN) {
@@ -286,7 +306,10 @@ impl World {
         match reason {
             Stop::HandedOver if self.is_leaving(id) => self.destroy(id),
             Stop::NobodyToTakeOver if self.is_leaving(id) => self.crash(id),
-            Stop::AnotherRun(address) if self.was_copied(id, MachineId::at(address)) => self.crash(id),
+            Stop::AnotherRun(address) if self.has_had_twin_at(id, address) => {
+                self.crash(id);
+                self.machines[id.0].has_yielded = true;
+            }
             _ => panic!("the node stopped without cause: {reason:?}"),
         }
     }

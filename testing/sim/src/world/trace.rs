@@ -84,6 +84,7 @@ impl World {
                 | Input::DeclareLost(_)
                 | Input::DeclareOutdated(_)
                 | Input::FoundAnew(..)
+                | Input::WallClock
                 | Input::Hold(_) => self.note(format_args!("{id:?} <- operator")),
             }
         }

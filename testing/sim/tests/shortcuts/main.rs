@@ -18,8 +18,9 @@ use stage::{Casting, Stage};
 /// A story depends a little on who is nearest and on what shares a packet, so it is told several times.
 const TELLINGS: u64 = 8;
 
-fn story(bug: Bug) -> fn(Casting) -> Stage {
-    match bug {
+/// The bugs without a story are left to random seeds, in `tests/blind_spots.rs`.
+fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
+    Some(match bug {
         Bug::CountAcrossEpochs => views::five_become_six,
         Bug::TakeFromSuspects => views::both_sides_think_the_other_dead,
         Bug::MergeFromOne => views::the_first_source_missed_the_write,
@@ -42,20 +43,28 @@ fn story(bug: Bug) -> fn(Casting) -> Stage {
         Bug::ReplyBeforeSync => disks::the_power_fails_before_the_sync,
         Bug::TrustOldDisk => disks::a_backup_forgets_its_vote,
         Bug::KeepCollectedKeys => disks::backups_outlive_a_tombstone,
-    }
+        Bug::VoteAfterAnotherRun
+        | Bug::IgnoreOtherRuns
+        | Bug::RestartCopies
+        | Bug::HideRestarts
+        | Bug::TrustWallClock
+        | Bug::CountUnseenTime
+        | Bug::NeverRetain => return None,
+    })
 }
 
 fn wrong_answer(bug: Bug, is_planted: bool, at_one_site: bool) -> Option<String> {
+    let story = story(bug)?;
     (0..TELLINGS).into_par_iter().find_map_first(|seed| {
-        let verdict = story(bug)(Casting { seed, bug: is_planted.then_some(bug), at_one_site }).judge();
+        let verdict = story(Casting { seed, bug: is_planted.then_some(bug), at_one_site }).judge();
         verdict.err().map(|violation| format!("{bug}, seed {seed}: {violation}"))
     })
 }
 
 #[test]
 fn every_planted_bug_gives_a_wrong_answer() {
-    let missed: Vec<_> =
-        Bug::VARIANTS.iter().filter(|&&bug| wrong_answer(bug, true, false).is_none()).collect();
+    let told = Bug::VARIANTS.iter().filter(|&&bug| story(bug).is_some());
+    let missed: Vec<_> = told.filter(|&&bug| wrong_answer(bug, true, false).is_none()).collect();
     assert!(missed.is_empty(), "their stories do not expose {missed:?}");
 }
 

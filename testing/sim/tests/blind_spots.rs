@@ -1,0 +1,51 @@
+//! Faults that random seeds once missed. With each fix undone, they must now find it, and for the right reason.
+
+use torc_protocol::config::Bug;
+use torc_sim::{Fault, Options, Trace, simulate};
+
+/// Far more than any of them needs. The search ends at the first find.
+const SEEDS: u64 = 500;
+
+fn assert_found(bug: Bug, fault: Fault, complaint: &str) {
+    let options = Options { bug: Some(bug), faults: Some(vec![fault]), ..Options::default() };
+    let is_found = (0..SEEDS).any(|seed| {
+        let failure = simulate(seed, &options, Trace::Silent).failure;
+        failure.is_some_and(|failure| failure.contains(complaint))
+    });
+    assert!(is_found, "no seed fails with \"{complaint}\": torc-sim run --seeds {SEEDS}{options}");
+}
+
+#[test]
+fn a_run_that_keeps_its_vote_while_its_twin_is_seated() {
+    assert_found(Bug::VoteAfterAnotherRun, Fault::Twin, "has not caught up since its seat was another's");
+}
+
+#[test]
+fn twins_that_fight_for_ever() {
+    assert_found(Bug::IgnoreOtherRuns, Fault::Twin, "both run, and both claim");
+}
+
+#[test]
+fn a_repair_that_every_restart_sets_back() {
+    assert_found(Bug::RestartCopies, Fault::CrashLoop, "no repair of");
+}
+
+#[test]
+fn a_member_that_keeps_restarting_and_stays() {
+    assert_found(Bug::HideRestarts, Fault::CrashLoop, "keeps its seat");
+}
+
+#[test]
+fn a_wall_clock_that_drags_the_ring() {
+    assert_found(Bug::TrustWallClock, Fault::ClockJump, "the ring's time is");
+}
+
+#[test]
+fn a_monotonic_clock_that_drags_the_ring() {
+    assert_found(Bug::CountUnseenTime, Fault::ClockJump, "the ring's time is");
+}
+
+#[test]
+fn a_stranded_participant_that_keeps_a_docket_open() {
+    assert_found(Bug::NeverRetain, Fault::Stranding, "a docket stays open");
+}

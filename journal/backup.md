@@ -43,4 +43,42 @@ One run of the development build, on 14 cores that others kept at a load of 70 t
 | Restore into 9 nodes | 24.7 | 42 MiB |
 | The same again with `--missing-only` | 13.4 | 44 MiB |
 
-Nothing larger has been tried, and nothing longer than the tests' ten seconds against a window of three.
+No more bytes than that have been tried, and nothing longer than the tests' ten seconds against a window of three.
+
+## Putting one prefix back
+
+A restore could only add keys, so the one way to undo a bad overwrite was to delete everything and load everything. An
+overwrite also has to delete the keys that were added since the backup, and the file's pages are in no order.
+
+| option | why not, or why |
+|---|---|
+| Delete the prefix, then load it | The site has no articles in between, and every key is written even if few were damaged. |
+| Write the file in key order, and merge it with the ring | The backup could no longer read many segments at once without holding their pages. |
+| **Let each page name the range that it covers** | A page then also says which keys did not exist, and can be compared with the ring by itself. |
+
+Because a missing page would now mean wrong deletes or none, both the writer and the reader check that the pages cover the
+range exactly once. A file of format 1 has no ranges, but each of its pages is a run without gaps, so the reader hands out the
+stretches between them as empty pages once it has seen the end. `torc delete-range` is the same code with one empty page.
+
+Every write is guarded by the `mod_revision` that was read, so that a late copy does no harm. When a guard fails, the batch is
+split into the keys that were written meanwhile and the others, and halved, so one busy key ends up alone.
+
+We had believed that "put if absent" was safe however late it came. It is [not quite](unknown-outcomes.md): it can add keys
+again after all of them were deleted. Closing that needs a key that exists to guard on. A marker key would show up in the
+user's ranges, and its own creation has the same flaw, so we state the limit instead.
+
+Pages are compressed one by one rather than as a stream, so the restore of a prefix unpacks only its own pages. On 193 MiB of the
+benchmark's data, zstd's levels 1, 3 and 9 gave 84, 72 and 69 MiB. The default is 3.
+
+The first record names the ring and the revision, and a reader refuses a kind of record that it does not know. So a file of
+changes can be added as new kinds of records, which name the revision from which they go on. It should be built on a watch.
+
+These are single runs of the development build, with 9 nodes on one machine whose 32 cores others kept at a load of about 60.
+The million keys had 13 bytes each, and values of about 80.
+
+| a million keys | seconds | the command's peak memory |
+|---|--:|--:|
+| Backup | 0.6 | 47 MiB |
+| `delete-range`: the count, and then the deletes | 5 and 16 | 35 MiB |
+| Restore into the emptied prefix | 31 | 71 MiB |
+| A dry run of an overwrite that finds nothing to do | 1.6 | 81 MiB |

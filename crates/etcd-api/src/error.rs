@@ -10,6 +10,8 @@ use crate::memory::{Full, TooSlow};
 pub const OUTCOME_UNKNOWN: &str = "etcdserver: request timed out";
 
 const KEY_NOT_FOUND: &str = "etcdserver: key not found";
+const TOO_LARGE: &str = "torc: the range is too large for one request; read it in pages with a limit, \
+    or delete it in batches with `torc delete-range`";
 
 /// Why a request is turned away before it reaches the ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +56,7 @@ pub fn refused(refusal: Refusal) -> Status {
         Refusal::Collected => Status::out_of_range("etcdserver: mvcc: required revision has been compacted"),
         Refusal::Future => Status::out_of_range("etcdserver: mvcc: required revision is a future revision"),
         Refusal::KeyNotFound => Status::invalid_argument(KEY_NOT_FOUND),
-        Refusal::TooLarge => Status::invalid_argument(format!("torc: {refusal}")),
+        Refusal::TooLarge => Status::invalid_argument(TOO_LARGE),
         Refusal::Overloaded => Status::resource_exhausted("etcdserver: too many requests"),
         Refusal::NoRoom => Status::resource_exhausted("etcdserver: mvcc: database space exceeded"),
         Refusal::Unavailable => Status::unavailable(format!("torc: {refusal}")),

@@ -4,6 +4,7 @@ mod allocator;
 mod authority;
 mod caller;
 mod config_file;
+mod confirm;
 mod copy;
 mod flags;
 mod logging;
@@ -41,12 +42,14 @@ enum Command {
     Recover(recover::Args),
     /// Invite machines, certify clients, and revoke either
     Authority(authority::Args),
-    /// Write every key of a running ring to a file, as of one instant
+    /// Write the keys of a running ring to a file or a pipe, as of one instant
     Backup(copy::backup::Args),
     /// Check a backup, and load it into a ring
     Restore(copy::restore::Args),
     /// Copy the keys of a running etcd into a ring
     Import(copy::import::Args),
+    /// Delete a range of keys of any size, in batches
+    DeleteRange(copy::delete_range::Args),
     /// Offer the Tallgrass workload to a ring, or to etcd, and check its answers
     Bench(torc_bench::Args),
     /// Print the script with which a shell completes these commands
@@ -80,6 +83,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Backup(args) => block_on(copy::backup::run(args))?,
         Command::Restore(args) => block_on(copy::restore::run(args))?,
         Command::Import(args) => block_on(copy::import::run(args))?,
+        Command::DeleteRange(args) => block_on(copy::delete_range::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
         Command::Completions { shell } => print_completions(shell)?,
     }

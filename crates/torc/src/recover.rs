@@ -4,7 +4,6 @@
 //! It says first what is at stake, and changes nothing without confirmation.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -115,14 +114,10 @@ fn stakes(segment: &Segment) -> &'static str {
 }
 
 fn confirm(already_confirmed: bool) -> Result<()> {
-    if already_confirmed {
-        return Ok(());
+    if !already_confirmed {
+        println!("If they can be brought back, do that instead.");
     }
-    println!("If they can be brought back, do that instead. Otherwise type \"{CONFIRMATION}\":");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == CONFIRMATION, "not confirmed; nothing was changed");
-    Ok(())
+    crate::confirm::confirm(CONFIRMATION, already_confirmed)
 }
 
 /// Repeats the declaration, since a survivor may miss it or restart.

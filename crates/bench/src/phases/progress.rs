@@ -24,6 +24,21 @@ impl Progress {
         Self { bar, last_line: Mutex::new(Instant::now()) }
     }
 
+    /// For work whose size is not known beforehand. It shows no share.
+    pub fn without_end(label: &'static str) -> Self {
+        let progress = Self::new(label, 0);
+        let style = ProgressStyle::with_template("{prefix:>8.bold} {elapsed:>4}  {wide_msg}");
+        progress.bar.set_style(style.expect("a valid template"));
+        progress.bar.unset_length();
+        progress
+    }
+
+    /// Shows the work as done, whatever its size was thought to be.
+    pub fn finish(self, message: String) {
+        self.bar.set_position(self.bar.length().unwrap_or(0).max(1));
+        self.bar.set_message(message);
+    }
+
     pub fn advance(&self) {
         self.bar.inc(1);
         self.print_line_if_due();
@@ -46,13 +61,12 @@ impl Progress {
     fn print_line(&self) {
         let bar = &self.bar;
         if bar.is_hidden() {
-            let percent = (100 * bar.position() / bar.length().unwrap_or(0).max(1)).min(100);
-            let line = format!(
-                "{:>8} {percent:>3}% {:>4}s  {}",
-                bar.prefix(),
-                bar.elapsed().as_secs(),
-                bar.message()
-            );
+            let share = match bar.length() {
+                Some(length) => format!("{:>3}%", (100 * bar.position() / length.max(1)).min(100)),
+                None => String::new(),
+            };
+            let line =
+                format!("{:>8} {share:4} {:>4}s  {}", bar.prefix(), bar.elapsed().as_secs(), bar.message());
             eprintln!("{}", line.trim_end());
         }
     }

@@ -8,11 +8,11 @@ use futures_util::TryStreamExt;
 use indicatif::HumanCount;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 use torc_bench::Progress;
-use torc_protocol::keys::KeyRange;
 
-use super::Pair;
-use super::loader::{self, Loader};
-use super::pager::{Glance, glance, pages};
+use super::Page;
+use super::loader::{self, Loader, Mode};
+use super::pager::{Glance, glance, pages_at};
+use super::selection::EVERY_KEY;
 use super::store::Store;
 
 #[derive(clap::Args)]
@@ -22,6 +22,9 @@ pub struct Args {
     /// Leave out the keys that have a lease, which would never expire in the ring
     #[arg(long)]
     skip_leased: bool,
+    /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
+    #[arg(long)]
+    missing_only: bool,
     #[command(flatten)]
     target: loader::Args,
 }
@@ -54,7 +57,7 @@ impl Source {
             };
             Ok((address.to_owned(), endpoint.connect_lazy()))
         };
-        self.from.iter().map(reach).collect::<Result<_>>().map(Store::new)
+        self.from.iter().map(reach).collect::<Result<_>>().map(Store::of_etcd)
     }
 
     fn tls(&self) -> Result<Option<ClientTlsConfig>> {
@@ -70,16 +73,22 @@ impl Source {
 
 pub async fn run(args: Args) -> Result<()> {
     let etcd = args.source.connect().context("cannot reach etcd")?;
-    let loader = Loader::connect(&args.target).await?;
-    let Glance { revision, keys } = glance(&etcd, &KeyRange::ALL).await.context("cannot read etcd")?;
+    let mode = if args.missing_only { Mode::MissingOnly } else { Mode::Fill };
+    let loader = Loader::connect(&args.target, mode).await?;
+    loader.check(&EVERY_KEY, "--missing-only adds just the keys that it lacks").await?;
+    let Glance { revision, keys, .. } = glance(&etcd, &EVERY_KEY).await.context("cannot read etcd")?;
     println!("Copying etcd as of its revision {revision}.");
 
     let mut leased = 0;
-    let pages = pages(&etcd, &KeyRange::ALL, revision).map_ok(|page| {
-        leased += page.iter().filter(|entry| entry.lease != 0).count() as u64;
-        page.into_iter().filter(|entry| entry.lease == 0 || !args.skip_leased).map(Pair::from).collect()
+    let pages = pages_at(&etcd, EVERY_KEY, revision).map_ok(|mut page| {
+        leased += page.pairs.iter().filter(|entry| entry.lease != 0).count() as u64;
+        if args.skip_leased {
+            page.pairs.retain(|entry| entry.lease == 0);
+        }
+        Page::from(page)
     });
-    loader.load(pages, Progress::new("import", keys)).await?;
+    let report = loader.load(pages, Progress::new("import", keys)).await;
+    print!("{}", report.context("stopped with only a part of the keys in the ring")?);
     if leased > 0 {
         let fate = if args.skip_leased { "were left out" } else { "will never expire in the ring" };
         println!("Keys with a lease {fate}; there were {}.", HumanCount(leased));

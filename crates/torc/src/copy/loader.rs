@@ -1,131 +1,212 @@
-//! Writes keys into a ring, many batches at a time.
+//! Makes a ring hold what a stream of pages holds, many batches at a time.
 //!
-//! A key is only ever written on condition that it is absent. So a batch can be repeated after an unknown
-//! outcome, a run can be repeated after an interruption, and neither can overwrite anything. A copy of a batch
-//! that arrives very late can still add its keys again, if all of them have been deleted since.
+//! Each key is written on condition that its `mod_revision` is still the one that was seen. So a batch can be repeated
+//! after an unknown outcome, a run can be repeated after an interruption, and a copy of a batch that arrives late never
+//! overwrites or deletes anything. If the batch only adds keys, and all of them have been deleted since, a late copy
+//! can add them again: absence is the one thing that can come back.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
 use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::value_parser;
-use futures_util::{Stream, TryStreamExt, stream};
-use indicatif::HumanCount;
+use futures_util::future::try_join_all;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use torc_bench::Progress;
-use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
-use torc_etcd_api::pb::{self, request_op::Request, response_op::Response};
+use torc_etcd_api::pb::{self, response_op::Response};
 use torc_protocol::keys::KeyRange;
 
-use super::pager::glance;
+use super::Page;
+use super::changes::{self, Change, Kind};
+use super::pager::{Glance, glance, present_pages};
+use super::report::Report;
+use super::selection::{describe, quote};
 use super::store::Store;
-use super::{Pair, Tally};
-use crate::caller::Caller;
 use crate::flags::Entrance;
-
-const BATCH_KEYS: usize = 256;
-const BATCH_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
     #[command(flatten)]
     entrance: Entrance,
-    /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
-    #[arg(long)]
-    missing_only: bool,
     /// How many transactions to have in flight
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u8).range(1..))]
     parallel: u8,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    /// Like `MissingOnly`, for a range that was found empty, so that it need not be read.
+    Fill,
+    /// Adds the keys that are missing, and leaves all others.
+    MissingOnly,
+    /// Also replaces the values that differ, and deletes the keys that the pages lack.
+    Overwrite,
+}
+
 pub struct Loader {
     ring: Store,
+    mode: Mode,
     parallel: usize,
 }
 
 impl Loader {
-    pub async fn connect(args: &Args) -> Result<Self> {
-        let caller = Caller::new(&args.entrance.certificates)?;
-        let ring = Store::of_ring(&caller.0, &caller.survey(&args.entrance.endpoint).await?)?;
-        ensure!(
-            args.missing_only
-                || glance(&ring, &KeyRange::ALL).await.context("cannot read the ring")?.keys == 0,
-            "the ring is not empty, so nothing was written; --missing-only adds just the keys that it lacks"
-        );
-        Ok(Self { ring, parallel: args.parallel.into() })
+    pub async fn connect(args: &Args, mode: Mode) -> Result<Self> {
+        let (ring, _) = Store::of_ring(&args.entrance).await?;
+        Ok(Self { ring, mode, parallel: args.parallel.into() })
     }
 
-    /// Counts keys on `progress`, and prints what became of them.
-    pub async fn load(&self, pages: impl Stream<Item = Result<Vec<Pair>>>, progress: Progress) -> Result<()> {
-        let batches = pages.map_ok(|page| stream::iter(batches(page).map(anyhow::Ok))).try_flatten();
-        let mut written = pin!(batches.map_ok(|batch| self.write(batch)).try_buffer_unordered(self.parallel));
-        let (mut tally, mut differing) = (Tally::default(), 0);
-        let stopped = "stopped with only a part of the keys in the ring";
-        while let Some((batch, left)) = written.try_next().await.context(stopped)? {
-            tally.add(&batch);
-            differing += left;
-            progress.show(tally.keys, tally.to_string());
+    /// Fails if `range` cannot be read, or is to be filled and is not empty. `advice` says what to do about the latter.
+    pub async fn check(&self, range: &KeyRange, advice: &str) -> Result<Glance> {
+        let keys = describe(range);
+        let glance =
+            glance(&self.ring, range).await.with_context(|| format!("cannot read {keys} in the ring"))?;
+        ensure!(
+            self.mode != Mode::Fill || glance.keys == 0,
+            "this is meant for {keys}, and there the ring is not empty, so nothing was written; {advice}"
+        );
+        Ok(glance)
+    }
+
+    /// Counts keys on `progress`.
+    pub async fn load(&self, pages: impl Stream<Item = Result<Page>>, progress: Progress) -> Result<Report> {
+        self.run(pages, progress, Report::of_writes()).await
+    }
+
+    /// Says what [`Loader::load`] would do, and writes nothing.
+    pub async fn dry_run(
+        &self,
+        pages: impl Stream<Item = Result<Page>>,
+        progress: Progress,
+        lists_keys: bool,
+    ) -> Result<Report> {
+        self.run(pages, progress, Report::of_dry_run(lists_keys)).await
+    }
+
+    async fn run(
+        &self,
+        pages: impl Stream<Item = Result<Page>>,
+        progress: Progress,
+        report: Report,
+    ) -> Result<Report> {
+        let in_flight = Semaphore::new(self.parallel);
+        let run = Run { loader: self, in_flight, progress, report: RefCell::new(report) };
+        pages.try_for_each_concurrent(self.parallel, |page| run.load_page(page)).await?;
+        let report = run.report.into_inner();
+        run.progress.finish(report.brief());
+        Ok(report)
+    }
+}
+
+struct Run<'a> {
+    loader: &'a Loader,
+    in_flight: Semaphore,
+    progress: Progress,
+    report: RefCell<Report>,
+}
+
+impl Run<'_> {
+    async fn load_page(&self, Page { range, pairs: mut wanted }: Page) -> Result<()> {
+        let Loader { ring, mode, .. } = self.loader;
+        if *mode == Mode::Fill || (*mode == Mode::MissingOnly && wanted.is_empty()) {
+            return self.apply(changes::compare(wanted, Vec::new())).await;
         }
-        drop(progress);
-        println!("The ring has all {tally}.");
-        if differing > 0 {
-            println!("It had other values for {} of them, and has kept those.", HumanCount(differing));
+        // The ring may have any number of keys here, so it is read in pages of its own.
+        let mut present = pin!(present_pages(ring, range, wanted.len(), wanted.is_empty()));
+        while let Some(Page { range, pairs: entries }) = present.try_next().await? {
+            let count = wanted.partition_point(|pair| range.contains(&pair.key));
+            self.apply(changes::compare(wanted.drain(..count).collect(), entries)).await?;
         }
         Ok(())
     }
 
-    /// Gives the batch back, with the number of its keys that have other values in the ring.
-    async fn write(&self, batch: Vec<Pair>) -> Result<(Vec<Pair>, u64)> {
-        let (mut missing, mut differing) = (batch.clone(), 0);
-        while !missing.is_empty() {
-            let answer = self.ring.txn(&put_if_absent(&missing)).await.map_err(|failure| {
-                anyhow!("cannot write the batch from the key {:?}: {}", missing[0].key, failure.message())
+    async fn apply(&self, changes: Vec<Change>) -> Result<()> {
+        let may_overwrite = self.loader.mode == Mode::Overwrite;
+        let mut writes = Vec::new();
+        let mut settled = Vec::new();
+        for change in changes {
+            match change.kind {
+                Kind::Delete if !may_overwrite => {}
+                Kind::Replace if !may_overwrite => settled.push(Change { kind: Kind::Keep, ..change }),
+                Kind::Same | Kind::Keep => settled.push(change),
+                Kind::Add | Kind::Replace | Kind::Delete => writes.push(change),
+            }
+        }
+        self.record(&settled)?;
+        if self.report.borrow().is_dry_run {
+            return self.record(&writes);
+        }
+        try_join_all(changes::batches(writes).into_iter().map(|batch| self.write(batch))).await?;
+        Ok(())
+    }
+
+    async fn write(&self, batch: Vec<Change>) -> Result<()> {
+        let _turn = self.in_flight.acquire().await?;
+        let mut batches = vec![batch];
+        while let Some(batch) = batches.pop() {
+            let answer = self.loader.ring.txn(&changes::transaction(&batch)).await.map_err(|failure| {
+                anyhow!("cannot write the batch from the key {}: {}", quote(&batch[0].key), failure.message())
             })?;
             if answer.succeeded {
-                break;
+                self.record(&batch)?;
+                continue;
             }
-            let entries = answer.responses.into_iter().flat_map(|op| match op.response {
-                Some(Response::ResponseRange(range)) => range.kvs,
-                _ => Vec::new(),
-            });
-            let present: BTreeMap<_, _> = entries.map(|entry| (entry.key, entry.value)).collect();
-            for pair in missing.extract_if(.., |pair| present.contains_key(&pair.key)) {
-                differing += u64::from(present[&pair.key] != pair.value);
+            // Somebody has written some of the keys: a client, or an earlier copy of this very batch.
+            ensure!(answer.responses.len() == batch.len(), "an answer lacks some of its reads");
+            let mut untouched = Vec::new();
+            let mut touched = Vec::new();
+            for (change, read) in batch.into_iter().zip(answer.responses) {
+                let seen_at = mod_revision(read);
+                if seen_at == change.seen_at {
+                    untouched.push(change);
+                } else {
+                    touched.push(Change { seen_at, ..change });
+                }
             }
+            let mut touched = self.still_to_write(touched).await?;
+            // Halving gives a key that is written all the time a batch of its own, where it holds up no others.
+            let half = touched.split_off(touched.len() / 2);
+            batches.extend([untouched, touched, half].into_iter().filter(|batch| !batch.is_empty()));
         }
-        Ok((batch, differing))
+        Ok(())
+    }
+
+    /// Takes changes whose keys somebody has written meanwhile, and settles those that need nothing more.
+    async fn still_to_write(&self, touched: Vec<Change>) -> Result<Vec<Change>> {
+        if self.loader.mode == Mode::Overwrite {
+            let is_gone = |change: &Change| change.value.is_none() && change.seen_at == 0;
+            let (gone, rest): (Vec<_>, Vec<_>) = touched.into_iter().partition(is_gone);
+            self.record(&gone)?;
+            return Ok(rest);
+        }
+        // These keys were absent, and now exist. They stay, and it only remains to say whether they are as wanted.
+        let judge = async |mut change: Change| {
+            let read = pb::RangeRequest { key: change.key.clone(), ..Default::default() };
+            let answer = self.loader.ring.range(&read).await;
+            let answer =
+                answer.map_err(|it| anyhow!("cannot read the key {}: {}", quote(&read.key), it.message()))?;
+            if answer.kvs.first().map(|entry| &entry.value) != change.value.as_ref() {
+                change.kind = Kind::Keep;
+            }
+            self.record(&[change])
+        };
+        stream::iter(touched).map(Ok).try_for_each_concurrent(self.loader.parallel, judge).await?;
+        Ok(Vec::new())
+    }
+
+    fn record(&self, changes: &[Change]) -> Result<()> {
+        let mut report = self.report.borrow_mut();
+        report.add(changes)?;
+        self.progress.show(report.steps(), report.brief());
+        Ok(())
     }
 }
 
-fn batches(page: Vec<Pair>) -> impl Iterator<Item = Vec<Pair>> {
-    let mut pairs = page.into_iter();
-    std::iter::from_fn(move || {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        while batch.len() < BATCH_KEYS
-            && bytes < BATCH_BYTES
-            && let Some(pair) = pairs.next()
-        {
-            bytes += pair.size();
-            batch.push(pair);
-        }
-        (!batch.is_empty()).then_some(batch)
-    })
-}
-
-/// Writes all of them, or else reads them.
-fn put_if_absent(pairs: &[Pair]) -> pb::TxnRequest {
-    let mut txn = pb::TxnRequest::default();
-    for Pair { key, value } in pairs.iter().cloned() {
-        txn.compare.push(pb::Compare {
-            key: key.clone(),
-            target: CompareTarget::Create.into(),
-            target_union: Some(TargetUnion::CreateRevision(0)),
-            ..Default::default()
-        });
-        let get = Request::RequestRange(pb::RangeRequest { key: key.clone(), ..Default::default() });
-        let put = Request::RequestPut(pb::PutRequest { key, value, ..Default::default() });
-        txn.success.push(pb::RequestOp { request: Some(put) });
-        txn.failure.push(pb::RequestOp { request: Some(get) });
+/// Of the one key that was read, or 0 if it is absent.
+fn mod_revision(read: pb::ResponseOp) -> i64 {
+    match read.response {
+        Some(Response::ResponseRange(range)) => range.kvs.first().map_or(0, |entry| entry.mod_revision),
+        _ => 0,
     }
-    txn
 }

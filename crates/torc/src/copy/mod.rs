@@ -1,21 +1,43 @@
-//! Copies all the keys of one instant: from a ring to a file, from a file to a ring, or from etcd to a ring.
+//! Commands that work through many keys: from a ring to a file, from a file or from etcd to a ring, and deleting.
 //!
 //! Each command joins a source of pages to a sink, and holds only the pages that are on their way.
 
 mod archive;
 pub mod backup;
+mod changes;
+pub mod delete_range;
 pub mod import;
+mod input;
 mod loader;
+mod nodes;
+mod output;
 mod pager;
+mod report;
 pub mod restore;
+mod selection;
 mod store;
 
 use std::fmt;
+use std::ops::AddAssign;
 
 use bytes::Bytes;
 use indicatif::{HumanBytes, HumanCount};
 use serde::{Deserialize, Serialize};
 use torc_etcd_api::pb;
+use torc_protocol::keys::KeyRange;
+
+/// A range of keys, and all that it holds, in key order.
+#[derive(Clone, Debug)]
+struct Page<Entry = Pair> {
+    range: KeyRange,
+    pairs: Vec<Entry>,
+}
+
+impl From<Page<pb::KeyValue>> for Page {
+    fn from(Page { range, pairs }: Page<pb::KeyValue>) -> Self {
+        Self { range, pairs: pairs.into_iter().map(Pair::from).collect() }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Pair {
@@ -42,14 +64,24 @@ struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, pairs: &[Pair]) {
-        self.keys += pairs.len() as u64;
-        self.bytes += pairs.iter().map(Pair::size).sum::<usize>() as u64;
+    fn of(pairs: &[Pair]) -> Self {
+        Self { keys: pairs.len() as u64, bytes: pairs.iter().map(Pair::size).sum::<usize>() as u64 }
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.keys += other.keys;
+        self.bytes += other.bytes;
     }
 }
 
 impl fmt::Display for Tally {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{} keys ({})", HumanCount(self.keys), HumanBytes(self.bytes))
+        write!(out, "{} ({})", count_keys(self.keys), HumanBytes(self.bytes))
     }
+}
+
+fn count_keys(count: u64) -> String {
+    if count == 1 { "1 key".to_owned() } else { format!("{} keys", HumanCount(count)) }
 }

@@ -1,21 +1,22 @@
-//! Reads a range at one revision, in pages of about a megabyte whatever the size of its values.
+//! Reads a range in pages of about a megabyte, whatever the size of its values.
 
 use anyhow::{Context, Result, anyhow, bail};
-use bytes::Bytes;
 use futures_util::stream::{self, Stream};
 use torc_etcd_api::pb;
-use torc_protocol::keys::{KeyRange, successor};
+use torc_protocol::keys::{End, KeyRange, successor};
 
+use super::Page;
+use super::selection::{ZERO, quote};
 use super::store::{Store, is_compacted};
 
 const PAGE_BYTES: usize = 1 << 20;
 const MOST_KEYS: usize = 8192;
 const FIRST_KEYS: usize = 32;
-/// As a key, the first of all; as a range's end, no end at all.
-pub const ZERO: Bytes = Bytes::from_static(&[0]);
 
 /// A range as of one instant during this call.
 pub struct Glance {
+    /// The id of the ring, or of etcd's cluster.
+    pub ring: u64,
     pub revision: i64,
     /// From a ring, only a lower bound.
     pub keys: u64,
@@ -24,27 +25,45 @@ pub struct Glance {
 pub async fn glance(store: &Store, range: &KeyRange) -> Result<Glance> {
     let request = pb::RangeRequest { limit: 1, keys_only: true, ..request_for(range) };
     let answer = store.range(&request).await.map_err(|failure| anyhow!("{}", failure.message()))?;
-    let revision = answer.header.context("the answer names no revision")?.revision;
-    Ok(Glance { revision, keys: answer.count.cast_unsigned() })
+    let header = answer.header.context("the answer names no revision")?;
+    Ok(Glance { ring: header.cluster_id, revision: header.revision, keys: answer.count.cast_unsigned() })
 }
 
-pub fn pages<'a>(
-    store: &'a Store,
-    range: &KeyRange,
+/// All of the range as of one revision.
+pub fn pages_at(
+    store: &Store,
+    range: KeyRange,
     revision: i64,
-) -> impl Stream<Item = Result<Vec<pb::KeyValue>>> + use<'a> {
-    let first = pb::RangeRequest { revision, limit: FIRST_KEYS as i64, ..request_for(range) };
-    stream::try_unfold(Some(first), move |request| async move {
-        let Some(mut request) = request else { return Ok(None) };
+) -> impl Stream<Item = Result<Page<pb::KeyValue>>> {
+    let first = pb::RangeRequest { revision, limit: FIRST_KEYS as i64, ..request_for(&range) };
+    pages(store, range.end, first)
+}
+
+/// Each page as it is when it is read. A guess at the number of keys saves the first, small pages.
+pub fn present_pages(
+    store: &Store,
+    range: KeyRange,
+    expected_keys: usize,
+    keys_only: bool,
+) -> impl Stream<Item = Result<Page<pb::KeyValue>>> {
+    let limit = expected_keys.clamp(FIRST_KEYS, MOST_KEYS) as i64;
+    let first = pb::RangeRequest { limit, keys_only, ..request_for(&range) };
+    pages(store, range.end, first)
+}
+
+fn pages(store: &Store, end: End, first: pb::RangeRequest) -> impl Stream<Item = Result<Page<pb::KeyValue>>> {
+    stream::try_unfold(Some((first, end)), move |state| async move {
+        let Some((mut request, end)) = state else { return Ok(None) };
         let pb::RangeResponse { kvs, more, .. } = page(store, &mut request).await?;
         if !more {
-            return Ok(Some((kvs, None)));
+            return Ok(Some((Page { range: KeyRange { start: request.key, end }, pairs: kvs }, None)));
         }
-        let last = kvs.last().context("an empty page says that there is more")?;
+        let border = successor(&kvs.last().context("an empty page says that there is more")?.key);
         let bytes: usize = kvs.iter().map(|entry| entry.key.len() + entry.value.len()).sum();
         let limit = (kvs.len() * PAGE_BYTES / bytes.max(1)).clamp(1, MOST_KEYS.min(4 * kvs.len()));
-        let next = pb::RangeRequest { key: successor(&last.key), limit: limit as i64, ..request };
-        Ok(Some((kvs, Some(next))))
+        let range = KeyRange::new(request.key.clone(), border.clone());
+        let next = pb::RangeRequest { key: border, limit: limit as i64, ..request };
+        Ok(Some((Page { range, pairs: kvs }, Some((next, end)))))
     })
 }
 
@@ -58,7 +77,7 @@ async fn page(store: &Store, request: &mut pb::RangeRequest) -> Result<pb::Range
             Err(failure) if is_too_large(&failure) && request.limit > 1 => {
                 request.limit = 1.max(request.limit / 16)
             }
-            Err(failure) => bail!("cannot read from the key {:?}: {}", request.key, failure.message()),
+            Err(failure) => bail!("cannot read from the key {}: {}", quote(&request.key), failure.message()),
         }
     }
 }
@@ -70,5 +89,5 @@ fn is_too_large(failure: &tonic::Status) -> bool {
 
 fn request_for(range: &KeyRange) -> pb::RangeRequest {
     let range_end = range.end.key().cloned().unwrap_or(ZERO);
-    pb::RangeRequest { key: range.start.clone().max(ZERO), range_end, ..Default::default() }
+    pb::RangeRequest { key: range.start.clone(), range_end, ..Default::default() }
 }

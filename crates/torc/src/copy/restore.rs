@@ -1,55 +1,139 @@
-//! `torc restore`: checks a whole backup file, and only then loads it.
+//! `torc restore`: checks a whole backup, and only then loads it.
 
-use std::fs::File;
-use std::io::{BufReader, Seek};
-use std::iter;
 use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
-use futures_util::stream;
+use anyhow::{Context, Result, ensure};
 use torc_bench::Progress;
+use torc_protocol::keys::KeyRange;
 
-use super::archive::{Reader, Record, Summary};
-use super::loader::{self, Loader};
+use super::archive::Summary;
+use super::input::{Input, Reader, pages};
+use super::loader::{self, Loader, Mode};
+use super::selection::{Selection, describe};
+use crate::confirm::confirm;
+
+const ADVICE: &str =
+    "--missing-only adds just the keys that it lacks, and --overwrite makes it like the backup";
+const STOPPED: &str = "stopped, perhaps with a part of the keys restored; \
+    to go on, run it again with --missing-only or --overwrite";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file made by `torc backup`
+    /// A file made by `torc backup`, or - for the standard input
     file: PathBuf,
     /// Only check the file; this needs no ring
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["missing_only", "overwrite", "dry_run", "streaming"])]
     check: bool,
+    #[command(flatten)]
+    keys: Selection,
+    /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
+    #[arg(long)]
+    missing_only: bool,
+    /// Make the keys just what the backup holds: also overwrite those that differ, and delete those added since.
+    /// It first says what it would do, and asks
+    #[arg(long, conflicts_with = "missing_only")]
+    overwrite: bool,
+    /// Say what would change, and write nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// With --dry-run, print every key that differs
+    #[arg(long, requires = "dry_run")]
+    list: bool,
+    /// Overwrite at once, without a dry run and without asking
+    #[arg(long, requires = "overwrite", conflicts_with = "dry_run")]
+    yes: bool,
+    /// Write pages as they arrive, without first checking the whole backup. A pipe then needs no room on disk
+    #[arg(long)]
+    streaming: bool,
     #[command(flatten)]
     target: loader::Args,
 }
 
-pub async fn run(args: Args) -> Result<()> {
-    let name = args.file.display();
-    let mut file = File::open(&args.file).with_context(|| format!("cannot open {name}"))?;
-    let loader = if args.check { None } else { Some(Loader::connect(&args.target).await?) };
-    let Summary { revision, tally } =
-        check(&file).with_context(|| format!("{name} is refused, and nothing was written"))?;
-    println!("{name} is whole: {tally} as of revision {revision}.");
-    let Some(loader) = loader else { return Ok(()) };
-
-    file.rewind()?;
-    let mut reader = Reader::begin(BufReader::new(file))?;
-    let pages = iter::from_fn(|| match reader.read() {
-        Ok(Record::Page(page)) => Some(Ok(page)),
-        Ok(Record::End(_)) => None,
-        Err(error) => Some(Err(error.context("the file has changed since it was checked"))),
-    });
-    loader.load(stream::iter(pages), Progress::new("restore", tally.keys)).await
-}
-
-fn check(file: &File) -> Result<Summary> {
-    let mut reader = Reader::begin(BufReader::new(file))?;
-    let progress = Progress::new("check", file.metadata()?.len());
-    loop {
-        let record = reader.read()?;
-        progress.show(reader.position, String::new());
-        if let Record::End(summary) = record {
-            return Ok(summary);
+impl Args {
+    fn mode(&self) -> Mode {
+        if self.overwrite {
+            Mode::Overwrite
+        } else if self.missing_only {
+            Mode::MissingOnly
+        } else {
+            Mode::Fill
         }
     }
+
+    fn must_ask(&self) -> bool {
+        self.overwrite && !self.yes && !self.dry_run
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let selected = args.keys.range()?;
+    ensure!(
+        !args.must_ask() || !(args.streaming || args.file.as_os_str() == "-"),
+        "with --streaming or the standard input, --overwrite cannot ask; use --dry-run first, and then --yes"
+    );
+    let mut input = Input::open(&args.file, !args.check && !args.streaming)?;
+    let refused = format!("{} is refused, and nothing was written", input.name);
+    let mut reader = input.reader().context(refused.clone())?;
+    let wanted = selected.unwrap_or_else(|| reader.range.clone());
+    // Outside its range a backup has no keys, and an overwrite must not take that for their absence.
+    ensure!(
+        reader.range.covers(&wanted),
+        "the backup has only {}, so it cannot restore {}",
+        describe(&reader.range),
+        describe(&wanted)
+    );
+    if args.check {
+        return check(&input, reader, &wanted).context(refused).map(drop);
+    }
+
+    let loader = Loader::connect(&args.target, args.mode()).await?;
+    let glance = loader.check(&wanted, ADVICE).await?;
+    let origin = reader.origin;
+    let mut keys = None;
+    if !args.streaming {
+        keys = Some(check(&input, reader, &wanted).context(refused)?);
+        reader = input.reader()?;
+    }
+    if args.overwrite && origin.is_some_and(|origin| origin.ring != glance.ring) {
+        println!("The backup was taken from another ring than this one.");
+    }
+    let progress =
+        |label| keys.map_or_else(|| Progress::without_end(label), |keys| Progress::new(label, keys));
+
+    if args.dry_run || args.must_ask() {
+        println!("Comparing {} with the ring.", describe(&wanted));
+        let plan = loader.dry_run(pages(reader, &wanted), progress("compare"), args.list).await?;
+        print!("{plan}");
+        if args.dry_run || plan.writes() == 0 {
+            println!("Nothing was changed.");
+            return Ok(());
+        }
+        confirm("overwrite", false)?;
+        reader = input.reader()?;
+    }
+    println!("Restoring {}.", describe(&wanted));
+    let report = loader.load(pages(reader, &wanted), progress("restore")).await;
+    print!("{}", report.context(STOPPED)?);
+    Ok(())
+}
+
+/// Reads the backup to its end, says what it is, and gives the number of its keys that are `wanted`.
+fn check(input: &Input, mut reader: Reader, wanted: &KeyRange) -> Result<u64> {
+    let progress =
+        input.length.map_or_else(|| Progress::without_end("check"), |it| Progress::new("check", it));
+    let mut keys = 0;
+    while let Some(page) = reader.next_page(wanted)? {
+        keys += page.pairs.len() as u64;
+        progress.show(reader.position(), String::new());
+    }
+    progress.finish(String::new());
+
+    let Summary { revision, tally } = reader.summary.context("it has no end")?;
+    println!("The backup in {} is whole: {tally} as of revision {revision}.", input.name);
+    if let Some(origin) = reader.origin {
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(origin.unix_seconds));
+        println!("It is of {}, and was taken at {time}.", describe(&reader.range));
+    }
+    Ok(keys)
 }

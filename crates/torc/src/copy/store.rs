@@ -7,67 +7,57 @@ use std::error::Error;
 use std::iter;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tokio::time::{Instant, sleep, timeout};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status};
-use torc_etcd_api::pb::{self, kv_client::KvClient};
+use torc_etcd_api::pb;
 use torc_protocol::api::HOLD_LASTS;
 use torc_survey::Survey;
-use torc_tls::Connector;
+use torc_tls::Forbidden;
+
+use super::nodes::{Node, Nodes};
+use crate::caller::Caller;
+use crate::flags::Entrance;
 
 /// A larger answer is refused unread, and asked for again in smaller pages.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;
-/// Enough to spread the work and to outlast a day's churn.
-const MOST_NODES: usize = 64;
 const CALL_PATIENCE: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const AVOIDED_FOR: Duration = Duration::from_secs(60);
-
-struct Node {
-    address: String,
-    kv: KvClient<Channel>,
-    /// The node with the earliest turn is asked next.
-    turn: Cell<Instant>,
-}
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Store {
-    nodes: Vec<Node>,
+    nodes: Nodes,
     /// How long a call is repeated. It is short until the first answer, so that a wrong address is reported soon.
     patience: Cell<Duration>,
 }
 
 impl Store {
-    /// Takes at least one node, as its address and a way to it.
-    pub fn new(nodes: Vec<(String, Channel)>) -> Self {
-        let node = |(address, channel)| {
-            let kv = KvClient::new(channel).max_decoding_message_size(MAX_PAGE_BYTES);
-            Node { address, kv, turn: Cell::new(Instant::now()) }
-        };
-        Self { nodes: nodes.into_iter().map(node).collect(), patience: Cell::new(CALL_PATIENCE) }
+    /// Takes at least one of etcd's members, as its address and a way to it.
+    pub fn of_etcd(members: Vec<(String, Channel)>) -> Self {
+        Self { nodes: Nodes::fixed(members), patience: Cell::new(CALL_PATIENCE) }
     }
 
-    pub fn of_ring(connector: &Connector, survey: &Survey) -> Result<Self> {
-        let mut nodes = Vec::from_iter(survey.nodes.iter().filter(|node| !survey.is_cut_off(node)));
-        ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
-        // Ids are random, so the first few are spread over hosts and sites.
-        nodes.sort_by_key(|node| node.peer.id);
-        let addresses = nodes.iter().take(MOST_NODES).map(|node| node.client_address.to_string());
-        let reach = |address| {
-            let channel = connector.channel(&Endpoint::from_shared(format!("http://{address}"))?);
-            Ok((address, channel))
+    /// Also gives a survey of the ring, unless the certificate is limited to prefixes and so may not have one.
+    pub async fn of_ring(entrance: &Entrance) -> Result<(Self, Option<Survey>)> {
+        let caller = Caller::new(&entrance.certificates)?;
+        let survey = match caller.survey(&entrance.endpoint).await {
+            Ok(survey) => Some(survey),
+            Err(error) if error.is::<Forbidden>() => None,
+            Err(error) => return Err(error),
         };
-        let nodes = addresses.map(reach).collect::<Result<_>>()?;
-        Ok(Self { patience: Cell::new(HOLD_LASTS), ..Self::new(nodes) })
+        let nodes =
+            Nodes::of_ring(caller.0, std::slice::from_ref(&entrance.endpoint), survey.as_ref()).await?;
+        Ok((Self { nodes, patience: Cell::new(HOLD_LASTS) }, survey))
     }
 
     pub async fn range(&self, range: &pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
-        let call = async |node: &Node| node.kv.clone().range(with_deadline(range)).await;
+        let call = async |node: &Node| node.kv().range(with_deadline(range)).await;
         self.persist(call).await.map(Response::into_inner)
     }
 
     pub async fn txn(&self, txn: &pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
-        let call = async |node: &Node| node.kv.clone().txn(with_deadline(txn)).await;
+        let call = async |node: &Node| node.kv().txn(with_deadline(txn)).await;
         self.persist(call).await.map(Response::into_inner)
     }
 
@@ -78,13 +68,13 @@ impl Store {
 
     async fn persist<T>(&self, call: impl AsyncFn(&Node) -> Result<T, Status>) -> Result<T, Status> {
         let began = Instant::now();
+        let mut pause = FIRST_PAUSE;
         loop {
-            let node = self.nodes.iter().min_by_key(|node| node.turn.get()).expect("there is a node");
-            node.turn.set(node.turn.get().max(Instant::now()));
-            let outcome = timeout(CALL_PATIENCE, call(node)).await;
+            let node = self.nodes.choose();
+            let outcome = timeout(CALL_PATIENCE, call(&node)).await;
             let failure = match outcome.unwrap_or_else(|_| Err(Status::unavailable("no answer in time"))) {
                 Ok(answer) => {
-                    node.turn.set(Instant::now());
+                    self.nodes.has_answered(&node).await;
                     self.patience.set(HOLD_LASTS);
                     return Ok(answer);
                 }
@@ -102,8 +92,12 @@ impl Store {
                 let why = cause.map_or(failure.message().to_owned(), ToString::to_string);
                 return Err(Status::new(failure.code(), format!("{why} (at {})", node.address)));
             }
-            node.turn.set(Instant::now() + AVOIDED_FOR);
-            sleep(RETRY_PAUSE).await;
+            self.nodes.has_failed(&node);
+            sleep(pause).await;
+            // An overloaded ring needs its room for the clients who cannot wait.
+            if failure.code() == Code::ResourceExhausted {
+                pause = LONGEST_PAUSE.min(2 * pause);
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
-use crate::{bank, contents, run};
+use crate::{bank, contents, revision_in, run};
 
 async fn await_bytes_in(folder: &Path, bytes: u64) {
     let size = |file: fs::DirEntry| file.metadata().map_or(0, |it| it.len());
@@ -26,7 +26,7 @@ async fn a_slow_backup_is_one_instant_while_money_moves_and_nodes_die() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("bank").display().to_string();
 
-    let arguments = ["backup", &file, "--mib-per-second=1", "--parallel=2"];
+    let arguments = ["backup", &file, "--compression=0", "--mib-per-second=1", "--parallel=2"];
     let (said, ()) = tokio::join!(run(source[0].client, &arguments), async {
         await_bytes_in(folder.path(), 1 << 20).await;
         source.kill([0]).await;
@@ -36,7 +36,7 @@ async fn a_slow_backup_is_one_instant_while_money_moves_and_nodes_die() {
         source.kill([1]).await;
         source.start(1);
     });
-    let revision = said.unwrap().trim_end_matches(".\n").rsplit(' ').next().unwrap().parse().unwrap();
+    let revision = revision_in(&said.unwrap());
     let then = contents(source.endpoint(), revision).await;
     assert!(then != contents(source.endpoint(), 0).await, "no money has moved");
     drop(source);

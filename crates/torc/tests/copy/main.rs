@@ -1,19 +1,24 @@
-//! `torc backup`, `restore` and `import`, between real processes.
+//! `torc backup`, `restore`, `import` and `delete-range`, between real processes.
 
 mod backup;
 mod bank;
+mod delete_range;
 mod import;
+mod model;
 mod restore;
 #[path = "../support/mod.rs"]
 mod support;
+mod undo;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::process::Output;
+use std::process::{Output, Stdio};
 
 use bytes::Bytes;
 use support::client::{Client, everything};
 use support::fleet::eventually;
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
 use torc_etcd_api::pb::{RangeRequest, kv_client::KvClient};
 
 type Contents = BTreeMap<Bytes, Bytes>;
@@ -26,11 +31,31 @@ async fn contents(endpoint: SocketAddr, revision: i64) -> Contents {
     answer.into_inner().kvs.into_iter().map(|entry| (entry.key, entry.value)).collect()
 }
 
+fn command(endpoint: SocketAddr, arguments: &[&str]) -> Command {
+    let mut command = Command::from(support::torc());
+    command.args(arguments).arg(format!("--endpoint={endpoint}")).kill_on_drop(true);
+    command
+}
+
 /// Runs a command against a ring. Gives what it printed if it succeeds, and its complaint if not.
 async fn run(endpoint: SocketAddr, arguments: &[&str]) -> Result<String, String> {
-    let mut command = tokio::process::Command::from(support::torc());
-    command.args(arguments).arg(format!("--endpoint={endpoint}")).kill_on_drop(true);
-    let Output { status, stdout, stderr } = command.output().await.unwrap();
+    run_with_input(endpoint, arguments, b"").await
+}
+
+async fn run_with_input(endpoint: SocketAddr, arguments: &[&str], input: &[u8]) -> Result<String, String> {
+    let mut command = command(endpoint, arguments);
+    let mut child =
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut stdin = child.stdin.take().unwrap();
+    // A command that refuses does not read all of its input.
+    let feed = async move { _ = stdin.write_all(input).await };
+    let (output, ()) = tokio::join!(child.wait_with_output(), feed);
+    let Output { status, stdout, stderr } = output.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if status.success() { Ok(text(stdout)) } else { Err(text(stderr)) }
+}
+
+/// The revision with which a backup's last words end.
+fn revision_in(said: &str) -> i64 {
+    said.trim_end_matches(".\n").rsplit(' ').next().unwrap().parse().unwrap()
 }

@@ -5,8 +5,8 @@ use torc_etcd_api::pb::DeleteRangeRequest;
 use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::support::Ring;
-use crate::support::client::{Client, Request, Transport, ZERO, put};
-use crate::{contents, run};
+use crate::support::client::{Client, Request, Transport, ZERO, put, txn};
+use crate::{Contents, command, contents, run, run_with_input};
 
 #[tokio::test]
 async fn restores_only_a_whole_file_and_overwrites_nothing() {
@@ -40,8 +40,56 @@ async fn restores_only_a_whole_file_and_overwrites_nothing() {
 
     send(put(ZERO, "newer")).await;
     let said = run(endpoint, &["restore", &path("whole"), "--missing-only"]).await.unwrap();
-    assert!(said.contains("other values for 1 of them"), "{said}");
+    assert!(said.contains("Kept 1 key with other values"), "{said}");
     let mut expected = original;
     expected.insert(ZERO, Bytes::from("newer"));
     assert!(contents(endpoint, 0).await == expected);
+}
+
+#[tokio::test]
+async fn a_backup_speaks_only_for_its_own_keys_and_a_broken_pipe_changes_nothing() {
+    let ring = Ring::start(5);
+    let endpoint = ring.endpoints[0];
+    let client = Client::new(endpoint);
+    let set_all = |value| txn(["a", "b/1", "b/2", "c"].map(|key| put(key, value)));
+    client.call(Transport::Grpc, &set_all("old")).await.unwrap();
+    let archive = command(endpoint, &["backup", "-", "--prefix=b/"]).output().await.unwrap().stdout;
+    client.call(Transport::Grpc, &set_all("new")).await.unwrap();
+    let mut expected = contents(endpoint, 0).await;
+
+    let cut_off = &archive[..archive.len() - 1];
+    for (line, input, complaint) in [
+        ("restore - --overwrite --yes --prefix=b", &archive[..], "has only the keys that begin with \"b/\""),
+        ("restore - --overwrite --yes --start=b/", &archive, "cannot restore"),
+        ("restore - --overwrite --yes", cut_off, "cut off"),
+        ("restore - --overwrite --yes", b"", "it is empty"),
+        ("restore - --overwrite", &archive, "cannot ask"),
+        ("restore - --check", cut_off, "cut off"),
+        ("restore -", &archive, "not empty"),
+    ] {
+        let said = run_with_input(endpoint, &Vec::from_iter(line.split(' ')), input).await.unwrap_err();
+        assert!(said.contains(complaint), "{line}: {said}");
+    }
+    assert_eq!(contents(endpoint, 0).await, expected);
+
+    run_with_input(endpoint, &["restore", "-", "--overwrite", "--yes"], &archive).await.unwrap();
+    expected.extend([("b/1".into(), "old".into()), ("b/2".into(), "old".into())]);
+    assert_eq!(contents(endpoint, 0).await, expected);
+}
+
+#[tokio::test]
+async fn a_backup_of_format_1_still_restores_and_can_overwrite() {
+    let archive = include_bytes!("../../src/copy/archive/format-1.torc");
+    let expected = [("a", "bluestem"), ("m", ""), ("n", "switch")];
+    let expected = Contents::from(expected.map(|(key, value)| (key.into(), value.into())));
+    let ring = Ring::start(5);
+    let endpoint = ring.endpoints[0];
+    run_with_input(endpoint, &["restore", "-"], archive).await.unwrap();
+    assert_eq!(contents(endpoint, 0).await, expected);
+
+    // Before the first page, between the pages, inside one, and after the last.
+    let damage = txn(["0", "b", "m", "mm", "z"].map(|key| put(key, "bad")));
+    Client::new(endpoint).call(Transport::Grpc, &damage).await.unwrap();
+    run_with_input(endpoint, &["restore", "-", "--overwrite", "--yes"], archive).await.unwrap();
+    assert_eq!(contents(endpoint, 0).await, expected);
 }

@@ -140,3 +140,24 @@ async fn the_largest_certificate_works_with_etcdctl_and_commands_explain_a_limit
     }
     assert!(!fleet.folder().join("bad.crt").exists() && !fleet.folder().join("stolen").exists());
 }
+
+#[tokio::test]
+async fn a_limited_client_can_back_up_delete_and_restore_its_own_keys_and_no_others() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let flags = fleet.authority("certify bot --role read-write --prefix bot/ --read-prefix article/");
+    let mut put = etcdctl(fleet[0].client);
+    put.current_dir(fleet.folder()).args(flags.split_whitespace()).args(["put", "bot/state", "idle"]);
+    assert!(put.output().unwrap().status.success());
+    for (line, outcome) in [
+        ("backup all", "permission denied"),
+        ("backup own --prefix bot/", "own has 1 key"),
+        ("delete-range --prefix bot --yes", "permission denied"),
+        ("delete-range --prefix bot/ --yes", "Deleted 1 key"),
+        ("restore own", "Added 1 key"),
+    ] {
+        let line = format!("{line} --endpoint {} {flags}", fleet[0].client);
+        let output = torc().current_dir(fleet.folder()).args(line.split_whitespace()).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains(outcome), "{line}: {said}");
+    }
+}

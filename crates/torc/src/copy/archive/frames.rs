@@ -1,0 +1,66 @@
+//! What wraps each record of a backup.
+//!
+//! ```text
+//! length: u32  checksum: u64  that many bytes
+//! ```
+//! Numbers are big-endian. Each checksum is XXH3, seeded with the one before, so frames can be neither dropped nor moved.
+
+use std::io::{BufRead, ErrorKind, Write};
+
+use anyhow::{Result, anyhow, ensure};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::copy::store::MAX_PAGE_BYTES;
+
+/// A damaged length must not make a reader ask for gigabytes.
+pub const MAX_FRAME_BYTES: usize = 2 * MAX_PAGE_BYTES;
+
+pub struct Frames<F> {
+    pub file: F,
+    checksum: u64,
+    /// How many bytes of the file have been read.
+    pub position: u64,
+}
+
+impl<F> Frames<F> {
+    pub fn new(file: F, position: u64) -> Self {
+        Self { file, checksum: 0, position }
+    }
+}
+
+impl<W: Write> Frames<W> {
+    pub fn write(&mut self, body: &[u8]) -> Result<()> {
+        self.checksum = xxh3_64_with_seed(body, self.checksum);
+        let length = u32::try_from(body.len())?;
+        self.file.write_all(&[&length.to_be_bytes()[..], &self.checksum.to_be_bytes()].concat())?;
+        Ok(self.file.write_all(body)?)
+    }
+}
+
+impl<R: BufRead> Frames<R> {
+    pub fn read(&mut self) -> Result<Vec<u8>> {
+        let damaged = format!("it is damaged in the record at byte {}", self.position);
+        let length = u32::from_be_bytes(self.read_array()?) as usize;
+        let checksum = u64::from_be_bytes(self.read_array()?);
+        ensure!(length <= MAX_FRAME_BYTES, damaged);
+        let mut body = vec![0; length];
+        self.fill(&mut body)?;
+        self.checksum = xxh3_64_with_seed(&body, self.checksum);
+        ensure!(self.checksum == checksum, damaged);
+        Ok(body)
+    }
+
+    fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH]> {
+        let mut array = [0; LENGTH];
+        self.fill(&mut array)?;
+        Ok(array)
+    }
+
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.position += buffer.len() as u64;
+        self.file.read_exact(buffer).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => anyhow!("it is cut off"),
+            _ => error.into(),
+        })
+    }
+}

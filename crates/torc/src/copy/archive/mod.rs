@@ -1,0 +1,95 @@
+//! The backup file. It is written and read strictly from front to back, so it can go through a pipe. Reading it to its
+//! end without an error proves that it is just as it was written.
+//!
+//! ```text
+//! "torc backup 2\n"
+//! Begin    which keys of which ring, and at what revision
+//! Page     a range of keys, and all that it held          (repeated, in no order)
+//! End      the totals
+//! ```
+//!
+//! The ranges of the pages cover the backup's range exactly once. So each page also says which keys did *not* exist,
+//! and can be restored without the others. Each record is in postcard, inside one of the [`frames`].
+//!
+//! New kinds of records go at the end of [`Record`]. A file of changes, for instance, would have a first record that
+//! names the ring and the revision from which it goes on. A reader refuses a record that it does not know.
+
+mod coverage;
+mod frames;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use bytes::Bytes;
+pub use reader::Reader;
+use serde::{Deserialize, Serialize};
+use torc_protocol::keys::{End, KeyRange};
+pub use writer::Writer;
+
+use super::{Pair, Tally};
+
+const MAGIC: &str = "torc backup ";
+const VERSION: u32 = 2;
+
+/// Where a backup comes from. Files of format 1 do not say.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The ring's id, which etcd's API calls the cluster id. A revision means nothing in another ring.
+    pub ring: u64,
+    pub revision: i64,
+    /// By the clock of the machine that made the backup.
+    pub unix_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub revision: i64,
+    pub tally: Tally,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// Only in format 1, which had no `Begin` and always held every key. The pairs are a run without gaps.
+    BarePage(Vec<Pair>),
+    End(Summary),
+    Begin {
+        origin: Origin,
+        range: Bounds,
+    },
+    Page {
+        range: Bounds,
+        tally: Tally,
+        pairs: Packed,
+    },
+}
+
+/// A key range, in a form that stays the same whatever becomes of the protocol's types.
+#[derive(Serialize, Deserialize)]
+struct Bounds {
+    start: Bytes,
+    end: Option<Bytes>,
+}
+
+impl From<&KeyRange> for Bounds {
+    fn from(range: &KeyRange) -> Self {
+        Self { start: range.start.clone(), end: range.end.key().cloned() }
+    }
+}
+
+impl From<Bounds> for KeyRange {
+    fn from(bounds: Bounds) -> Self {
+        Self { start: bounds.start, end: bounds.end.map_or(End::Open, End::Before) }
+    }
+}
+
+/// Each page is compressed by itself, so the restore of one prefix unpacks only the pages that it needs.
+#[derive(Serialize, Deserialize)]
+enum Packed {
+    Plain(Vec<Pair>),
+    /// The pairs in postcard, which makes `length` bytes, and then in zstd.
+    Zstd {
+        length: u32,
+        bytes: Bytes,
+    },
+}

@@ -1,0 +1,113 @@
+//! Reads a backup of any format so far, and checks it on the way.
+
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, Result, bail, ensure};
+use torc_protocol::keys::{KeyRange, successor};
+
+use super::coverage::Gaps;
+use super::frames::{Frames, MAX_FRAME_BYTES};
+use super::{MAGIC, Origin, Packed, Record, Summary, VERSION};
+use crate::copy::selection::EVERY_KEY;
+use crate::copy::{Page, Pair, Tally};
+
+pub struct Reader<R> {
+    frames: Frames<R>,
+    /// None in format 1.
+    pub origin: Option<Origin>,
+    /// The keys that the backup speaks for.
+    pub range: KeyRange,
+    gaps: Gaps,
+    tally: Tally,
+    /// Set once the last record has been read.
+    pub summary: Option<Summary>,
+}
+
+impl<R: BufRead> Reader<R> {
+    pub fn begin(mut file: R) -> Result<Self> {
+        let mut line = Vec::new();
+        let position = file.by_ref().take(32).read_until(b'\n', &mut line)? as u64;
+        ensure!(position > 0, "it is empty");
+        let mut frames = Frames::new(file, position);
+        let number = str::from_utf8(&line).ok().and_then(|line| line.strip_prefix(MAGIC)?.strip_suffix('\n'));
+        let (origin, range) = match number.and_then(|number| number.parse().ok()) {
+            Some(1) => (None, EVERY_KEY),
+            Some(VERSION) => match decode(&frames.read()?)? {
+                Record::Begin { origin, range } => (Some(origin), range.into()),
+                _ => bail!("it does not begin as a backup does"),
+            },
+            Some(other) => bail!("it is in format {other}, and this release reads formats up to {VERSION}"),
+            None => bail!("it is not a backup made by torc"),
+        };
+        Ok(Self { frames, origin, gaps: Gaps::new(&range), range, tally: Tally::default(), summary: None })
+    }
+
+    /// How many bytes have been read.
+    pub fn position(&self) -> u64 {
+        self.frames.position
+    }
+
+    /// The next page that has to do with `wanted`, cut down to that. Together they cover all of `wanted`.
+    pub fn next_page(&mut self, wanted: &KeyRange) -> Result<Option<Page>> {
+        while let Some((range, packed)) = self.next_packed_page()? {
+            if !range.overlaps(wanted) {
+                continue;
+            }
+            let mut pairs = unpack(packed)?;
+            let is_in_order = pairs.is_sorted_by(|pair, next| pair.key < next.key);
+            let is_inside = pairs.iter().all(|pair| range.contains(&pair.key));
+            ensure!(is_in_order && is_inside, "the page of the keys {range:?} has a key out of place");
+            pairs.retain(|pair| wanted.contains(&pair.key));
+            return Ok(Some(Page { range: range.intersect(wanted), pairs }));
+        }
+        Ok(None)
+    }
+
+    fn next_packed_page(&mut self) -> Result<Option<(KeyRange, Packed)>> {
+        while self.summary.is_none() {
+            let (range, tally, packed) = match decode(&self.frames.read()?)? {
+                Record::Page { range, tally, pairs } if self.origin.is_some() => (range.into(), tally, pairs),
+                Record::BarePage(pairs) if self.origin.is_none() => {
+                    let Some((first, last)) = pairs.first().zip(pairs.last()) else { continue };
+                    let range = KeyRange::new(first.key.clone(), successor(&last.key));
+                    (range, Tally::of(&pairs), Packed::Plain(pairs))
+                }
+                Record::End(summary) => {
+                    self.end(summary)?;
+                    break;
+                }
+                _ => bail!("it has a record out of place, before byte {}", self.position()),
+            };
+            self.gaps.cover(&range)?;
+            self.tally += tally;
+            return Ok(Some((range, packed)));
+        }
+        // Format 1 says only by reaching its end that there were no keys between its pages.
+        Ok(self.gaps.take_first().map(|gap| (gap, Packed::Plain(Vec::new()))))
+    }
+
+    fn end(&mut self, summary: Summary) -> Result<()> {
+        ensure!(self.frames.file.fill_buf()?.is_empty(), "it is damaged: something follows its end");
+        ensure!(summary.tally == self.tally, "it should have {}, but has {}", summary.tally, self.tally);
+        if self.origin.is_some() {
+            self.gaps.expect_none()?;
+        }
+        self.summary = Some(summary);
+        Ok(())
+    }
+}
+
+/// The checksum was right, so a record that makes no sense was written that way.
+fn decode(body: &[u8]) -> Result<Record> {
+    postcard::from_bytes(body).ok().context("it has a kind of record that only a later release can read")
+}
+
+fn unpack(packed: Packed) -> Result<Vec<Pair>> {
+    match packed {
+        Packed::Plain(pairs) => Ok(pairs),
+        Packed::Zstd { length, bytes } => {
+            let plain = zstd::bulk::decompress(&bytes, MAX_FRAME_BYTES.min(length as usize));
+            Ok(postcard::from_bytes(&plain.context("a page cannot be unpacked")?)?)
+        }
+    }
+}

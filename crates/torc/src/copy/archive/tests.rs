@@ -1,0 +1,99 @@
+use anyhow::Result;
+use torc_protocol::keys::{End, KeyRange};
+
+use super::frames::Frames;
+use super::{Origin, Reader, Writer};
+use crate::copy::selection::EVERY_KEY;
+use crate::copy::{Page, Pair};
+
+/// Files that exist must stay readable, whatever becomes of the writer. Both hold [`pages`].
+const FORMAT_1: &[u8] = include_bytes!("format-1.torc");
+const FORMAT_2: &[u8] = include_bytes!("format-2.torc");
+const ORIGIN: Origin = Origin { ring: 5, revision: 7, unix_seconds: 9 };
+
+fn pair(key: &'static str, value: &'static str) -> Pair {
+    Pair { key: key.into(), value: value.into() }
+}
+
+fn pages() -> [Page; 2] {
+    let upper = KeyRange { start: "m".into(), end: End::Open };
+    [
+        Page { range: upper, pairs: vec![pair("m", ""), pair("n", "switch")] },
+        Page { range: KeyRange::new("\0", "m"), pairs: vec![pair("a", "bluestem")] },
+    ]
+}
+
+fn write(pages: &[Page], compression: u8) -> Result<Vec<u8>> {
+    let mut file = Vec::new();
+    let mut writer = Writer::begin(&mut file, ORIGIN, &EVERY_KEY, compression)?;
+    for page in pages {
+        writer.add(page.clone())?;
+    }
+    writer.end()?;
+    Ok(file)
+}
+
+/// In key order.
+fn read(file: &[u8], wanted: &KeyRange) -> Result<Vec<Page>> {
+    let mut reader = Reader::begin(file)?;
+    let mut pages = Vec::new();
+    while let Some(page) = reader.next_page(wanted)? {
+        pages.push(page);
+    }
+    assert_eq!(reader.summary.unwrap().revision, ORIGIN.revision);
+    pages.sort_by(|page, other| page.range.cmp(&other.range));
+    Ok(pages)
+}
+
+#[test]
+fn every_format_gives_the_wanted_keys_in_pages_that_cover_them_once() {
+    let all = [pair("a", "bluestem"), pair("m", ""), pair("n", "switch")];
+    for file in [FORMAT_1, FORMAT_2, &write(&pages(), 0).unwrap(), &write(&pages(), 19).unwrap()] {
+        for wanted in [EVERY_KEY, KeyRange::new("b", "n"), KeyRange::new("b", "c"), KeyRange::new("a", "z")] {
+            let mut reached = End::Before(wanted.start.clone());
+            let mut pairs = Vec::new();
+            for page in read(file, &wanted).unwrap() {
+                assert_eq!(End::Before(page.range.start), reached);
+                reached = page.range.end;
+                pairs.extend(page.pairs);
+            }
+            assert_eq!(reached, wanted.end);
+            assert!(pairs.iter().eq(all.iter().filter(|pair| wanted.contains(&pair.key))));
+        }
+    }
+    assert_eq!(Reader::begin(FORMAT_2).unwrap().origin, Some(ORIGIN));
+}
+
+#[test]
+fn notices_every_flipped_bit_every_missing_stretch_and_any_addition() {
+    // Pages that are not wanted are checked too.
+    let is_refused = |file: &[u8]| read(file, &KeyRange::new("a", "b")).is_err();
+    for whole in [FORMAT_1, FORMAT_2] {
+        for start in 0..whole.len() {
+            for bit in 0..8 {
+                let mut file = whole.to_vec();
+                file[start] ^= 1 << bit;
+                assert!(is_refused(&file), "bit {bit} of byte {start}");
+            }
+            for end in start + 1..=whole.len() {
+                assert!(is_refused(&[&whole[..start], &whole[end..]].concat()), "{start}..{end}");
+            }
+        }
+        assert!(is_refused(&[whole, b"\0"].concat()));
+    }
+}
+
+#[test]
+fn pages_must_cover_the_range_once() {
+    let [upper, lower] = pages();
+    let complaint = |pages: &[Page]| write(pages, 0).unwrap_err().to_string();
+    assert!(complaint(&[upper.clone(), lower, upper.clone()]).contains("overlaps"));
+    assert!(complaint(&[upper]).contains("no page covers"));
+}
+
+#[test]
+fn a_new_kind_of_record_asks_for_a_later_release() {
+    let mut frames = Frames::new(b"torc backup 2\n".to_vec(), 0);
+    frames.write(&[99]).unwrap();
+    assert!(read(&frames.file, &EVERY_KEY).unwrap_err().to_string().contains("later release"));
+}

@@ -1,0 +1,94 @@
+//! What has to be written to make the ring hold what is wanted, and the guarded transactions that write it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
+use torc_etcd_api::pb::{self, request_op::Request};
+
+use super::Pair;
+
+const BATCH_KEYS: usize = 256;
+const BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, strum::EnumCount, strum::EnumIter)]
+pub enum Kind {
+    Add,
+    Replace,
+    Delete,
+    /// The ring has the wanted value already.
+    Same,
+    /// The ring has another value, which is to stay.
+    Keep,
+}
+
+#[derive(Debug)]
+pub struct Change {
+    pub kind: Kind,
+    pub key: Bytes,
+    /// None if the key is not wanted.
+    pub value: Option<Bytes>,
+    /// The key's `mod_revision` when it was last read, or 0 if it was absent.
+    pub seen_at: i64,
+}
+
+/// One change for each key that is `wanted` or `present`, in key order.
+pub fn compare(wanted: Vec<Pair>, present: Vec<pb::KeyValue>) -> Vec<Change> {
+    let mut changes = BTreeMap::new();
+    for Pair { key, value } in wanted {
+        changes.insert(key.clone(), Change { kind: Kind::Add, key, value: Some(value), seen_at: 0 });
+    }
+    for entry in present {
+        let value = changes.remove(&entry.key).and_then(|change| change.value);
+        let kind = match &value {
+            None => Kind::Delete,
+            Some(value) if *value == entry.value => Kind::Same,
+            Some(_) => Kind::Replace,
+        };
+        changes
+            .insert(entry.key.clone(), Change { kind, key: entry.key, value, seen_at: entry.mod_revision });
+    }
+    changes.into_values().collect()
+}
+
+pub fn batches(changes: Vec<Change>) -> Vec<Vec<Change>> {
+    let mut batches: Vec<Vec<Change>> = Vec::new();
+    let mut bytes = 0;
+    for change in changes {
+        let size = change.key.len() + change.value.as_ref().map_or(0, Bytes::len);
+        match batches.last_mut() {
+            Some(batch) if batch.len() < BATCH_KEYS && bytes < BATCH_BYTES => {
+                bytes += size;
+                batch.push(change);
+            }
+            _ => {
+                bytes = size;
+                batches.push(vec![change]);
+            }
+        }
+    }
+    batches
+}
+
+/// Makes all of the changes if none of their keys has been written since it was seen. Otherwise it reads the keys.
+pub fn transaction(batch: &[Change]) -> pb::TxnRequest {
+    let mut txn = pb::TxnRequest::default();
+    for change in batch {
+        let key = change.key.clone();
+        txn.compare.push(pb::Compare {
+            key: key.clone(),
+            target: CompareTarget::Mod.into(),
+            target_union: Some(TargetUnion::ModRevision(change.seen_at)),
+            ..Default::default()
+        });
+        // The values may have grown beyond what one answer can carry, so they are left out.
+        let get = pb::RangeRequest { key: key.clone(), keys_only: true, ..Default::default() };
+        let write = match change.value.clone() {
+            Some(value) => Request::RequestPut(pb::PutRequest { key, value, ..Default::default() }),
+            None => Request::RequestDeleteRange(pb::DeleteRangeRequest { key, ..Default::default() }),
+        };
+        txn.success.push(pb::RequestOp { request: Some(write) });
+        txn.failure.push(pb::RequestOp { request: Some(Request::RequestRange(get)) });
+    }
+    txn
+}

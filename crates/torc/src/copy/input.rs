@@ -1,0 +1,103 @@
+//! Where a backup comes from: a file, or a pipe. A restore reads it more than once, so a pipe is copied as it is read.
+
+use std::env;
+use std::fs::File;
+use std::io::{self, BufReader, IsTerminal, Read, Seek, Write};
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{Stream, stream};
+use tokio::sync::mpsc;
+use torc_protocol::keys::KeyRange;
+
+use super::{Page, archive};
+
+const PAGES_AHEAD: usize = 2;
+
+pub type Reader = archive::Reader<BufReader<Box<dyn Read + Send>>>;
+
+pub struct Input {
+    pub name: String,
+    /// Of a file; a pipe has none.
+    pub length: Option<u64>,
+    /// The file itself, or the copy of a pipe.
+    file: File,
+    /// Until it has been read for the first time.
+    pipe: Option<File>,
+}
+
+impl Input {
+    /// `-` is the standard input. Without `is_read_again`, a pipe is not copied, and can be read only once.
+    pub fn open(path: &Path, is_read_again: bool) -> Result<Self> {
+        let (name, file) = if path == Path::new("-") {
+            ensure!(!io::stdin().is_terminal(), "the standard input is a terminal, and not a backup");
+            ("the standard input".to_owned(), io::stdin().as_fd().try_clone_to_owned()?.into())
+        } else {
+            let name = path.display().to_string();
+            let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
+            (name, file)
+        };
+        let metadata = file.metadata()?;
+        if metadata.is_file() || !is_read_again {
+            return Ok(Self { name, length: metadata.is_file().then_some(metadata.len()), file, pipe: None });
+        }
+        let copy = tempfile::tempfile().map_err(no_room_for_copy)?;
+        Ok(Self { name, length: None, file: copy, pipe: Some(file) })
+    }
+
+    /// Starts from the beginning. The reader before must have come to the end.
+    pub fn reader(&mut self) -> Result<Reader> {
+        let mut file = self.file.try_clone()?;
+        if file.metadata()?.is_file() {
+            file.rewind()?;
+        }
+        let source: Box<dyn Read + Send> = match self.pipe.take() {
+            Some(pipe) => Box::new(Tee { pipe, copy: file }),
+            None => Box::new(file),
+        };
+        Reader::begin(BufReader::new(source))
+    }
+}
+
+/// Reads on a thread of its own, so that a slow pipe does not hold up the calls that are under way.
+pub fn pages(mut reader: Reader, wanted: &KeyRange) -> impl Stream<Item = Result<Page>> + use<> {
+    let (sender, mut receiver) = mpsc::channel(PAGES_AHEAD);
+    let wanted = wanted.clone();
+    thread::spawn(move || {
+        loop {
+            let next = reader.next_page(&wanted).context("cannot read the backup");
+            let is_last = !matches!(next, Ok(Some(_)));
+            if sender.blocking_send(next).is_err() || is_last {
+                break;
+            }
+        }
+    });
+    // The end is a message too, so that a thread which dies does not pass for a backup that has ended.
+    stream::poll_fn(move |context| {
+        let next = receiver.poll_recv(context);
+        next.map(|next| next.context("the reading of the backup has stopped").flatten().transpose())
+    })
+}
+
+struct Tee {
+    pipe: File,
+    copy: File,
+}
+
+impl Read for Tee {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.pipe.read(buffer)?;
+        self.copy.write_all(&buffer[..count]).map_err(no_room_for_copy)?;
+        Ok(count)
+    }
+}
+
+fn no_room_for_copy(error: io::Error) -> io::Error {
+    let folder = env::temp_dir();
+    io::Error::other(format!(
+        "cannot keep a copy of the pipe in {}: {error}; set TMPDIR to another folder, or use --streaming",
+        folder.display()
+    ))
+}

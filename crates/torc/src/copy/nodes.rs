@@ -1,0 +1,155 @@
+//! The nodes that a long command calls in turn. It avoids those that fail, and learns of others to take their place.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use tokio::time::{Instant, timeout};
+use tonic::transport::{Channel, Endpoint};
+use torc_etcd_api::pb::cluster_client::ClusterClient;
+use torc_etcd_api::pb::kv_client::KvClient;
+use torc_etcd_api::pb::{MemberListRequest, MemberListResponse};
+use torc_survey::Survey;
+use torc_tls::Connector;
+
+use super::store::MAX_PAGE_BYTES;
+use crate::flags;
+
+/// Enough to spread the work.
+const MOST_NODES: usize = 64;
+const AVOIDED_FOR: Duration = Duration::from_secs(60);
+const LIST_PATIENCE: Duration = Duration::from_secs(2);
+const BETWEEN_SEARCHES: Duration = Duration::from_secs(3);
+
+pub struct Node {
+    pub address: String,
+    channel: Channel,
+    /// The node with the earliest turn is asked next.
+    turn: Cell<Instant>,
+    has_failed: Cell<bool>,
+}
+
+impl Node {
+    fn new(address: String, channel: Channel) -> Rc<Self> {
+        Rc::new(Self { address, channel, turn: Cell::new(Instant::now()), has_failed: Cell::new(false) })
+    }
+
+    fn reach(connector: &Connector, address: String) -> Result<Rc<Self>> {
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))?.connect_timeout(LIST_PATIENCE);
+        Ok(Self::new(address, connector.channel(&endpoint)))
+    }
+
+    pub fn kv(&self) -> KvClient<Channel> {
+        KvClient::new(self.channel.clone()).max_decoding_message_size(MAX_PAGE_BYTES)
+    }
+
+    /// The id of its ring, and the client addresses that it knows of.
+    async fn members(&self) -> Option<(u64, Vec<String>)> {
+        let mut cluster = ClusterClient::new(self.channel.clone());
+        let answer = timeout(LIST_PATIENCE, cluster.member_list(MemberListRequest::default())).await;
+        let MemberListResponse { header, members } = answer.ok()?.ok()?.into_inner();
+        let urls = members.iter().flat_map(|member| &member.client_ur_ls);
+        Some((header?.cluster_id, urls.filter_map(|url| flags::endpoint(url).ok()).collect()))
+    }
+}
+
+pub struct Nodes {
+    /// Never empty.
+    known: RefCell<Vec<Rc<Node>>>,
+    /// None for etcd, whose members are only those that were named.
+    connector: Option<Connector>,
+    wants_search: Cell<bool>,
+    next_search: Cell<Instant>,
+}
+
+impl Nodes {
+    pub fn fixed(members: Vec<(String, Channel)>) -> Self {
+        let known = members.into_iter().map(|(address, channel)| Node::new(address, channel));
+        Self::new(known.collect(), None)
+    }
+
+    /// The `entrances` are called too, since through a tunnel they may be the only way in.
+    pub async fn of_ring(
+        connector: Connector,
+        entrances: &[String],
+        survey: Option<&Survey>,
+    ) -> Result<Self> {
+        let mut addresses = entrances.to_vec();
+        if let Some(survey) = survey {
+            let mut nodes = Vec::from_iter(survey.nodes.iter().filter(|node| !survey.is_cut_off(node)));
+            ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
+            // Ids are random, so the first few are spread over hosts and sites.
+            nodes.sort_by_key(|node| node.peer.id);
+            addresses.extend(nodes.iter().take(MOST_NODES).map(|node| node.client_address.to_string()));
+        }
+        addresses.sort();
+        addresses.dedup();
+        let known = addresses.into_iter().map(|address| Node::reach(&connector, address));
+        let nodes = Self::new(known.collect::<Result<_>>()?, Some(connector));
+        nodes.wants_search.set(survey.is_none());
+        Ok(nodes)
+    }
+
+    fn new(known: Vec<Rc<Node>>, connector: Option<Connector>) -> Self {
+        let next_search = Cell::new(Instant::now());
+        Self { known: RefCell::new(known), connector, wants_search: Cell::new(false), next_search }
+    }
+
+    pub fn choose(&self) -> Rc<Node> {
+        let known = self.known.borrow();
+        let node = known.iter().min_by_key(|node| node.turn.get()).expect("there is a node");
+        node.turn.set(node.turn.get().max(Instant::now()));
+        node.clone()
+    }
+
+    pub fn has_failed(&self, node: &Node) {
+        node.turn.set(Instant::now() + AVOIDED_FOR);
+        node.has_failed.set(true);
+        self.wants_search.set(true);
+    }
+
+    /// If another node has failed lately, this one is asked whom it knows.
+    pub async fn has_answered(&self, node: &Node) {
+        node.turn.set(Instant::now());
+        node.has_failed.set(false);
+        if self.wants_search.get() && self.next_search.get() <= Instant::now() {
+            self.wants_search.set(false);
+            self.next_search.set(Instant::now() + BETWEEN_SEARCHES);
+            self.search(node).await;
+        }
+    }
+
+    async fn search(&self, informant: &Node) {
+        let Some(connector) = &self.connector else { return };
+        let Some((ring, mut addresses)) = informant.members().await else { return };
+        addresses.retain(|address| !self.knows(address));
+        let vet = async |address| {
+            let node = Node::reach(connector, address).ok()?;
+            // It may be dead, and its address may even have passed to a node of another ring.
+            let (its_ring, _) = node.members().await?;
+            (its_ring == ring).then_some(node)
+        };
+        for newcomer in join_all(addresses.into_iter().take(MOST_NODES).map(vet)).await.into_iter().flatten()
+        {
+            self.adopt(newcomer);
+        }
+    }
+
+    fn knows(&self, address: &str) -> bool {
+        self.known.borrow().iter().any(|node| node.address == address)
+    }
+
+    fn adopt(&self, newcomer: Rc<Node>) {
+        if self.knows(&newcomer.address) {
+            return;
+        }
+        let mut known = self.known.borrow_mut();
+        if known.len() < MOST_NODES {
+            known.push(newcomer);
+        } else if let Some(failed) = known.iter_mut().find(|node| node.has_failed.get()) {
+            *failed = newcomer;
+        }
+    }
+}

@@ -1,0 +1,56 @@
+use tonic::Code;
+use torc_etcd_api::pb::DeleteRangeRequest;
+
+use crate::support::client::{Client, Request, Transport, put, txn};
+use crate::support::fleet::{Fleet, eventually};
+use crate::{contents, run, run_with_input};
+
+/// Keys of 4,000 bytes exceed what one commit may carry with only a few thousand of them.
+#[tokio::test]
+async fn deletes_what_one_request_cannot_while_a_node_dies_and_nothing_beside_it() {
+    let mut fleet = Fleet::found_with(6, &["--segment-kib=4096"]).await;
+    let endpoint = fleet[1].client;
+    let client = Client::new(endpoint);
+    let send = async |request| {
+        eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await
+    };
+    send(txn(["log", "log.", "log0", "m", "n"].map(|key| put(key, "stays")))).await;
+    let mut others = contents(endpoint, 0).await;
+    for batch in 0..40 {
+        send(txn((0..100).map(|number| put(format!("log/{:<4000}", batch * 100 + number), "")))).await;
+    }
+
+    let whole = DeleteRangeRequest { key: "log/".into(), range_end: "log0".into(), prev_kv: false };
+    let refusal = client.call(Transport::Grpc, &Request::RequestDeleteRange(whole)).await.unwrap_err();
+    assert!(refusal.code == Code::InvalidArgument && refusal.message.contains("torc delete-range"));
+
+    for (line, complaint) in [
+        ("delete-range --yes", "say which keys"),
+        ("delete-range --yes --prefix=", "1 to 4096 bytes"),
+        ("delete-range --yes --start=b --end=a", "must come after"),
+        ("delete-range --yes --prefix=log/ --end=m", "cannot be used with"),
+        ("delete-range --yes --prefix=log/ --dry-run", "cannot be used with"),
+        ("delete-range --prefix=log/", "not confirmed"),
+    ] {
+        let said = run(endpoint, &Vec::from_iter(line.split(' '))).await.unwrap_err();
+        assert!(said.contains(complaint), "{line}: {said}");
+    }
+    let said = run(endpoint, &["delete-range", "--prefix=log/", "--dry-run"]).await.unwrap();
+    assert!(said.contains("Would delete 4,000 keys"), "{said}");
+    assert_eq!(contents(endpoint, 0).await.len(), 4005);
+
+    let delete = ["delete-range", "--prefix=log/", "--parallel=1"];
+    let (said, ()) = tokio::join!(run_with_input(fleet[0].client, &delete, b"delete\n"), async {
+        eventually(async || {
+            (contents(endpoint, 0).await.len() < 4005).then_some(()).ok_or("all there".into())
+        })
+        .await;
+        fleet.kill([0]).await;
+    });
+    assert!(said.unwrap().contains("Deleted 4,000 keys"));
+    assert!(contents(endpoint, 0).await == others);
+
+    run(endpoint, &["delete-range", "--start=m", "--end=n", "--yes"]).await.unwrap();
+    others.remove(&b"m"[..]);
+    assert!(contents(endpoint, 0).await == others);
+}

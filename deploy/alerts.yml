@@ -41,6 +41,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $value | humanizePercentage }} of reads take over 100 ms." }
 
+      - alert: TorcNodeUnreachable
+        expr: torc_unreachable == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Peers cannot connect to {{ $labels.instance }}." }
+
       - alert: TorcSlowDisk
         expr: histogram_quantile(0.9, rate(torc_disk_sync_seconds_bucket[5m])) > 0.1
         for: 15m

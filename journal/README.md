@@ -49,6 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Rolling restarts](rolling-restarts.md) | Agreeing on a version without a round trip, and what a restart costs |
 | [The project's checks](checks.md) | Pinning Rust without a toolchain file, and keeping RocksDB from being compiled twice |
 | [Refusals](refusals.md) | Counting each by its reason, and which controls the random runs never reach |
+| [Forwarded ports](forwarded-ports.md) | Which connection may carry replies, how a node learns that it cannot be reached, and wiping after a leave |
 | [Seeing the ring](seeing-the-ring.md) | How one node draws a ring that none of them knows, and what watching costs |
 
 [Acceptance runs](acceptance.md) says what the present version has been seen to do.

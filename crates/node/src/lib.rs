@@ -3,18 +3,27 @@
 //! The protocol, the peers' connections and the client port all share one thread, so a request never
 //! hops between threads. A second one waits for the disk.
 
+mod addresses;
+mod client_history;
 mod client_port;
 mod door;
 mod drill_file;
 mod driver;
+mod error;
 mod listener;
 mod lookout;
 mod meters;
 mod pace;
+mod reachability;
 mod run;
+mod seeds;
 mod settings;
+mod signals;
+mod start;
 mod transport;
 
+pub use addresses::Addresses;
 pub use client_port::Loss;
-pub use run::{Ending, Error, run};
+pub use error::Error;
+pub use run::{Ending, run};
 pub use settings::Settings;

@@ -7,20 +7,14 @@ use tokio::time::{Instant, sleep};
 use torc_protocol::report::{Report, TOLERABLE_CLOCK_OFFSET_MS};
 
 use crate::driver::Handle;
-use crate::meters::Space;
 
 const ROUND: Duration = Duration::from_secs(10);
-
-struct Signs {
-    report: Report,
-    space: Option<Space>,
-}
 
 struct Trouble {
     name: &'static str,
     warning: &'static str,
     patience: Duration,
-    is_present: fn(&Signs) -> bool,
+    is_present: fn(&Report) -> bool,
 }
 
 const TROUBLES: [Trouble; 5] = [
@@ -28,31 +22,31 @@ const TROUBLES: [Trouble; 5] = [
         name: "alone",
         warning: "no other node answers; check --join, the firewall and the invitation",
         patience: Duration::from_secs(20),
-        is_present: |signs| signs.report.contacts.iter().all(|contact| contact.suspected),
+        is_present: |report| report.contacts.iter().all(|contact| contact.suspected),
     },
     Trouble {
         name: "no_majority",
         warning: "some segments held here have no majority; `torc status` says what to do",
         patience: Duration::from_secs(20),
-        is_present: |signs| signs.report.seats.iter().any(|seat| seat.lacks_majority()),
+        is_present: |report| report.seats.iter().any(|seat| seat.lacks_majority()),
     },
     Trouble {
         name: "short_of_replicas",
         warning: "some segments held here have long been short of replicas; `torc status` says why",
         patience: Duration::from_secs(30 * 60),
-        is_present: |signs| signs.report.seats.iter().any(|seat| seat.is_short()),
+        is_present: |report| report.seats.iter().any(|seat| seat.is_short()),
     },
     Trouble {
         name: "disk_nearly_full",
         warning: "less than a twentieth of the disk is free, and a full disk stops this node",
         patience: Duration::ZERO,
-        is_present: |signs| signs.space.as_ref().is_some_and(|space| space.free < space.total / 20),
+        is_present: |report| report.vitals.disk.is_some_and(|disk| disk.is_nearly_full()),
     },
     Trouble {
         name: "keeps_restarting",
         warning: "this node's last runs were all short, so it gets no data until it has stayed up for a while",
         patience: Duration::ZERO,
-        is_present: |signs| signs.report.keeps_restarting,
+        is_present: |report| report.keeps_restarting,
     },
 ];
 
@@ -67,16 +61,15 @@ pub async fn keep_watch(node: Handle) {
     let mut states = [State::Absent; TROUBLES.len()];
     let mut logged_offset_ms = 0;
     while let Some(snapshot) = node.inspect().await {
-        let signs = Signs { report: snapshot.report, space: node.meters.space().ok() };
         for (trouble, state) in TROUBLES.iter().zip(&mut states) {
-            *state = trouble.follow(*state, (trouble.is_present)(&signs), Instant::now());
+            *state = trouble.follow(*state, (trouble.is_present)(&snapshot.report), Instant::now());
         }
-        let offset_ms = signs.report.clock_offset_ms;
+        let offset_ms = snapshot.report.clock_offset_ms;
         if offset_ms.abs_diff(logged_offset_ms) > TOLERABLE_CLOCK_OFFSET_MS {
-            log_clock_offset(&signs.report);
+            log_clock_offset(&snapshot.report);
             logged_offset_ms = offset_ms;
         }
-        drop(signs);
+        drop(snapshot);
         sleep(ROUND).await;
     }
 }

@@ -1,4 +1,4 @@
-//! What a node measures as it works. A request costs two looks at the clock, a count and a bucket.
+//! What a node measures as it works. A request costs two looks at the clock, a count and two buckets.
 
 use std::fs;
 use std::io;
@@ -13,11 +13,10 @@ use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use torc_etcd_api::Budget;
 use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
+use torc_protocol::report::{ClientTraffic, DiskSpace};
 
+use crate::client_history::ClientHistory;
 use crate::door::Trust;
-
-/// In seconds, for requests and for syncs.
-const BUCKETS: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.35, 0.5, 1.0, 2.5, 10.0];
 
 pub type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 
@@ -25,6 +24,7 @@ pub struct Meters {
     pub requests: Family<Labels<2>, Counter>,
     pub request_seconds: Family<Labels<1>, Histogram>,
     pub sync_seconds: Histogram,
+    pub client_history: ClientHistory,
     pub trust: Option<Arc<Trust>>,
     /// The memory that clients hold, which also counts the calls that it refuses.
     pub budget: Budget,
@@ -63,19 +63,14 @@ enum Outcome {
 /// A request in progress. It is counted when this is dropped.
 pub struct Stopwatch<'a> {
     meters: &'a KindMeters,
+    history: &'a ClientHistory,
     started: Instant,
     outcome: Outcome,
 }
 
-/// Of the file system that holds the data folder, in bytes.
-pub struct Space {
-    pub free: u64,
-    pub total: u64,
-}
-
 impl Meters {
     pub fn new(data: PathBuf, trust: Option<Arc<Trust>>) -> Self {
-        let histogram: fn() -> Histogram = || Histogram::new(BUCKETS);
+        let histogram: fn() -> Histogram = || Histogram::new(ClientTraffic::LATENCY_BOUNDS);
         let requests = Family::<Labels<2>, Counter>::default();
         let request_seconds = Family::new_with_constructor(histogram);
         let by_kind = std::array::from_fn(|kind| {
@@ -91,6 +86,7 @@ impl Meters {
             requests,
             request_seconds,
             sync_seconds: histogram(),
+            client_history: ClientHistory::new(),
             trust,
             budget: Budget::default(),
             by_kind,
@@ -100,7 +96,12 @@ impl Meters {
 
     pub fn time_request(&self, transaction: &Transaction) -> Stopwatch<'_> {
         let meters = &self.by_kind[Kind::of(transaction) as usize];
-        Stopwatch { meters, started: Instant::now(), outcome: Outcome::Abandoned }
+        Stopwatch {
+            meters,
+            history: &self.client_history,
+            started: Instant::now(),
+            outcome: Outcome::Abandoned,
+        }
     }
 
     pub fn time_sync(&self, sync: impl FnOnce()) {
@@ -109,10 +110,10 @@ impl Meters {
         self.sync_seconds.observe(started.elapsed().as_secs_f64());
     }
 
-    pub fn space(&self) -> io::Result<Space> {
+    pub fn space(&self) -> io::Result<DiskSpace> {
         let system = statvfs(&self.data)?;
         let block = system.fragment_size();
-        Ok(Space { free: system.blocks_available() * block, total: system.blocks() * block })
+        Ok(DiskSpace { free: system.blocks_available() * block, total: system.blocks() * block })
     }
 
     /// Looks at every file, so it belongs on another thread.
@@ -157,7 +158,10 @@ impl Stopwatch<'_> {
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
         self.meters.outcomes[self.outcome as usize].inc();
-        self.meters.seconds.observe(self.started.elapsed().as_secs_f64());
+        let now = Instant::now();
+        let seconds = (now - self.started).as_secs_f64();
+        self.meters.seconds.observe(seconds);
+        self.history.record(now, seconds, !matches!(self.outcome, Outcome::Answered | Outcome::Invalid));
     }
 }
 

@@ -1,25 +1,26 @@
 //! What a node is started with, and which combinations are refused before anything is touched.
 
-use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use nix::ifaddrs::getifaddrs;
-use torc_protocol::config::Config;
+use torc_protocol::config::Tuning;
+use torc_protocol::identity::Location;
 use torc_protocol::time::Timestamp;
 use torc_storage::Folder;
 
-use crate::Error;
 use crate::drill_file::Overrides;
+use crate::{Addresses, Error};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub data: PathBuf,
-    pub config: Config,
+    pub addresses: Addresses,
+    pub location: Location,
+    /// Starts a new ring with so many replicas, unless the data folder belongs to one.
+    pub found_with_replicas: Option<u8>,
+    pub tuning: Tuning,
     /// The file of this node's certificate. With it, both ports speak only TLS.
     pub invitation: Option<PathBuf>,
-    /// Allows plain text on addresses other than loopback.
-    pub insecure: bool,
     /// Shifts the wall clock, for fault drills.
     pub clock_offset_ms: i64,
     /// Where a fault drill changes that offset, and the bandwidth for copies, while the node runs.
@@ -30,17 +31,7 @@ pub struct Settings {
 
 impl Settings {
     pub(crate) fn check(&self) -> Result<(), Error> {
-        let Config { address, client_address, seeds, .. } = &self.config;
-        if address.ip().is_unspecified() {
-            return Err(Error::Undialable(*address));
-        }
-        if let Some(seed) = seeds.iter().find(|seed| seed.is_ipv4() != address.is_ipv4()) {
-            return Err(Error::OtherFamily(*seed));
-        }
-        let exposed = [address, client_address].into_iter().chain(seeds).find(|at| !at.ip().is_loopback());
-        if let Some(exposed) = exposed.filter(|_| !self.insecure && self.invitation.is_none()) {
-            return Err(Error::Exposed(*exposed));
-        }
+        self.addresses.check()?;
         if !self.names_a_ring() && !Folder::exists(&self.data) {
             return Err(Error::NoRing);
         }
@@ -48,19 +39,7 @@ impl Settings {
     }
 
     pub(crate) fn names_a_ring(&self) -> bool {
-        self.config.found_with_replicas.is_some() || !self.config.seeds.is_empty()
-    }
-
-    /// Those at which the node can be reached.
-    pub(crate) fn own_addresses(&self) -> Vec<IpAddr> {
-        let mut addresses = vec![self.config.address.ip(), self.config.client_address.ip()];
-        if self.config.client_address.ip().is_unspecified() {
-            for address in getifaddrs().into_iter().flatten().filter_map(|interface| interface.address) {
-                addresses.extend(address.as_sockaddr_in().map(|address| IpAddr::from(address.ip())));
-                addresses.extend(address.as_sockaddr_in6().map(|address| IpAddr::from(address.ip())));
-            }
-        }
-        addresses
+        self.found_with_replicas.is_some() || !self.addresses.seeds.is_empty()
     }
 
     pub(crate) fn wall_clock(&self) -> Timestamp {

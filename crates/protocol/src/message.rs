@@ -41,9 +41,7 @@ impl Packet {
     pub fn return_address(&self) -> SocketAddr {
         self.from.peer.address
     }
-}
 
-impl Packet {
     /// Makes the sender's clock look as it did a while ago. Clocks follow each other so closely that
     /// timestamps seldom disagree with real time, which would hide from tests any reliance on that.
     #[cfg(feature = "planted-bugs")]

@@ -112,6 +112,12 @@ pub struct DiskSpace {
     pub total: u64,
 }
 
+impl DiskSpace {
+    pub fn is_nearly_full(self) -> bool {
+        self.free < self.total / 20
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnreachablePeer {
     /// The peer address that it gives out.

@@ -6,6 +6,8 @@
 //! store/       the engine's files, and the WAL's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
 //! store/SYNCED how far the WAL is known to have been synced
+//! store/WIPE   left by a node that has handed everything over, until its files are deleted
+//! LEFT         some peers of the ring that the node has left
 //! damaged-N/   a former store/, kept for a person to look at
 //! ```
 
@@ -63,7 +65,7 @@ impl OpenError {
 
 #[derive(Debug)]
 pub struct Folder {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     /// Holds the lock, which the kernel releases however the process ends.
     directory: File,
 }
@@ -87,6 +89,7 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => folder.initialize()?,
             Err(error) => return Err(error.into()),
         }
+        folder.finish_wipe()?;
         Ok(folder)
     }
 
@@ -121,9 +124,9 @@ impl Folder {
             return Ok(false);
         }
         let files = fs::read_dir(self.store())?.collect::<Result<Vec<_>, _>>()?;
-        Ok(files
-            .iter()
-            .any(|file| file.path().extension().is_some_and(|kind| kind == "sst" || kind == "log")))
+        let holds_rows =
+            |name: &str| is_store_file(name) && (name.ends_with(".sst") || name.ends_with(".log"));
+        Ok(files.iter().any(|file| file.file_name().to_str().is_some_and(holds_rows)))
     }
 
     pub(crate) fn note_damage(&self, what: &str) -> io::Result<()> {
@@ -160,6 +163,28 @@ impl Drop for Folder {
     }
 }
 
+/// Whether RocksDB or the WAL makes files of this name.
+pub(crate) fn is_store_file(name: &str) -> bool {
+    const FIXED: [&str; 7] = ["CURRENT", "IDENTITY", "LOCK", "LOG", "changes.spare", "SYNCED", DAMAGE_NOTE];
+    const AROUND_A_NUMBER: [(&str, &str); 9] = [
+        ("", ".sst"),
+        ("", ".blob"),
+        ("", ".log"),
+        ("", ".dbtmp"),
+        ("changes-", ".log"),
+        ("LOG.old.", ""),
+        ("MANIFEST-", ""),
+        ("OPTIONS-", ""),
+        ("OPTIONS-", ".dbtmp"),
+    ];
+    let is_numbered = |&(prefix, suffix): &(&str, &str)| {
+        let number = name.strip_prefix(prefix).and_then(|rest| rest.strip_suffix(suffix));
+        number
+            .is_some_and(|number| number.len() >= 6 && number.bytes().all(|digit| digit.is_ascii_hexdigit()))
+    };
+    FIXED.contains(&name) || AROUND_A_NUMBER.iter().any(is_numbered)
+}
+
 fn check_format(text: &[u8]) -> Result<(), OpenError> {
     let text = String::from_utf8_lossy(text);
     match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok()) {
@@ -170,7 +195,7 @@ fn check_format(text: &[u8]) -> Result<(), OpenError> {
     }
 }
 
-fn write_durably(path: &Path, text: &str) -> io::Result<()> {
+pub(crate) fn write_durably(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()

@@ -18,6 +18,7 @@ mod options;
 mod recovery;
 mod store;
 mod value_ref;
+mod wipe;
 
 pub use disk::Syncer;
 pub use folder::{Folder, OpenError};

@@ -2,6 +2,7 @@
 //! for nothing. A read goes to the engine only for what the caches do not know.
 
 use std::cell::RefCell;
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -69,6 +70,14 @@ impl DiskStore {
     /// Whether this store stands in for one that was found damaged.
     pub fn replaces_damaged(&self) -> bool {
         self.disk.folder().has_damaged_store()
+    }
+
+    /// Some peers of the ring that this folder's last node has left, unless a new node has its data here since.
+    pub fn former_peers(&self) -> Result<Vec<SocketAddr>, OpenError> {
+        if !self.is_blank() {
+            self.disk.folder().forget_former_peers()?;
+        }
+        Ok(self.disk.folder().former_peers()?)
     }
 
     /// Teaches the cache the near end of `span`.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Serialize;
 use torc_protocol::identity::Location;
-use torc_protocol::report::Report;
+use torc_protocol::report::{Report, UnreachablePeer};
 
 use crate::{Segment, Standing, Survey, abridge};
 use Gravity::{Mending, NeedsPerson, Notice, Well};
@@ -54,7 +54,9 @@ impl Survey {
 }
 
 fn concerns(survey: &Survey) -> Vec<Concern> {
-    let only = |text| strangers(survey).chain([Concern { gravity: NeedsPerson, text }]).collect();
+    let only = |text| {
+        strangers(survey).chain(unreachable(survey)).chain([Concern { gravity: NeedsPerson, text }]).collect()
+    };
     let Some(charter) = survey.nodes[0].charter else {
         return only("This node has not reached its ring yet. Its log may say why. Check the addresses that it joins, and the firewall.".into());
     };
@@ -66,12 +68,26 @@ fn concerns(survey: &Survey) -> Vec<Concern> {
     }
     let flaws = flawed_ranges(survey, replicas).chain(fullness(survey));
     let ailments = [cut_off(survey), restarting(survey), wrong_clocks(survey)].into_iter().flatten();
-    strangers(survey).chain(ailments).chain(flaws).collect()
+    strangers(survey).chain(unreachable(survey)).chain(ailments).chain(flaws).collect()
 }
 
 /// The ring replaces such nodes as it does dead ones, so only somebody who asks at one of them has to act.
+fn unreachable(survey: &Survey) -> impl Iterator<Item = Concern> {
+    let entrance = survey.nodes.iter().find(|node| node.peer.id == survey.entrance);
+    let entrance = entrance.filter(|node| node.vitals.unreachable.is_some()).map(|node| node.peer.address);
+    survey.unreachable().into_iter().map(move |UnreachablePeer { address, location, reason }| Concern {
+        gravity: if entrance == Some(address) { NeedsPerson } else { Notice },
+        text: format!(
+            "The node {} (site {}) is unreachable at {address}. {reason}",
+            location.host, location.site
+        ),
+    })
+}
+
+/// As with an unreachable node, it is the node's own donor who has to act.
 fn cut_off(survey: &Survey) -> Option<Concern> {
-    let nodes = Vec::from_iter(survey.nodes.iter().filter(|node| survey.is_cut_off(node)));
+    let unexplained = survey.nodes.iter().filter(|node| node.vitals.unreachable.is_none());
+    let nodes = Vec::from_iter(unexplained.filter(|node| survey.is_cut_off(node)));
     let gravity =
         nodes.iter().map(|node| if node.peer.id == survey.entrance { NeedsPerson } else { Well }).max()?;
     let names = name_some(nodes.iter().map(|node| node.client_address.to_string()).collect(), NODES_NAMED);
@@ -197,10 +213,7 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
     .filter(|(_, ranges, _)| !ranges.is_empty())
     .map(|(flaw, ranges, (gravity, advice))| Concern {
         gravity,
-        text: format!(
-            "{flaw} the keys in {}. {advice}",
-            name_some(ranges.iter().map(abridge::range).collect(), 1)
-        ),
+        text: format!("{flaw} {}. {advice}", abridge::ranges(&ranges)),
     })
 }
 

@@ -4,6 +4,7 @@
 //! node. The nodes answer at slightly different times, so whatever looks like a flaw gets a second look.
 
 pub mod abridge;
+mod absentees;
 mod concerns;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
@@ -31,8 +32,10 @@ pub struct Survey {
     pub entrance: NodeId,
     /// The nodes that answered, in order of client address.
     pub nodes: Vec<Report>,
-    /// The client addresses of nodes that others know of, but that did not answer.
-    pub silent: Vec<SocketAddr>,
+    /// Those among them that answered only through the entrance, because their client port is out of reach.
+    pub relayed: HashSet<NodeId>,
+    /// The nodes that others know of, but that did not answer. Those that have left cleanly are not among them.
+    pub silent: Vec<ContactReport>,
     /// In key order, and without overlaps.
     pub segments: Vec<Segment>,
     /// Key ranges that none of the nodes holds.
@@ -84,20 +87,23 @@ impl Survey {
                     waiting.extend(newcomers(&report));
                     nodes.push(report);
                 }
-                (asked, _) => silent.push(asked.client_address),
+                (asked, _) => silent.push(asked),
             }
         }
         aside(|| Self::of(nodes, silent)).await
     }
 
-    fn of(mut nodes: Vec<Report>, mut silent: Vec<SocketAddr>) -> Self {
+    fn of(mut nodes: Vec<Report>, mut silent: Vec<ContactReport>) -> Self {
         let entrance = nodes[0].peer.id;
-        nodes.sort_by_key(|node| node.client_address);
+        nodes.sort_by_key(|node| (node.client_address, node.peer));
         nodes.dedup_by_key(|node| node.peer);
-        silent.sort();
-        silent.dedup();
+        silent.sort_by_key(|contact| (contact.client_address, contact.peer));
         let (segments, uncovered) = segments::piece_together(&nodes);
-        Self { entrance, reports: nodes.len(), nodes, silent, segments, uncovered }
+        let reports = nodes.len();
+        let mut survey =
+            Self { entrance, nodes, relayed: HashSet::new(), silent, segments, uncovered, reports };
+        survey.forget_departed();
+        survey
     }
 
     /// Whether `node` takes all of its contacts for dead, although some of them answered: it is behind a
@@ -110,7 +116,8 @@ impl Survey {
     /// The client addresses of the nodes that keep restarting. Most of the time only others can say so.
     pub fn restarting(&self) -> BTreeSet<SocketAddr> {
         let contacts = self.nodes.iter().flat_map(|node| &node.contacts).filter(|it| it.keeps_restarting);
-        let down = contacts.map(|it| it.client_address).filter(|address| self.silent.contains(address));
+        let is_silent = |address: &SocketAddr| self.silent.iter().any(|it| it.client_address == *address);
+        let down = contacts.map(|it| it.client_address).filter(is_silent);
         let up = self.nodes.iter().filter(|node| node.keeps_restarting).map(|node| node.client_address);
         up.chain(down).collect()
     }
@@ -140,7 +147,8 @@ mod tests {
         let report = |number| Report { contacts: vec![contact(1), contact(number + 1)], ..node(number, []) };
         let answer = |port| (port <= 300).then(|| report(port));
         let survey = Survey::take(report(1), |asked| ready(answer(asked.peer.address.port()))).await;
-        assert_eq!((survey.nodes.len(), survey.silent), (300, vec![contact(301).client_address]));
+        assert_eq!(survey.nodes.len(), 300);
+        assert_eq!(Vec::from_iter(survey.silent.iter().map(|silent| silent.peer)), [contact(301).peer]);
     }
 
     #[tokio::test]

@@ -8,7 +8,6 @@
 //! ```
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -18,7 +17,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::certificate::{self, Certificate, Name, Role};
-use crate::{Connector, Credentials, Flags, Invitation, Prefixes, Revocations, files};
+use crate::{Address, Connector, Credentials, Flags, Invitation, Prefixes, Revocations, files};
 
 const KEY: &str = "ca.key";
 const CERTIFICATE: &str = "ca.crt";
@@ -65,7 +64,7 @@ impl Authority {
     }
 
     /// Writes to `file` all that a machine needs to join the ring at `seeds`.
-    pub fn invite(&self, name: &Name, lifetime: Duration, seeds: &[SocketAddr], file: &Path) -> Result<()> {
+    pub fn invite(&self, name: &Name, lifetime: Duration, seeds: &[Address], file: &Path) -> Result<()> {
         let (certificate, key) = self.issue(Certificate::new(name.clone(), Role::Node, lifetime))?;
         let blocks = [certificate, self.pem.clone(), key, self.revocations()?.pem().into()];
         files::write(file, &Invitation::compose(name, seeds, &blocks))

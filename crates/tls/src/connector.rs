@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::io;
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,9 +11,10 @@ use hyper::Uri;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, ToSocketAddrs};
 use tonic::transport::{Channel, Endpoint};
 
+use crate::refusal::is_wrong_name;
 use crate::{Credentials, Dialler, Invitation, Protocol, Stream, Visit, files};
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -130,9 +132,22 @@ impl fmt::Debug for Connector {
 }
 
 async fn open(dialler: Option<&Dialler>, node: &str) -> io::Result<Stream> {
+    let socket = dial(node).await?;
+    let Some(dialler) = dialler else { return Ok(Stream::plain(socket)) };
+    let address = socket.peer_addr()?;
+    let host = node.rsplit_once(':').map_or(node, |(host, _)| host).trim_matches(['[', ']']);
+    let (stream, _) = match dialler.connect(host, socket).await {
+        // A node can show no host name but its invited one, so under any other it is known by its IP address.
+        Err(error) if is_wrong_name(&error) && host.parse::<IpAddr>().is_err() => {
+            dialler.connect(&address.ip().to_string(), dial(address).await?).await?
+        }
+        outcome => outcome?,
+    };
+    Ok(stream)
+}
+
+async fn dial(node: impl ToSocketAddrs) -> io::Result<TcpStream> {
     let socket = TcpStream::connect(node).await?;
     socket.set_nodelay(true)?;
-    let Some(dialler) = dialler else { return Ok(Stream::plain(socket)) };
-    let host = node.rsplit_once(':').map_or(node, |(host, _)| host).trim_matches(['[', ']']);
-    Ok(dialler.connect(host, socket).await?.0)
+    Ok(socket)
 }

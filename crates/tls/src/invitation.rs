@@ -4,7 +4,7 @@
 //! Ordinary TLS clients want a server's address in its certificate, and nobody knows a donor's in advance.
 //! So the node's certificate may sign one more, which the node makes for the addresses that it has.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,14 +13,14 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::parse_x509_certificate;
 
-use crate::{Certificate, Credentials, Name, Revocations, Role, certificate, files};
+use crate::{Address, Certificate, Credentials, Name, Revocations, Role, certificate, files};
 
 const SEED: &str = "join ";
 
 #[derive(Debug)]
 pub struct Invitation {
     pub certificate: Certificate,
-    pub seeds: Vec<SocketAddr>,
+    pub seeds: Vec<Address>,
     pub revocations: Revocations,
     own: CertificateDer<'static>,
     authority: CertificateDer<'static>,
@@ -28,7 +28,7 @@ pub struct Invitation {
 }
 
 impl Invitation {
-    pub(crate) fn compose(name: &Name, seeds: &[SocketAddr], blocks: &[String]) -> String {
+    pub(crate) fn compose(name: &Name, seeds: &[Address], blocks: &[String]) -> String {
         let seeds: String = seeds.iter().map(|seed| format!("{SEED}{seed}\n")).collect();
         format!(
             "An invitation for {name} to a torc ring. Keep it secret, and run:\n  \
@@ -56,7 +56,7 @@ impl Invitation {
         ensure!(is_whole, "its key and its certificates do not belong together");
 
         let seeds = text.lines().filter_map(|line| line.strip_prefix(SEED));
-        let seed = |seed: &str| seed.trim().parse().with_context(|| format!("{seed:?} is not IP:PORT"));
+        let seed = |seed: &str| seed.trim().parse().with_context(|| format!("{seed:?} is not HOST:PORT"));
         let seeds = seeds.map(seed).collect::<Result<_>>()?;
         let revocations = Revocations::verify(text, &authority)?;
         Ok(Self { certificate, seeds, revocations, own, authority, key })

@@ -7,6 +7,7 @@
 //! ```
 //! Only what the authority itself has signed says who somebody is, so a node cannot grant anything.
 
+mod address;
 mod authority;
 mod certificate;
 mod connector;
@@ -21,6 +22,7 @@ mod stream;
 mod tests;
 mod visit;
 
+pub use address::Address;
 pub use authority::Authority;
 pub use certificate::{Certificate, Name, Role};
 pub use connector::{Connector, Flags};

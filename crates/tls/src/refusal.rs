@@ -14,11 +14,16 @@ pub fn explain_refusal(error: &anyhow::Error) -> Option<&'static str> {
         Error::AlertReceived(AlertDescription::NoApplicationProtocol) => "that is not a client port",
         Error::InvalidCertificate(CertificateError::UnknownIssuer) => "it is of another ring than yours",
         Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
-            "it was not invited by that name; give its IP address"
+            "its certificate is not for that address; give the one that `torc status` lists for it"
         }
         Error::InvalidMessage(InvalidMessage::InvalidContentType) => {
             "it speaks plain text; leave out --cacert, --cert and --key, and their variables"
         }
         _ => return None,
     })
+}
+
+pub(crate) fn is_wrong_name(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. })))
 }

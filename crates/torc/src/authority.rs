@@ -1,15 +1,14 @@
 //! `torc authority`: lets machines and clients into a ring, and shuts them out again.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tokio::time::timeout;
-use torc_tls::{Authority, Certificate, Name, Prefixes, Revocations, Role};
+use torc_tls::{Address, Authority, Certificate, Name, Prefixes, Revocations, Role};
 
-use crate::flags;
+use crate::{caller, flags};
 
 const LONGEST_LIFETIME: Duration = Duration::from_hours(20 * 366 * 24);
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -32,8 +31,8 @@ enum Action {
         #[command(flatten)]
         terms: Terms,
         /// The peer addresses of a few nodes, so that the donor needs no --join
-        #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
-        join: Vec<SocketAddr>,
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+        join: Vec<Address>,
     },
     /// Write NAME.crt, NAME.key and ca.crt for a client
     Certify {
@@ -56,9 +55,9 @@ enum Action {
         /// Spare each name's newest certificate, as after a renewal
         #[arg(long)]
         keep_newest: bool,
-        /// The client address of any node, which tells all the others
-        #[arg(long, value_name = "HOST:PORT", value_parser = flags::endpoint)]
-        endpoint: Option<String>,
+        /// The client addresses of some nodes; the first that answers tells all the others
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = flags::endpoint)]
+        endpoint: Vec<String>,
     },
     /// Show every certificate, and when it expires
     List,
@@ -107,12 +106,13 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
         }
         Action::Revoke { names, keep_newest, endpoint } => {
             revoke(&authority, &names, keep_newest)?;
-            match endpoint {
-                Some(node) => tell(&authority, &node).await?,
-                None => eprintln!(
+            if endpoint.is_empty() {
+                eprintln!(
                     "The ring does not know yet. Add --endpoint, or post {} to /revocations on any node.",
                     authority.revocations_file().display()
-                ),
+                );
+            } else {
+                tell_any(&authority, &endpoint).await?;
             }
         }
         Action::List => {
@@ -136,6 +136,17 @@ fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()
     Ok(())
 }
 
+async fn tell_any(authority: &Authority, nodes: &[String]) -> Result<()> {
+    let mut failures = Vec::new();
+    for node in nodes {
+        match tell(authority, node).await {
+            Ok(()) => return Ok(()),
+            Err(failure) => failures.push(failure),
+        }
+    }
+    Err(caller::all_of(failures).context("the ring does not know yet"))
+}
+
 async fn tell(authority: &Authority, node: &str) -> Result<()> {
     let connector = authority.connector()?;
     let exchange = async {
@@ -144,7 +155,7 @@ async fn tell(authority: &Authority, node: &str) -> Result<()> {
         connector.post(node, "/revocations", "application/x-pem-file", list.pem().into()).await
     };
     let told = timeout(PATIENCE, exchange).await.unwrap_or_else(|late| Err(late.into()));
-    told.with_context(|| format!("the ring does not know yet, since {node} could not be told"))?;
+    told.with_context(|| format!("{node} could not be told"))?;
     eprintln!("{node} has stored the list, and passes it on");
     Ok(())
 }

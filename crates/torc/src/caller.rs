@@ -1,10 +1,16 @@
 //! Calls to a node's operator routes. None of them waits long for a dead node.
 
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use futures_util::future::select_ok;
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use torc_node::Loss;
 use torc_protocol::report::{ContactReport, Report};
@@ -12,9 +18,17 @@ use torc_survey::Survey;
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A client port that has been silent for this long is probably behind a firewall.
+const RELAY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Caller(pub Connector);
+
+/// How a node's report came.
+enum Way {
+    Direct,
+    Relayed,
+}
 
 impl Caller {
     pub fn new(certificates: &Flags) -> Result<Self> {
@@ -26,27 +40,84 @@ impl Caller {
     }
 
     /// Asks every node itself, so the picture is fresh and does not depend on what one node can reach.
-    pub async fn survey(&self, entrance: impl Display) -> Result<Survey> {
-        self.look(entrance, false).await
+    pub async fn survey(&self, endpoints: &[String]) -> Result<Survey> {
+        self.look(endpoints, false).await
     }
 
-    pub async fn look(&self, entrance: impl Display, only_once: bool) -> Result<Survey> {
-        let first = self.report(&entrance).await.map_err(|error| match explain_refusal(&error) {
-            None if error.is::<Forbidden>() => error.context(format!("{entrance} refuses")),
-            Some(why) => anyhow!("cannot talk with {entrance}: {why}"),
-            None => anyhow!("no torc node answers at {entrance}: {}", error.root_cause()),
-        })?;
+    pub async fn look(&self, endpoints: &[String], only_once: bool) -> Result<Survey> {
+        let (entrance, first) = self.choose_entrance(endpoints).await?;
+        let relayed = Arc::new(Mutex::new(HashSet::new()));
         let ask = |contact: &ContactReport| {
-            let (caller, node) = (self.clone(), contact.client_address);
-            async move { caller.report(node).await.ok() }
+            let caller = self.clone();
+            let entrance = entrance.clone();
+            let contact = contact.clone();
+            let relayed = relayed.clone();
+            async move {
+                let (report, way) = caller.reach(&contact, &entrance).await?;
+                if let Way::Relayed = way {
+                    relayed.lock().expect("nothing panics with it").insert(report.peer.id);
+                }
+                Some(report)
+            }
         };
-        let survey =
+        let mut survey =
             if only_once { Survey::glance(first, ask).await } else { Survey::take(first, ask).await };
+        survey.relayed.clone_from(&relayed.lock().expect("nothing panics with it"));
         Ok(survey)
     }
 
-    async fn report(&self, node: impl Display) -> Result<Report> {
-        Ok(serde_json::from_slice(&soon(self.0.get(node, "/node")).await?)?)
+    /// The first endpoint whose node is in touch with its ring, or else the first that answers at all.
+    async fn choose_entrance<'a>(&self, endpoints: &'a [String]) -> Result<(&'a String, Report)> {
+        let ask = async |endpoint: &'a String| (endpoint, self.report_at(endpoint).await);
+        let mut answers: FuturesOrdered<_> = endpoints.iter().map(ask).collect();
+        let mut fallback = None;
+        let mut failures = Vec::new();
+        while let Some((endpoint, answer)) = answers.next().await {
+            match answer {
+                Ok(report) if report.contacts.iter().any(|contact| !contact.suspected) => {
+                    return Ok((endpoint, report));
+                }
+                Ok(report) => _ = fallback.get_or_insert((endpoint, report)),
+                Err(failure) => failures.push(failure),
+            }
+        }
+        fallback.ok_or_else(|| all_of(failures))
+    }
+
+    /// The report of the node at an endpoint that a person has named.
+    pub async fn report_at(&self, endpoint: &str) -> Result<Report> {
+        self.report(endpoint, "/node").await.map_err(|error| match explain_refusal(&error) {
+            None if error.is::<Forbidden>() => error.context(format!("{endpoint} refuses")),
+            Some(why) => anyhow!("cannot talk with {endpoint}: {why}"),
+            None => anyhow!("no torc node answers at {endpoint}: {}", error.root_cause()),
+        })
+    }
+
+    /// A donor may have forwarded only the peer port. The entrance can then fetch the report.
+    async fn reach(&self, contact: &ContactReport, entrance: &str) -> Option<(Report, Way)> {
+        let has_failed = Notify::new();
+        let direct = async {
+            // A private address may lead to quite another node from here.
+            match self.report(contact.client_address, "/node").await {
+                Ok(report) if report.peer.address == contact.peer.address => Ok((report, Way::Direct)),
+                _ => {
+                    has_failed.notify_one();
+                    Err(())
+                }
+            }
+        };
+        let relayed = async {
+            _ = timeout(RELAY_AFTER, has_failed.notified()).await;
+            let report = self.report(entrance, &format!("/node/{}", contact.peer.address)).await;
+            report.map(|report| (report, Way::Relayed)).map_err(drop)
+        };
+        let ways = select_ok([direct.boxed(), relayed.boxed()]);
+        let (answer, _) = timeout(PATIENCE, ways).await.ok()?.ok()?;
+        Some(answer)
+    }
+
+    async fn report(&self, node: impl Display, path: &str) -> Result<Report> {
+        Ok(serde_json::from_slice(&soon(self.0.get(node, path)).await?)?)
     }
 
     pub async fn hold(&self, node: &str, revision: i64) -> Result<()> {
@@ -56,6 +127,17 @@ impl Caller {
     pub async fn declare(&self, node: SocketAddr, loss: &Loss) -> Result<()> {
         soon(self.0.post(node, "/recover", "application/json", serde_json::to_vec(loss)?)).await.map(drop)
     }
+}
+
+/// One error that tells why each endpoint failed. A refusal stays its cause, since callers look for that.
+pub fn all_of(mut failures: Vec<anyhow::Error>) -> anyhow::Error {
+    failures.sort_by_key(|failure| failure.is::<Forbidden>());
+    let last = failures.pop().unwrap_or_else(|| anyhow!("there are no endpoints"));
+    if failures.is_empty() {
+        return last;
+    }
+    let others = Vec::from_iter(failures.iter().map(|failure| format!("{failure:#}")));
+    last.context(format!("none of the endpoints can be used:\n  {}\n  and lastly", others.join("\n  ")))
 }
 
 async fn soon<T>(call: impl Future<Output = Result<T>>) -> Result<T> {

@@ -5,23 +5,24 @@ use std::os::unix::ffi::OsStringExt;
 use bytes::Bytes;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use torc_protocol::api::MAX_KEY_BYTES;
+use torc_tls::Address;
 
 pub const DEFAULT_REPLICAS: u8 = 5;
 
 #[derive(clap::Args)]
 pub struct Entrance {
-    /// The client address of any node of the ring
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:2379", value_parser = endpoint)]
-    pub endpoint: String,
+    /// The client addresses of some nodes of the ring; the first that answers is used
+    #[arg(long, alias = "endpoints", value_name = "HOST:PORT,...", default_value = "127.0.0.1:2379")]
+    #[arg(value_delimiter = ',', value_parser = endpoint)]
+    pub endpoint: Vec<String>,
     #[command(flatten)]
     pub certificates: torc_tls::Flags,
 }
 
 /// Takes what `etcdctl` takes. The certificates decide about TLS, so a scheme means nothing.
-pub fn endpoint(text: &str) -> Result<String, &'static str> {
+pub fn endpoint(text: &str) -> anyhow::Result<String> {
     let address = text.split_once("://").map_or(text, |(_, address)| address).trim_end_matches('/');
-    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-    port.filter(|_| !address.contains(',')).map(|_| address.to_owned()).ok_or("it must be one HOST:PORT")
+    Ok(address.parse::<Address>()?.to_string())
 }
 
 pub fn replicas(text: &str) -> Result<u8, &'static str> {

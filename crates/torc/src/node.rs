@@ -9,10 +9,10 @@ use clap::value_parser;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
 use nix::unistd::{gethostname, getppid};
-use torc_node::{Ending, Settings};
-use torc_protocol::config::{Config, Tuning};
+use torc_node::{Addresses, Ending, Settings};
+use torc_protocol::config::Tuning;
 use torc_protocol::identity::Location;
-use torc_tls::Invitation;
+use torc_tls::{Address, Invitation};
 
 use crate::{flags, logging};
 
@@ -24,7 +24,7 @@ const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "SIGTERM hands this node's ranges over and exits. SIGINT exits within a second and keeps its place."
+    after_help = "SIGTERM hands this node's ranges over, wipes its data and exits. SIGINT exits within a second and keeps its place."
 )]
 pub struct Args {
     /// A TOML file with any of these flags as settings, such as `site = "north"`
@@ -33,12 +33,18 @@ pub struct Args {
     /// The folder for this node's data
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Where peers reach this node; its traffic to them leaves from this address too
+    /// Where this node listens for peers; its traffic to them leaves from this address too
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Where clients reach this node
+    /// Where peers dial this node, if that is not --listen, which may then be 0.0.0.0
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<Address>,
+    /// Where this node listens for clients
     #[arg(long, value_name = "IP:PORT")]
     client: SocketAddr,
+    /// Where clients dial this node [default: --client, with the advertised IP address in place of 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_client: Option<Address>,
     /// The site, so that replicas can be spread over sites
     #[arg(long, value_name = "NAME", default_value = "default", value_parser = flags::name)]
     site: String,
@@ -49,8 +55,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "join")]
     found: bool,
     /// Enter the ring of these peer addresses; not needed once the node has data
-    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
-    join: Vec<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    join: Vec<Address>,
     /// With --found: the copies of each key, 3, 5 or 7
     #[arg(long, value_name = "N", default_value_t = flags::DEFAULT_REPLICAS, value_parser = flags::replicas)]
     replicas: u8,
@@ -105,7 +111,9 @@ pub fn run(args: Args) -> Result<()> {
     args.logging.start();
     match torc_node::run(args.into_settings()?)? {
         Ending::Interrupted => tracing::info!("stopped; this node keeps its place in the ring"),
-        Ending::HandedOver => tracing::info!("left the ring; others hold all that this node held"),
+        Ending::HandedOver => {
+            tracing::info!("left the ring; others hold all that this node held, and its copy is wiped")
+        }
         Ending::NobodyToTakeOver => {
             tracing::warn!("stopped, but nobody could take over: keep the data folder")
         }
@@ -123,14 +131,21 @@ impl Args {
         let mut seeds = self.join;
         if let Some(file) = self.invitation.as_ref().filter(|_| seeds.is_empty() && !self.found) {
             seeds = Invitation::read(file)?.seeds;
-            seeds.retain(|&seed| seed != self.listen);
+            seeds.retain(|seed| *seed != self.listen.into() && Some(seed) != self.advertise.as_ref());
         }
-        let config = Config {
-            address: self.listen,
-            client_address: self.client,
+        let addresses = Addresses {
+            listen: self.listen,
+            advertise: self.advertise,
+            client: self.client,
+            advertise_client: self.advertise_client,
+            seeds,
+            may_leave_loopback: self.insecure || self.invitation.is_some(),
+        };
+        Ok(Settings {
+            data: self.data,
+            addresses,
             location: Location { site: self.site.into(), host: host.into() },
             found_with_replicas: self.found.then_some(self.replicas),
-            seeds,
             tuning: Tuning {
                 suspect_rate: self.suspect_rate,
                 history: Duration::from_secs(self.history_secs),
@@ -139,12 +154,7 @@ impl Args {
                 max_bytes: self.max_data_gib.map_or(sizes.max_bytes, |gib| gib * GIB),
                 ..sizes
             },
-        };
-        Ok(Settings {
-            data: self.data,
-            config,
             invitation: self.invitation,
-            insecure: self.insecure,
             clock_offset_ms: self.clock_offset_ms,
             drill_file: self.drill_file,
             release_memory: crate::allocator::release_memory,

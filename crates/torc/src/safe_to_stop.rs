@@ -1,13 +1,18 @@
 //! `torc safe-to-stop`: whether every segment that counts on a node has all of its replicas, so that the
 //! node's absence leaves none of them more than one short.
 //!
+//! Several nodes may be stopped together if no segment counts on two of them.
+//!
 //! It does not ask for the whole ring to be well, since a large one is always mending somewhere.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
-use torc_survey::{Segment, Standing, Survey, abridge};
+use torc_protocol::identity::NodeId;
+use torc_survey::{Standing, Survey, abridge};
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
@@ -15,7 +20,7 @@ use crate::flags::Entrance;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
-#[command(mut_arg("endpoint", |it| it.help("The client address of the node that is to be stopped")))]
+#[command(mut_arg("endpoint", |it| it.help("The client addresses of the nodes that are to be stopped together")))]
 pub struct Args {
     #[command(flatten)]
     entrance: Entrance,
@@ -28,26 +33,46 @@ pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     loop {
-        match caller.survey(&args.entrance.endpoint).await.and_then(|survey| judge(&survey)) {
+        match check(&caller, &args.entrance.endpoint).await {
             Ok(()) => break,
             Err(obstacle) if Instant::now() >= deadline => return Err(obstacle.context("it is not safe")),
             Err(_) => sleep(POLL_INTERVAL).await,
         }
     }
-    println!("{} may be stopped: its segments have all their replicas.", args.entrance.endpoint);
+    match &args.entrance.endpoint[..] {
+        [node] => println!("{node} may be stopped: its segments have all their replicas."),
+        nodes => {
+            println!("{} may be stopped: no segment would be more than one replica short.", nodes.join(", "))
+        }
+    }
     Ok(())
 }
 
-fn judge(survey: &Survey) -> Result<()> {
+async fn check(caller: &Caller, endpoints: &[String]) -> Result<()> {
+    let reports = try_join_all(endpoints.iter().map(|endpoint| caller.report_at(endpoint))).await?;
+    let stopping = Vec::from_iter(reports.iter().map(|report| report.peer.id));
+    judge(&caller.survey(endpoints).await?, &stopping)
+}
+
+fn judge(survey: &Survey, stopping: &[NodeId]) -> Result<()> {
     ensure!(!survey.segments.is_empty(), "the node has not reached its ring");
-    let counts_on_it = |segment: &Segment| {
-        let members = segment.members.iter().map(|member| &member.peer);
-        members.chain(&segment.relieved).any(|peer| peer.id == survey.entrance)
-    };
-    for segment in survey.segments.iter().filter(|segment| counts_on_it(segment)) {
-        let (voting, members) = (segment.count(Standing::Voting), segment.members.len());
+    let has_answered = |id: &NodeId| survey.nodes.iter().any(|node| node.peer.id == *id);
+    ensure!(stopping.iter().all(has_answered), "these nodes are not all in touch with one ring");
+    for segment in &survey.segments {
+        let peers = segment.members.iter().map(|member| &member.peer).chain(&segment.relieved);
+        let affected: BTreeSet<_> = peers.map(|peer| peer.id).filter(|id| stopping.contains(id)).collect();
+        if affected.is_empty() {
+            continue;
+        }
+        let voting = segment.count(Standing::Voting);
+        let members = segment.members.len();
         let keys = abridge::range(&segment.range);
-        ensure!(voting == members, "only {voting} of {members} replicas vote for the keys in {keys}");
+        ensure!(
+            affected.len() == 1,
+            "{} of these nodes hold {keys}; stop them one at a time",
+            affected.len()
+        );
+        ensure!(voting == members, "only {voting} of {members} replicas vote for {keys}");
     }
     Ok(())
 }
@@ -61,13 +86,14 @@ mod tests {
 
     #[test]
     fn minds_only_the_segments_that_the_node_holds_or_is_handing_over() {
-        let is_safe = |first: u16| {
-            let whole = || seat("", "m", 1, [1, 2, 3]);
+        let is_safe = |stopping: &[u64]| {
+            let whole = || seat("", "m", 1, [1, 2, 6]);
             let short = SeatReport { relieved: vec![(0, node(2, []).peer)], ..seat("m", "", 1, [3, 4, 5]) };
-            let mut nodes = vec![node(1, [whole()]), node(2, [whole()]), node(3, [whole(), short])];
-            nodes.swap(0, usize::from(first) - 1);
-            judge(&survey(nodes)).is_ok()
+            let nodes =
+                [node(1, [whole()]), node(2, [whole()]), node(6, [whole()]), node(3, [short]), node(7, [])];
+            judge(&survey(nodes), &Vec::from_iter(stopping.iter().copied().map(NodeId))).is_ok()
         };
-        assert_eq!([1, 2, 3].map(is_safe), [true, false, false]);
+        assert_eq!([1, 2, 3].map(|number| is_safe(&[number])), [true, false, false]);
+        assert!(is_safe(&[1, 7]) && !is_safe(&[1, 6]) && !is_safe(&[1, 9]));
     }
 }

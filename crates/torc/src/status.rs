@@ -10,7 +10,7 @@ use comfy_table::{Table, presets};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 use torc_protocol::keys::Key;
-use torc_protocol::report::Report;
+use torc_protocol::report::{ContactReport, Report, UnreachablePeer};
 use torc_survey::{Gravity, Member, Move, Segment, Standing, Survey, Verdict, abridge};
 
 use crate::caller::Caller;
@@ -59,6 +59,7 @@ fn as_json(survey: &Survey) -> Value {
             "ops_per_second": node.ops_per_second,
             "clock_offset_ms": node.clock_offset_ms,
             "keeps_restarting": node.keeps_restarting,
+            "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
         })
     };
     let segment = |segment: &Segment| {
@@ -70,14 +71,16 @@ fn as_json(survey: &Survey) -> Value {
             "members": Vec::from_iter(segment.with(Standing::Voting).filter_map(|member| member.client)),
         })
     };
+    let unreachable = |node: &UnreachablePeer| json!({ "peer": node.address, "site": node.location.site, "host": node.location.host, "reason": node.reason });
     let verdict = survey.verdict();
     json!({
         "needs_person": verdict.gravity == Gravity::NeedsPerson,
         "concerns": Vec::from_iter(verdict.concerns.iter().map(|concern| &concern.text)),
         "nodes": Vec::from_iter(survey.nodes.iter().map(node)),
         "segments": Vec::from_iter(survey.segments.iter().map(segment)),
-        "silent": survey.silent,
+        "silent": Vec::from_iter(survey.silent.iter().map(|contact| contact.client_address)),
         "keeps_restarting": survey.restarting(),
+        "unreachable": Vec::from_iter(survey.unreachable().iter().map(unreachable)),
     })
 }
 
@@ -92,7 +95,9 @@ fn verdict(survey: &Survey) -> String {
     let mut lines = vec![headline.to_owned()];
     lines.extend(concerns.iter().map(|concern| format!("  - {}", concern.text)));
     if !survey.silent.is_empty() {
-        let silent = Vec::from_iter(survey.silent.iter().map(ToString::to_string));
+        let name =
+            |contact: &ContactReport| format!("{} ({})", contact.location.host, contact.client_address);
+        let silent = Vec::from_iter(survey.silent.iter().map(name));
         lines.push(format!("No answer from {}.", silent.join(", ")));
     }
     lines.join("\n")
@@ -153,7 +158,7 @@ fn replicas_of(survey: &Survey, key: &Key) -> String {
         ]
     });
     let replicas = table(["ARC", "NODE", "SITE", "HOST", "ROUTE"], rows);
-    format!("The key is in {}.\n{replicas}", abridge::range(&segment.range))
+    format!("The key's segment holds {}.\n{replicas}", abridge::range(&segment.range))
 }
 
 fn describe(member: &Member) -> String {

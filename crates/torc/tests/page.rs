@@ -33,7 +33,7 @@ fn page_showing(node: SocketAddr, query: &str, expected: &[&str]) -> Result<Stri
 async fn draws_the_ring_finds_a_key_and_shows_a_loss() {
     let mut fleet = Fleet::found(5).await;
     let node = fleet.endpoint();
-    let whole = ["All is well", "5 nodes", "ARC 5", "In the segment [..)"];
+    let whole = ["All is well", "5 nodes", "ARC 5", "Its segment holds all keys"];
     let page = eventually(async || page_showing(node, r"?key=grass/\xff", &whole)).await;
     assert_eq!(page.matches(r#"class="route""#).count(), 5, "{page}");
     for listed in fleet.status()["nodes"].as_array().unwrap() {

@@ -13,10 +13,10 @@ use prometheus_client::registry::Registry;
 use strum::VariantArray;
 use tokio::task::spawn_blocking;
 use torc_protocol::events::Events;
-use torc_protocol::report::{Purpose, Report, SeatReport};
+use torc_protocol::report::{DiskSpace, Purpose, Report, SeatReport};
 
 use crate::driver::{Handle, Snapshot};
-use crate::meters::{Labels, Meters, Space};
+use crate::meters::{Labels, Meters};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -58,7 +58,7 @@ fn describe_meters(registry: &mut Registry, meters: &Meters) {
     registry.register("request_seconds", "How long they took here", meters.request_seconds.clone());
     registry.register("disk_sync_seconds", "How long syncs of the log took", meters.sync_seconds.clone());
     gauge(registry, "disk_used_bytes", "The size of the data folder", meters.folder_bytes());
-    if let Ok(Space { free, total }) = meters.space() {
+    if let Ok(DiskSpace { free, total }) = meters.space() {
         gauge(registry, "disk_free_bytes", "The room left on its file system", free);
         gauge(registry, "disk_size_bytes", "The size of its file system", total);
     }
@@ -121,6 +121,7 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         ("segments_without_majority", "Those that cannot serve", seats(SeatReport::lacks_majority)),
         ("contacts", "Peers that this node keeps track of", report.contacts.len()),
         ("contacts_suspected", "Contacts that seem dead", suspected),
+        ("unreachable", "1 if peers cannot connect to this node", report.vitals.unreachable.is_some().into()),
         ("intents", "Transactions that hold locks here", report.intents),
         ("open_dockets", "Unfinished transactions managed here", report.open_dockets),
         (

@@ -6,6 +6,7 @@ mod access;
 mod http2;
 mod metrics;
 mod operator;
+mod relay;
 mod ring;
 
 use std::collections::BTreeMap;

@@ -1,5 +1,6 @@
 //! What operators and their tools ask of one node.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::extract::{Path, State};
@@ -16,7 +17,7 @@ use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
-use super::metrics;
+use super::{metrics, relay};
 use crate::driver::Handle;
 
 const HEALTH_PATIENCE: Duration = Duration::from_secs(1);
@@ -39,20 +40,30 @@ pub fn routes(node: Handle) -> Router {
         .route("/health", get(health))
         .route("/metrics", get(metrics))
         .route("/node", get(report))
+        .route("/node/{peer}", get(report_of_peer))
         .route("/hold/{revision}", post(hold))
         .route("/recover", post(recover))
         .with_state(node)
 }
 
-/// Healthy means that a real read has just been served.
 async fn health(State(node): State<Handle>) -> impl IntoResponse {
+    match check_health(&node).await {
+        Ok(()) => (StatusCode::OK, Json(json!({ "health": "true" }))),
+        Err(reason) => {
+            (StatusCode::SERVICE_UNAVAILABLE, Json(json!({ "health": "false", "reason": reason })))
+        }
+    }
+}
+
+/// Healthy means that peers can connect, as far as is known, and that a real read has just been served.
+async fn check_health(node: &Handle) -> Result<(), String> {
+    if let Some(reason) = node.transport.call_backs.verdict() {
+        return Err(reason);
+    }
     let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(b"health")) };
     match node.execute(Operation::Read(read).into(), HEALTH_PATIENCE).await {
-        Ok(_) => (StatusCode::OK, Json(json!({ "health": "true" }))),
-        Err(refusal) => (
-            StatusCode::SERVICE_UNAVAILABLE,
-            Json(json!({ "health": "false", "reason": refusal.to_string() })),
-        ),
+        Ok(_) => Ok(()),
+        Err(refusal) => Err(refusal.to_string()),
     }
 }
 
@@ -62,6 +73,10 @@ async fn metrics(State(node): State<Handle>) -> impl IntoResponse {
 
 async fn report(State(node): State<Handle>) -> impl IntoResponse {
     node.inspect().await.map(|snapshot| Json(snapshot.report)).ok_or(STOPPING)
+}
+
+async fn report_of_peer(State(node): State<Handle>, Path(peer): Path<SocketAddr>) -> impl IntoResponse {
+    relay::report_of(node, peer).await.map(Json).ok_or((StatusCode::BAD_GATEWAY, "no node answers there"))
 }
 
 /// Keeps a revision readable throughout the ring for a while longer, as a backup needs.

@@ -1,24 +1,23 @@
 //! Matches the reports that peers send with whoever asked for them. Others are dropped.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use tokio::sync::oneshot;
 use torc_protocol::report::Report;
 
 #[derive(Default)]
-pub struct Enquiries(HashMap<SocketAddr, oneshot::Sender<Report>>);
+pub struct Enquiries(Vec<(SocketAddr, oneshot::Sender<Report>)>);
 
 impl Enquiries {
     pub fn expect(&mut self, peer: SocketAddr, asker: oneshot::Sender<Report>) {
-        self.0.retain(|_, asker| !asker.is_closed());
-        self.0.insert(peer, asker);
+        self.0.retain(|(_, asker)| !asker.is_closed());
+        self.0.push((peer, asker));
     }
 
     pub fn deliver(&mut self, report: Report) {
-        if let Some(asker) = self.0.remove(&report.peer.address) {
+        for (_, asker) in self.0.extract_if(.., |(peer, _)| *peer == report.peer.address) {
             // It may have lost patience.
-            let _ = asker.send(report);
+            let _ = asker.send(report.clone());
         }
     }
 }

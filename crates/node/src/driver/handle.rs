@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Identity, Member, Overview, Rights};
-use torc_protocol::SyncTicket;
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::Report;
 use torc_protocol::time::Timestamp;
+use torc_protocol::{Packet, SyncTicket};
 
 use crate::meters::Meters;
-use crate::transport::Traffic;
+use crate::transport::{Traffic, Transport};
 
 pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
 
@@ -31,6 +31,8 @@ pub enum Command {
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
     WallClock(Timestamp),
+    SetSeeds(Vec<SocketAddr>),
+    RefreshVitals,
     Tidy(oneshot::Sender<bool>),
     Inspect(oneshot::Sender<Snapshot>),
     Enquire(SocketAddr, oneshot::Sender<Report>),
@@ -52,6 +54,7 @@ pub struct Handle {
     /// Those of the client on whose behalf it is used.
     rights: Arc<Rights>,
     pub meters: Arc<Meters>,
+    pub transport: Arc<Transport<Packet>>,
 }
 
 impl Handle {
@@ -60,8 +63,9 @@ impl Handle {
         identity: Arc<OnceLock<Identity>>,
         is_parting: watch::Receiver<bool>,
         meters: Arc<Meters>,
+        transport: Arc<Transport<Packet>>,
     ) -> Self {
-        Self { commands, identity, is_parting, rights: Arc::new(Rights::everything()), meters }
+        Self { commands, identity, is_parting, rights: Arc::new(Rights::everything()), meters, transport }
     }
 
     pub fn on_behalf_of(&self, rights: Rights) -> Self {
@@ -100,7 +104,7 @@ impl Handle {
         async move { drop(is_parting.wait_for(|&is_parting| is_parting).await) }
     }
 
-    /// This and the next four give `None` once the node has stopped.
+    /// This and those that follow give `None` once the node has stopped.
     pub async fn declare_lost(&self, lost: Vec<NodeId>) -> Option<()> {
         self.command(Command::DeclareLost(lost)).await
     }
@@ -115,6 +119,14 @@ impl Handle {
 
     pub async fn hold(&self, at: Timestamp) -> Option<()> {
         self.command(Command::Hold(at)).await
+    }
+
+    pub async fn set_seeds(&self, seeds: Vec<SocketAddr>) -> Option<()> {
+        self.command(Command::SetSeeds(seeds)).await
+    }
+
+    pub async fn refresh_vitals(&self) -> Option<()> {
+        self.command(Command::RefreshVitals).await
     }
 
     pub async fn inspect(&self) -> Option<Snapshot> {

@@ -14,16 +14,16 @@ use std::io;
 use std::mem;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
+use std::time::Instant;
 
 use tokio::sync::{mpsc, watch};
 use torc_etcd_api::Identity;
 use torc_protocol::config::Config;
-use torc_protocol::report::Report;
+use torc_protocol::report::{Report, Vitals};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::DiskStore;
 
-use crate::door::Door;
 use crate::meters::Meters;
 use crate::transport::{Route, Transport};
 use disk::Disk;
@@ -39,6 +39,7 @@ pub struct Driver {
     timer: Timer,
     transport: Arc<Transport<Packet>>,
     packets: mpsc::Receiver<Packet>,
+    meters: Arc<Meters>,
     commands: mpsc::Receiver<Command>,
     /// Dropped after `commands`, where its thread may be waiting for room.
     disk: Disk,
@@ -57,7 +58,7 @@ impl Driver {
         config: Config,
         wall: Timestamp,
         store: DiskStore,
-        peers: Door,
+        (transport, packets): (Arc<Transport<Packet>>, mpsc::Receiver<Packet>),
         meters: Arc<Meters>,
     ) -> io::Result<(Self, Handle)> {
         let (sender, commands) = mpsc::channel(WAITING_COMMANDS);
@@ -67,7 +68,6 @@ impl Driver {
             // Nobody is listening only while the process exits.
             let _ = synced.blocking_send(Command::Synced(ticket));
         })?;
-        let (transport, packets) = Transport::start(peers);
         let timer = Timer::new();
         let node = Node::start(config, Box::new(store), fastrand::u64(..), timer.now(), wall);
         let (replies, requests_made, enquiries, identity, is_parting) = Default::default();
@@ -77,6 +77,7 @@ impl Driver {
             disk,
             transport,
             packets,
+            meters: meters.clone(),
             commands,
             replies,
             requests_made,
@@ -85,11 +86,18 @@ impl Driver {
             identity,
             is_parting,
         };
-        let handle = Handle::new(sender, driver.identity.clone(), driver.is_parting.subscribe(), meters);
+        let handle = Handle::new(
+            sender,
+            driver.identity.clone(),
+            driver.is_parting.subscribe(),
+            meters,
+            driver.transport.clone(),
+        );
         Ok((driver, handle))
     }
 
-    pub async fn run(mut self) -> Stop {
+    /// Returns why the node stopped, and its last report.
+    pub async fn run(mut self) -> (Stop, Report) {
         let mut outputs = Vec::new();
         loop {
             self.node.take_outputs(self.timer.now(), &mut outputs);
@@ -98,7 +106,7 @@ impl Driver {
                 self.is_parting.send_if_modified(|was| !mem::replace(was, true));
             }
             if let Some(stop) = self.carry_out(&mut outputs) {
-                return stop;
+                return (stop, self.node.report());
             }
             if let Some(is_idle) = &self.winding_down {
                 is_idle.send_replace(self.node.is_idle());
@@ -146,7 +154,12 @@ impl Driver {
             Command::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
             Command::Tidy(reply) => _ = reply.send(self.node.tidy()),
-            Command::Inspect(reply) => drop(reply.send(self.snapshot())),
+            Command::SetSeeds(seeds) => self.node.set_seeds(now, seeds),
+            Command::RefreshVitals => self.refresh_vitals(),
+            Command::Inspect(reply) => {
+                self.refresh_vitals();
+                _ = reply.send(self.snapshot());
+            }
             Command::Enquire(peer, reply) => {
                 self.enquiries.expect(peer, reply);
                 self.node.enquire(now, peer);
@@ -181,6 +194,15 @@ impl Driver {
             tracing::info!(?ring, node = ?report.peer.id, "belongs to a ring");
             self.identity.get_or_init(|| Identity { ring: ring.0, node: report.peer.id.0 });
         }
+    }
+
+    fn refresh_vitals(&mut self) {
+        self.node.set_vitals(Vitals {
+            disk: self.meters.space().ok(),
+            unreachable: self.transport.call_backs.verdict(),
+            unreachable_peers: self.transport.call_backs.unreachable_peers(),
+            client_traffic: self.meters.client_history.finished(Instant::now()),
+        });
     }
 
     fn snapshot(&self) -> Snapshot {

@@ -22,16 +22,17 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 const LEAST_READ_BYTES: usize = 2 << 10;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
-/// The answering side has heard the other's hello already, and the dialling side has not.
-pub enum Agreement<'a> {
-    Reached(u8),
-    OnHello(&'a (dyn Fn(Hello) -> io::Result<u8> + Sync)),
+pub enum Side<'a, P> {
+    /// It has heard the other's hello, and learns from the first packet who is calling.
+    Answering { version: u8, on_first_packet: &'a (dyn Fn(&P) + Sync) },
+    /// It has yet to hear the other's hello.
+    Dialling { agree: &'a (dyn Fn(Hello) -> io::Result<u8> + Sync) },
 }
 
 /// `retire` must close the outbox; it is called once the connection should get no more packets.
 pub async fn run<P: Payload>(
     (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
-    agreement: Agreement<'_>,
+    side: Side<'_, P>,
     outbox: &Outbox,
     inbox: &mpsc::Sender<P>,
     traffic: &Traffic,
@@ -41,9 +42,9 @@ pub async fn run<P: Payload>(
     let used = AtomicBool::new(false);
 
     let reading = async {
-        let version = match agreement {
-            Agreement::Reached(version) => version,
-            Agreement::OnHello(agree) => agree(Hello::read(&mut reader).await?)?,
+        let (version, mut on_first_packet) = match side {
+            Side::Answering { version, on_first_packet } => (version, Some(on_first_packet)),
+            Side::Dialling { agree } => (agree(Hello::read(&mut reader).await?)?, None),
         };
         outbox.speak(version);
         let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
@@ -55,6 +56,9 @@ pub async fn run<P: Payload>(
                 match frame {
                     Frame::Packet(packet) => {
                         traffic.packets_received.inc();
+                        if let Some(on_first_packet) = on_first_packet.take() {
+                            on_first_packet(&packet);
+                        }
                         inbox.send(packet).await.map_err(|_| io::ErrorKind::NotConnected)?;
                     }
                     Frame::Notice(notice) => notice.heed(trust.ok_or(io::ErrorKind::InvalidData)?, outbox)?,

@@ -3,7 +3,11 @@
 //!
 //! A connection is dialled when first needed and then carries both directions. `socket` makes TCP
 //! connections, the door makes them TLS on a ring that has it, and `connection` works on either.
+//!
+//! Replies go back on a caller's connection only if it comes from the address that the caller advertises. Behind a
+//! proxy or on a machine with several addresses it may not, and then each direction gets a connection of its own.
 
+mod call_back;
 mod connection;
 #[cfg(test)]
 mod fuzz;
@@ -16,10 +20,11 @@ mod strangers;
 mod tests;
 mod wire;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,23 +32,35 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncWriteExt, copy, sink};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use torc_protocol::Packet;
 use torc_protocol::formats::Versioned;
-use torc_tls::Stream;
+use torc_tls::{Certificate, Stream};
 
 use crate::door::{Door, Guest, HANDSHAKE_PATIENCE, Trust, log_failure, while_valid};
-use connection::Agreement;
+pub use call_back::CallBack;
+use call_back::CallBacks;
+use connection::Side;
 use outbox::Outbox;
 use strangers::Strangers;
-use wire::{Hello, Notice};
+use wire::{Hello, Notice, Purpose};
 
 const INBOX_PACKETS: usize = 1024;
+const REMEMBERED_DIALS: usize = 16;
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 /// A refusal does not mend itself soon, and each try costs both sides a handshake.
 const BACKOFF_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
-pub trait Payload: Versioned + Send + 'static {}
-impl<P: Versioned + Send + 'static> Payload for P {}
+pub trait Payload: Versioned + Send + 'static {
+    /// Whether its sender advertises this address.
+    fn is_from(&self, address: SocketAddr) -> bool;
+}
+
+impl Payload for Packet {
+    fn is_from(&self, address: SocketAddr) -> bool {
+        self.return_address() == address
+    }
+}
 
 /// Each has a connection of its own, so that bulk packets never queue in front of others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,26 +80,37 @@ pub struct Traffic {
 }
 
 pub struct Transport<P> {
-    address: SocketAddr,
+    /// Where its own connections come from.
+    listening_ip: IpAddr,
+    advertised: SocketAddr,
+    /// While this is set, it takes no replies on its own connections.
+    awaits_first_caller: AtomicBool,
+    recently_dialled: Mutex<VecDeque<SocketAddr>>,
     /// None in plain text.
     trust: Option<Arc<Trust>>,
     outboxes: Mutex<HashMap<Route, Arc<Outbox>>>,
     inbox: mpsc::Sender<P>,
     pub traffic: Traffic,
     pub strangers: Strangers,
+    pub call_backs: CallBacks,
 }
 
 impl<P: Payload> Transport<P> {
-    pub fn start(door: Door) -> (Arc<Self>, mpsc::Receiver<P>) {
+    /// A node that `is_joining` hears nothing until a peer has dialled it. So one that peers cannot reach never
+    /// gets into the ring, where it would be given data that most of them could not ask for.
+    pub fn start(door: Door, advertised: SocketAddr, is_joining: bool) -> (Arc<Self>, mpsc::Receiver<P>) {
         let (inbox, arrivals) = mpsc::channel(INBOX_PACKETS);
-        let (outboxes, traffic, strangers) = Default::default();
         let transport = Arc::new(Self {
-            address: door.address(),
+            listening_ip: door.address().ip(),
+            advertised,
+            awaits_first_caller: is_joining.into(),
+            recently_dialled: Mutex::default(),
             trust: door.trust(),
-            outboxes,
+            outboxes: Mutex::default(),
             inbox,
-            traffic,
-            strangers,
+            traffic: Traffic::default(),
+            strangers: Strangers::default(),
+            call_backs: CallBacks::new(),
         });
         if let Some(trust) = door.trust() {
             tokio::spawn(transport.clone().follow(trust.clone()));
@@ -105,12 +133,31 @@ impl<P: Payload> Transport<P> {
         counter.inc();
     }
 
+    /// The last few peers that it has had packets for, whether or not they answered.
+    pub fn recently_dialled(&self) -> Vec<SocketAddr> {
+        self.recently_dialled.lock().iter().copied().collect()
+    }
+
+    /// Whether the machine at `peer` says that nothing listens there.
+    pub async fn is_refused_by(&self, peer: SocketAddr) -> bool {
+        let outcome = socket::dial(self.listening_ip, peer).await;
+        outcome.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
+    fn note_dial(&self, peer: SocketAddr) {
+        let mut dialled = self.recently_dialled.lock();
+        dialled.retain(|&other| other != peer);
+        dialled.truncate(REMEMBERED_DIALS - 1);
+        dialled.push_front(peer);
+    }
+
     /// Keeps trying for as long as packets keep coming.
     async fn dial(self: Arc<Self>, route: Route, outbox: Arc<Outbox>) {
+        self.note_dial(route.peer);
         let mut backoff = SHORTEST_BACKOFF;
         while !outbox.is_empty() {
             // When two peers dial each other at once, both settle on the lower one's connection.
-            outbox.set_preferred(self.address < route.peer);
+            outbox.set_preferred(self.advertised < route.peer);
             let Err(error) = self.call(route, &outbox).await else { break };
             log_failure(route.peer, &error);
             outbox.set_preferred(false);
@@ -124,29 +171,38 @@ impl<P: Payload> Transport<P> {
 
     /// Fails if it gets no connection, or is refused.
     async fn call(&self, route: Route, outbox: &Arc<Outbox>) -> io::Result<()> {
-        let socket = socket::dial(self.address.ip(), route.peer).await?;
-        let (mut stream, peer) = match self.trust.as_deref() {
-            None => (Stream::plain(socket), None),
-            Some(trust) => {
-                let greeting = Box::pin(trust.greet_peer(socket));
-                let (stream, certificate) = timeout(HANDSHAKE_PATIENCE, greeting).await??;
-                (stream, Some((trust, certificate)))
-            }
+        let (mut stream, certificate) = self.connect(route.peer).await?;
+        let peer = self.trust.as_deref().zip(certificate);
+        let purpose = if self.awaits_first_caller.load(Relaxed) {
+            Purpose::PacketsOneWay
+        } else if route.bulk {
+            Purpose::BulkPackets
+        } else {
+            Purpose::Packets
         };
-        stream.write_all(&self.hello(route)).await?;
+        stream.write_all(&self.hello(purpose)).await?;
         let agree = |hello: Hello| self.strangers.agree(P::VERSIONS, route.peer, hello.versions);
-        match while_valid(peer, self.converse(stream, Agreement::OnHello(&agree), route, outbox)).await {
+        match while_valid(peer, self.converse(stream, Side::Dialling { agree: &agree }, route, outbox)).await
+        {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
             outcome => outcome.unwrap_or_else(|error| log_failure(route.peer, &error)),
         }
         Ok(())
     }
 
+    async fn connect(&self, peer: SocketAddr) -> io::Result<(Stream, Option<Certificate>)> {
+        let socket = socket::dial(self.listening_ip, peer).await?;
+        let Some(trust) = &self.trust else { return Ok((Stream::plain(socket), None)) };
+        let (stream, certificate) = timeout(HANDSHAKE_PATIENCE, Box::pin(trust.greet_peer(socket))).await??;
+        Ok((stream, Some(certificate)))
+    }
+
     async fn answer(self: Arc<Self>, Guest { mut stream, from, .. }: Guest) -> io::Result<()> {
         socket::limit_stalls(stream.socket())?;
         let hello = timeout(HANDSHAKE_PATIENCE, Hello::read(&mut stream)).await??;
-        let route = Route { peer: SocketAddr::new(from.ip(), hello.port), bulk: hello.bulk };
-        stream.write_all(&self.hello(route)).await?;
+        let peer = SocketAddr::new(from.ip().to_canonical(), hello.port);
+        let route = Route { peer, bulk: hello.purpose == Purpose::BulkPackets };
+        stream.write_all(&self.hello(hello.purpose)).await?;
         let version = match self.strangers.agree(P::VERSIONS, route.peer, hello.versions) {
             Ok(version) => version,
             Err(mismatch) => {
@@ -156,21 +212,30 @@ impl<P: Payload> Transport<P> {
                 return Err(mismatch);
             }
         };
+        if hello.purpose == Purpose::Question {
+            return Box::pin(self.answer_question(stream, peer.ip())).await;
+        }
         let outbox = Arc::<Outbox>::default();
-        self.adopt(route, &outbox);
+        let on_first_packet = |packet: &P| {
+            self.awaits_first_caller.store(false, Relaxed);
+            if hello.purpose != Purpose::PacketsOneWay && packet.is_from(peer) {
+                self.adopt(route, &outbox);
+            }
+        };
         // The door may end this conversation at any point.
         scopeguard::defer!(self.retire(route, &outbox));
-        self.converse(stream, Agreement::Reached(version), route, &outbox).await
+        self.converse(stream, Side::Answering { version, on_first_packet: &on_first_packet }, route, &outbox)
+            .await
     }
 
-    fn hello(&self, route: Route) -> Vec<u8> {
-        Hello { versions: P::VERSIONS, port: self.address.port(), bulk: route.bulk }.encode()
+    fn hello(&self, purpose: Purpose) -> Vec<u8> {
+        Hello { versions: P::VERSIONS, port: self.advertised.port(), purpose }.encode()
     }
 
     /// A peer that dials has given up on any older connection, so replies go to the new one.
     fn adopt(&self, route: Route, outbox: &Arc<Outbox>) {
         let mut outboxes = self.outboxes.lock();
-        if !outboxes.get(&route).is_some_and(|current| current.is_preferred()) {
+        if !outbox.is_closed() && !outboxes.get(&route).is_some_and(|current| current.is_preferred()) {
             outboxes.insert(route, outbox.clone());
         }
     }
@@ -178,7 +243,7 @@ impl<P: Payload> Transport<P> {
     async fn converse(
         &self,
         stream: Stream,
-        agreement: Agreement<'_>,
+        side: Side<'_, P>,
         route: Route,
         outbox: &Arc<Outbox>,
     ) -> io::Result<()> {
@@ -189,7 +254,7 @@ impl<P: Payload> Transport<P> {
         let retire = || self.retire(route, outbox);
         connection::run(
             tokio::io::split(stream),
-            agreement,
+            side,
             outbox,
             &self.inbox,
             &self.traffic,

@@ -87,6 +87,10 @@ impl Outbox {
         self.changed.notify_one();
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closed
+    }
+
     pub fn is_empty(&self) -> bool {
         self.state.lock().packets == 0
     }

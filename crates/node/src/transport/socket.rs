@@ -30,9 +30,11 @@ pub async fn dial(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
 
 async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     let socket = socket_for(to)?;
-    // Otherwise each connection takes a port for itself, and the nodes on one machine run out.
-    setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-    socket.bind(SocketAddr::new(from, 0))?;
+    if !from.is_unspecified() {
+        // Otherwise each connection takes a port for itself, and the nodes on one machine run out.
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind(SocketAddr::new(from, 0))?;
+    }
     let stream = socket.connect(to).await?;
     // On loopback, a socket that happens to get the dead peer's own port connects to itself.
     if stream.local_addr()? == to {

@@ -16,6 +16,12 @@ impl Versioned for Plain {
     const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
 }
 
+impl Payload for Plain {
+    fn is_from(&self, _: SocketAddr) -> bool {
+        self.0 != "from elsewhere"
+    }
+}
+
 /// Arrives as the version in which it was written.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Witness<const OLDEST: u8, const NEWEST: u8>(u8);
@@ -28,8 +34,16 @@ impl<const OLDEST: u8, const NEWEST: u8> Versioned for Witness<OLDEST, NEWEST> {
     }
 }
 
+impl<const OLDEST: u8, const NEWEST: u8> Payload for Witness<OLDEST, NEWEST> {
+    fn is_from(&self, _: SocketAddr) -> bool {
+        true
+    }
+}
+
 fn start<P: Payload>(address: SocketAddr) -> (Arc<Transport<P>>, mpsc::Receiver<P>) {
-    Transport::start(Door::new(Listener::bind(address).unwrap(), Port::Peers, None))
+    let door = Door::new(Listener::bind(address).unwrap(), Port::Peers, None);
+    let advertised = door.address();
+    Transport::start(door, advertised, false)
 }
 
 fn anywhere() -> SocketAddr {
@@ -52,7 +66,7 @@ impl Peer {
     }
 
     fn address(&self) -> SocketAddr {
-        self.transport.address
+        self.transport.advertised
     }
 
     fn send(&self, peer: SocketAddr, packet: impl Into<Bytes>) {
@@ -85,6 +99,36 @@ async fn replies_share_the_connection_and_bulk_gets_its_own() {
     a.transport.send(Route { peer: b.address(), bulk: true }, &Plain("copy".into()));
     assert_eq!(b.receive().await, "copy");
     assert_eq!((a.connections(), b.connections()), (2, 2));
+}
+
+#[tokio::test]
+async fn replies_get_a_connection_of_their_own_if_the_caller_is_joining_or_is_not_who_it_seems() {
+    for (packet, is_joining) in [("from elsewhere", false), ("knock", true)] {
+        let (mut a, mut b) = (Peer::new(), Peer::new());
+        a.transport.awaits_first_caller.store(is_joining, Relaxed);
+        a.send(b.address(), packet);
+        assert_eq!(b.receive().await, packet);
+        b.send(a.address(), "pong");
+        assert_eq!(a.receive().await, "pong");
+        assert_eq!((a.connections(), b.connections()), (2, 2));
+    }
+}
+
+#[tokio::test]
+async fn a_call_back_tells_this_node_from_another_and_from_none() {
+    let (witness, other) = (Peer::new(), Peer::new());
+    let closed = Listener::bind("127.0.0.10:0".parse().unwrap()).unwrap().address();
+    for (advertised, failure) in [
+        (None, None),
+        (Some(other.address()), Some("found another node there")),
+        (Some(closed), Some("was refused")),
+    ] {
+        let door = Door::new(Listener::bind(anywhere()).unwrap(), Port::Peers, None);
+        let advertised = advertised.unwrap_or(door.address());
+        let (asker, _) = Transport::<Plain>::start(door, advertised, false);
+        let answer = asker.ask_for_call_back(witness.address(), &Default::default()).await.unwrap();
+        assert_eq!(answer.failure.as_deref(), failure);
+    }
 }
 
 #[tokio::test]
@@ -142,9 +186,11 @@ async fn dials_from_the_listening_address() {
 #[tokio::test]
 async fn nonsense_closes_only_its_own_connection() {
     let (a, mut b) = (Peer::new(), Peer::new());
-    let after_hello =
-        |frame: &[u8]| [&Hello { versions: Plain::VERSIONS, port: 1, bulk: false }.encode(), frame].concat();
-    let greeting = Hello { versions: Plain::VERSIONS, port: b.address().port(), bulk: false }.encode();
+    let after_hello = |frame: &[u8]| {
+        [&Hello { versions: Plain::VERSIONS, port: 1, purpose: Purpose::Packets }.encode(), frame].concat()
+    };
+    let greeting =
+        Hello { versions: Plain::VERSIONS, port: b.address().port(), purpose: Purpose::Packets }.encode();
     for nonsense in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         b"torc\xff\xff\0\x01\0".to_vec(),
@@ -170,8 +216,8 @@ async fn neighbouring_releases_get_each_packet_once_in_the_newest_version_that_b
     let (old, mut at_old) = start::<Witness<1, 3>>(anywhere());
     let (new, mut at_new) = start::<Witness<2, 4>>(anywhere());
     for _ in 0..2 {
-        old.send(Route { peer: new.address, bulk: false }, &Witness(0));
-        new.send(Route { peer: old.address, bulk: true }, &Witness(0));
+        old.send(Route { peer: new.advertised, bulk: false }, &Witness(0));
+        new.send(Route { peer: old.advertised, bulk: true }, &Witness(0));
         assert_eq!(soon(at_new.recv()).await, Some(Witness(3)));
         assert_eq!(soon(at_old.recv()).await, Some(Witness(3)));
     }
@@ -182,15 +228,15 @@ async fn neighbouring_releases_get_each_packet_once_in_the_newest_version_that_b
 async fn releases_with_no_version_in_common_both_know_it() {
     let (old, _arrivals) = start::<Witness<1, 2>>(anywhere());
     let (new, arrivals) = start::<Witness<3, 4>>(anywhere());
-    old.send(Route { peer: new.address, bulk: false }, &Witness(0));
+    old.send(Route { peer: new.advertised, bulk: false }, &Witness(0));
     soon(async {
         while old.strangers.recent().is_empty() {
             sleep(Duration::from_millis(10)).await;
         }
     })
     .await;
-    assert_eq!(old.strangers.recent(), [(new.address, Versions { oldest: 3, newest: 4 })]);
-    assert_eq!(new.strangers.recent(), [(old.address, Versions { oldest: 1, newest: 2 })]);
+    assert_eq!(old.strangers.recent(), [(new.advertised, Versions { oldest: 3, newest: 4 })]);
+    assert_eq!(new.strangers.recent(), [(old.advertised, Versions { oldest: 1, newest: 2 })]);
     assert!(arrivals.is_empty());
 }
 
@@ -201,7 +247,7 @@ async fn an_idle_connection_closes_without_losing_a_packet_that_crosses_the_clos
     let (inbox, mut arrivals) = mpsc::channel::<Plain>(1);
     let running = connection::run(
         tokio::io::split(ours),
-        Agreement::Reached(1),
+        Side::Answering { version: 1, on_first_packet: &|_| () },
         &outbox,
         &inbox,
         &traffic,

@@ -1,7 +1,7 @@
 //! The bytes on a connection: from each side a hello, and then frames.
 //!
 //! ```text
-//! hello   "torc"  oldest version: u8  newest version: u8  listening port: u16  bulk: u8
+//! hello   "torc"  oldest version: u8  newest version: u8  advertised port: u16  purpose: u8
 //! frame   length: u32  version: u8  one packet in that version
 //! notice  length: u32, with its top bit set  one notice, in postcard
 //! ```
@@ -9,9 +9,12 @@
 //!
 //! The two sides use the newest version that both speak. The dialler does not wait to learn which that is:
 //! until the other's hello comes it sends each packet in all of its versions, and only one copy is read.
+//!
+//! A connection for a question carries no frames, but one message each way: a length: u16, and postcard.
 
 use std::io;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use torc_protocol::formats::{Versioned, Versions};
@@ -38,22 +41,37 @@ pub enum Notice {
 pub struct Hello {
     pub versions: Versions,
     pub port: u16,
-    pub bulk: bool,
+    pub purpose: Purpose,
+}
+
+/// What the dialling side wants of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub enum Purpose {
+    Packets,
+    BulkPackets,
+    /// Replies must come on another connection, which the other side has to dial.
+    PacketsOneWay,
+    /// See [`super::call_back`].
+    Question,
 }
 
 impl Hello {
     pub fn encode(self) -> Vec<u8> {
         let Versions { oldest, newest } = self.versions;
-        [&MAGIC[..], &[oldest, newest], &self.port.to_be_bytes(), &[self.bulk.into()]].concat()
+        [&MAGIC[..], &[oldest, newest], &self.port.to_be_bytes(), &[self.purpose as u8]].concat()
     }
 
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         let mut bytes = [0; 9];
         stream.read_exact(&mut bytes).await?;
-        let [magic @ .., oldest, newest, high, low, bulk] = bytes;
-        let (versions, port) = (Versions { oldest, newest }, u16::from_be_bytes([high, low]));
-        let hello = Self { versions, port, bulk: bulk != 0 };
-        (magic == MAGIC).then_some(hello).ok_or_else(|| malformed("it is not a torc peer"))
+        let [magic @ .., oldest, newest, high, low, purpose] = bytes;
+        if magic != MAGIC {
+            return Err(malformed("it is not a torc peer"));
+        }
+        // A later release may know more purposes, and must still be told which versions this one speaks.
+        let purpose = Purpose::from_repr(purpose).unwrap_or(Purpose::PacketsOneWay);
+        Ok(Self { versions: Versions { oldest, newest }, port: u16::from_be_bytes([high, low]), purpose })
     }
 }
 
@@ -101,6 +119,17 @@ pub fn take_frame<P: Versioned>(bytes: &mut &[u8], agreed: u8) -> io::Result<Opt
         [] => None,
     };
     frame.map(Some).ok_or_else(|| malformed("it sent a frame that is not a packet"))
+}
+
+pub fn encode_small(message: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(message).expect("messages are plain data");
+    [&(body.len() as u16).to_be_bytes()[..], &body].concat()
+}
+
+pub async fn read_small<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut body = vec![0; stream.read_u16().await?.into()];
+    stream.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).map_err(|_| malformed("it sent a message that makes no sense"))
 }
 
 fn malformed(why: impl Into<String>) -> io::Error {

@@ -80,6 +80,7 @@ impl Nodes {
         if let Some(survey) = survey {
             let mut nodes = Vec::from_iter(survey.nodes.iter().filter(|node| !survey.is_cut_off(node)));
             ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
+            nodes.retain(|node| !survey.relayed.contains(&node.peer.id));
             // Ids are random, so the first few are spread over hosts and sites.
             nodes.sort_by_key(|node| node.peer.id);
             addresses.extend(nodes.iter().take(MOST_NODES).map(|node| node.client_address.to_string()));

@@ -46,8 +46,7 @@ impl Store {
             Err(error) if error.is::<Forbidden>() => None,
             Err(error) => return Err(error),
         };
-        let nodes =
-            Nodes::of_ring(caller.0, std::slice::from_ref(&entrance.endpoint), survey.as_ref()).await?;
+        let nodes = Nodes::of_ring(caller.0, &entrance.endpoint, survey.as_ref()).await?;
         Ok((Self { nodes, patience: Cell::new(HOLD_LASTS) }, survey))
     }
 

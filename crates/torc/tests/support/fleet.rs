@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{PATIENCE, free_ports, torc};
+use super::{PATIENCE, free_ports, torc, torc_with_hosts};
 
 const REPLICAS: usize = 5;
 
@@ -26,6 +26,11 @@ pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) 
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+pub fn fresh_loopback_ip() -> Ipv4Addr {
+    let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+    Ipv4Addr::new(127, a, b, c)
 }
 
 pub struct Fleet {
@@ -78,10 +83,16 @@ impl Fleet {
 
     /// Starts a node with an empty disk. The first one founds the ring.
     pub fn add(&mut self) {
+        let number = self.prepare();
+        self.start(number);
+    }
+
+    /// Adds a node with an empty disk without starting it, and gives its number.
+    pub fn prepare(&mut self) -> usize {
         let number = self.nodes.len();
         // An address of its own, so that no other test takes its ports while it is down.
-        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
-        let (ip, port) = (Ipv4Addr::new(127, a, b, c), free_ports(2));
+        let ip = fresh_loopback_ip();
+        let port = free_ports(2);
         self.nodes.push(Node {
             number,
             peer: (ip, port).into(),
@@ -89,12 +100,13 @@ impl Fleet {
             data: self.folder.path().join(format!("node{number}")),
             invitation: self.folder.path().join(format!("node{number}.invitation")),
             preload: None,
+            hosts: None,
             process: None,
         });
         if self.has_tls() {
             self.authority(&format!("invite node{number} --join {}", self[0].peer));
         }
-        self.start(number);
+        number
     }
 
     pub fn start(&mut self, number: usize) {
@@ -181,6 +193,8 @@ pub struct Node {
     pub invitation: PathBuf,
     /// A library that its next runs load first.
     pub preload: Option<PathBuf>,
+    /// A file that its next runs see as /etc/hosts.
+    pub hosts: Option<PathBuf>,
     process: Option<Child>,
 }
 
@@ -200,7 +214,7 @@ impl Node {
     pub fn start(&mut self, options: &[String]) {
         assert!(self.process.is_none(), "node{} is running already", self.number);
         let log = File::options().create(true).append(true).open(self.data.with_extension("log")).unwrap();
-        let mut command = torc();
+        let mut command = self.hosts.as_deref().map_or_else(torc, torc_with_hosts);
         command.arg("node").arg("--data").arg(&self.data).args(options);
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         command.arg(format!("--host=node{}", self.number)).stdin(Stdio::null()).stderr(log);

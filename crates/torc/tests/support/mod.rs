@@ -7,6 +7,7 @@ pub mod fleet;
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -78,6 +79,14 @@ impl Etcd {
 
 pub fn torc() -> Command {
     Command::new(env!("CARGO_BIN_EXE_torc"))
+}
+
+/// Runs in a mount namespace of its own, where the file `hosts` says what host names mean.
+pub fn torc_with_hosts(hosts: &Path) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", r#"mount --bind "$0" /etc/hosts && exec "$@""#]);
+    command.arg(hosts).arg(torc().get_program());
+    command
 }
 
 pub fn etcdctl(endpoint: SocketAddr) -> Command {

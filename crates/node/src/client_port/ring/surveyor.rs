@@ -10,18 +10,15 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
-use torc_protocol::report::{ContactReport, Report};
+use tokio::time::sleep;
 use torc_survey::Survey;
 
 use super::picture;
+use crate::client_port::relay;
 use crate::driver::Handle;
 
 const SHORTEST_REST: Duration = Duration::from_secs(2);
 const REST_PER_REPORT: Duration = Duration::from_millis(10);
-/// A packet may be lost, so a node is asked twice before it counts as silent.
-const ATTEMPTS: usize = 2;
-const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Sighting {
     pub survey: Survey,
@@ -56,7 +53,8 @@ async fn survey_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Sen
     loop {
         wanted.notified().await;
         let Some(own) = node.inspect().await else { return };
-        let survey = Survey::take(own.report, |contact| ask(node.clone(), contact.clone())).await;
+        let survey =
+            Survey::take(own.report, |contact| relay::report_of(node.clone(), contact.peer.address)).await;
         let rest = SHORTEST_REST.max(REST_PER_REPORT * survey.reports as u32);
         let draw = move || Sighting { picture: picture::of(&survey, rest).to_string().into(), survey };
         let Ok(sighting) = spawn_blocking(draw).await else { return };
@@ -67,13 +65,4 @@ async fn survey_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Sen
         let stale = publish.send_replace(None);
         spawn_blocking(|| drop(stale));
     }
-}
-
-async fn ask(node: Handle, contact: ContactReport) -> Option<Report> {
-    for _ in 0..ATTEMPTS {
-        if let Ok(report) = timeout(PATIENCE, node.enquire(contact.peer.address)).await {
-            return report;
-        }
-    }
-    None
 }

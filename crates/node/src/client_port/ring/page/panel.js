@@ -57,7 +57,7 @@ export function showWhereabouts(ring, whereabouts) {
     const host = html("span", { class: flaw(replica.standing) }, node.host);
     return [`${arc + 1}`, badge(node), host, html("span", { class: "route" }, hops.join(" ") || "here")];
   });
-  show("whereabouts", note(`In the segment ${whereabouts.range}`), replicas);
+  show("whereabouts", note(`Its segment holds ${whereabouts.range}.`), replicas);
 }
 
 // The middle of the dial: what the pointer is on, or else the whole ring.

@@ -3,6 +3,8 @@
 //!
 //! It says first what is at stake, and changes nothing without confirmation.
 
+mod explanation;
+
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -11,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use torc_node::Loss;
 use torc_protocol::keys::KeyRange;
-use torc_survey::{Member, Segment, Standing};
+use torc_survey::{Segment, Survey};
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
@@ -38,10 +40,7 @@ pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
     let survey = caller.survey(&args.entrance.endpoint).await?;
     let stuck: Vec<_> = survey.segments.iter().filter(|segment| !segment.serves()).collect();
-    for range in &survey.uncovered {
-        println!("Keys {range:?}: no reachable node holds them, so there is nothing to recover them from.\n");
-    }
-    stuck.iter().for_each(|segment| explain(segment));
+    print!("{}", explanation::of(&survey, &stuck));
 
     let lost: BTreeSet<_> = stuck.iter().flat_map(|segment| segment.missing()).map(|peer| peer.id).collect();
     let outdated = stuck.iter().filter(|segment| segment.is_outdated);
@@ -50,14 +49,12 @@ pub async fn run(args: Args) -> Result<()> {
         println!("This goes on from the old disks. No later copy of them may ever run again.");
     }
     if !lost.is_empty() {
-        println!(
-            "This declares the nodes {lost:?} lost for good. They must never run with their data again."
-        );
+        println!("This declares the missing nodes lost for good. They must never run with their data again.");
         losses.push(Loss::Lost(lost.into_iter().collect()));
     }
     if !losses.is_empty() {
         confirm(args.yes)?;
-        declare_until_served(&caller, &args, &stuck, &losses).await?;
+        declare_until_served(&caller, &args, &survey, &stuck, &losses).await?;
         println!("These segments serve again.");
     } else if stuck.is_empty() && survey.uncovered.is_empty() {
         println!("Every segment has a majority. There is nothing to recover.");
@@ -68,8 +65,7 @@ pub async fn run(args: Args) -> Result<()> {
             "some keys stay unavailable until one of their nodes returns; if none ever will, --found-anew gives them up"
         );
         println!(
-            "This gives up ALL KEYS in {:?}, and transactions that touched them may be left in part.",
-            survey.uncovered
+            "This gives up ALL KEYS that no reachable node holds. Transactions that touched them may be left in part."
         );
         println!("No node that does not answer now may ever run with its data again.");
         confirm(args.yes)?;
@@ -77,40 +73,6 @@ pub async fn run(args: Args) -> Result<()> {
         println!("These ranges serve again, empty.");
     }
     Ok(())
-}
-
-fn explain(segment: &Segment) {
-    let (voting, members) = (segment.count(Standing::Voting), segment.members.len());
-    println!(
-        "Keys {:?}: {voting} of {members} members vote, and {} must.",
-        segment.range,
-        segment.majority()
-    );
-    for Member { peer, location, .. } in segment.with(Standing::Unreachable) {
-        println!(
-            "  unreachable: {:?} at {} (host {}, site {})",
-            peer.id, peer.address, location.host, location.site
-        );
-    }
-    for peer in &segment.missing_predecessors {
-        println!("  unreachable: {:?} at {}, which was being replaced", peer.id, peer.address);
-    }
-    println!("  {}\n", stakes(segment));
-}
-
-fn stakes(segment: &Segment) -> &'static str {
-    let whole_disks = segment.count(Standing::Voting) + segment.count(Standing::Complete);
-    if segment.is_outdated {
-        "Most of its disks are older than their seats. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
-    } else if segment.missing().next().is_none() {
-        "Every member is reachable, so it needs no help to come back."
-    } else if whole_disks >= segment.majority() {
-        "A majority still has its data. Nothing is lost, unless one of those disks is an old copy."
-    } else if whole_disks > 0 {
-        "Only a minority has its data. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
-    } else {
-        "No reachable member has ever caught up. ANY OF THESE KEYS MAY BE LOST."
-    }
 }
 
 fn confirm(already_confirmed: bool) -> Result<()> {
@@ -124,12 +86,13 @@ fn confirm(already_confirmed: bool) -> Result<()> {
 async fn declare_until_served(
     caller: &Caller,
     args: &Args,
+    survey: &Survey,
     stuck: &[&Segment],
     losses: &[Loss],
 ) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     let was_stuck = |range: &KeyRange| stuck.iter().any(|segment| segment.range.overlaps(range));
-    let mut survivors = reachable_members(stuck.iter().copied());
+    let mut survivors = reachable_members(survey, stuck.iter().copied());
     loop {
         for &survivor in &survivors {
             for loss in losses {
@@ -149,7 +112,7 @@ async fn declare_until_served(
         if Instant::now() >= deadline {
             bail!("the loss is declared, but some segments do not serve yet; `torc status` shows which");
         }
-        survivors = reachable_members(waiting.into_iter());
+        survivors = reachable_members(&survey, waiting.into_iter());
     }
 }
 
@@ -165,7 +128,8 @@ async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Res
         }
         ensure!(Instant::now() < deadline, "some ranges do not serve yet; does the ring have enough nodes?");
         // Two operators at once then turn to the same node, which acts only once.
-        let founder = survey.nodes.iter().min_by_key(|node| node.peer.id).expect("the entrance has answered");
+        let callable = survey.nodes.iter().filter(|node| !survey.relayed.contains(&node.peer.id));
+        let founder = callable.min_by_key(|node| node.peer.id).expect("the entrance has answered");
         for range in empty {
             let survivors = survey.nodes.iter().map(|node| node.peer.id).collect();
             caller
@@ -176,49 +140,13 @@ async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Res
     }
 }
 
-fn reachable_members<'a>(segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<SocketAddr> {
-    segments.flat_map(|segment| &segment.members).filter_map(|member| member.client).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use torc_protocol::report::SeatReport;
-    use torc_survey::fixtures::{node, seat, survey};
-
-    use super::*;
-
-    #[test]
-    fn promises_no_loss_only_with_a_majority_of_complete_disks() {
-        let restarted = |number, complete| {
-            node(number, [SeatReport { voting: false, complete, ..seat("", "", 1, [1, 2, 3]) }])
-        };
-        let with_second_disk =
-            |complete| stakes(&survey([restarted(1, true), restarted(2, complete)]).segments[0]);
-        assert!(with_second_disk(true).contains("Nothing is lost"));
-        assert!(with_second_disk(false).contains("MAY BE LOST"));
-    }
-
-    #[test]
-    fn misses_a_replaced_node_only_until_its_heir_has_caught_up() {
-        let replaced = node(9, []).peer;
-        let missing = |heir_is_complete| {
-            let restarted = |number| {
-                let (relieved, complete) = (vec![(2, replaced)], number != 3 || heir_is_complete);
-                node(number, [SeatReport { voting: false, complete, relieved, ..seat("", "", 1, [1, 2, 3]) }])
-            };
-            Vec::from_iter(survey([1, 2, 3].map(restarted)).segments[0].missing())
-        };
-        assert_eq!(missing(false), [replaced]);
-        assert_eq!(missing(true), []);
-    }
-
-    #[test]
-    fn misses_the_predecessor_of_an_unreachable_member_and_no_other() {
-        let [heir, replaced, unrelated] = [3, 9, 8].map(|number| node(number, []).peer);
-        let restarted = |number| {
-            let relieved = vec![(0, unrelated), (2, replaced)];
-            node(number, [SeatReport { voting: false, relieved, ..seat("", "", 1, [1, 2, 3]) }])
-        };
-        assert_eq!(Vec::from_iter(survey([1, 2].map(restarted)).segments[0].missing()), [heir, replaced]);
-    }
+fn reachable_members<'a>(
+    survey: &Survey,
+    segments: impl Iterator<Item = &'a Segment>,
+) -> BTreeSet<SocketAddr> {
+    let members = segments.flat_map(|segment| &segment.members);
+    members
+        .filter(|member| !survey.relayed.contains(&member.peer.id))
+        .filter_map(|member| member.client)
+        .collect()
 }

@@ -1,0 +1,47 @@
+//! Why a node could not start, or could not go on.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use torc_storage::OpenError;
+use torc_tls::Address;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("peers cannot dial {0}; give --advertise with the address at which they reach this machine")]
+    NothingToAdvertise(SocketAddr),
+    #[error("{0} is not an address that can be dialled")]
+    Undialable(SocketAddr),
+    #[error("cannot look up {0}")]
+    Lookup(Address, #[source] io::Error),
+    #[error("{0} cannot be reached from the --listen address: one is IPv4 and the other IPv6")]
+    OtherFamily(SocketAddr),
+    #[error(
+        "{0} is not a loopback address, and traffic would be plain text; give --invitation, or --insecure"
+    )]
+    Exposed(SocketAddr),
+    #[error(transparent)]
+    Invitation(anyhow::Error),
+    #[error("this node has no data yet: give --found to start a new ring, or --join to enter one")]
+    NoRing,
+    #[error(
+        "this node's data was damaged and set aside; give --join, since --found would start a second ring"
+    )]
+    FoundAfterDamage,
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    #[error("cannot use the data folder {0}")]
+    Data(PathBuf, #[source] OpenError),
+    #[error("this node has left the ring, but could not wipe its data in {0}; that folder can be deleted")]
+    Wipe(PathBuf, #[source] OpenError),
+    #[error("{0} belongs to another ring than this node's data; correct --join, or use an empty folder")]
+    ForeignRing(SocketAddr),
+    #[error(
+        "a copy of this data folder is already running at {0}, so this node has stopped; nothing was lost. \
+         To move the node here, stop the other one first. To run both, give this one an empty folder"
+    )]
+    AnotherRun(SocketAddr),
+    #[error("cannot set up the process")]
+    Process(#[from] io::Error),
+}

@@ -1,0 +1,98 @@
+//! The addresses at which a node looks for its ring. Host names among them are looked up again and again, because
+//! a seed may be a donor's machine with a dynamic DNS name.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::{sleep, timeout};
+use torc_tls::Address;
+
+use crate::Error;
+use crate::addresses::Addresses;
+use crate::driver::Handle;
+
+/// A slow name server must not keep a node from starting: one with data needs no seeds.
+const PATIENCE_AT_START: Duration = Duration::from_secs(2);
+const ROUND: Duration = Duration::from_secs(2);
+/// A node that has peers needs its seeds only to find the way back after a partition.
+const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
+
+pub struct Seeds {
+    addresses: Addresses,
+    own: SocketAddr,
+    seeds: Vec<Seed>,
+}
+
+struct Seed {
+    address: Address,
+    /// What the last successful lookup gave.
+    found: Vec<SocketAddr>,
+    is_failing: bool,
+}
+
+impl Seeds {
+    /// Fails only if a name points where this node may not go. A name that is unknown may appear later.
+    pub async fn resolve(addresses: &Addresses, own: SocketAddr) -> Result<Self, Error> {
+        let seed =
+            |address: &Address| Seed { address: address.clone(), found: Vec::new(), is_failing: false };
+        let seeds = addresses.seeds.iter().map(seed).collect();
+        let mut seeds = Self { addresses: addresses.clone(), own, seeds };
+        for error in timeout(PATIENCE_AT_START, seeds.look_up()).await.unwrap_or_default() {
+            match error {
+                Error::Lookup(..) => warn_of(error),
+                refusal => return Err(refusal),
+            }
+        }
+        Ok(seeds)
+    }
+
+    /// An invitation may name the very node that uses it, which is left out.
+    pub fn current(&self) -> Vec<SocketAddr> {
+        let found = self.seeds.iter().flat_map(|seed| &seed.found).copied();
+        found.filter(|&seed| seed != self.own && seed != self.addresses.listen).collect()
+    }
+
+    /// Tells the node whenever a name has come to point elsewhere.
+    pub async fn follow(mut self, node: Handle) {
+        if self.seeds.iter().all(|seed| matches!(seed.address, Address::Ip(_))) {
+            return;
+        }
+        for round in 1.. {
+            sleep(ROUND).await;
+            let Some(snapshot) = node.inspect().await else { return };
+            let is_alone = snapshot.report.contacts.iter().all(|contact| contact.suspected);
+            if is_alone || round % ROUNDS_BETWEEN_LOOKUPS == 0 {
+                self.look_up().await.into_iter().for_each(warn_of);
+                node.set_seeds(self.current()).await;
+            }
+        }
+    }
+
+    /// Returns the failures that are new.
+    async fn look_up(&mut self) -> Vec<Error> {
+        let lookups = self.seeds.iter_mut().map(|seed| seed.look_up(&self.addresses));
+        join_all(lookups).await.into_iter().flatten().collect()
+    }
+}
+
+impl Seed {
+    async fn look_up(&mut self, addresses: &Addresses) -> Option<Error> {
+        match addresses.resolve_peer(&self.address).await {
+            Ok(found) => {
+                self.found = found;
+                self.is_failing = false;
+                None
+            }
+            Err(_) if self.is_failing => None,
+            Err(error) => {
+                self.is_failing = true;
+                Some(error)
+            }
+        }
+    }
+}
+
+fn warn_of(error: Error) {
+    tracing::warn!("{:#}; this node keeps trying", anyhow::Error::from(error));
+}

@@ -1,0 +1,113 @@
+//! The beginning of one run of a node: its ports, its store, and the tasks that go on beside the driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nix::sys::prctl::{get_thp_disable, set_thp_disable};
+use tokio::time::{sleep, sleep_until};
+use torc_protocol::config::Config;
+use torc_storage::{DiskStore, Folder, Syncer};
+
+use crate::door::{Door, Port, Trust};
+use crate::driver::{Driver, Handle};
+use crate::listener::Listener;
+use crate::meters::Meters;
+use crate::seeds::Seeds;
+use crate::transport::Transport;
+use crate::{Error, Settings, client_port, drill_file, lookout};
+
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
+
+/// Opens both ports and the data folder, and starts every task but the driver's.
+pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Error> {
+    let addresses = &settings.addresses;
+    let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));
+    let peers = listen(addresses.listen)?;
+    let clients = listen(addresses.client)?;
+    let advertised = addresses.advertised(peers.address(), clients.address()).await?;
+    let seeds = Seeds::resolve(addresses, advertised.peer).await?;
+    let open = |file| Trust::open(file, addresses.own_ips(advertised), &settings.data);
+    let trust = settings.invitation.as_deref().map(open).transpose().map_err(Error::Invitation)?;
+
+    let mut config = Config {
+        address: advertised.peer,
+        client_address: advertised.client,
+        location: settings.location.clone(),
+        found_with_replicas: settings.found_with_replicas,
+        seeds: seeds.current(),
+        tuning: settings.tuning.clone(),
+    };
+    let store = open_store(settings, &mut config)?;
+    let syncer = store.syncer();
+    let is_joining = store.is_blank() && config.found_with_replicas.is_none();
+    let transport =
+        Transport::start(Door::new(peers, Port::Peers, trust.clone()), advertised.peer, is_joining);
+    let meters = Arc::new(Meters::new(settings.data.clone(), trust.clone()));
+    let (driver, node) = Driver::start(config, settings.wall_clock(), store, transport, meters)?;
+
+    tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
+    tokio::spawn(client_port::serve(Door::new(clients, Port::Clients, trust.clone()), node.clone()));
+    tokio::spawn(seeds.follow(node.clone()));
+    if let Some(file) = settings.drill_file.clone() {
+        tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));
+    }
+    tokio::spawn(lookout::keep_watch(node.clone()));
+    tokio::spawn(keep_tidy(node.clone(), settings.release_memory));
+    tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
+    tokio::spawn(keep_vitals_fresh(node.clone()));
+    if let Some(trust) = trust {
+        tokio::spawn(trust.keep_up());
+    }
+    Ok((driver, node, syncer))
+}
+
+/// The protocol answers a peer's enquiry by itself, with the vitals that it was last given.
+async fn keep_vitals_fresh(node: Handle) {
+    while node.refresh_vitals().await.is_some() {
+        sleep_until(node.meters.client_history.end_of_interval().into()).await;
+    }
+}
+
+async fn follow_wall_clock(node: Handle, settings: Settings) {
+    loop {
+        sleep(READ_WALL_CLOCK_EVERY).await;
+        node.note_wall_clock(settings.wall_clock()).await;
+    }
+}
+
+async fn keep_tidy(node: Handle, release_memory: fn()) {
+    let shuns_huge_pages = get_thp_disable().unwrap_or(true);
+    loop {
+        sleep(TIDY_EVERY).await;
+        let is_quiet = node.tidy().await;
+        // One touch of a huge page would bring all of it back.
+        _ = set_thp_disable(is_quiet || shuns_huge_pages);
+        if is_quiet {
+            release_memory();
+        }
+    }
+}
+
+/// If the folder's last node has left a ring, `config` is changed to join that ring again.
+fn open_store(settings: &Settings, config: &mut Config) -> Result<DiskStore, Error> {
+    let unusable = |error| Error::Data(settings.data.clone(), error);
+    let store = Folder::claim(&settings.data).and_then(DiskStore::open).map_err(unusable)?;
+    let former_peers = store.former_peers().map_err(unusable)?;
+    if !store.is_blank() || !settings.addresses.seeds.is_empty() {
+        return Ok(store);
+    }
+    if !former_peers.is_empty() {
+        // The founder's settings may still say --found, which would now start a second ring.
+        tracing::info!(
+            "joins the ring that this folder's node once left; an empty folder can found a new one"
+        );
+        config.found_with_replicas = None;
+        config.seeds = former_peers;
+    } else if store.replaces_damaged() {
+        return Err(Error::FoundAfterDamage);
+    } else if !settings.names_a_ring() {
+        return Err(Error::NoRing);
+    }
+    Ok(store)
+}

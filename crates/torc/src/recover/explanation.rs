@@ -1,0 +1,146 @@
+//! What `torc recover` tells the operator before it asks. A large ring has thousands of segments, so each machine
+//! is named once, and neighbouring segments that are in the same state are named as one range.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torc_protocol::identity::{Location, Peer};
+use torc_protocol::keys::KeyRange;
+use torc_survey::{Segment, Standing, Survey, abridge};
+
+/// Its paragraphs each end in an empty line.
+pub fn of(survey: &Survey, stuck: &[&Segment]) -> String {
+    let mut text = paragraph("These nodes do not answer:", missing_nodes(survey, stuck));
+    text += &paragraph(
+        "These nodes run, but their client ports are out of reach. If recovery stalls, run it at each of them too:",
+        out_of_reach(survey, stuck),
+    );
+
+    let mut by_stakes = BTreeMap::<_, Vec<_>>::new();
+    for segment in stuck {
+        by_stakes.entry(stakes(segment)).or_default().push(&segment.range);
+    }
+    for (stakes, ranges) in by_stakes {
+        let heading = format!("No majority serves {}. {stakes}", segments(ranges.len()));
+        text += &paragraph(&heading, describe(ranges));
+    }
+    let heading = "No reachable node holds these keys, so there is nothing to recover them from:";
+    text + &paragraph(heading, describe(&survey.uncovered))
+}
+
+fn missing_nodes(survey: &Survey, stuck: &[&Segment]) -> Vec<String> {
+    let mut needed_by = BTreeMap::<Peer, usize>::new();
+    for segment in stuck {
+        for peer in segment.missing().collect::<BTreeSet<_>>() {
+            *needed_by.entry(peer).or_default() += 1;
+        }
+    }
+    let describe = |(peer, count): (Peer, usize)| {
+        let name = match location_of(survey, peer) {
+            Some(Location { host, site }) => format!("{host} (site {site})"),
+            None => "a node that was being replaced".to_owned(),
+        };
+        format!("{name}, {:?} at {}, is needed by {}", peer.id, peer.address, segments(count))
+    };
+    let mut lines: Vec<_> = needed_by.into_iter().map(describe).collect();
+    lines.sort();
+    lines
+}
+
+fn location_of(survey: &Survey, peer: Peer) -> Option<&Location> {
+    let members = survey.segments.iter().flat_map(|segment| &segment.members);
+    let members = members.map(|member| (member.peer, &member.location));
+    let silent = survey.silent.iter().map(|contact| (contact.peer, &contact.location));
+    members.chain(silent).find(|(other, _)| other.id == peer.id).map(|(_, location)| location)
+}
+
+fn out_of_reach(survey: &Survey, stuck: &[&Segment]) -> Vec<String> {
+    let members = stuck.iter().flat_map(|segment| &segment.members);
+    let relayed = members.filter(|member| survey.relayed.contains(&member.peer.id));
+    let names = relayed.map(|member| format!("{} (site {})", member.location.host, member.location.site));
+    names.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+fn describe<'a>(ranges: impl IntoIterator<Item = &'a KeyRange>) -> Vec<String> {
+    abridge::join_neighbours(ranges).iter().map(abridge::range).collect()
+}
+
+fn segments(count: usize) -> String {
+    if count == 1 { "1 segment".to_owned() } else { format!("{count} segments") }
+}
+
+fn paragraph(heading: &str, lines: Vec<String>) -> String {
+    if lines.is_empty() { String::new() } else { format!("{heading}\n  {}\n\n", lines.join("\n  ")) }
+}
+
+fn stakes(segment: &Segment) -> &'static str {
+    let whole_disks = segment.count(Standing::Voting) + segment.count(Standing::Complete);
+    if segment.is_outdated {
+        "Most of the disks are older than their seats. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
+    } else if segment.missing().next().is_none() {
+        "Every member is reachable, so no help is needed."
+    } else if whole_disks >= segment.majority() {
+        "A majority still has the data. Nothing is lost, unless one of those disks is an old copy."
+    } else if whole_disks > 0 {
+        "Only a minority has the data. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
+    } else {
+        "No reachable member has ever caught up. ANY OF THESE KEYS MAY BE LOST."
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::report::SeatReport;
+    use torc_survey::fixtures::{node, seat, survey};
+
+    use super::*;
+
+    #[test]
+    fn names_each_missing_machine_once_and_neighbouring_segments_as_one_range() {
+        let seats = [seat("", "g", 1, [1, 2, 3]), seat("g", "m", 1, [1, 2, 3]), seat("m", "t", 1, [1, 2, 4])];
+        let survey = survey([node(1, seats)]);
+        let text = of(&survey, &Vec::from_iter(&survey.segments));
+        assert_eq!(
+            ["host-2", "host-3", "host-4"].map(|host| text.matches(host).count()),
+            [1, 1, 1],
+            "{text}"
+        );
+        assert!(text.contains("127.0.0.2:2, is needed by 3 segments"), "{text}");
+        assert!(text.contains("in part.\n  the keys before \"t\"\n"), "{text}");
+        assert!(text.ends_with("from:\n  the keys from \"t\" on\n\n"), "{text}");
+    }
+
+    #[test]
+    fn promises_no_loss_only_with_a_majority_of_complete_disks() {
+        let restarted = |number, complete| {
+            node(number, [SeatReport { voting: false, complete, ..seat("", "", 1, [1, 2, 3]) }])
+        };
+        let with_second_disk =
+            |complete| stakes(&survey([restarted(1, true), restarted(2, complete)]).segments[0]);
+        assert!(with_second_disk(true).contains("Nothing is lost"));
+        assert!(with_second_disk(false).contains("MAY BE LOST"));
+    }
+
+    #[test]
+    fn misses_a_replaced_node_only_until_its_heir_has_caught_up() {
+        let replaced = node(9, []).peer;
+        let missing = |heir_is_complete| {
+            let restarted = |number| {
+                let (relieved, complete) = (vec![(2, replaced)], number != 3 || heir_is_complete);
+                node(number, [SeatReport { voting: false, complete, relieved, ..seat("", "", 1, [1, 2, 3]) }])
+            };
+            Vec::from_iter(survey([1, 2, 3].map(restarted)).segments[0].missing())
+        };
+        assert_eq!(missing(false), [replaced]);
+        assert_eq!(missing(true), []);
+    }
+
+    #[test]
+    fn misses_the_predecessor_of_an_unreachable_member_and_no_other() {
+        let [heir, replaced, unrelated] = [3, 9, 8].map(|number| node(number, []).peer);
+        let restarted = |number| {
+            let relieved = vec![(0, unrelated), (2, replaced)];
+            node(number, [SeatReport { voting: false, relieved, ..seat("", "", 1, [1, 2, 3]) }])
+        };
+        assert_eq!(Vec::from_iter(survey([1, 2].map(restarted)).segments[0].missing()), [heir, replaced]);
+    }
+}

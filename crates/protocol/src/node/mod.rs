@@ -103,6 +103,7 @@ impl Node {
             leaving: false,
             is_enrolled: false,
             keeps_restarting: restarts.are_frequent() && !cx.planted(Bug::HideRestarts),
+            has_restarted_lately: identity.charter.is_some_and(|charter| charter.ring.is_some()),
             wall_lead: None,
             issued: cx.timestamp(),
         };

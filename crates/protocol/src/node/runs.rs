@@ -17,6 +17,8 @@ use crate::time::Instant;
 const STARTS_KEY: &[u8] = b"starts";
 /// After so many short runs in a row, a node is more trouble to its groups than it is worth.
 const SHORT_RUNS: u32 = 3;
+/// In multiples of `Tuning::steady_after`: how long a restart counts as recent. No copy should take longer.
+const RECENT_FOR: u32 = 30;
 
 #[derive(Debug)]
 pub(super) struct Restarts {
@@ -49,6 +51,11 @@ impl Node {
             cx.disk.write(vec![Change::put(Table::Meta, STARTS_KEY, &restarts.starts)]);
             cx.disk.sync_soon(cx.now);
             ring.update_card(cx, |card| card.keeps_restarting = false);
+        }
+        if ring.card.has_restarted_lately
+            && cx.now - restarts.started_at >= cx.tuning.steady_after * RECENT_FOR
+        {
+            ring.update_card(cx, |card| card.has_restarted_lately = false);
         }
     }
 

@@ -50,6 +50,8 @@ pub(crate) struct Card {
     pub is_enrolled: bool,
     /// Whether its last few runs were all short, so that it should hold no seats.
     pub keeps_restarting: bool,
+    /// Whether this run is not its first, and may yet turn out shorter than a slow copy.
+    pub has_restarted_lately: bool,
     /// How many microseconds its wall clock is ahead of the ring's time, once it knows that.
     pub wall_lead: Option<i64>,
     pub issued: Timestamp,

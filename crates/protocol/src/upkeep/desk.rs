@@ -9,7 +9,7 @@ use super::chore::Chore;
 use super::handoff::Handoff;
 use super::sweep::Sweeper;
 use crate::config::Bug;
-use crate::identity::{NodeId, Peer, Sender, Tenure};
+use crate::identity::{Incarnation, NodeId, Peer, Sender, Tenure};
 use crate::ring::{Card, REST};
 use crate::runtime::{Ballot, Context};
 use crate::segment::{Holding, Joining, Standing, View};
@@ -34,6 +34,8 @@ pub(super) struct Offer {
     /// Of the member who is to be replaced.
     pub tenure: Tenure,
     pub candidate: Peer,
+    /// The candidate's, when the offer was made.
+    pub run: Option<Incarnation>,
     /// When it was made, or when its candidate last fetched something from here.
     pub since: Instant,
 }

@@ -38,9 +38,10 @@ impl Upkeep {
             .filter(|card| !card.leaving && !self.shunned.contains_key(&card.peer.id))
             .collect();
         let scale = Scale::new(&cx.tuning, contacts.iter().chain([&ring.card]).map(|card| &**card));
-        let known = ring.contacts.all().chain([&ring.card]);
-        let restarting = known.filter(|card| card.keeps_restarting).map(|card| card.peer.id).collect();
-        let candidates = Candidates { live, willing, restarting, scale };
+        let known = || ring.contacts.all().chain([&ring.card]);
+        let restarting = known().filter(|card| card.keeps_restarting).map(|card| card.peer.id).collect();
+        let restarted = known().filter(|card| card.has_restarted_lately).map(|card| card.peer.id).collect();
+        let candidates = Candidates { live, willing, restarting, restarted, scale };
         let terms = self.balancer.terms(cx, &local.holdings, &candidates);
         ring.update_card(cx, |card| card.terms = terms);
         let leaving: Vec<NodeId> = contacts
@@ -106,7 +107,13 @@ impl Upkeep {
         let Some(desk) = self.desks.get_mut(&holding.range.start) else { return };
         let renewed = desk.offer.filter(|offer| (offer.arc, offer.candidate) == (arc, candidate));
         let tenure = holding.view.members[arc].tenure;
-        let offer = *desk.offer.insert(renewed.unwrap_or(Offer { arc, tenure, candidate, since: cx.now }));
+        let run = candidates.card_of(candidate).map(|card| card.incarnation);
+        let offer =
+            *desk.offer.insert(renewed.unwrap_or(Offer { arc, tenure, candidate, run, since: cx.now }));
+        // A restart has cost the candidate its copy, and the next one may do so again.
+        if offer.run != run {
+            return self.withdraw_offer(cx, &holding.range.start, candidate.id);
+        }
         let slowest_copy =
             Duration::from_secs(MAX_HANDOFFS as u64 * holding.bytes / cx.tuning.copy_bandwidth.max(1));
         if cx.now - offer.since > cx.tuning.probe_interval * OFFER_PATIENCE + slowest_copy {

@@ -26,6 +26,8 @@ pub(super) struct Candidates<'a> {
     pub willing: Vec<&'a Arc<Card>>,
     /// Every known node, live or not, that keeps restarting.
     pub restarting: Vec<NodeId>,
+    /// Every known node that has restarted lately, even if only once.
+    pub restarted: Vec<NodeId>,
     pub scale: Scale,
 }
 
@@ -67,11 +69,12 @@ impl<'a> Candidates<'a> {
     }
 }
 
-/// One that keeps restarting comes last, since an offer lapses when nobody renews it.
+/// Those who have restarted come last, since an offer lapses when nobody renews it, and its copy is lost.
 pub(super) fn is_steward(cx: &Context, holding: &Holding, desk: &Desk, candidates: &Candidates) -> bool {
     let healthy =
         holding.view.peers().filter(|peer| peer.id == cx.me.peer.id || desk.is_healthy(cx, peer.id));
-    let first = healthy.min_by_key(|peer| !candidates.is_steady(peer.id));
+    let first =
+        healthy.min_by_key(|peer| (!candidates.is_steady(peer.id), candidates.restarted.contains(&peer.id)));
     holding.is_serving(cx.me) && first.is_some_and(|peer| peer.id == cx.me.peer.id)
 }
 

@@ -9,7 +9,11 @@ use torc_sim::{Layout, MachineId, Scenario, Survey};
 
 /// One segment that takes about twenty seconds to copy, with its members, and three spares.
 pub fn ring_with_slow_copies() -> (Scenario, Vec<MachineId>) {
-    let tuning = Tuning { copy_bandwidth: 40 << 10, chunk_bytes: 16 << 10, ..Tuning::default() };
+    ring_with_slow_copies_and(Tuning::default())
+}
+
+fn ring_with_slow_copies_and(tuning: Tuning) -> (Scenario, Vec<MachineId>) {
+    let tuning = Tuning { copy_bandwidth: 40 << 10, chunk_bytes: 16 << 10, ..tuning };
     let mut ring = Scenario::calm(1, Layout::even(8, 5), tuning);
     ring.settle();
     for batch in 0..20 {
@@ -76,4 +80,39 @@ fn a_node_that_has_stayed_up_is_trusted_again() {
     ring.crash(MachineId(1));
     ring.start(MachineId(1));
     assert!(!is_flagged(&ring));
+}
+
+/// Runs that are shorter than a copy count as steady here, so nobody is replaced for restarting.
+fn ring_that_bears_restarts() -> (Scenario, Vec<MachineId>) {
+    ring_with_slow_copies_and(Tuning { steady_after: 10 * SECOND, ..Tuning::default() })
+}
+
+#[test]
+fn a_steward_that_restarts_too_seldom_to_be_replaced_does_not_stop_repairs() {
+    for (dead, looper) in [(0, 4), (4, 0), (0, 1)] {
+        for rhythm in [(5, 20), (1, 15), (0, 15)] {
+            let (mut ring, members) = ring_that_bears_restarts();
+            let (dead, looper) = (members[dead], members[looper]);
+            ring.destroy(dead);
+            let repaired = keep_restarting(&mut ring, looper, rhythm, |ring| !sits(ring, dead));
+            assert!(repaired.is_some_and(|took| took < 90 * SECOND), "{looper:?} {rhythm:?}: {repaired:?}");
+        }
+    }
+}
+
+#[test]
+fn an_heir_that_restarts_too_seldom_to_be_shunned_does_not_stop_repairs() {
+    for rhythm in [(5, 20), (1, 15), (0, 15)] {
+        let (mut ring, members) = ring_that_bears_restarts();
+        let dead = members[4];
+        ring.destroy(dead);
+        let heir = |ring: &Scenario| {
+            let is_copying = |&node: &MachineId| ring.report(node).is_some_and(|it| !it.copies.is_empty());
+            ring.running().into_iter().find(is_copying)
+        };
+        assert!(ring.step_until(2 * PROMISE, |ring| heir(ring).is_some()));
+        let looper = heir(&ring).expect("a copy has begun");
+        let repaired = keep_restarting(&mut ring, looper, rhythm, |ring| !sits(ring, dead));
+        assert!(repaired.is_some_and(|took| took < 90 * SECOND), "{looper:?} {rhythm:?}: {repaired:?}");
+    }
 }

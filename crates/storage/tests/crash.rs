@@ -173,7 +173,7 @@ fn run_and_kill(path: &Path, lines: usize, rng: &mut Rng) -> Vec<u64> {
 fn tear(store: &Path, rng: &mut Rng) {
     let start = *files::list(store).unwrap().last().unwrap();
     let synced = SyncPointFile::open(store).unwrap().get().unwrap();
-    let unsynced_from = if synced.file_start == start { synced.offset as usize } else { 0 };
+    let unsynced_from = synced.offset_in(start) as usize;
     let wal = files::path(store, start);
     let mut bytes = fs::read(&wal).unwrap();
     for sector in bytes[unsynced_from..].chunks_mut(SECTOR) {

@@ -31,6 +31,11 @@ pub struct SyncPoint {
 }
 
 impl SyncPoint {
+    /// How much of the file that begins at `start` is known to have been synced, if no later file exists.
+    pub fn offset_in(self, start: Lsn) -> u64 {
+        if self.file_start == start { self.offset } else { 0 }
+    }
+
     fn to_bytes(self) -> [[u8; 8]; 4] {
         let fields = [self.file_start, self.end, self.offset].map(u64::to_le_bytes);
         [fields[0], fields[1], fields[2], xxh3_64(fields.as_flattened()).to_le_bytes()]

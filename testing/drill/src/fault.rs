@@ -43,6 +43,10 @@ pub enum Fault {
     FullDisk,
     /// kill -9 of all nodes at once, and a restart
     Blackout,
+    /// kill -9, the blocks of the next write to the WAL garbled, and a restart
+    Garble,
+    /// The same, for all nodes at once
+    GarbleAll,
     /// One site cannot reach the others
     PartitionSite,
     /// A random half of the nodes cannot reach the other
@@ -110,11 +114,12 @@ impl Drill<'_> {
                 self.args.spare().min(2)
             }
             Fault::ClockJump | Fault::ClockAtRestart | Fault::ClockAtJoin => 2,
-            Fault::Blackout => nodes.len(),
+            Fault::Blackout | Fault::GarbleAll => nodes.len(),
             Fault::PartitionHalves => nodes.len() / 2,
             Fault::PartitionOneWay => self.rng.random_range(1..nodes.len()),
             Fault::Coordinator | Fault::Leave | Fault::Join => 1,
             Fault::Kill
+            | Fault::Garble
             | Fault::Restart
             | Fault::Pause
             | Fault::Replace
@@ -139,6 +144,7 @@ impl Drill<'_> {
                 sleep(outage).await;
                 self.ring.start(victims)
             }
+            Fault::Garble | Fault::GarbleAll => self.garble_last_writes(victims, outage).await,
             Fault::Restart => {
                 self.stop(victims, Signal::SIGINT).await?;
                 sleep(outage).await;

@@ -11,6 +11,7 @@ mod crash_loop;
 mod drill;
 mod fault;
 mod firewall;
+mod garble;
 mod load;
 mod report;
 mod retry;

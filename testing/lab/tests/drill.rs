@@ -43,6 +43,11 @@ fn wrong_clocks_move_no_revision_and_are_reported() {
 }
 
 #[test]
+fn a_garbled_last_write_loses_nothing_even_on_every_node() {
+    assert_passes(&["--once", "--rate=200", "--faults=garble,garble-all"]);
+}
+
+#[test]
 fn a_ring_that_already_runs_can_be_judged_again_and_again() {
     let folder = tempfile::tempdir().unwrap();
     let mut ring = LocalRing::start(folder.path());

@@ -92,6 +92,7 @@ fn blueprint(dice: &mut Dice, options: &Options, faults: &[Fault]) -> Blueprint 
         } else {
             Duration::ZERO
         },
+        has_wal: faults.contains(&Fault::GarbledWrite),
         batching: dice.one_of([0.0, 0.2, 0.9]),
         tuning,
     }

@@ -54,6 +54,7 @@ impl Scenario {
             site_latency: Duration::from_millis(10),
             clock_skew: Duration::ZERO,
             clock_drift: 0.0,
+            has_wal: false,
             batching: 0.0,
             tuning,
         };

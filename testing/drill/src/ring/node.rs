@@ -28,7 +28,7 @@ pub struct Node {
     pub client: SocketAddr,
     /// How often it has been started.
     pub runs: usize,
-    disk: PathBuf,
+    pub disk: PathBuf,
     process: Option<Child>,
 }
 

@@ -38,6 +38,8 @@ pub enum Fault {
     Pause,
     /// Of one node, a site or the whole ring, with a restart.
     Crash,
+    /// The same, on drives that garble the blocks which they are writing.
+    GarbledWrite,
     /// In the middle of a turn of a commit.
     CoordinatorCrash,
     Join,
@@ -71,6 +73,7 @@ impl Fault {
 enum Deed {
     Strike,
     Crash(BTreeSet<MachineId>),
+    CrashAndGarble(MachineId),
     Start(MachineId),
     Resume(MachineId),
     Add {
@@ -139,6 +142,10 @@ impl Nemesis {
             match deed {
                 Deed::Strike => self.strike(world),
                 Deed::Crash(victims) => self.crash(world, victims),
+                Deed::CrashAndGarble(machine) => {
+                    world.crash_and_garble(machine);
+                    self.later(world, Deed::Start(machine));
+                }
                 Deed::Start(machine) => world.start(machine),
                 Deed::Resume(machine) => world.resume(machine),
                 Deed::Add { site } => _ = world.add_machine_at(site),
@@ -235,6 +242,7 @@ impl Nemesis {
                     self.crash(world, victims);
                 }
             }
+            Fault::GarbledWrite => self.garble_writes(world, victim),
             Fault::Join => _ = world.add_machine(),
             // The founder of a ring that nobody has joined would take the ring with it.
             Fault::Leave if world.report(victim).is_some_and(|report| !report.contacts.is_empty()) => {
@@ -296,6 +304,21 @@ impl Nemesis {
         for victim in victims {
             world.crash(victim);
             self.later(world, Deed::Start(victim));
+        }
+    }
+
+    /// A ring bears a few old disks, so it takes a wide power cut to show that synced writes are lost.
+    fn garble_writes(&mut self, world: &mut World, victim: MachineId) {
+        let victims = match self.dice.among(1..=4) {
+            1 | 2 => world.machines().into_iter().collect(),
+            3 => site_of(world, victim),
+            _ => BTreeSet::from([victim]),
+        };
+        // The disks hang first, so that many have a write under way.
+        let dying = self.dice.millis(5.0, 1e3);
+        for victim in victims {
+            world.hang_disk(victim, 2 * dying);
+            self.plans.plan(world.now() + dying, Deed::CrashAndGarble(victim));
         }
     }
 

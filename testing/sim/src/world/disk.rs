@@ -1,5 +1,8 @@
 //! A disk that keeps exactly what [`Store`] promises: in a crash, every batch written before the last
 //! completed sync began, and some prefix of the later ones.
+//!
+//! In runs that garble writes, that is not taken on trust: each sync also goes through the real [`Wal`], and such a crash
+//! keeps only what can be read back from it.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -10,6 +13,7 @@ use strum::VariantArray;
 use torc_protocol::keys::{Direction, Value};
 use torc_protocol::store::{Change, Store, Table, Visitor};
 
+use super::wal::Wal;
 use crate::dice::Dice;
 
 /// The contents of a disk at one moment.
@@ -49,6 +53,13 @@ struct Platter {
     durable_batches: usize,
     unsynced: VecDeque<Vec<Change>>,
     keys_scanned: usize,
+    logged: Option<Logged>,
+}
+
+/// The durable contents once more, as a real store has them.
+struct Logged {
+    checkpoint: Image,
+    wal: Wal,
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +79,14 @@ impl Disk {
         Box::new(Mounted { visible: self.image(), disk: self.clone(), scanning: Default::default() })
     }
 
+    /// From now on, each sync goes through a WAL.
+    pub fn use_wal(&self) {
+        let platter = &mut *self.platter();
+        if platter.logged.is_none() {
+            platter.logged = Some(Logged { checkpoint: platter.durable.clone(), wal: Wal::default() });
+        }
+    }
+
     pub fn batches_written(&self) -> usize {
         let platter = self.platter();
         platter.durable_batches + platter.unsynced.len()
@@ -82,6 +101,12 @@ impl Disk {
     pub fn persist(&self, batches: usize) {
         let platter = &mut *self.platter();
         let newly_durable = batches.saturating_sub(platter.durable_batches);
+        if let Some(Logged { checkpoint, wal }) = &mut platter.logged {
+            wal.append(platter.unsynced.range(..newly_durable));
+            if wal.is_full() {
+                checkpoint.apply(wal.recycle());
+            }
+        }
         platter.durable.apply(platter.unsynced.drain(..newly_durable).flatten());
         platter.durable_batches += newly_durable;
     }
@@ -93,6 +118,15 @@ impl Disk {
         self.persist(self.batches_written() - lost);
         self.platter().unsynced.clear();
         lost
+    }
+
+    /// Loses power while the unsynced batches are being written to the WAL. Returns how many there were.
+    pub fn garble_last_write(&self, dice: Dice) -> usize {
+        let platter = &mut *self.platter();
+        let Logged { mut checkpoint, wal } = platter.logged.take().expect("the disk uses a WAL");
+        checkpoint.apply(wal.append_and_lose_power(platter.unsynced.iter(), dice));
+        platter.durable = checkpoint;
+        platter.unsynced.drain(..).count()
     }
 
     fn platter(&self) -> MutexGuard<'_, Platter> {
@@ -163,6 +197,19 @@ mod tests {
             keys(&*disk.mount(), &[], None, Direction::Ascending)
         });
         assert_eq!(kept.collect::<BTreeSet<_>>(), [vec![0, 1], vec![0, 1, 2], vec![0, 1, 2, 3]].into());
+    }
+
+    #[test]
+    fn a_garbled_write_keeps_what_was_synced() {
+        let kept = (0..100).map(|seed| {
+            let disk = Disk::default();
+            disk.use_wal();
+            write_four(&disk);
+            disk.persist(2);
+            disk.garble_last_write(Dice::new(seed));
+            keys(&*disk.mount(), &[], None, Direction::Ascending)
+        });
+        assert_eq!(kept.collect::<BTreeSet<_>>(), [vec![0, 1], vec![0, 1, 2, 3]].into());
     }
 
     #[test]

@@ -156,6 +156,9 @@ impl World {
 
     fn start_with(&mut self, id: MachineId, skew: Duration, forces_clock: bool) {
         let Machine { disk: Some(disk), process: None, .. } = &self.machines[id.0] else { return };
+        if self.blueprint.has_wal {
+            disk.use_wal();
+        }
         let store = disk.mount();
         self.machines[id.0].seeds = self.choose_seeds(id);
         let clock = Clock::draw(&mut self.dice, self.blueprint.clock_drift);
@@ -195,6 +198,14 @@ impl World {
         machine.disk_busy_until = Duration::ZERO;
         self.note(format_args!("{id:?} goes down, and loses {lost} unsynced batches"));
         self.bury(process);
+    }
+
+    /// Cuts the power in the midst of a write, whose blocks the drive garbles.
+    pub(crate) fn crash_and_garble(&mut self, id: MachineId) {
+        let Machine { disk: Some(disk), process: Some(_), .. } = &self.machines[id.0] else { return };
+        let batches = disk.garble_last_write(self.dice.fork());
+        self.note(format_args!("{id:?} has its last write garbled, which held {batches} batches"));
+        self.crash(id);
     }
 
     /// Asks the node to hand over. If it does, the machine is destroyed; if it cannot, it only stops.

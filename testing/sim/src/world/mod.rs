@@ -14,6 +14,7 @@ mod process;
 mod ring_time;
 mod trace;
 mod twins;
+mod wal;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -60,6 +61,8 @@ pub(crate) struct Blueprint {
     pub clock_lag: Duration,
     /// The share of inputs that wait a moment, for others to join them in one turn.
     pub batching: f64,
+    /// Whether syncs go through the real WAL, so that a write can be garbled.
+    pub has_wal: bool,
     pub tuning: Tuning,
 }
 

@@ -1,0 +1,62 @@
+//! A power cut on drives that garble the blocks which they are writing.
+//!
+//! This is the one fault that has to know what lies in a data folder. A node records where its next write to the WAL
+//! will begin before it acknowledges anything, so after `kill -9` that record says which blocks were at risk.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use tokio::time::sleep;
+use torc_wal::{BLOCK_BYTES, SyncPointFile, files};
+
+use crate::drill::Drill;
+use crate::ring::Id;
+
+const MOST_BLOCKS: usize = 16;
+
+impl Drill<'_> {
+    pub async fn garble_last_writes(&mut self, victims: &[Id], outage: Duration) -> Result<()> {
+        self.ring.kill(victims).await?;
+        for &id in victims {
+            let node = &self.ring.nodes[id];
+            garble_last_write(&node.disk.join("store"), &mut self.rng)
+                .with_context(|| format!("cannot garble the last write of {node}"))?;
+        }
+        sleep(outage).await;
+        self.ring.start(victims)?;
+
+        // The ring would bear a few lost stores, and so hide them.
+        let recovered = self.recover().await;
+        for &id in victims {
+            let node = &self.ring.nodes[id];
+            ensure!(!node.disk.join("damaged-1").exists(), "{node} took a garbled last write for damage");
+        }
+        recovered
+    }
+}
+
+fn garble_last_write(store: &Path, rng: &mut SmallRng) -> Result<()> {
+    let newest = *files::list(store)?.last().context("it has no WAL")?;
+    let next_write = SyncPointFile::open(store)?.get()?.offset_in(newest);
+    // The whole block in which that write begins is at risk, whatever it holds.
+    let first_block = next_write - next_write % BLOCK_BYTES as u64;
+    let blocks = rng.random_range(1..=MOST_BLOCKS);
+    let wal = File::options().write(true).open(files::path(store, newest))?;
+    wal.write_all_at(&noise(blocks * BLOCK_BYTES, rng), first_block)?;
+
+    // The kernel writes the sync point back whenever it likes, so that may be caught too.
+    if rng.random() {
+        let path = SyncPointFile::path(store);
+        fs::write(&path, noise(fs::metadata(&path)?.len() as usize, rng))?;
+    }
+    Ok(())
+}
+
+fn noise(length: usize, rng: &mut SmallRng) -> Vec<u8> {
+    (0..length).map(|_| rng.random()).collect()
+}

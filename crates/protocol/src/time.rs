@@ -106,6 +106,13 @@ impl Clock {
         self.behind_since.is_some() || now - self.last_read_at > self.longest_gap
     }
 
+    /// How far `theirs` is ahead, if that is further than a clock which has kept up could have fallen behind.
+    pub fn jump_to(&self, now: Instant, theirs: Timestamp) -> Option<Duration> {
+        let ours = self.last + (now - self.last_read_at);
+        let jump = Duration::from_micros(theirs.0.saturating_sub(ours.0));
+        (jump > self.longest_gap && !self.may_be_behind(now)).then_some(jump)
+    }
+
     fn skip_gap(&mut self, now: Instant) {
         if now - self.last_read_at > self.longest_gap {
             self.last_read_at = now;

@@ -146,7 +146,7 @@ impl Node {
             && self.cx.disk.is_synced(self.started)
             && self.is_welcome(&packet)
         {
-            self.cx.clock.hear(now, packet.clock);
+            self.cx.hear_clock(packet.clock);
             self.funnels.note_packet(now, &packet, through);
             self.cx.holds.hear(packet.holds);
             self.cx.detector.note_packet(now, packet.from, packet.clock, packet.health);

@@ -4,6 +4,8 @@
 //! newcomer or a restarted node before any data does. A hold is only a hint: a replica that has missed
 //! it lets the past go and then refuses to be read there, as it would without.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::time::Timestamp;
@@ -38,6 +40,12 @@ impl Holds {
 
     pub fn hear(&mut self, theirs: Holds) {
         theirs.0.into_iter().for_each(|hold| self.add(hold));
+    }
+
+    pub fn prolong(&mut self, by: Duration) {
+        for hold in &mut self.0 {
+            hold.until = hold.until + by;
+        }
     }
 
     pub fn in_force(&mut self, now: Timestamp) -> &Self {

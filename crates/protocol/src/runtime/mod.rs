@@ -190,6 +190,15 @@ impl Context {
         (now - self.tuning.history).min(self.holds.in_force(now).oldest())
     }
 
+    /// After an outage, a node that comes back late may have witnessed more time than the rest. The ring's time then
+    /// jumps, and holds must not run out for that.
+    pub fn hear_clock(&mut self, theirs: Timestamp) {
+        if let Some(jump) = self.clock.jump_to(self.now, theirs) {
+            self.holds.prolong(jump);
+        }
+        self.clock.hear(self.now, theirs);
+    }
+
     pub fn health(&self) -> Health {
         Health {
             is_stopping: self.is_stopping,

@@ -84,3 +84,29 @@ fn a_node_asks_the_time_before_it_serves_after_a_pause_or_a_start() {
     ring.run_for(PROMISE);
     assert!(calls.iter().all(|&call| matches!(ring.outcome(call), Some(Outcome::Answered(_)))));
 }
+
+/// The ring's time stands still in the outage, and jumps when the spare is heard again.
+#[test]
+fn a_hold_lasts_although_a_spare_has_witnessed_an_outage() {
+    let (mut ring, _) = ring_with_a_revision();
+    let members = ring.settle().group_of("k").machines();
+    let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("there are six nodes");
+    lose(&mut ring, move |it| it.from == spare || it.to == spare);
+    for &member in &members {
+        ring.crash(member);
+    }
+    ring.run_for(HOUR);
+    for &member in &members {
+        ring.start(member);
+    }
+    ring.run_for(PROMISE);
+    let held = page(&mut ring, members[0], None).expect("the ring is back");
+    ring.hold(members[0], held);
+    ring.run_for(SECOND);
+
+    heal(&mut ring);
+    ring.run_for(200 * SECOND);
+    assert!(page(&mut ring, spare, Some(held)).is_some());
+    ring.run_for(200 * SECOND);
+    assert!(page(&mut ring, spare, Some(held)).is_none(), "the hold should still run out");
+}

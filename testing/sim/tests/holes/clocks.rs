@@ -110,3 +110,17 @@ fn a_hold_lasts_although_a_spare_has_witnessed_an_outage() {
     ring.run_for(200 * SECOND);
     assert!(page(&mut ring, spare, Some(held)).is_none(), "the hold should still run out");
 }
+
+#[test]
+fn history_outlasts_a_pause_of_every_node() {
+    let (mut ring, before) = ring_with_a_revision();
+    for node in ring.running() {
+        ring.pause(node);
+    }
+    ring.run_for(HOUR);
+    for node in ring.running() {
+        ring.resume(node);
+    }
+    ring.run_for(PROMISE);
+    assert!(page(&mut ring, MachineId(0), Some(before)).is_some());
+}

@@ -85,3 +85,41 @@ fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
     assert_eq!(read(&mut ring, managers[1], Span::key("z")), ["z"]);
     ring.judge().unwrap();
 }
+
+#[test]
+fn two_managers_that_missed_a_retained_commit_do_not_make_it_forgotten() {
+    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+    let managers = Survey::of(&ring).group_of("a").machines();
+    let ignorant = [managers[3], managers[4]];
+    lose(&mut ring, move |it| {
+        let is_cut_off = absent.contains(&it.from) || absent.contains(&it.to);
+        is_cut_off || (ignorant.contains(&it.to) && carries_any(it, &["Retain", "Closed", "Promised"]))
+    });
+    ring.run_for(3 * PROMISE);
+    assert!(ignorant.iter().all(|&node| ring.report(node).is_some_and(|it| it.retained_commits == 0)));
+
+    // The stranded segment is back, but hears only from those two.
+    lose(&mut ring, |it| carries_any(it, &["Closed", "Decide"]));
+    ring.run_for(PROMISE);
+    heal(&mut ring);
+    assert_eq!(read(&mut ring, managers[0], Span::key("z")), ["z"]);
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_retained_commit_outlasts_a_restart_of_all_its_managers() {
+    let (mut ring, _) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+    let managers = Survey::of(&ring).group_of("a").machines();
+    ring.run_for(3 * PROMISE);
+    for &manager in &managers {
+        ring.crash(manager);
+    }
+    for &manager in &managers {
+        ring.start(manager);
+    }
+    ring.run_for(PROMISE);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    assert_eq!(read(&mut ring, managers[0], Span::key("z")), ["z"]);
+    ring.judge().unwrap();
+}

@@ -47,6 +47,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Certificates](certificates.md) | Invitations without addresses, revocation without a service, floods, and what TLS costs |
 | [Backups](backup.md) | A hold on the past that every packet repeats, and a restore that can put one prefix back |
 | [Rolling restarts](rolling-restarts.md) | Agreeing on a version without a round trip, and what a restart costs |
+| [Packages and joining](joining.md) | What a release holds, what `torc join` does, and why a node must name its site |
 | [The project's checks](checks.md) | Pinning Rust without a toolchain file, and keeping RocksDB from being compiled twice |
 | [Refusals](refusals.md) | Counting each by its reason, and which controls the random runs never reach |
 | [Forwarded ports](forwarded-ports.md) | Which connection may carry replies, how a node learns that it cannot be reached, and wiping after a leave |

@@ -61,7 +61,7 @@ impl Addresses {
     }
 
     /// The socket addresses that this node can use for a peer's address. There is at least one.
-    pub(crate) async fn resolve_peer(&self, address: &Address) -> Result<Vec<SocketAddr>, Error> {
+    pub async fn resolve_peer(&self, address: &Address) -> Result<Vec<SocketAddr>, Error> {
         let found = resolve(address).await?;
         let usable: Vec<_> = found.iter().copied().filter(|&found| self.check_peer(found).is_ok()).collect();
         if usable.is_empty() {

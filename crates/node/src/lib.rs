@@ -26,4 +26,4 @@ pub use addresses::Addresses;
 pub use client_port::Loss;
 pub use error::Error;
 pub use run::{Ending, run};
-pub use settings::Settings;
+pub use settings::{Settings, has_data};

@@ -1,6 +1,6 @@
 //! What a node is started with, and which combinations are refused before anything is touched.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use torc_protocol::config::Tuning;
@@ -32,7 +32,7 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.addresses.check()?;
-        if !self.names_a_ring() && !Folder::exists(&self.data) {
+        if !self.names_a_ring() && !has_data(&self.data) {
             return Err(Error::NoRing);
         }
         Ok(())
@@ -49,4 +49,9 @@ impl Settings {
         let offset = Duration::from_millis(offset_ms.unsigned_abs());
         if offset_ms < 0 { wall - offset } else { wall + offset }
     }
+}
+
+/// Whether a node has ever run in this data folder.
+pub fn has_data(folder: &Path) -> bool {
+    Folder::exists(folder)
 }

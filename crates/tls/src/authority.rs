@@ -64,10 +64,17 @@ impl Authority {
     }
 
     /// Writes to `file` all that a machine needs to join the ring at `seeds`.
-    pub fn invite(&self, name: &Name, lifetime: Duration, seeds: &[Address], file: &Path) -> Result<()> {
+    pub fn invite(
+        &self,
+        name: &Name,
+        lifetime: Duration,
+        seeds: &[Address],
+        site: Option<&str>,
+        file: &Path,
+    ) -> Result<()> {
         let (certificate, key) = self.issue(Certificate::new(name.clone(), Role::Node, lifetime))?;
         let blocks = [certificate, self.pem.clone(), key, self.revocations()?.pem().into()];
-        files::write(file, &Invitation::compose(name, seeds, &blocks))
+        files::write(file, &Invitation::compose(name, seeds, site, &blocks))
     }
 
     /// Writes a client's three files into `folder`.

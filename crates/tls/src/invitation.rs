@@ -1,4 +1,4 @@
-//! The one file that a donor gets: addresses to join, and in PEM the node's certificate, the authority's,
+//! The one file that a donor gets: addresses to join and a site, and in PEM the node's certificate, the authority's,
 //! the node's key, and the revocations so far.
 //!
 //! Ordinary TLS clients want a server's address in its certificate, and nobody knows a donor's in advance.
@@ -16,11 +16,13 @@ use x509_parser::parse_x509_certificate;
 use crate::{Address, Certificate, Credentials, Name, Revocations, Role, certificate, files};
 
 const SEED: &str = "join ";
+const SITE: &str = "site ";
 
 #[derive(Debug)]
 pub struct Invitation {
     pub certificate: Certificate,
     pub seeds: Vec<Address>,
+    pub site: Option<String>,
     pub revocations: Revocations,
     own: CertificateDer<'static>,
     authority: CertificateDer<'static>,
@@ -28,11 +30,12 @@ pub struct Invitation {
 }
 
 impl Invitation {
-    pub(crate) fn compose(name: &Name, seeds: &[Address], blocks: &[String]) -> String {
+    pub(crate) fn compose(name: &Name, seeds: &[Address], site: Option<&str>, blocks: &[String]) -> String {
         let seeds: String = seeds.iter().map(|seed| format!("{SEED}{seed}\n")).collect();
+        let site = site.map(|site| format!("{SITE}{site}\n")).unwrap_or_default();
         format!(
             "An invitation for {name} to a torc ring. Keep it secret, and run:\n  \
-             torc node --invitation THIS_FILE --data DIR --listen IP:PORT --client IP:PORT\n\n{seeds}\n{}",
+             sudo torc join THIS_FILE\n\n{seeds}{site}\n{}",
             blocks.concat()
         )
     }
@@ -58,8 +61,13 @@ impl Invitation {
         let seeds = text.lines().filter_map(|line| line.strip_prefix(SEED));
         let seed = |seed: &str| seed.trim().parse().with_context(|| format!("{seed:?} is not HOST:PORT"));
         let seeds = seeds.map(seed).collect::<Result<_>>()?;
+        let site = text.lines().find_map(|line| line.strip_prefix(SITE)).map(|site| site.trim().to_owned());
         let revocations = Revocations::verify(text, &authority)?;
-        Ok(Self { certificate, seeds, revocations, own, authority, key })
+        Ok(Self { certificate, seeds, site, revocations, own, authority, key })
+    }
+
+    pub fn is_for_same_ring(&self, other: &Self) -> bool {
+        self.authority == other.authority
     }
 
     /// Good for `addresses`, for `localhost`, and for the invited name as a host name.

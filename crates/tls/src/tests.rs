@@ -17,9 +17,9 @@ const HOUR: Duration = Duration::from_hours(1);
 fn invitation() -> String {
     let folder = TempDir::new().unwrap();
     let (authority, file) = (Authority::create(folder.path()).unwrap(), folder.path().join("invitation"));
-    authority.invite(&"gone".parse().unwrap(), HOUR, &[], &file).unwrap();
+    authority.invite(&"gone".parse().unwrap(), HOUR, &[], None, &file).unwrap();
     authority.revoke(&authority.issued().unwrap()).unwrap();
-    authority.invite(&"db.example.org".parse().unwrap(), HOUR, &[], &file).unwrap();
+    authority.invite(&"db.example.org".parse().unwrap(), HOUR, &[], None, &file).unwrap();
     fs::read_to_string(file).unwrap()
 }
 

@@ -33,6 +33,9 @@ enum Action {
         /// The peer addresses of a few nodes, so that the donor needs no --join
         #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
         join: Vec<Address>,
+        /// The site that these machines are at, so that the donor needs no --site
+        #[arg(long, value_name = "NAME", value_parser = flags::site_in_invitation)]
+        site: Option<String>,
     },
     /// Write NAME.crt, NAME.key and ca.crt for a client
     Certify {
@@ -89,10 +92,10 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
         Action::Create => {
             eprintln!("Made an authority in {}. Whoever has that folder rules the ring.", dir.display())
         }
-        Action::Invite { terms, join } => {
+        Action::Invite { terms, join, site } => {
             for name in &terms.names {
                 let file = terms.out.join(format!("{name}.invitation"));
-                authority.invite(name, terms.valid_for, &join, &file)?;
+                authority.invite(name, terms.valid_for, &join, site.as_deref(), &file)?;
                 println!("{}", file.display());
             }
         }

@@ -36,7 +36,11 @@ impl Caller {
     }
 
     pub async fn is_healthy(&self, node: SocketAddr) -> bool {
-        soon(self.0.get(node, "/health")).await.is_ok()
+        self.check_health(node).await.is_ok()
+    }
+
+    pub async fn check_health(&self, node: SocketAddr) -> Result<()> {
+        soon(self.0.get(node, "/health")).await.map(drop)
     }
 
     /// Asks every node itself, so the picture is fresh and does not depend on what one node can reach.

@@ -8,6 +8,8 @@ use torc_protocol::api::MAX_KEY_BYTES;
 use torc_tls::Address;
 
 pub const DEFAULT_REPLICAS: u8 = 5;
+pub const NO_SITE: &str = "the invitation names no site, and a wrong guess could put most copies of a key in one \
+    place; give --site with the name of this machine's site, or `--site default` if the ring's nodes name none";
 
 #[derive(clap::Args)]
 pub struct Entrance {
@@ -35,6 +37,18 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 
 pub fn name(text: &str) -> Result<String, &'static str> {
     (1..=255).contains(&text.len()).then(|| text.to_owned()).ok_or("it must be 1 to 255 bytes long")
+}
+
+pub fn site_in_invitation(text: &str) -> Result<String, &'static str> {
+    if text.contains(char::is_control) || text.trim() != text {
+        return Err("it must be one line, with no space at either end");
+    }
+    name(text)
+}
+
+/// How much of something a node may use.
+pub fn allowance() -> impl TypedValueParser<Value = u64> {
+    clap::value_parser!(u64).range(1..=1_000_000)
 }
 
 /// A key or a key prefix, as the very bytes that were typed. An empty one is most likely an unset shell variable,

@@ -7,6 +7,7 @@ mod config_file;
 mod confirm;
 mod copy;
 mod flags;
+mod join;
 mod logging;
 mod node;
 mod recover;
@@ -16,6 +17,7 @@ mod up;
 
 use std::env;
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -32,6 +34,8 @@ const ANOTHER_RUN: u8 = 3;
 enum Command {
     /// Run one node
     Node(node::Args),
+    /// Set this machine up as a node of a ring, from an invitation
+    Join(join::Args),
     /// Run a whole ring on this machine
     Up(up::Args),
     /// Show a ring's nodes and segments, and whether anything needs a person
@@ -54,6 +58,9 @@ enum Command {
     Bench(torc_bench::Args),
     /// Print the script with which a shell completes these commands
     Completions { shell: Shell },
+    /// Write the manual pages of these commands into a folder
+    #[command(hide = true)]
+    Manual { folder: PathBuf },
 }
 
 fn long_version() -> &'static str {
@@ -75,6 +82,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Node(args) => node::run(args)?,
+        Command::Join(args) => block_on(join::run(args))?,
         Command::Up(args) => block_on(up::run(args))?,
         Command::Status(args) => block_on(status::run(args))?,
         Command::SafeToStop(args) => block_on(safe_to_stop::run(args))?,
@@ -86,6 +94,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::DeleteRange(args) => block_on(copy::delete_range::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),
         Command::Completions { shell } => print_completions(shell)?,
+        Command::Manual { folder } => clap_mangen::generate_to(Command::command(), folder)?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -16,6 +16,7 @@ use torc_tls::{Address, Invitation};
 
 use crate::{flags, logging};
 
+const DEFAULT_SITE: &str = "default";
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -45,9 +46,9 @@ pub struct Args {
     /// Where clients dial this node [default: --client, with the advertised IP address in place of 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     advertise_client: Option<Address>,
-    /// The site, so that replicas can be spread over sites
-    #[arg(long, value_name = "NAME", default_value = "default", value_parser = flags::name)]
-    site: String,
+    /// The site, so that replicas can be spread over sites [default: the invitation's]
+    #[arg(long, value_name = "NAME", value_parser = flags::name)]
+    site: Option<String>,
     /// The machine, so that no two replicas share one [default: the hostname]
     #[arg(long, value_name = "NAME", value_parser = flags::name)]
     host: Option<String>,
@@ -76,10 +77,10 @@ pub struct Args {
     site_grace_secs: u64,
     /// The most that this node fetches for repairs and moves, and the most that it sends
     #[arg(long, value_name = "N", default_value_t = Tuning::default().copy_bandwidth / MIB)]
-    #[arg(value_parser = value_parser!(u64).range(1..=1_000_000))]
+    #[arg(value_parser = flags::allowance())]
     copy_mib_per_second: u64,
     /// The most data that this node takes on, before compression and without old revisions [default: no limit]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1_000_000))]
+    #[arg(long, value_name = "N", value_parser = flags::allowance())]
     max_data_gib: Option<u64>,
     #[command(flatten)]
     logging: logging::Flags,
@@ -122,15 +123,37 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
+    /// A node that named no site among nodes that do would count as a site of its own. Its real site could then be
+    /// given a majority of some replicas.
+    fn site(&self, invitation: Option<&Invitation>) -> Result<String> {
+        if let Some(site) = self.site.as_ref().or(invitation.and_then(|invitation| invitation.site.as_ref()))
+        {
+            return Ok(site.clone());
+        }
+        // One that has data is let in all the same, since the ring may need its vote.
+        ensure!(invitation.is_none() || torc_node::has_data(&self.data), flags::NO_SITE);
+        if !self.found {
+            tracing::warn!(
+                "no site was given; if other nodes name theirs, this one makes a new site, {DEFAULT_SITE:?}"
+            );
+        }
+        Ok(DEFAULT_SITE.into())
+    }
+
     fn into_settings(self) -> Result<Settings> {
+        let invitation = self.invitation.as_deref().map(Invitation::read).transpose()?;
+        let site = self.site(invitation.as_ref())?;
         let host = match self.host {
             Some(host) => host,
             None => gethostname().context("cannot tell the hostname; give --host")?.to_string_lossy().into(),
         };
         let sizes = self.segment_kib.map_or_else(Tuning::default, |kib| with_segments_of(kib * KIB));
         let mut seeds = self.join;
-        if let Some(file) = self.invitation.as_ref().filter(|_| seeds.is_empty() && !self.found) {
-            seeds = Invitation::read(file)?.seeds;
+        if let Some(invitation) = invitation
+            && seeds.is_empty()
+            && !self.found
+        {
+            seeds = invitation.seeds;
             seeds.retain(|seed| *seed != self.listen.into() && Some(seed) != self.advertise.as_ref());
         }
         let addresses = Addresses {
@@ -144,7 +167,7 @@ impl Args {
         Ok(Settings {
             data: self.data,
             addresses,
-            location: Location { site: self.site.into(), host: host.into() },
+            location: Location { site: site.into(), host: host.into() },
             found_with_replicas: self.found.then_some(self.replicas),
             tuning: Tuning {
                 suspect_rate: self.suspect_rate,

@@ -22,7 +22,7 @@ pub fn issue(folder: &Path, layout: &Layout, asked: bool) -> Result<Flags> {
         }
     };
     for place in layout.places().filter(|place| !place.invitation.exists()) {
-        authority.invite(&place.name.parse()?, LIFETIME, &[], &place.invitation)?;
+        authority.invite(&place.name.parse()?, LIFETIME, &[], Some(place.site), &place.invitation)?;
     }
     authority.certify(&"admin".parse()?, Role::Admin, None, LIFETIME, folder)
 }

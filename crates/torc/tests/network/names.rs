@@ -52,7 +52,7 @@ async fn a_seed_in_an_invitation_is_looked_up_again_until_it_answers() {
     let mut fleet = Fleet::found_with_tls(5).await;
     let donor = fleet.prepare();
     let seed = fleet[0].peer;
-    fleet.authority(&format!("invite node{donor} --join seed.test:{}", seed.port()));
+    fleet.authority(&format!("invite node{donor} --site default --join seed.test:{}", seed.port()));
     fleet[donor].hosts = Some(point(&fleet, "seed.test", fresh_loopback_ip().into()));
     fleet.start(donor);
     fleet[donor].await_log("cannot reach any other node").await;

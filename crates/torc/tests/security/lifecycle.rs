@@ -97,7 +97,7 @@ async fn every_node_is_renewed_without_a_failed_write() {
     let former = Caller::node(&fleet, &fleet[0].invitation);
 
     let names = "node0 node1 node2 node3 node4";
-    fleet.authority(&format!("invite {names}"));
+    fleet.authority(&format!("invite {names} --site default"));
     for node in &fleet.nodes {
         node.await_log("renewed its certificate").await;
     }
@@ -117,7 +117,7 @@ async fn expiry_cuts_a_connection_and_a_bad_invitation_is_explained() {
     fleet.authority("certify brief --role admin --valid-for 8s");
     let stay = settle_in(&Caller::client(&fleet, "brief"), &fleet[0]).await;
 
-    fleet.authority("invite expired --valid-for 0s");
+    fleet.authority("invite expired --site default --valid-for 0s");
     for (file, complaint) in [("expired.invitation", "has expired"), ("brief.crt", "not an invitation")] {
         let line =
             format!("node --data new --listen 127.0.0.1:0 --client 127.0.0.1:0 --found --invitation {file}");

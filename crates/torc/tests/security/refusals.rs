@@ -114,7 +114,7 @@ async fn a_command_says_why_it_is_refused() {
     let fleet = Fleet::found_with_tls(5).await;
     let (clients, peers) = (fleet[0].client, fleet[0].peer);
     fleet.authority("create --dir elsewhere");
-    fleet.authority("invite foreign --dir elsewhere");
+    fleet.authority("invite foreign --site default --dir elsewhere");
     for (node, invitation, why) in [
         (clients, "foreign.invitation", "it is of another ring"),
         (peers, "node0.invitation", "not a client port"),

@@ -104,7 +104,7 @@ impl Fleet {
             process: None,
         });
         if self.has_tls() {
-            self.authority(&format!("invite node{number} --join {}", self[0].peer));
+            self.authority(&format!("invite node{number} --site default --join {}", self[0].peer));
         }
         number
     }

@@ -1,0 +1,90 @@
+//! Where a joined node keeps its settings, its invitation and its data.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt, chown};
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use nix::unistd::User;
+use tempfile::NamedTempFile;
+use torc_tls::Invitation;
+
+pub struct Layout {
+    folder: PathBuf,
+    pub settings: PathBuf,
+    pub invitation: PathBuf,
+    pub data: PathBuf,
+}
+
+impl Layout {
+    /// The places that `deploy/torc.service` expects.
+    pub fn of_the_system() -> Self {
+        Self::new("/etc/torc".into(), "/var/lib/torc".into())
+    }
+
+    pub fn within(folder: &Path) -> Result<Self> {
+        let folder = path::absolute(folder)?;
+        let data = folder.join("data");
+        Ok(Self::new(folder, data))
+    }
+
+    fn new(folder: PathBuf, data: PathBuf) -> Self {
+        Self { settings: folder.join("torc.toml"), invitation: folder.join("invitation"), folder, data }
+    }
+
+    /// Refuses to spoil what an earlier join has set up.
+    pub fn check(&self, invitation: &Invitation, may_replace: bool) -> Result<()> {
+        ensure!(
+            may_replace || !self.settings.exists(),
+            "this machine is set up already, in {}; give --replace to write its settings anew",
+            self.settings.display()
+        );
+        if torc_node::has_data(&self.data)
+            && let Ok(former) = Invitation::read(&self.invitation)
+        {
+            ensure!(
+                former.is_for_same_ring(invitation),
+                "this invitation is for another ring than the data in {}; leave that ring and empty the folder first",
+                self.data.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// The invitation and the data are for the eyes of `owner` only, or of the caller if there is none.
+    pub fn write(&self, settings: &str, invitation: &str, owner: Option<&User>) -> Result<()> {
+        let write_all = || -> io::Result<()> {
+            if !self.folder.exists() {
+                fs::create_dir_all(&self.folder)?;
+                fs::set_permissions(&self.folder, Permissions::from_mode(0o755))?;
+            }
+            self.replace_file(&self.invitation, invitation, 0o600, owner)?;
+            DirBuilder::new().recursive(true).mode(0o700).create(&self.data)?;
+            give(&self.data, owner)?;
+            // These come last, since they are what marks the machine as set up.
+            self.replace_file(&self.settings, settings, 0o644, None)?;
+            fs::File::open(&self.folder)?.sync_all()
+        };
+        write_all()
+            .with_context(|| format!("cannot set up {} and {}", self.folder.display(), self.data.display()))
+    }
+
+    /// A running node watches its invitation, and must never see half of one.
+    fn replace_file(&self, path: &Path, text: &str, mode: u32, owner: Option<&User>) -> io::Result<()> {
+        let mut draft = NamedTempFile::new_in(&self.folder)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().set_permissions(Permissions::from_mode(mode))?;
+        give(draft.path(), owner)?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        Ok(())
+    }
+}
+
+fn give(path: &Path, owner: Option<&User>) -> io::Result<()> {
+    match owner {
+        Some(owner) => chown(path, Some(owner.uid.as_raw()), Some(owner.gid.as_raw())),
+        None => Ok(()),
+    }
+}

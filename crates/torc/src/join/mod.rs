@@ -1,0 +1,187 @@
+//! `torc join`: sets this machine up as a node from an invitation. Everything is checked before anything is written.
+
+mod layout;
+mod network;
+mod service;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde_json::Value;
+use tokio::time::sleep;
+use torc_node::Addresses;
+use torc_tls::{Address, Connector, Invitation};
+
+use self::layout::Layout;
+use crate::caller::Caller;
+use crate::flags;
+
+/// A node that has data counts as healthy until its peers have had this long to find that they cannot dial it.
+const VERDICT_AFTER: Duration = Duration::from_secs(6);
+const POLL_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "As root, this writes /etc/torc, keeps the data in /var/lib/torc, and starts the torc service."
+)]
+pub struct Args {
+    /// The file that the ring's operator has sent
+    invitation: PathBuf,
+    /// Where other nodes dial this one, such as your router's name and a forwarded port [default: this machine's address]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<Address>,
+    /// Where clients dial this node [default: the advertised address, with the port of --client]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_client: Option<Address>,
+    /// Where this node listens for other nodes
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:2380")]
+    listen: SocketAddr,
+    /// Where this node listens for clients
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:2379")]
+    client: SocketAddr,
+    /// The site that this machine is at [default: the invitation's]
+    #[arg(long, value_name = "NAME", value_parser = flags::name)]
+    site: Option<String>,
+    /// The most data that this node takes on. The disk needs twice as much, and 2 GiB more [default: no limit]
+    #[arg(long, value_name = "N", value_parser = flags::allowance())]
+    max_data_gib: Option<u64>,
+    /// The most that this node fetches for repairs and moves, and the most that it sends [default: as for torc node]
+    #[arg(long, value_name = "N", value_parser = flags::allowance())]
+    copy_mib_per_second: Option<u64>,
+    /// Keep the settings and the data in this folder, and set up no service. This needs no root
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Write over the settings of an earlier join. The node keeps its data
+    #[arg(long)]
+    replace: bool,
+    /// How long to wait for the service to serve; 0 does not wait
+    #[arg(long, value_name = "N", default_value_t = 30)]
+    wait_secs: u32,
+}
+
+/// The file for `torc node --config`.
+#[derive(Serialize)]
+#[serde(rename_all = "kebab-case")]
+struct Settings<'a> {
+    data: &'a Path,
+    invitation: &'a Path,
+    site: &'a str,
+    host: String,
+    listen: SocketAddr,
+    advertise: String,
+    client: SocketAddr,
+    advertise_client: Option<String>,
+    max_data_gib: Option<u64>,
+    copy_mib_per_second: Option<u64>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let invitation = Invitation::read(&args.invitation)?;
+    ensure!(!invitation.certificate.time_left().is_zero(), "this invitation has expired; ask for a new one");
+    ensure!(
+        !invitation.seeds.is_empty(),
+        "this invitation names no node to join; ask for one that was made with --join"
+    );
+    let site = args.site.as_ref().or(invitation.site.as_ref()).context(flags::NO_SITE)?;
+
+    let layout = match &args.dir {
+        Some(dir) => Layout::within(dir)?,
+        None => {
+            service::check()?;
+            Layout::of_the_system()
+        }
+    };
+    layout.check(&invitation, args.replace)?;
+
+    let addresses = Addresses {
+        listen: args.listen,
+        advertise: args.advertise,
+        client: args.client,
+        advertise_client: args.advertise_client,
+        seeds: invitation.seeds.clone(),
+        may_leave_loopback: true,
+    };
+    // The node of an earlier join may be holding the ports itself.
+    if !layout.settings.exists() {
+        network::check_ports(&addresses)?;
+    }
+    let advertise = network::address_to_advertise(&addresses).await?;
+
+    let settings = Settings {
+        data: &layout.data,
+        invitation: &layout.invitation,
+        site,
+        // Many machines are called "debian", and nodes with one host name count as one machine.
+        host: invitation.certificate.name.to_string(),
+        listen: addresses.listen,
+        advertise: advertise.to_string(),
+        client: addresses.client,
+        advertise_client: addresses.advertise_client.as_ref().map(Address::to_string),
+        max_data_gib: args.max_data_gib,
+        copy_mib_per_second: args.copy_mib_per_second,
+    };
+    let text = format!(
+        "# Written by `torc join`. Any flag of `torc node --help` may be added, and takes effect at the next start.\n\n{}",
+        toml::to_string(&settings)?
+    );
+    let invitation_text = fs::read_to_string(&args.invitation)?;
+    let owner = match args.dir {
+        Some(_) => None,
+        None => Some(service::account()?),
+    };
+    layout.write(&text, &invitation_text, owner.as_ref())?;
+    println!(
+        "This machine is {} at the site {site}, and other nodes will dial it at {advertise}.",
+        settings.host
+    );
+    println!("Its settings are in {}, and its data in {}.", layout.settings.display(), layout.data.display());
+
+    let command = format!("torc node --config {}", layout.settings.display());
+    if args.dir.is_some() {
+        println!("Start the node with:\n  {command}");
+    } else if !service::has_systemd() {
+        println!("There is no systemd here. Have this run as root at every boot, and stop it with SIGINT:");
+        println!("  {}", service::as_its_user(&command));
+    } else {
+        service::start()?;
+        println!("The torc service is started, and will start again at every boot.");
+        if args.wait_secs > 0 {
+            let patience = Duration::from_secs(args.wait_secs.into());
+            await_health(&invitation, network::from_this_machine(addresses.client), patience).await?;
+            println!("The node has joined the ring, and serves.");
+        }
+    }
+    Ok(())
+}
+
+async fn await_health(invitation: &Invitation, node: SocketAddr, patience: Duration) -> Result<()> {
+    let caller = Caller(Connector::with(&invitation.credentials(&[])?)?);
+    let started = Instant::now();
+    println!("Waiting for the node to serve.");
+    sleep(VERDICT_AFTER).await;
+    while let Err(error) = caller.check_health(node).await {
+        ensure!(
+            started.elapsed() < patience,
+            "the node does not serve yet: {}\n\
+             The service keeps trying, and `journalctl -u torc` shows its log. To correct a setting, run this command \
+             again with --replace.",
+            reason_in(&error)
+        );
+        sleep(POLL_EVERY).await;
+    }
+    Ok(())
+}
+
+/// A node that is not healthy says why in a field of its answer.
+fn reason_in(error: &anyhow::Error) -> String {
+    let text = format!("{error:#}");
+    let answer = text.find('{').and_then(|start| serde_json::from_str::<Value>(&text[start..]).ok());
+    match answer.as_ref().and_then(|answer| answer["reason"].as_str()) {
+        Some(reason) => reason.to_owned(),
+        None => text,
+    }
+}

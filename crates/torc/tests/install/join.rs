@@ -1,0 +1,120 @@
+//! What `torc join` writes, what it refuses, and how a node comes by its site.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::donor::succeed;
+use crate::support::fleet::Fleet;
+use crate::support::{free_ports, torc};
+
+fn torc_in(folder: &Path, line: &str) -> Command {
+    let mut command = torc();
+    command.args(line.split(' ')).current_dir(folder);
+    command
+}
+
+fn assert_refused(folder: &Path, line: &str, complaint: &str) {
+    let output = torc_in(folder, line).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(complaint), "torc {line}: {said}");
+}
+
+/// A folder with an authority, and an invitation for each of these lines.
+fn invitations(lines: &[&str]) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    succeed(&mut torc_in(folder.path(), "authority create"));
+    for line in lines {
+        succeed(&mut torc_in(folder.path(), &format!("authority invite {line}")));
+    }
+    folder
+}
+
+fn join_on_free_ports() -> String {
+    let port = free_ports(2);
+    format!("join --dir home --listen 127.0.0.1:{port} --client 127.0.0.1:{}", port + 1)
+}
+
+#[test]
+fn bad_input_changes_nothing() {
+    let folder = invitations(&[
+        "good --site north --join 127.0.0.1:1",
+        "siteless --join 127.0.0.1:1",
+        "seedless --site north",
+        "expired --site north --join 127.0.0.1:1 --valid-for 0s",
+    ]);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = listener.local_addr().unwrap();
+    let join = join_on_free_ports();
+    for (line, complaint) in [
+        (format!("{join} missing"), "cannot use missing"),
+        (format!("{join} torc-authority/ca.crt"), "not an invitation"),
+        (format!("{join} siteless.invitation"), "give --site"),
+        (format!("{join} seedless.invitation"), "names no node to join"),
+        (format!("{join} expired.invitation"), "has expired"),
+        (format!("{join} good.invitation --advertise 0.0.0.0:2380"), "can be dialled"),
+        (format!("{join} good.invitation --advertise [::1]:2380"), "IPv6"),
+        (format!("{join} good.invitation --advertise localhost"), "HOST:PORT"),
+        (format!("{join} good.invitation --max-data-gib 0"), "--max-data-gib"),
+        (format!("join good.invitation --dir home --listen {taken}"), "cannot listen"),
+        (
+            "node --invitation siteless.invitation --data home --listen 127.0.0.1:0 --client 127.0.0.1:0"
+                .into(),
+            "give --site",
+        ),
+        ("authority invite bad --out home --site north\njoin".into(), "one line"),
+    ] {
+        assert_refused(folder.path(), &line, complaint);
+        assert!(!folder.path().join("home").exists(), "torc {line} left something behind");
+    }
+}
+
+#[test]
+fn an_earlier_join_is_replaced_only_on_request_and_only_for_the_same_ring() {
+    let folder = invitations(&["alice --site north --join localhost:1"]);
+    let folder = folder.path();
+    let settings = || fs::read_to_string(folder.join("home/torc.toml")).unwrap();
+    let join = format!("{} alice.invitation", join_on_free_ports());
+    assert!(succeed(&mut torc_in(folder, &join)).contains("torc node --config /"));
+    let first = settings();
+    fs::write(folder.join("home/data/FORMAT"), "").unwrap();
+
+    let changed = format!("{join} --site south --advertise localhost:12380 --max-data-gib 30");
+    assert_refused(folder, &changed, "--replace");
+    assert_eq!(settings(), first);
+    succeed(&mut torc_in(folder, &format!("{changed} --replace")));
+    for line in [r#"site = "south""#, r#"advertise = "localhost:12380""#, "max-data-gib = 30"] {
+        assert!(settings().contains(line), "{}", settings());
+    }
+    assert!(folder.join("home/data/FORMAT").exists());
+
+    let other_ring = invitations(&["alice --site north --join localhost:1"]);
+    fs::copy(other_ring.path().join("alice.invitation"), folder.join("alice.invitation")).unwrap();
+    assert_refused(folder, &format!("{join} --replace"), "another ring");
+}
+
+#[tokio::test]
+async fn a_node_takes_its_site_from_its_invitation_unless_it_is_given_one() {
+    let mut fleet = Fleet::found_with_tls(5).await;
+    fleet.kill([3, 4]).await;
+    fleet.authority(&format!("invite node3 node4 --site north --join {}", fleet[0].peer));
+    fleet.start(3);
+    let invitation = format!("--invitation={}", fleet[4].invitation.display());
+    fleet[4].start(&[invitation, "--site=south".into()]);
+    fleet.await_whole().await;
+
+    let status = fleet.status();
+    for (host, site) in [("node3", "north"), ("node4", "south")] {
+        let node = status["nodes"].as_array().unwrap().iter().find(|node| node["host"] == host).unwrap();
+        assert_eq!(node["site"], site);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_joins_in_plain_text_without_a_site_says_so() {
+    let fleet = Fleet::found(5).await;
+    assert!(fleet[1].log().contains("no site was given"), "{}", fleet[1].log());
+}

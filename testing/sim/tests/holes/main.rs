@@ -6,6 +6,7 @@ mod collection;
 mod commit;
 mod crash_loops;
 mod founding;
+mod moves;
 mod recovery;
 mod stranded;
 mod twins;

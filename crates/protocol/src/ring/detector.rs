@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::identity::{Incarnation, NodeId, Sender};
+use crate::identity::{Incarnation, NodeId, Peer, Sender};
 use crate::runtime::{Context, Health, Shed};
 use crate::segment::{Member, View};
 use crate::time::{Instant, Timestamp};
@@ -26,13 +26,15 @@ const REMEASURE_AFTER: Duration = Duration::from_secs(30);
 /// The same for one that has been much nearer, and was probably just busy.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// A node has moved once it has been heard at one address alone for this long, which two runs of one disk are not.
+const MOVED_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 struct Observations {
     last_contact: Instant,
     heard_at: Option<Instant>,
-    /// Where its last packet came from.
-    address: Option<SocketAddr>,
+    /// Where its packets come from, and since when none has come from elsewhere.
+    address: Option<(SocketAddr, Instant)>,
     /// What was asked before this had to wait for a connection, and says nothing of the distance.
     connected_at: Instant,
     clock: (Incarnation, Timestamp),
@@ -79,7 +81,9 @@ impl Detector {
             peer.connected_at = now;
         }
         (peer.last_contact, peer.heard_at, peer.late_until) = (now, Some(now), now);
-        peer.address = Some(from.peer.address);
+        if peer.address.is_none_or(|(address, _)| address != from.peer.address) {
+            peer.address = Some((from.peer.address, now));
+        }
         peer.health = health;
         if health.shed > Shed(0) {
             self.overloads_until = now + LATE_FOR;
@@ -144,8 +148,17 @@ impl Detector {
         }
     }
 
-    pub fn last_address(&self, node: NodeId) -> Option<SocketAddr> {
-        self.peers.get(&node)?.address
+    /// Where to reach a peer that a view names. A node that has moved may be unable to ask for a view with its new
+    /// address: it may be a predecessor, or on an old disk, or need a roll call with another that has moved.
+    pub fn locate(&self, now: Instant, named: Peer) -> Peer {
+        match self.peers.get(&named.id).and_then(|peer| peer.address) {
+            Some((address, since))
+                if now - since >= MOVED_AFTER && self.heard_within(now, named.id, MOVED_AFTER) =>
+            {
+                Peer { address, ..named }
+            }
+            _ => named,
+        }
     }
 
     pub fn suspected_since(&self, node: NodeId) -> Option<Instant> {

@@ -330,7 +330,6 @@ impl Call {
                     _ => true,
                 };
                 if is_due {
-                    self.follow_move(cx, index);
                     self.ask(cx, index);
                 }
             }
@@ -338,13 +337,6 @@ impl Call {
         }
         self.next_nudge = cx.now + self.repeat_after;
         cx.wake_at(self.next_nudge);
-    }
-
-    /// A view keeps the address at which it seated a node. A predecessor never asks for a view with its new one,
-    /// and yet a roll call may need it.
-    fn follow_move(&mut self, cx: &Context, index: usize) {
-        let peer = &mut self.targets[index].peer;
-        peer.address = cx.detector.last_address(peer.id).unwrap_or(peer.address);
     }
 
     fn ask_reserve(&mut self, cx: &mut Context) -> bool {
@@ -359,6 +351,7 @@ impl Call {
         let target = &mut self.targets[index];
         target.state = State::Asked;
         let segment = SegmentRef { key: self.key.clone(), epoch: self.view.epoch };
-        cx.send(target.peer, Message::Request { call: self.id, segment, request: target.request.clone() });
+        let peer = cx.detector.locate(cx.now, target.peer);
+        cx.send(peer, Message::Request { call: self.id, segment, request: target.request.clone() });
     }
 }

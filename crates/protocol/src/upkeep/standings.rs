@@ -60,11 +60,7 @@ impl Upkeep {
             }
         }
         for (peer, standings) in by_peer {
-            // A member that runs elsewhere now, on an old copy of its disk, would otherwise never hear of its seat.
-            if let Some(address) = cx.detector.last_address(peer.id).filter(|&last| last != peer.address) {
-                let message = Message::Standings(standings.clone());
-                cx.send_synced_soon(Haste::Unhurried, Peer { address, ..peer }, message);
-            }
+            let peer = cx.detector.locate(cx.now, peer);
             cx.send_synced_soon(Haste::Unhurried, peer, Message::Standings(standings));
         }
     }

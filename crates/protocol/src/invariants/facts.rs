@@ -71,11 +71,12 @@ pub enum Fact {
         range: KeyRange,
         epoch: u64,
     },
-    /// It now claims to have every write above `from` and up to `to`.
+    /// It now claims to have every write above `from` and up to `to`, unless one up to `horizon` has replaced it.
     Levelled {
         range: KeyRange,
         from: Timestamp,
         to: Timestamp,
+        horizon: Timestamp,
     },
 }
 

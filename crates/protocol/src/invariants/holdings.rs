@@ -116,6 +116,7 @@ fn report(cx: &mut Context, holding: &Holding, seen: &[Seen], now: &State) {
     let from =
         before.filter(|before| before.is_whole).map_or(Timestamp::ZERO, |before| before.progress.level);
     if now.is_whole && now.progress.level > from {
-        cx.facts.note(|| Fact::Levelled { range: range.clone(), from, to: now.progress.level });
+        let Progress { level, horizon, .. } = now.progress;
+        cx.facts.note(|| Fact::Levelled { range: range.clone(), from, to: level, horizon });
     }
 }

@@ -61,7 +61,9 @@ impl RingRecord {
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
             Fact::Committed { key, at, is_deletion } => self.levels.check_write(key, at, is_deletion),
-            Fact::Levelled { range, from, to } => self.levels.check_level(node, range, from, to),
+            Fact::Levelled { range, from, to, horizon } => {
+                self.levels.check_level(node, range, from, to, horizon)
+            }
             Fact::CaughtUp { range, epoch } => {
                 run.vouched.set(range, epoch);
                 Ok(())

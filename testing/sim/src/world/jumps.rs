@@ -24,7 +24,8 @@ impl World {
         let Some(process) = &mut self.machines[id.0].process else { return };
         process.clock.jump(by);
         self.note(format_args!("{id:?} has its monotonic clock jump by {by:.0?}"));
-        self.plan_turn(id, self.now);
+        // The node counts its wall clock on from the monotonic one, and a real driver corrects that every so often.
+        self.feed(id, Input::WallClock);
     }
 
     /// From now on the ring's time must follow virtual time. It cannot if clocks drift, or are forced ahead.

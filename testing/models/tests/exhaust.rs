@@ -42,7 +42,8 @@ fn a_write_survives_a_seat_that_passes_from_heir_to_heir() {
     check(&flaws, |flaw| exhaust(Handover { members: 3, spares: 2, changes: 2, restarts: 1, flaw }));
 }
 
-const PLAIN: Commit = Commit { recoveries: 1, stamped: false, handoff: false, forgetting: false, flaw: None };
+const PLAIN: Commit =
+    Commit { recoveries: 1, stamped: false, handoff: false, forgetting: false, retention: false, flaw: None };
 
 #[test]
 fn rival_recoveries_agree() {
@@ -63,6 +64,13 @@ fn a_commit_is_forgotten_only_once_it_is_applied() {
     use commit::Flaw::*;
     let flaws = [CloseBeforeApplied, ForgetWithoutFloor, ForgottenMeansAborted];
     check(&flaws, |flaw| exhaust(Commit { forgetting: true, flaw, ..PLAIN }));
+}
+
+#[test]
+fn a_retained_commit_never_seems_forgotten() {
+    use commit::Flaw::*;
+    const RETAINING: Commit = Commit { forgetting: true, retention: true, ..PLAIN };
+    check(&[CloseWhenOneRetains, ForgottenFromOne], |flaw| exhaust(Commit { flaw, ..RETAINING }));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! Stamped votes are proposed by the last named replica instead, or by the coordinator when it takes over.
 
 mod docket;
+mod retention;
 mod steps;
 
 use docket::{Accepted, Docket};
@@ -33,6 +34,9 @@ pub struct Commit {
     /// Whether dockets may be closed and forgotten.
     #[arg(long)]
     pub forgetting: bool,
+    /// Whether a commit may be retained, and then forgotten before the other segment has applied it.
+    #[arg(long)]
+    pub retention: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -50,6 +54,8 @@ pub enum Flaw {
     ProposeTwice,
     TakeoverIgnoresChain,
     TakeoverBelowFloor,
+    CloseWhenOneRetains,
+    ForgottenFromOne,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -69,6 +75,7 @@ struct Manager {
     has_raised_floor: bool,
     /// Whether it has said in its present epoch that its floor is raised and no docket open.
     is_settled: bool,
+    retains: bool,
 }
 
 /// Recovery `r` has ballot `r + 1`.
@@ -92,6 +99,10 @@ pub struct State {
     /// What the other segment has done with its intent. To let it expire is to abort it.
     remote: Option<Decision>,
     inherited_from: Set,
+    /// For each view, the managers that have retained the commit in it.
+    retained: [Set; 2],
+    /// For each view, the managers that have told the other segment in it that they have forgotten.
+    forgetful: [Set; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -107,6 +118,9 @@ pub enum Action {
     Close { manager: u8, decision: Decision },
     Settle { manager: u8 },
     Forget { manager: u8 },
+    Retain { manager: u8 },
+    Release { manager: u8 },
+    SayForgotten { manager: u8 },
     Expire,
 }
 
@@ -125,6 +139,8 @@ impl Model for Commit {
             has_given_up: false,
             remote: None,
             inherited_from: Set::default(),
+            retained: Default::default(),
+            forgetful: Default::default(),
         }]
     }
 
@@ -141,6 +157,13 @@ impl Model for Commit {
             if self.forgetting {
                 actions.extend(self.finished(state).map(|decision| Action::Close { manager, decision }));
                 actions.extend([Action::Settle { manager }, Action::Forget { manager }]);
+            }
+            if self.retention {
+                actions.extend([
+                    Action::Retain { manager },
+                    Action::Release { manager },
+                    Action::SayForgotten { manager },
+                ]);
             }
         }
         if self.forgetting || self.stamped {

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::set::Set;
 
-fn demand(condition: bool) -> Option<()> {
+pub(super) fn demand(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
@@ -15,7 +15,7 @@ impl State {
         &self.managers[usize::from(manager)]
     }
 
-    fn manager_mut(&mut self, manager: u8) -> &mut Manager {
+    pub(super) fn manager_mut(&mut self, manager: u8) -> &mut Manager {
         &mut self.managers[usize::from(manager)]
     }
 }
@@ -25,7 +25,7 @@ fn members(epoch: u8) -> Set {
 }
 
 impl Commit {
-    fn has(&self, flaw: Flaw) -> bool {
+    pub(super) fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
 
@@ -37,7 +37,7 @@ impl Commit {
         state.inherited_from.count() >= if self.has(Flaw::InheritFromOne) { 1 } else { MAJORITY }
     }
 
-    fn serves(&self, state: &State, manager: u8, epoch: u8) -> bool {
+    pub(super) fn serves(&self, state: &State, manager: u8, epoch: u8) -> bool {
         state.manager(manager).epoch == epoch
             && members(epoch).has(manager)
             && (manager != NEWCOMER || self.has_merged(state))
@@ -55,11 +55,12 @@ impl Commit {
         state.recoveries.iter().filter_map(Recovery::verdict).chain(own.or(learned))
     }
 
-    /// The decisions that someone has seen through: a commit, once every segment has applied it.
+    /// The decisions that someone has seen through: a commit, once every segment has applied it or it is retained.
     pub(super) fn finished(&self, state: &State) -> impl Iterator<Item = Decision> {
         let is_applied =
             matches!(state.remote, Some(Decision::Commit { .. })) || self.has(Flaw::CloseBeforeApplied);
-        self.verdicts(state).filter(move |&decision| decision == Decision::Abort || is_applied)
+        let is_safe = is_applied || self.is_retained(state);
+        self.verdicts(state).filter(move |&decision| decision == Decision::Abort || is_safe)
     }
 
     /// Gives nothing if the action is not possible.
@@ -93,12 +94,13 @@ impl Commit {
                 (manager.epoch, manager.is_settled) = (1, false);
             }
             Action::Inherit { source } => {
-                let Manager { docket, epoch, has_raised_floor, .. } = *state.manager(source);
+                let Manager { docket, epoch, has_raised_floor, retains, .. } = *state.manager(source);
                 demand(epoch == 1 && !self.has_merged(state))?;
                 state.inherited_from.add(source);
                 let newcomer = state.manager_mut(NEWCOMER);
                 newcomer.docket.inherit(docket);
                 newcomer.has_raised_floor |= has_raised_floor;
+                newcomer.retains |= retains;
             }
             Action::TellRemote(decision) => _ = state.remote.get_or_insert(decision),
             Action::Close { manager, decision } => {
@@ -118,7 +120,11 @@ impl Commit {
                 demand(is_agreed || state.managers.iter().any(|other| other.docket == Docket::Forgotten))?;
                 state.manager_mut(manager).docket = Docket::Forgotten;
             }
+            Action::Retain { manager } => self.retain(state, manager)?,
+            Action::Release { manager } => state.release(manager)?,
+            Action::SayForgotten { manager } => self.say_forgotten(state, manager)?,
             Action::Expire => {
+                demand(!self.retention || self.seems_forgotten(state))?;
                 demand(state.managers.iter().any(|manager| manager.docket == Docket::Forgotten))?;
                 state.remote.get_or_insert(Decision::Abort);
             }

@@ -82,3 +82,10 @@ The million keys had 13 bytes each, and values of about 80.
 | `delete-range`: the count, and then the deletes | 5 and 16 | 35 MiB |
 | Restore into the emptied prefix | 31 | 71 MiB |
 | A dry run of an overwrite that finds nothing to do | 1.6 | 81 MiB |
+
+The delete is not always that fast. Five runs of a million keys took 16, 30, 131, 146 and 164 seconds, at machine loads of 60 to
+120. The three slow ones deleted keys that had been deleted and restored a minute before. Beside 2,000 of the benchmark's operations
+a second, 99.0% of those were on time in the run of 30 seconds, and 89% and 78% in two slow ones, where most misses were refusals
+for overload. One of the two had only 4 batches in flight instead of 16. After three rounds of loading and deleting, that ring had
+moved 1,170 seats and copied 14 GB, for well under 1 GB of data. So we suspect that the balancer chases the moving heat, but we
+have not shown that.

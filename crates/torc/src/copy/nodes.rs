@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 use tonic::transport::{Channel, Endpoint};
@@ -76,7 +76,7 @@ impl Nodes {
         entrances: &[String],
         survey: Option<&Survey>,
     ) -> Result<Self> {
-        let mut addresses = entrances.to_vec();
+        let mut addresses = of_one_ring(&connector, entrances).await?;
         if let Some(survey) = survey {
             let mut nodes = Vec::from_iter(survey.nodes.iter().filter(|node| !survey.is_cut_off(node)));
             ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
@@ -153,4 +153,22 @@ impl Nodes {
             *failed = newcomer;
         }
     }
+}
+
+/// Those of several `entrances` that answer. A command that spread its calls over two rings would damage both.
+async fn of_one_ring(connector: &Connector, entrances: &[String]) -> Result<Vec<String>> {
+    if entrances.len() == 1 {
+        return Ok(entrances.to_vec());
+    }
+    let ask = async |address: &String| {
+        let (ring, _) = Node::reach(connector, address.clone()).ok()?.members().await?;
+        // A node that has not reached its ring yet has no id to give.
+        (ring != 0).then(|| (address.clone(), ring))
+    };
+    let answers = Vec::from_iter(join_all(entrances.iter().map(ask)).await.into_iter().flatten());
+    let (first, ring) = answers.first().context("none of the endpoints answers for a ring")?;
+    for (other, its_ring) in &answers {
+        ensure!(its_ring == ring, "{first} and {other} are nodes of different rings");
+    }
+    Ok(answers.into_iter().map(|(address, _)| address).collect())
 }

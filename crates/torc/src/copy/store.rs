@@ -2,7 +2,7 @@
 //!
 //! A call may be made many times over, so only those that are safe to repeat belong here.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::error::Error;
 use std::iter;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
-use tonic::{Code, Request, Response, Status};
+use tonic::{Code, Request, Status};
 use torc_etcd_api::pb;
 use torc_protocol::api::HOLD_LASTS;
 use torc_survey::Survey;
@@ -30,12 +30,14 @@ pub struct Store {
     nodes: Nodes,
     /// How long a call is repeated. It is short until the first answer, so that a wrong address is reported soon.
     patience: Cell<Duration>,
+    /// The cluster id in the first answer.
+    ring: OnceCell<u64>,
 }
 
 impl Store {
     /// Takes at least one of etcd's members, as its address and a way to it.
     pub fn of_etcd(members: Vec<(String, Channel)>) -> Self {
-        Self { nodes: Nodes::fixed(members), patience: Cell::new(CALL_PATIENCE) }
+        Self { nodes: Nodes::fixed(members), patience: Cell::new(CALL_PATIENCE), ring: OnceCell::new() }
     }
 
     /// Also gives a survey of the ring, unless the certificate is limited to prefixes and so may not have one.
@@ -47,22 +49,39 @@ impl Store {
             Err(error) => return Err(error),
         };
         let nodes = Nodes::of_ring(caller.0, &entrance.endpoint, survey.as_ref()).await?;
-        Ok((Self { nodes, patience: Cell::new(HOLD_LASTS) }, survey))
+        Ok((Self { nodes, patience: Cell::new(HOLD_LASTS), ring: OnceCell::new() }, survey))
     }
 
     pub async fn range(&self, range: &pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
-        let call = async |node: &Node| node.kv().range(with_deadline(range)).await;
-        self.persist(call).await.map(Response::into_inner)
+        self.persist(async |node| {
+            let answer = node.kv().range(with_deadline(range)).await?.into_inner();
+            self.check_ring(answer.header)?;
+            Ok(answer)
+        })
+        .await
     }
 
     pub async fn txn(&self, txn: &pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
-        let call = async |node: &Node| node.kv().txn(with_deadline(txn)).await;
-        self.persist(call).await.map(Response::into_inner)
+        self.persist(async |node| {
+            let answer = node.kv().txn(with_deadline(txn)).await?.into_inner();
+            self.check_ring(answer.header)?;
+            Ok(answer)
+        })
+        .await
     }
 
     /// For calls outside etcd's API; `call` is given a node's address.
     pub async fn at_any_node(&self, call: impl AsyncFn(&str) -> Result<(), Status>) -> Result<(), Status> {
         self.persist(async |node| call(&node.address).await).await
+    }
+
+    /// In a long run an address may pass to a node of another ring, whose pages must not end up in a backup.
+    fn check_ring(&self, header: Option<pb::ResponseHeader>) -> Result<(), Status> {
+        let ring = header.unwrap_or_default().cluster_id;
+        if ring == 0 || ring != *self.ring.get_or_init(|| ring) {
+            return Err(Status::unavailable("the node does not answer for the same ring"));
+        }
+        Ok(())
     }
 
     async fn persist<T>(&self, call: impl AsyncFn(&Node) -> Result<T, Status>) -> Result<T, Status> {

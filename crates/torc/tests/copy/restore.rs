@@ -93,3 +93,15 @@ async fn a_backup_of_format_1_still_restores_and_can_overwrite() {
     run_with_input(endpoint, &["restore", "-", "--overwrite", "--yes"], archive).await.unwrap();
     assert_eq!(contents(endpoint, 0).await, expected);
 }
+
+#[tokio::test]
+async fn a_dead_endpoint_is_passed_over_and_endpoints_of_two_rings_are_refused() {
+    let [ring, other] = [Ring::start(5), Ring::start(5)];
+    Client::new(ring.endpoints[0]).call(Transport::Grpc, &put("key", "")).await.unwrap();
+    let delete = ["delete-range", "--prefix=k", "--yes"];
+    let elsewhere = format!("--endpoint={}", other.endpoints[0]);
+    let said = run(ring.endpoints[0], &[&delete[..], &[&elsewhere]].concat()).await.unwrap_err();
+    assert!(said.contains("different rings"), "{said}");
+    let said = run(ring.endpoints[0], &[&delete[..], &["--endpoint=127.0.0.1:1"]].concat()).await.unwrap();
+    assert!(said.contains("Deleted 1 key"), "{said}");
+}

@@ -155,7 +155,7 @@ async fn a_limited_client_can_back_up_delete_and_restore_its_own_keys_and_no_oth
         ("delete-range --prefix bot/ --yes", "Deleted 1 key"),
         ("restore own", "Added 1 key"),
     ] {
-        let line = format!("{line} --endpoint {} {flags}", fleet[0].client);
+        let line = format!("{line} --endpoint 127.0.0.1:1,{} {flags}", fleet[0].client);
         let output = torc().current_dir(fleet.folder()).args(line.split_whitespace()).output().unwrap();
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(said.contains(outcome), "{line}: {said}");

@@ -1,6 +1,6 @@
 //! What must be true of a node between any two turns. Only tests compile this, and it changes nothing that the node does.
 //!
-//! [`Node::check_invariants`] checks whatever one node can tell by itself. The other invariants span nodes and
+//! [`Node::check_invariants`](crate::Node::check_invariants) checks whatever one node can tell by itself. The other invariants span nodes and
 //! restarts, so the node only reports [`Fact`]s, and the simulator compares them.
 
 mod facts;

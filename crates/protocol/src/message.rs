@@ -123,6 +123,8 @@ pub(crate) enum Message {
     StillRunning {
         asker: Incarnation,
     },
+    /// Answers a repeated invitation, if the copy of the segment at this key has advanced since the last one.
+    StillCopying(Key),
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.

@@ -73,6 +73,7 @@ impl Node {
                 self.upkeep.on_invite(&mut self.cx, &mut self.local, &self.ring.card, from, invitation);
                 self.tasks.wake(self.upkeep_task);
             }
+            Message::StillCopying(key) => self.upkeep.extend_offer(cx, &key, from.peer.id),
             Message::Decline(key, card) => {
                 self.upkeep.withdraw_offer(cx, &key, card.peer.id);
                 ring.learn(cx, [card]);

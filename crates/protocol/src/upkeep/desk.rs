@@ -36,7 +36,7 @@ pub(super) struct Offer {
     pub candidate: Peer,
     /// The candidate's, when the offer was made.
     pub run: Option<Incarnation>,
-    /// When it was made, or when its candidate last fetched something from here.
+    /// When it was made, or when its candidate last said that its copy advances.
     pub since: Instant,
 }
 

@@ -79,6 +79,10 @@ impl Handoff {
         Self { pull, invitation, renewed: now, change: None }
     }
 
+    pub fn has_advanced_since_renewal(&self) -> bool {
+        self.pull.last_chunk_at >= self.renewed
+    }
+
     pub fn renew(&mut self, now: Instant, reason: Reason) {
         (self.renewed, self.invitation.reason) = (now, reason);
         self.pull.is_leisurely = reason == Reason::Balance;

@@ -120,9 +120,6 @@ impl Upkeep {
             self.desks.get_mut(&holding.range.start).filter(|_| cursor.until == Timestamp::MAX)
         {
             desk.pin(cx.now, puller, cursor.after.min(holding.progress.level).max(holding.progress.swept));
-            if let Some(offer) = desk.offer.as_mut().filter(|offer| offer.candidate.id == puller) {
-                offer.since = cx.now;
-            }
             self.last_progress = cx.now;
         }
         pull::on_pull(cx, holding, cursor, &mut self.uplink)

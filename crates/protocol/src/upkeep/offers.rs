@@ -132,6 +132,17 @@ impl Upkeep {
         );
     }
 
+    /// How long a copy takes cannot be told from the segment's size, which leaves out old versions. So an offer
+    /// stands for as long as its copy advances.
+    pub fn extend_offer(&mut self, cx: &Context, key: &Key, node: NodeId) {
+        if let Some(desk) = self.desks.get_mut(key)
+            && let Some(offer) = &mut desk.offer
+            && offer.candidate.id == node
+        {
+            offer.since = cx.now;
+        }
+    }
+
     /// The node gets no new offers for a while. Those that it has taken up stand, or their copies would be lost.
     pub fn withdraw_offer(&mut self, cx: &Context, key: &Key, node: NodeId) {
         self.desks.get_mut(key).and_then(|desk| desk.offer.take_if(|offer| offer.candidate.id == node));
@@ -163,6 +174,9 @@ impl Upkeep {
         let desk = self.desks.entry(key.clone()).or_insert_with(|| Desk::new(cx.now, &invitation.view));
         match &mut desk.chore {
             Some(Chore::Handoff(handoff)) if handoff.invitation.arc == invitation.arc => {
+                if handoff.has_advanced_since_renewal() {
+                    cx.send(from.peer, Message::StillCopying(key.clone()));
+                }
                 handoff.renew(cx.now, invitation.reason)
             }
             None if is_wanted && is_possible && !card.leaving => {

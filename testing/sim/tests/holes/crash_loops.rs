@@ -116,3 +116,23 @@ fn an_heir_that_restarts_too_seldom_to_be_shunned_does_not_stop_repairs() {
         assert!(repaired.is_some_and(|took| took < 90 * SECOND), "{looper:?} {rhythm:?}: {repaired:?}");
     }
 }
+
+/// A segment's size counts only each key's newest version, so this one seems to take no time to copy.
+#[test]
+fn a_copy_that_is_mostly_old_versions_is_not_given_up_as_too_slow() {
+    for seed in 0..6 {
+        let tuning = Tuning { copy_bandwidth: 40 << 10, chunk_bytes: 16 << 10, ..Tuning::default() };
+        let mut ring = Scenario::calm(seed, Layout::even(8, 5), tuning);
+        ring.settle();
+        // About twenty seconds' worth.
+        for version in 0..200 {
+            write(&mut ring, MachineId(0), |attempt| {
+                Request::of([put("m", format!("{attempt} {version:04000}"))])
+            });
+        }
+        let dead = ring.settle().group_of("m").machines()[4];
+        ring.destroy(dead);
+        ring.run_for(35 * SECOND);
+        assert!(!sits(&ring, dead), "seed {seed}");
+    }
+}

@@ -81,6 +81,7 @@ pub(super) struct Pull {
     promised_level: Option<Timestamp>,
     /// The last row that a full copy has stored.
     last_row: Option<Row>,
+    pub last_chunk_at: Instant,
     rest_until: Instant,
     call: Option<(Call, Instant)>,
 }
@@ -96,6 +97,7 @@ impl Pull {
             place: Place::Journal(Vec::new()),
             promised_level: None,
             last_row: None,
+            last_chunk_at: Instant(0),
             rest_until: Instant(0),
             call: None,
         }
@@ -140,6 +142,7 @@ impl Pull {
                 Reply::Chunk(chunk) => {
                     let bytes = Row::weigh(&chunk.rows) as u64;
                     cx.events.add(Event::BytesCopied, bytes);
+                    self.last_chunk_at = cx.now;
                     let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
                     throttle.spend(cx, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
                     // The way there and back is part of the source's rest.

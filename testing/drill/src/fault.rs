@@ -104,7 +104,7 @@ impl Drill<'_> {
                 nodes.retain(|id| self.ring.nodes[*id].site == site);
                 nodes.len()
             }
-            Fault::Twin | Fault::TwinDies | Fault::TwinStays => {
+            Fault::TwinDies | Fault::TwinStays => {
                 let cell = &self.load.cells()[self.rng.random_range(0..self.args.keys)];
                 nodes = self.ring.members_at(&self.load.on_the_wire(cell));
                 1
@@ -117,7 +117,7 @@ impl Drill<'_> {
             Fault::Blackout | Fault::GarbleAll => nodes.len(),
             Fault::PartitionHalves => nodes.len() / 2,
             Fault::PartitionOneWay => self.rng.random_range(1..nodes.len()),
-            Fault::Coordinator | Fault::Leave | Fault::Join => 1,
+            Fault::Coordinator | Fault::Leave | Fault::Join | Fault::Twin => 1,
             Fault::Kill
             | Fault::Garble
             | Fault::Restart

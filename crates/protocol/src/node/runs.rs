@@ -2,7 +2,7 @@
 //!
 //! No answer depends on any of this. Two runs of one disk are safe, since each must catch up whenever it takes a
 //! seat from the other. But they would go on taking it for ever, so a run first asks at the address of the one that
-//! is seated, and stops if that answers.
+//! is seated, and stops if that answers. Two runs of a spare, which no view names, hear of each other through gossip.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -19,6 +19,8 @@ const STARTS_KEY: &[u8] = b"starts";
 const SHORT_RUNS: u32 = 3;
 /// In multiples of `Tuning::steady_after`: how long a restart counts as recent. No copy should take longer.
 const RECENT_FOR: u32 = 30;
+/// In probe intervals. After a node has moved, nobody answers at its old address, and the asking has to end.
+const RUMOUR_LIFETIME: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Restarts {
@@ -70,17 +72,17 @@ impl Node {
 
     pub(super) fn on_packet_from_own_disk(&mut self, packet: &Packet) {
         let (me, other) = (self.cx.me, packet.from);
-        let is_seated_there = self.addresses_of_other_runs().contains(&other.peer.address);
+        let is_asking_there = self.addresses_of_other_runs().contains(&other.peer.address);
         for message in &packet.messages {
             match message {
-                // If each holds some seats and asks the other, only one may answer, or both would stop.
-                Message::AreYouRunning if is_seated_there && other.incarnation > me.incarnation => {}
+                // If each asks the other, only one may answer, or both would stop.
+                Message::AreYouRunning if is_asking_there && other.incarnation > me.incarnation => {}
                 Message::AreYouRunning if other.incarnation != me.incarnation => {
                     self.cx
                         .outbox
                         .knock(other.peer.address, Message::StillRunning { asker: other.incarnation });
                 }
-                Message::StillRunning { asker } if is_seated_there && *asker == me.incarnation => {
+                Message::StillRunning { asker } if is_asking_there && *asker == me.incarnation => {
                     return self.notices.push(Output::Stop(Stop::AnotherRun(other.peer.address)));
                 }
                 _ => {}
@@ -88,10 +90,19 @@ impl Node {
         }
     }
 
-    /// Where the newest views seat this node, other than here.
+    /// Where the newest views seat this node, other than here, and where it is rumoured to run. A run that has a
+    /// seat ignores rumours, so that it is the other that asks, and stops.
     fn addresses_of_other_runs(&self) -> BTreeSet<SocketAddr> {
         let me = self.cx.me.peer;
         let seats = self.local.holdings.iter().filter_map(|holding| holding.view.member(me.id));
-        seats.map(|seat| seat.peer.address).filter(|&address| address != me.address).collect()
+        let mut addresses: BTreeSet<_> = seats.map(|seat| seat.peer.address).collect();
+        let is_seated_here = addresses.remove(&me.address);
+        if let Some((address, heard_at)) = self.ring.rumoured_at
+            && !is_seated_here
+            && self.cx.now - heard_at < self.cx.tuning.probe_interval * RUMOUR_LIFETIME
+        {
+            addresses.insert(address);
+        }
+        addresses
     }
 }

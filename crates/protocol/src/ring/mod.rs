@@ -88,6 +88,8 @@ pub(crate) struct Ring {
     beats: u64,
     /// The lookups that this node has answered.
     pub lookups_by_hops: [u64; routing::MAX_HOPS as usize + 1],
+    /// Another address at which gossip has placed this node, and when it last did. A copy of its disk may run there.
+    pub rumoured_at: Option<(SocketAddr, Instant)>,
 }
 
 impl Ring {
@@ -111,6 +113,7 @@ impl Ring {
             last_shift: 0,
             beats: 0,
             lookups_by_hops: Default::default(),
+            rumoured_at: None,
         }
     }
 
@@ -232,8 +235,14 @@ impl Ring {
 
     pub fn on_probe(&mut self, cx: &mut Context, probe: Probe) {
         let prober = probe.card.clone();
-        self.learn(cx, probe.gossip.into_iter().chain([probe.card]));
         let mut gossip = Vec::new();
+        if let Some(known) = self.contacts.get(prober.peer.id)
+            && known.peer.address != prober.peer.address
+        {
+            // Either it has moved, or it runs twice. Only the prober can find out which.
+            gossip.push(known.clone());
+        }
+        self.learn(cx, probe.gossip.into_iter().chain([probe.card]));
         if probe.rank.is_some() {
             // The prober's best neighbours as seen from here. This is all there is to stabilization,
             // and coming from random contacts it also joins rings that a partition left apart.
@@ -270,7 +279,12 @@ impl Ring {
     }
 
     pub fn learn(&mut self, cx: &Context, cards: impl IntoIterator<Item = Arc<Card>>) {
-        cards.into_iter().for_each(|card| self.contacts.learn(cx, card));
+        for card in cards {
+            if card.peer.id == cx.me.peer.id && card.peer.address != cx.me.peer.address {
+                self.rumoured_at = Some((card.peer.address, cx.now));
+            }
+            self.contacts.learn(cx, card);
+        }
         if self.successors.is_empty() {
             self.find_neighbours(cx);
         }

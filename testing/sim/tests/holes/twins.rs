@@ -110,3 +110,16 @@ fn two_runs_that_cannot_talk_do_not_stop_repairs() {
     ring.run_for(90 * SECOND);
     assert!(!Survey::of(&ring).group_of("m").machines().contains(&dead));
 }
+
+/// No view names either of them, so they can only hear of each other from their peers.
+#[test]
+fn of_two_runs_of_a_spare_one_stops() {
+    for seed in 0..16 {
+        let mut ring = Scenario::calm(seed, Layout::even(30, 5), Tuning::default());
+        let members = ring.settle().group_of("k").machines();
+        let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("25 are spares");
+        let copy = start_copy_of(&mut ring, spare);
+        ring.run_for(PROMISE);
+        assert_ne!(runs(&ring, spare), runs(&ring, copy), "seed {seed}");
+    }
+}

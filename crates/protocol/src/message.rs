@@ -17,7 +17,7 @@ use crate::report::Report;
 use crate::ring::{Card, Lookup, Probe, ProbeReply};
 use crate::runtime::{Ballot, CallId, Caller, Health, Holds};
 use crate::segment::{SegmentRef, Standing, View};
-use crate::time::Timestamp;
+use crate::time::{Instant, Timestamp};
 use crate::upkeep::{Chunk, Invitation, LedgerCursor, LedgerPage, PullCursor, Survey, ViewPromise};
 
 /// The messages for one peer from one turn of a node. It may be lost, doubled or overtaken.
@@ -119,9 +119,12 @@ pub(crate) enum Message {
     /// A bulk write has its locks, or needs its pass no more.
     PassReturned(TxnId),
     /// To the address at which a view seats another run of the sender.
-    AreYouRunning,
+    AreYouRunning {
+        asked_at: Instant,
+    },
     StillRunning {
         asker: Incarnation,
+        asked_at: Instant,
     },
     /// Answers a repeated invitation, if the copy of the segment at this key has advanced since the last one.
     StillCopying(Key),

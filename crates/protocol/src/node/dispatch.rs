@@ -51,7 +51,7 @@ impl Node {
             Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
             Message::ForeignRing
             | Message::Relayed(_)
-            | Message::AreYouRunning
+            | Message::AreYouRunning { .. }
             | Message::StillRunning { .. } => {}
             Message::Relay { to, packet } => cx.send(to, Message::Relayed(packet)),
             Message::Lookup(lookup) => {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use lobby::Lobby;
 pub(crate) use membership::Identity;
-use runs::Restarts;
+use runs::{Restarts, Rivalry};
 use tasks::{Span, Task, Tasks};
 use watchdog::Watchdog;
 
@@ -46,6 +46,7 @@ pub struct Node {
     cx: Context,
     identity: Identity,
     restarts: Restarts,
+    rivalry: Rivalry,
     ring: Ring,
     funnels: Funnels,
     local: Local,
@@ -114,6 +115,7 @@ impl Node {
             cx,
             identity,
             restarts,
+            rivalry: Rivalry::default(),
             local,
             upkeep: Upkeep::default(),
             tasks,

@@ -45,6 +45,14 @@ impl Restarts {
     }
 }
 
+/// Keeps two runs from stopping each other, however late their packets are. A run stops only on the answer to a question
+/// that it asked after it last answered one. For both to stop, each would have had to ask after the other did.
+#[derive(Debug, Default)]
+pub(super) struct Rivalry {
+    answered_at: Instant,
+    has_yielded: bool,
+}
+
 impl Node {
     pub(super) fn note_steady_run(&mut self) {
         let Self { cx, restarts, ring, .. } = self;
@@ -66,7 +74,7 @@ impl Node {
             return;
         }
         for address in self.addresses_of_other_runs() {
-            self.cx.outbox.knock(address, Message::AreYouRunning);
+            self.cx.outbox.knock(address, Message::AreYouRunning { asked_at: self.cx.now });
         }
     }
 
@@ -74,16 +82,20 @@ impl Node {
         let (me, other) = (self.cx.me, packet.from);
         let is_asking_there = self.addresses_of_other_runs().contains(&other.peer.address);
         for message in &packet.messages {
-            match message {
-                // If each asks the other, only one may answer, or both would stop.
-                Message::AreYouRunning if is_asking_there && other.incarnation > me.incarnation => {}
-                Message::AreYouRunning if other.incarnation != me.incarnation => {
-                    self.cx
-                        .outbox
-                        .knock(other.peer.address, Message::StillRunning { asker: other.incarnation });
+            match *message {
+                _ if self.rivalry.has_yielded => {}
+                // If each asks the other, only one answers, so that the other's question stays good.
+                Message::AreYouRunning { .. } if is_asking_there && other.incarnation > me.incarnation => {}
+                Message::AreYouRunning { asked_at } if other.incarnation != me.incarnation => {
+                    self.rivalry.answered_at = self.cx.now;
+                    let answer = Message::StillRunning { asker: other.incarnation, asked_at };
+                    self.cx.outbox.knock(other.peer.address, answer);
                 }
-                Message::StillRunning { asker } if is_asking_there && *asker == me.incarnation => {
-                    return self.notices.push(Output::Stop(Stop::AnotherRun(other.peer.address)));
+                Message::StillRunning { asker, asked_at }
+                    if is_asking_there && asker == me.incarnation && asked_at > self.rivalry.answered_at =>
+                {
+                    self.rivalry.has_yielded = true;
+                    self.notices.push(Output::Stop(Stop::AnotherRun(other.peer.address)));
                 }
                 _ => {}
             }

@@ -6,11 +6,13 @@
 
 use std::collections::HashMap;
 use std::mem;
+use std::ops::Range;
+use std::path::Path;
 
 use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::store::Table;
-use torc_wal::{Action, Contents, Entry};
+use torc_wal::{Action, Contents, Entry, Lsn, files};
 
 use crate::engine::Engine;
 use crate::folder::OpenError;
@@ -29,6 +31,15 @@ pub fn may_refer(table: Table, source: Table) -> bool {
 
 fn rank(table: Table) -> usize {
     ORDER.iter().position(|&other| other == table).expect("every table is checkpointed")
+}
+
+/// Reads the file that is known to hold these LSNs, into the memory of `contents`.
+pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Result<Contents, OpenError> {
+    files::read(store, file.start, &mut contents)?;
+    if contents.end() != file.end {
+        return Err(OpenError::wal_ends_at(contents.end()));
+    }
+    Ok(contents)
 }
 
 /// The file must be synced, and begin where the last checkpoint ended. `values` has the whole value of each put that

@@ -209,16 +209,13 @@ impl Tables {
     /// A busy node keeps both the file and the memory for the next time.
     fn checkpoint(
         &self,
-        mut contents: Contents,
+        buffer: Contents,
         file: Range<Lsn>,
         values: &[Bytes],
         is_busy: bool,
     ) -> Result<Contents, OpenError> {
         let store = self.folder.store();
-        files::read(&store, file.start, &mut contents)?;
-        if contents.end() != file.end {
-            return Err(OpenError::wal_ends_at(contents.end()));
-        }
+        let contents = checkpoint::read_file(&store, file.clone(), buffer)?;
         checkpoint::run(&self.engine, &contents, values)?;
         self.checkpointed.store(file.end, Ordering::Release);
         if is_busy {

@@ -45,9 +45,10 @@ fn recover(folder: &Folder) -> Result<(Engine, Writer<DirectFile>), OpenError> {
     sync_point.reset()?;
     // A torn tail is neither cut off nor written over. It goes with its file, once that is checkpointed.
     let wal = files::create(&store, end)?;
-    for &start in needed.iter().filter(|&&start| start < end) {
-        let mut contents = Contents::default();
-        files::read(&store, start, &mut contents)?;
+    let mut borders: Vec<Lsn> = needed.iter().copied().filter(|&start| start < end).collect();
+    borders.push(end);
+    for file in borders.windows(2) {
+        let contents = checkpoint::read_file(&store, file[0]..file[1], Contents::default())?;
         checkpoint::redo(&engine, &contents)?;
     }
     for &start in starts.iter().filter(|&&start| start < end) {

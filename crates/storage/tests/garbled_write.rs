@@ -90,6 +90,20 @@ fn nor_does_one_to_a_numbered_file() {
     garble_each_write_to("/store/0");
 }
 
+/// RocksDB appends to its manifest while it creates the tables, so this store may be set aside. It held nothing.
+#[test]
+fn a_garbled_write_during_the_first_start_does_not_prevent_the_second() {
+    if let Some(path) = power_cut::child_folder() {
+        open(&path);
+        return;
+    }
+    let original = tempfile::tempdir().unwrap();
+    drop(Folder::claim(original.path()).unwrap());
+    std::fs::create_dir(original.path().join("store")).unwrap();
+    let check = |path: &Path, _: &str| assert!(open(path).is_blank());
+    assert!(power_cut::during_each_write(original.path(), "/store/", check) > 0);
+}
+
 #[test]
 fn nor_does_one_to_the_options() {
     garble_each_write_to("/store/OPTIONS-");

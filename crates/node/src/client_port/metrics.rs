@@ -56,7 +56,11 @@ fn resident_bytes() -> Option<i64> {
 fn describe_meters(registry: &mut Registry, meters: &Meters) {
     registry.register("requests", "Client requests that have ended", meters.requests.clone());
     registry.register("request_seconds", "How long they took here", meters.request_seconds.clone());
-    registry.register("disk_sync_seconds", "How long syncs of the log took", meters.sync_seconds.clone());
+    registry.register(
+        "disk_sync_seconds",
+        "How long syncs of the write-ahead log took",
+        meters.sync_seconds.clone(),
+    );
     gauge(registry, "disk_used_bytes", "The size of the data folder", meters.folder_bytes());
     if let Ok(DiskSpace { free, total }) = meters.space() {
         gauge(registry, "disk_free_bytes", "The room left on its file system", free);

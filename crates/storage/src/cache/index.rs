@@ -2,23 +2,23 @@
 //! of a tree of whole keys would wait for memory a dozen times.
 
 use super::Key;
-use super::sieve::Sieve;
+use super::abbreviation::Abbreviator;
 
 const BRANCH_LEAVES: usize = 128;
 
-/// A branch, and a leaf in it. Adding or removing a leaf makes it void.
-pub type Place = (usize, usize);
+/// A branch, and a leaf in it. Adding or removing a leaf makes it invalid.
+pub type LeafId = (usize, usize);
 
 /// Leaves in the order of their first keys. The very first has the empty key, and stays.
 pub struct Index<Leaf>(Vec<Branch<Leaf>>);
 
 struct Branch<Leaf> {
-    firsts: Vec<Key>,
+    first_keys: Vec<Key>,
     leaves: Vec<Leaf>,
-    sieve: Sieve,
-    /// What it keeps of each first key.
-    heads: Vec<u64>,
-    /// The lowest of them, where it is at hand.
+    abbreviator: Abbreviator,
+    /// Of the first keys.
+    abbreviations: Vec<u64>,
+    /// The lowest first key once more, so that a search among branches follows no pointer.
     first: Key,
 }
 
@@ -28,52 +28,59 @@ impl<Leaf> Index<Leaf> {
     }
 
     /// The last leaf that begins at or below `key`.
-    pub fn find(&self, key: &[u8]) -> Place {
+    pub fn find(&self, key: &[u8]) -> LeafId {
         let branch = self.0.partition_point(|branch| branch.first[..] <= *key) - 1;
         (branch, self.0[branch].reached_by(key) - 1)
     }
 
-    pub fn last(&self) -> Place {
+    pub fn last(&self) -> LeafId {
         self.before((self.0.len(), 0)).expect("the first leaf stays")
     }
 
-    pub fn after(&self, (branch, leaf): Place) -> Option<Place> {
-        match leaf + 1 < self.0[branch].leaves.len() {
-            true => Some((branch, leaf + 1)),
-            false => (branch + 1 < self.0.len()).then_some((branch + 1, 0)),
+    pub fn after(&self, (branch, leaf): LeafId) -> Option<LeafId> {
+        if leaf + 1 < self.0[branch].leaves.len() {
+            Some((branch, leaf + 1))
+        } else if branch + 1 < self.0.len() {
+            Some((branch + 1, 0))
+        } else {
+            None
         }
     }
 
-    pub fn before(&self, (branch, leaf): Place) -> Option<Place> {
-        match leaf {
-            0 => branch.checked_sub(1).map(|branch| (branch, self.0[branch].leaves.len() - 1)),
-            _ => Some((branch, leaf - 1)),
+    pub fn before(&self, (branch, leaf): LeafId) -> Option<LeafId> {
+        if leaf > 0 {
+            Some((branch, leaf - 1))
+        } else if branch > 0 {
+            Some((branch - 1, self.0[branch - 1].leaves.len() - 1))
+        } else {
+            None
         }
     }
 
-    pub fn insert_after(&mut self, (at, leaf): Place, first: Key, new: Leaf) {
+    pub fn insert_after(&mut self, (at, leaf): LeafId, first: Key, new: Leaf) {
         let branch = &mut self.0[at];
         branch.leaves.insert(leaf + 1, new);
-        let head = branch.sieve.head(&first);
-        let is_alike = branch.heads[leaf..].iter().take(2).any(|&neighbour| neighbour == head);
-        branch.heads.insert(leaf + 1, head);
-        branch.firsts.insert(leaf + 1, first);
+        let abbreviation = branch.abbreviator.abbreviate(&first);
+        let is_alike =
+            branch.abbreviations[leaf..].iter().take(2).any(|&neighbour| neighbour == abbreviation);
+        branch.abbreviations.insert(leaf + 1, abbreviation);
+        branch.first_keys.insert(leaf + 1, first);
         if branch.leaves.len() == BRANCH_LEAVES {
             let half = BRANCH_LEAVES / 2;
-            let upper = Branch::new(branch.firsts.split_off(half), branch.leaves.split_off(half));
-            branch.abridge();
+            let upper = Branch::new(branch.first_keys.split_off(half), branch.leaves.split_off(half));
+            branch.abbreviate_again();
             self.0.insert(at + 1, upper);
         } else if is_alike {
-            branch.abridge();
+            branch.abbreviate_again();
         }
     }
 
-    pub fn remove(&mut self, (at, leaf): Place) -> Leaf {
+    pub fn remove(&mut self, (at, leaf): LeafId) -> Leaf {
         let branch = &mut self.0[at];
-        branch.firsts.remove(leaf);
-        branch.heads.remove(leaf);
+        branch.first_keys.remove(leaf);
+        branch.abbreviations.remove(leaf);
         let removed = branch.leaves.remove(leaf);
-        match branch.firsts.first() {
+        match branch.first_keys.first() {
             Some(first) => branch.first = first.clone(),
             None => _ = self.0.remove(at),
         }
@@ -81,39 +88,45 @@ impl<Leaf> Index<Leaf> {
     }
 }
 
-impl<Leaf> std::ops::Index<Place> for Index<Leaf> {
+impl<Leaf> std::ops::Index<LeafId> for Index<Leaf> {
     type Output = Leaf;
 
-    fn index(&self, (branch, leaf): Place) -> &Leaf {
+    fn index(&self, (branch, leaf): LeafId) -> &Leaf {
         &self.0[branch].leaves[leaf]
     }
 }
 
-impl<Leaf> std::ops::IndexMut<Place> for Index<Leaf> {
-    fn index_mut(&mut self, (branch, leaf): Place) -> &mut Leaf {
+impl<Leaf> std::ops::IndexMut<LeafId> for Index<Leaf> {
+    fn index_mut(&mut self, (branch, leaf): LeafId) -> &mut Leaf {
         &mut self.0[branch].leaves[leaf]
     }
 }
 
 impl<Leaf> Branch<Leaf> {
-    fn new(firsts: Vec<Key>, leaves: Vec<Leaf>) -> Self {
-        let mut branch =
-            Self { first: firsts[0].clone(), firsts, leaves, sieve: Sieve::default(), heads: Vec::new() };
-        branch.abridge();
+    fn new(first_keys: Vec<Key>, leaves: Vec<Leaf>) -> Self {
+        let mut branch = Self {
+            first: first_keys[0].clone(),
+            first_keys,
+            leaves,
+            abbreviator: Abbreviator::default(),
+            abbreviations: Vec::new(),
+        };
+        branch.abbreviate_again();
         branch
     }
 
-    fn abridge(&mut self) {
-        self.sieve = Sieve::telling_apart(&self.firsts);
-        self.heads = self.firsts.iter().map(|first| self.sieve.head(first)).collect();
+    fn abbreviate_again(&mut self) {
+        self.abbreviator = Abbreviator::telling_apart(&self.first_keys);
+        self.abbreviations = self.first_keys.iter().map(|first| self.abbreviator.abbreviate(first)).collect();
     }
 
     /// How many leaves begin at or below `key`, which is not below the first.
     fn reached_by(&self, key: &[u8]) -> usize {
-        let wanted = self.sieve.head(key);
-        let below = self.heads.partition_point(|&head| head < wanted);
-        let alike = self.heads[below..].iter().take_while(|&&head| head == wanted).count();
-        below + self.firsts[below..below + alike].partition_point(|first| first[..] <= *key)
+        let wanted = self.abbreviator.abbreviate(key);
+        let below = self.abbreviations.partition_point(|&abbreviation| abbreviation < wanted);
+        let alike =
+            self.abbreviations[below..].iter().take_while(|&&abbreviation| abbreviation == wanted).count();
+        below + self.first_keys[below..below + alike].partition_point(|first| first[..] <= *key)
     }
 }
 
@@ -129,22 +142,22 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut index, mut model) = (Index::new(Key::new()), BTreeSet::from([Key::new()]));
         for step in 0..60_000 {
-            // Long runs of one byte make long patterns, and equal heads.
+            // Long runs of one byte make long patterns, and equal abbreviations.
             let runs =
                 (0..rng.usize(..5)).map(|_| vec![[0, 1, 255][rng.usize(..3)]; [1, 2, 9][rng.usize(..3)]]);
             let key: Key = runs.flatten().collect();
-            let place = index.find(&key);
-            assert_eq!(Some(&index[place]), model.range::<Key, _>(..=&key).next_back());
+            let id = index.find(&key);
+            assert_eq!(Some(&index[id]), model.range::<Key, _>(..=&key).next_back());
             if step / 10_000 % 2 == 0 && model.insert(key.clone()) {
-                index.insert_after(place, key.clone(), key);
-            } else if step / 10_000 % 2 == 1 && place != (0, 0) {
-                model.remove(&index.remove(place));
+                index.insert_after(id, key.clone(), key);
+            } else if step / 10_000 % 2 == 1 && id != (0, 0) {
+                model.remove(&index.remove(id));
             }
             if step % 1000 == 0 {
-                let forwards = successors(Some((0, 0)), |&place| index.after(place));
-                assert!(forwards.map(|place| &index[place]).eq(&model));
-                let backwards = successors(Some(index.last()), |&place| index.before(place));
-                assert!(backwards.map(|place| &index[place]).eq(model.iter().rev()));
+                let forwards = successors(Some((0, 0)), |&id| index.after(id));
+                assert!(forwards.map(|id| &index[id]).eq(&model));
+                let backwards = successors(Some(index.last()), |&id| index.before(id));
+                assert!(backwards.map(|id| &index[id]).eq(model.iter().rev()));
             }
         }
     }

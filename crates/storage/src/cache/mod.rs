@@ -3,12 +3,11 @@
 //! It also knows where there are no rows, so it can answer scans and misses. Wherever it knows
 //! nothing, nothing has changed since the last checkpoint, and the engine has the truth.
 
+mod abbreviation;
 mod index;
-mod sieve;
 
 use std::cell::Cell;
 use std::iter::successors;
-use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -54,14 +53,21 @@ struct Slot {
     was_read: Cell<bool>,
     /// The size of a far larger value that this one replaced. The allocator can seldom use that memory for
     /// small things, so it is still counted: otherwise a great delete would fill the cache a second time.
-    ballast: u32,
+    replaced_bytes: u32,
+}
+
+/// What came of offering a slot's row to a scan.
+enum Offered {
+    GoOn,
+    Enough,
+    Unknown,
 }
 
 pub struct Cache {
     leaves: Index<Vec<Slot>>,
     bytes: usize,
-    allowance: usize,
-    /// In the leaf at which eviction goes on.
+    capacity: usize,
+    /// Eviction follows the CLOCK algorithm, and goes on in the leaf of this key.
     hand: Key,
     /// How often the hand has gone round since the last checkpoint, or since it had learned a fair number of bytes.
     rounds: u8,
@@ -92,45 +98,55 @@ pub fn successor(key: &[u8]) -> Key {
 impl Slot {
     fn bytes(&self) -> usize {
         let value = if let Row::Present(value) = &self.row { value.len() } else { 0 };
-        SLOT_BYTES + self.key.len() + value + self.ballast as usize
+        SLOT_BYTES + self.key.len() + value + self.replaced_bytes as usize
     }
 
     /// A slot for a key in this one's gap, which says what the gap says.
     fn followed_by(&self, key: &[u8]) -> Slot {
-        let (row, changed_at) =
-            if self.is_gap_known { (Row::Absent, self.changed_at) } else { (Row::Unknown, 0) };
-        Slot { key: Key::from_slice(key), row, changed_at, was_read: false.into(), ballast: 0, ..*self }
+        Slot {
+            key: Key::from_slice(key),
+            row: if self.is_gap_known { Row::Absent } else { Row::Unknown },
+            is_gap_known: self.is_gap_known,
+            changed_at: if self.is_gap_known { self.changed_at } else { 0 },
+            was_read: false.into(),
+            replaced_bytes: 0,
+        }
+    }
+
+    fn delete(&mut self, at: Lsn) {
+        self.row = Row::Absent;
+        self.changed_at = at;
     }
 
     fn is_known_empty(&self) -> bool {
         self.is_gap_known && matches!(self.row, Row::Absent)
     }
 
-    /// Breaks with whether the row is known.
-    fn offer(&self, visit: Visitor) -> ControlFlow<bool> {
+    fn offer(&self, visit: Visitor) -> Offered {
         match &self.row {
-            Row::Unknown => ControlFlow::Break(false),
-            Row::Absent => ControlFlow::Continue(()),
+            Row::Unknown => Offered::Unknown,
+            Row::Absent => Offered::GoOn,
             Row::Present(value) => {
                 self.was_read.set(true);
-                visit(&self.key, value).map_break(|()| true)
+                if visit(&self.key, value).is_break() { Offered::Enough } else { Offered::GoOn }
             }
         }
     }
 }
 
 impl Cache {
-    pub fn new(allowance: usize) -> Self {
+    pub fn new(capacity: usize) -> Self {
         let first = Slot {
             key: Key::new(),
             row: Row::Unknown,
             is_gap_known: false,
             changed_at: 0,
             was_read: false.into(),
-            ballast: 0,
+            replaced_bytes: 0,
         };
-        let (bytes, leaves) = (first.bytes(), Index::new(vec![first]));
-        Self { leaves, bytes, allowance, hand: Key::new(), rounds: 0, checkpointed: 0, learned: 0 }
+        let bytes = first.bytes();
+        let leaves = Index::new(vec![first]);
+        Self { leaves, bytes, capacity, hand: Key::new(), rounds: 0, checkpointed: 0, learned: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -153,47 +169,49 @@ impl Cache {
     /// Visits rows for as long as they are known. Gives the rest of `span` if that was not far enough.
     pub fn scan(&self, span: &Span, direction: Direction, visit: Visitor) -> Option<Span> {
         match direction {
-            Direction::Ascending => {
-                self.ascend(span, visit).map(|start| Span { start, end: span.end.clone() })
-            }
-            Direction::Descending => {
-                self.descend(span, visit).map(|end| Span { start: span.start.clone(), end })
-            }
+            Direction::Ascending => self.ascend(span, visit),
+            Direction::Descending => self.descend(span, visit),
         }
     }
 
-    fn ascend(&self, span: &Span, visit: Visitor) -> Option<Key> {
+    fn ascend(&self, span: &Span, visit: Visitor) -> Option<Span> {
+        let rest_from = |start| Some(Span { start, end: span.end.clone() });
         let first = self.leaves.find(&span.start);
-        let slots = successors(Some(first), |&place| self.leaves.after(place))
-            .flat_map(|place| &self.leaves[place])
+        let slots = successors(Some(first), |&id| self.leaves.after(id))
+            .flat_map(|id| &self.leaves[id])
             .skip(floor(&self.leaves[first], &span.start));
         for (index, slot) in slots.take_while(|slot| span.reaches(&slot.key)).enumerate() {
-            if (index > 0 || slot.key == span.start)
-                && let ControlFlow::Break(is_known) = slot.offer(visit)
-            {
-                return (!is_known).then(|| slot.key.clone());
+            if index > 0 || slot.key == span.start {
+                match slot.offer(visit) {
+                    Offered::GoOn => {}
+                    Offered::Enough => return None,
+                    Offered::Unknown => return rest_from(slot.key.clone()),
+                }
             }
             if !slot.is_gap_known {
-                return Some(successor(&slot.key).max(span.start.clone()));
+                return rest_from(successor(&slot.key).max(span.start.clone()));
             }
         }
         None
     }
 
-    fn descend(&self, span: &Span, visit: Visitor) -> Option<Option<Key>> {
+    fn descend(&self, span: &Span, visit: Visitor) -> Option<Span> {
+        let rest_up_to = |end| Some(Span { start: span.start.clone(), end });
         let last = span.end.as_ref().map_or(self.leaves.last(), |end| self.leaves.find(end));
-        let slots = successors(Some(last), |&place| self.leaves.before(place))
-            .flat_map(|place| self.leaves[place].iter().rev());
+        let slots =
+            successors(Some(last), |&id| self.leaves.before(id)).flat_map(|id| self.leaves[id].iter().rev());
         let mut above = span.end.as_ref();
         for slot in slots.skip_while(|slot| !span.reaches(&slot.key)) {
             if !slot.is_gap_known && above != Some(&successor(&slot.key)) {
-                return Some(above.cloned());
+                return rest_up_to(above.cloned());
             }
             if slot.key < span.start {
                 break;
             }
-            if let ControlFlow::Break(is_known) = slot.offer(visit) {
-                return (!is_known).then(|| Some(successor(&slot.key)));
+            match slot.offer(visit) {
+                Offered::GoOn => {}
+                Offered::Enough => return None,
+                Offered::Unknown => return rest_up_to(Some(successor(&slot.key))),
             }
             above = Some(&slot.key);
         }
@@ -224,7 +242,7 @@ impl Cache {
         self.edit(key, |slot| {
             log(&value, matches!(slot.row, Row::Absent));
             slot.changed_at = at;
-            slot.ballast = match &slot.row {
+            slot.replaced_bytes = match &slot.row {
                 Row::Present(old) if old.len() > FAR_LARGER * value.len() => old.len() as u32,
                 _ => 0,
             };
@@ -233,8 +251,8 @@ impl Cache {
     }
 
     pub fn delete(&mut self, key: &[u8], at: Lsn) {
-        let place = self.leaves.find(key);
-        let leaf = &mut self.leaves[place];
+        let id = self.leaves.find(key);
+        let leaf = &mut self.leaves[id];
         let index = floor(leaf, key);
         if let [.., before, slot] = &mut leaf[..=index]
             && slot.key[..] == *key
@@ -248,35 +266,45 @@ impl Cache {
                 leaf.shrink_to(leaf.len());
             }
         } else {
-            self.edit(key, |slot| (slot.row, slot.changed_at) = (Row::Absent, at));
+            self.edit(key, |slot| slot.delete(at));
         }
     }
 
     pub fn delete_span(&mut self, span: &Span, at: Lsn) {
-        self.cover(span, |slot| (slot.row, slot.changed_at) = (Row::Absent, at));
+        self.cover(span, |slot| slot.delete(at));
     }
 
     /// If it is too large, gives up what is checkpointed and was not read lately, in one leaf.
     pub fn trim(&mut self, checkpointed: Lsn) {
-        if checkpointed > self.checkpointed || self.learned > self.allowance / 8 {
-            (self.checkpointed, self.learned, self.rounds) = (checkpointed, 0, 0);
+        if checkpointed > self.checkpointed || self.learned > self.capacity / 8 {
+            self.checkpointed = checkpointed;
+            self.learned = 0;
+            self.rounds = 0;
         }
         // The first round may only have found every row to be in use.
-        if self.bytes > self.allowance && self.rounds <= 2 {
-            self.rounds += u8::from(self.thin_out_a_leaf(checkpointed));
+        if self.bytes > self.capacity && self.rounds <= 2 {
+            let has_gone_round = self.evict_from_next_leaf(checkpointed);
+            if has_gone_round {
+                self.rounds += 1;
+            }
         }
     }
 
     /// Does the same in many leaves, however small it is.
     pub fn shrink(&mut self, checkpointed: Lsn) {
-        (0..LEAVES_SHRUNK_AT_ONCE).find(|_| self.thin_out_a_leaf(checkpointed));
+        for _ in 0..LEAVES_SHRUNK_AT_ONCE {
+            let has_gone_round = self.evict_from_next_leaf(checkpointed);
+            if has_gone_round {
+                break;
+            }
+        }
     }
 
     /// Returns whether that was the last, so that the hand begins again.
-    fn thin_out_a_leaf(&mut self, checkpointed: Lsn) -> bool {
-        let place = self.leaves.find(&self.hand);
-        self.hand = self.leaves.after(place).map(|next| self.leaves[next][0].key.clone()).unwrap_or_default();
-        let leaf = &mut self.leaves[place];
+    fn evict_from_next_leaf(&mut self, checkpointed: Lsn) -> bool {
+        let id = self.leaves.find(&self.hand);
+        self.hand = self.leaves.after(id).map(|next| self.leaves[next][0].key.clone()).unwrap_or_default();
+        let leaf = &mut self.leaves[id];
         // The first slot has to stay. Its value need not, and would keep a whole page of freed ones from the allocator.
         let first = &mut leaf[0];
         if let Row::Present(value) = &first.row
@@ -302,10 +330,10 @@ impl Cache {
         });
         leaf.shrink_to(leaf.len() + LEAF_SLOTS / 4);
         // Only by joining the one before can a leaf give up its first slot.
-        if let Some(before) = self.leaves.before(place)
-            && self.leaves[before].len() + self.leaves[place].len() <= LEAF_SLOTS / 2
+        if let Some(before) = self.leaves.before(id)
+            && self.leaves[before].len() + self.leaves[id].len() <= LEAF_SLOTS / 2
         {
-            let mut leaf = self.leaves.remove(place);
+            let mut leaf = self.leaves.remove(id);
             self.leaves[before].append(&mut leaf);
         }
         self.hand.is_empty()
@@ -313,24 +341,28 @@ impl Cache {
 
     /// Makes every gap in `span` known, and has `change` settle every slot.
     fn cover(&mut self, span: &Span, change: impl Fn(&mut Slot)) {
-        [&span.start].into_iter().chain(&span.end).for_each(|border| self.edit(border, |_| ()));
+        // Each border needs a slot.
+        self.edit(&span.start, |_| ());
+        if let Some(end) = &span.end {
+            self.edit(end, |_| ());
+        }
         let mut next = Some(self.leaves.find(&span.start));
-        while let Some(place) = next.filter(|&place| span.reaches(&self.leaves[place][0].key)) {
-            let slots = self.leaves[place].iter_mut().skip_while(|slot| slot.key < span.start);
+        while let Some(id) = next.filter(|&id| span.reaches(&self.leaves[id][0].key)) {
+            let slots = self.leaves[id].iter_mut().skip_while(|slot| slot.key < span.start);
             for slot in slots.take_while(|slot| span.reaches(&slot.key)) {
                 self.bytes -= slot.bytes();
                 change(slot);
                 slot.is_gap_known = true;
                 self.bytes += slot.bytes();
             }
-            next = self.leaves.after(place);
+            next = self.leaves.after(id);
         }
     }
 
     /// Changes the slot of `key`, which is made if need be.
     fn edit<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Slot) -> T) -> T {
-        let place = self.leaves.find(key);
-        let leaf = &mut self.leaves[place];
+        let id = self.leaves.find(key);
+        let leaf = &mut self.leaves[id];
         let mut index = floor(leaf, key);
         if leaf[index].key[..] == *key {
             self.bytes -= leaf[index].bytes();
@@ -347,7 +379,7 @@ impl Cache {
         if leaf.len() >= LEAF_SLOTS {
             // Keys that come in order leave full leaves behind.
             let upper = leaf.split_off(index.max(LEAF_SLOTS / 2));
-            self.leaves.insert_after(place, upper[0].key.clone(), upper);
+            self.leaves.insert_after(id, upper[0].key.clone(), upper);
         }
         outcome
     }

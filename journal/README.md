@@ -13,6 +13,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [What the simulator found](simulator.md) | Its bugs, the planted ones, and where random seeds are blind |
 | [After an unknown outcome](unknown-outcomes.md) | Why a read does not settle it, and how wrong advice got past every check |
 | [Cutting the power](power-loss.md) | Real syncs on separate machines |
+| [Never writing over a synced record](garbled-writes.md) | Three files that a garbled block could destroy, and why no test saw it |
 
 **Being fast**
 

@@ -1,5 +1,7 @@
 # A log and a cache in front of RocksDB
 
+This entry calls the write-ahead log "the log", and a checkpoint "a fold". [The storage page](../docs/storage.md) describes the present design.
+
 ## The problem
 
 At `221de06` an operation cost 330 to 365 µs on ten nodes, and peak allows about 250. Over half of the profile was RocksDB.

@@ -77,7 +77,7 @@ Counting the packets of 500 late nodes by kind, at 8,500 operations a second, sh
 After both, probes were 5,000 of 148,000.
 
 **Writing past the page cache.** With 200 threads syncing a file each, the disk took 14,500 appends a second, 17,000 overwrites, 22,000 direct appends and 25,000 to 32,000 direct
-overwrites, all with as many flushes of the device. So the log is written in whole blocks with `O_DIRECT`, and grows by 64 KiB of zeros (`storage/src/blocks.rs`). The price is that a fold reads its file from the disk.
+overwrites, all with as many flushes of the device. So the log is written in whole blocks with `O_DIRECT`, and grows by 64 KiB of zeros (now `wal/src/block_file.rs`). The price is that a fold reads its file from the disk.
 A limit on a file's size cuts a direct write short of a block, which made a full disk look like a bad argument; the log then goes on through the cache.
 On 300 nodes, with other work on the disk, four runs could not tell the two apart. On 1,000, one run each, with a little other work during the first:
 

@@ -11,8 +11,8 @@ use torc_protocol::keys::Direction;
 use torc_protocol::store::{Table, Visitor};
 use torc_wal::{Action, Entry, Lsn};
 
-use crate::cache::{Key, Span, successor};
 use crate::options::{self, BLOCK_CACHE};
+use crate::span::{Key, Span, successor};
 
 /// Holds the LSN at which the last whole checkpoint ended.
 const CHECKPOINTED_KEY: &[u8] = b"folded";

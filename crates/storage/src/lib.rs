@@ -16,6 +16,7 @@ mod idle;
 mod manifest;
 mod options;
 mod recovery;
+mod span;
 mod store;
 mod value_ref;
 mod wipe;

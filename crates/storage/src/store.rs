@@ -12,12 +12,13 @@ use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, Source, Store, Table, Tidied, Visitor};
 use torc_wal::{Action, Entry, Lsn};
 
-use crate::cache::{Cache, Row, SLOT_BYTES, Span, successor};
+use crate::cache::{Cache, Row, SLOT_BYTES};
 use crate::checkpoint;
 use crate::disk::{Disk, Syncer, Unwritten};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
 use crate::options::Sizes;
+use crate::span::{Span, successor};
 use crate::value_ref::ValueRef;
 
 /// A scan fetches this many rows at first, and then four times as many each time.

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 
-use crate::Syncer;
+use crate::disk::Syncer;
 use crate::folder::{Folder, OpenError, is_store_file, write_durably};
 
 const WIPE_NOTE: &str = "WIPE";

@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 
 use smallvec::SmallVec;
 
-use super::Key;
+use crate::span::Key;
 
 const ABBREVIATION_BYTES: usize = size_of::<u64>();
 

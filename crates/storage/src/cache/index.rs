@@ -1,8 +1,8 @@
 //! Finds the leaf for a key, touching little memory. A node's caches are cold at every turn, and a search
 //! of a tree of whole keys would wait for memory a dozen times.
 
-use super::Key;
 use super::abbreviation::Abbreviator;
+use crate::span::Key;
 
 const BRANCH_LEAVES: usize = 128;
 

@@ -10,11 +10,11 @@ use std::cell::Cell;
 use std::iter::successors;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::Visitor;
 use torc_wal::Lsn;
 
+use crate::span::{Key, Span, successor};
 use index::Index;
 
 const LEAF_SLOTS: usize = 32;
@@ -23,16 +23,6 @@ const LEAVES_SHRUNK_AT_ONCE: usize = 4096;
 const FAR_LARGER: usize = 8;
 /// What a row costs besides its key and its value.
 pub const SLOT_BYTES: usize = size_of::<Slot>() * 3 / 2;
-
-/// Most keys lie in their slot, so that a search follows no pointers.
-pub type Key = SmallVec<[u8; 56]>;
-
-/// The keys from `start` up to but not including `end`.
-#[derive(Clone, Debug)]
-pub struct Span {
-    pub start: Key,
-    pub end: Option<Key>,
-}
 
 #[derive(Clone, Debug)]
 pub enum Row {
@@ -73,26 +63,6 @@ pub struct Cache {
     rounds: u8,
     checkpointed: Lsn,
     learned: usize,
-}
-
-impl Span {
-    pub fn new(start: &[u8], end: Option<&[u8]>) -> Self {
-        Self { start: Key::from_slice(start), end: end.map(Key::from_slice) }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        !self.reaches(&self.start)
-    }
-
-    pub fn reaches(&self, key: &[u8]) -> bool {
-        self.end.as_ref().is_none_or(|end| key < &end[..])
-    }
-}
-
-pub fn successor(key: &[u8]) -> Key {
-    let mut next = Key::from_slice(key);
-    next.push(0);
-    next
 }
 
 impl Slot {

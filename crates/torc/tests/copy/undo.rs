@@ -105,18 +105,17 @@ async fn one_prefix_goes_back_to_the_backup_and_all_other_keys_go_on() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_outlives_every_node_that_it_began_with() {
     let mut fleet = Fleet::found(5).await;
-    let model = Model::default();
-    let writers = model.start_writers(&[fleet.endpoint()], &["a/", PREFIX, "z/"]);
     let client = Client::new(fleet.endpoint());
-    for number in 0..24 {
-        let ballast = put(format!("{PREFIX}~{number}"), vec![0; PAGE_BYTES as usize]);
-        eventually(async || client.call(Transport::Grpc, &ballast).await.map_err(|it| it.message)).await;
+    // Small values, so that no page is much larger than a megabyte, and the backup cannot read far ahead of the pipe.
+    for batch in 0..24 {
+        let entry = |number| put(format!("{PREFIX}{batch}/{number}"), format!("{number:<8192}"));
+        let request = txn((0..128).map(entry).chain(NEIGHBOURS.iter().map(|key| put(*key, ""))));
+        eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await;
     }
-    model.await_more_commits(20).await;
-    writers.stop().await;
     let expected = within_prefix(contents(fleet.endpoint(), 0).await);
 
-    let mut backup = command(fleet.endpoint(), &["backup", "-", "--prefix", PREFIX, "--compression=0"]);
+    let mut backup =
+        command(fleet.endpoint(), &["backup", "-", "--prefix", PREFIX, "--compression=0", "--parallel=1"]);
     let mut backup = backup.stdout(Stdio::piped()).spawn().unwrap();
     let mut pipe = backup.stdout.take().unwrap();
     let mut archive = vec![pipe.read_u8().await.unwrap()];

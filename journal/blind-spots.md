@@ -29,7 +29,7 @@ So one fault was missing, and the other three lacked a demand.
 ## What was added
 
 There were three ways to make the first bug visible: aim the faults at its exact schedule, run far more seeds, or check the
-nodes' own state. The first finds only what is known already, and the second costs about a hundred times as much for each find. So
+nodes' own state. The first finds only what is known already, and the second depends on the luck that those numbers show. So
 the simulator now checks invariants after every turn, and a voter that has not caught up fails its seed at once, whether or not a client suffers.
 
 The node compares its holdings with what the last check saw, and keeps a short log of facts that the simulator compares across

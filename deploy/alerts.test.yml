@@ -25,10 +25,11 @@ tests:
       - { series: 'torc_stored_bytes{instance="a"}', values: 50x10 90x50 }
       - { series: 'torc_gift_bytes{instance="a"}', values: 100x60 }
       - { series: 'torc_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210800x60 }
+      - { series: 'torc_unreachable{instance="a"}', values: 0x10 1x50 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 50m
-        exp_samples: [{ labels: "{}", value: 9 }]
+        exp_samples: [{ labels: "{}", value: 10 }]

@@ -37,7 +37,23 @@ One run of 1,000 idle, empty nodes in plain text on loopback, on busy cores, at 
 
 With the rest of 10 s that is under 1% of a core, and 2 Mbit/s. The browser gets 150 KB, and `torc status` takes 0.3 s.
 A ring with data sends more; a made-up one of 1,000 nodes and 3,000 segments makes a picture of 800 KB. Shapes of one
-colour share an SVG path, so the page has about 200 elements at any size.
+colour share an SVG path, and the list shows a page at a time, so the page has a few hundred elements at any size.
+
+## What clients see
+
+The page used to add up the replicas' work and call it "OPS/S", so 600 client operations a second appeared as 10,000. It
+now shows what clients asked, with five minutes of history. The browser could have built that history from counters, but
+then a page that is opened because something has just gone wrong would be empty. The watched node could have kept it, but
+only by surveying all the time. So each node keeps sixty histograms of five seconds each, and sends them with its report.
+Histograms can be added up, which percentiles cannot. The price is that a node's past goes when it dies. With 600
+operations a second offered to 60 nodes, the page showed 615 to 635; an edit is two requests.
+
+## Colours
+
+The sites were teal, blue and violet, and work, catching up, down and "your key" were four warm colours. In a simulation
+of protanopia (Machado's model), blue and violet were 3 apart in CIE76 distance, which is hardly visible. The first three
+sites are now at least 37 apart under protanopia and deuteranopia, in both themes; six sites get as close as 10. Work is
+grey, searches are drawn in the colour of text, and a node that is down is striped as well as red.
 
 ## Metrics
 

@@ -24,7 +24,8 @@ impl Survey {
     pub fn unreachable(&self) -> Vec<UnreachablePeer> {
         let mut found = BTreeMap::new();
         for peer in self.nodes.iter().flat_map(|node| &node.vitals.unreachable_peers) {
-            let reason = format!("A peer that tried {}. The node's own log says more.", peer.reason);
+            let reason =
+                format!("A peer tried to connect, and {}. The node's own log says more.", peer.reason);
             found.insert(
                 (peer.address, peer.location.host.clone()),
                 UnreachablePeer { reason, ..peer.clone() },

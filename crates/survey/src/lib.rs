@@ -12,6 +12,7 @@ mod moves;
 mod route;
 mod second_look;
 mod segments;
+mod traffic;
 
 use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use torc_protocol::report::{ContactReport, Report};
 pub use concerns::{Concern, Gravity, Verdict};
 pub use moves::Move;
 pub use segments::{Member, Segment, Standing};
+pub use traffic::{TrafficSample, client_ops_per_second};
 
 const CALLS_AT_ONCE: usize = 128;
 

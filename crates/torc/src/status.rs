@@ -11,7 +11,9 @@ use indicatif::HumanBytes;
 use serde_json::{Value, json};
 use torc_protocol::keys::Key;
 use torc_protocol::report::{ContactReport, Report, UnreachablePeer};
-use torc_survey::{Gravity, Member, Move, Segment, Standing, Survey, Verdict, abridge};
+use torc_survey::{
+    Gravity, Member, Move, Segment, Standing, Survey, Verdict, abridge, client_ops_per_second,
+};
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
@@ -50,6 +52,7 @@ fn as_json(survey: &Survey) -> Value {
         json!({
             "id": format!("{:016x}", node.peer.id.0),
             "client": node.client_address,
+            "client_reachable": !survey.relayed.contains(&node.peer.id),
             "peer": node.peer.address,
             "site": node.location.site,
             "host": node.location.host,
@@ -59,6 +62,7 @@ fn as_json(survey: &Survey) -> Value {
             "ops_per_second": node.ops_per_second,
             "clock_offset_ms": node.clock_offset_ms,
             "keeps_restarting": node.keeps_restarting,
+            "client_ops_per_second": client_ops_per_second(node),
             "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
         })
     };
@@ -114,11 +118,28 @@ fn nodes(survey: &Survey) -> String {
             node.position.as_ref().map_or("spare".to_owned(), |(arc, _)| (arc + 1).to_string()),
             node.seats.len().to_string(),
             format!("{}{gift}", HumanBytes(node.bytes)),
+            node.vitals.disk.map(|disk| HumanBytes(disk.free).to_string()).unwrap_or_default(),
+            format!("{:.0}", client_ops_per_second(node)),
             node.ops_per_second.to_string(),
             node.release.clone(),
         ]
     });
-    table(["NODE", "CLIENT", "SITE", "HOST", "ARC", "SEGMENTS", "SIZE", "OPS/S", "RELEASE"], rows)
+    table(
+        [
+            "NODE",
+            "CLIENT",
+            "SITE",
+            "HOST",
+            "ARC",
+            "SEGMENTS",
+            "SIZE",
+            "DISK FREE",
+            "CLIENT OPS/S",
+            "WORK/S",
+            "RELEASE",
+        ],
+        rows,
+    )
 }
 
 fn segments(survey: &Survey) -> String {
@@ -131,7 +152,7 @@ fn segments(survey: &Survey) -> String {
             Vec::from_iter(segment.members.iter().map(describe)).join(" "),
         ]
     });
-    table(["SEGMENT FROM", "EPOCH", "SIZE", "OPS/S", "MEMBERS"], rows)
+    table(["SEGMENT FROM", "EPOCH", "SIZE", "WORK/S", "MEMBERS"], rows)
 }
 
 fn moves(survey: &Survey) -> Option<String> {

@@ -4,6 +4,8 @@ mod support;
 
 use support::fleet::{Fleet, Node, eventually};
 
+const DASHBOARD: &str = include_str!("../../../deploy/grafana.json");
+
 async fn metrics(node: &Node) -> String {
     reqwest::get(format!("http://{}/metrics", node.client)).await.unwrap().text().await.unwrap()
 }
@@ -16,13 +18,23 @@ async fn await_sample(node: &Node, sample: &str) {
     .await
 }
 
+#[test]
+fn the_dashboard_is_json_and_each_of_its_panels_has_a_query() {
+    let dashboard: serde_json::Value = serde_json::from_str(DASHBOARD).unwrap();
+    for panel in dashboard["panels"].as_array().unwrap() {
+        assert!(panel["type"] == "row" || panel["targets"][0]["expr"].is_string(), "{panel}");
+    }
+}
+
 #[tokio::test]
-async fn a_node_has_the_figures_that_the_alerts_need_and_they_follow_a_loss() {
-    let mut fleet = Fleet::found(5).await;
+async fn a_node_has_the_figures_that_the_alerts_and_the_dashboard_need_and_they_follow_a_loss() {
+    let mut fleet = Fleet::found_with(5, &["--max-data-gib=1"]).await;
     let text = metrics(&fleet[0]).await;
-    let words = include_str!("../../../deploy/alerts.yml").split(|c: char| !c.is_alphabetic() && c != '_');
-    let needs_flag = ["torc_gift_bytes", "torc_certificate_expiry_timestamp_seconds"];
-    for name in words.filter(|word| word.starts_with("torc_") && !needs_flag.contains(word)) {
+    let users = [include_str!("../../../deploy/alerts.yml"), DASHBOARD];
+    let words = users.iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    let needs_tls = "torc_certificate_expiry_timestamp_seconds";
+    let is_metric = |word: &&str| word.starts_with("torc_") || word.starts_with("process_");
+    for name in words.filter(is_metric).filter(|&word| word != needs_tls) {
         assert!(text.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no {name} in {text}");
     }
 

@@ -125,5 +125,6 @@ async fn with_tls_a_node_listens_on_all_addresses_and_gives_out_the_forwarded_on
     // With only its peer port forwarded, it is still seen to hold its data.
     drop(clients);
     fleet.await_whole().await;
+    assert_eq!(await_node_at(&fleet, public).await["client_reachable"], false);
     assert_eq!(fleet.status()["silent"], serde_json::json!([]));
 }

@@ -1,5 +1,6 @@
 //! The ring page, and the two questions that it asks. It needs nothing but this one node.
 
+mod nodes;
 mod picture;
 mod surveyor;
 
@@ -14,12 +15,14 @@ use percent_encoding::percent_decode_str;
 use crate::driver::Handle;
 use surveyor::Surveyor;
 
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/page/style.css", "text/css", include_str!("page/style.css")),
     ("/page/main.js", "text/javascript", include_str!("page/main.js")),
     ("/page/dial.js", "text/javascript", include_str!("page/dial.js")),
     ("/page/panel.js", "text/javascript", include_str!("page/panel.js")),
+    ("/page/clients.js", "text/javascript", include_str!("page/clients.js")),
+    ("/page/nodes.js", "text/javascript", include_str!("page/nodes.js")),
     ("/page/common.js", "text/javascript", include_str!("page/common.js")),
 ];
 /// The page shows keys and names that others chose. Whatever they hold, nothing else may load or run.

@@ -14,6 +14,14 @@ export const sum = (items, measure) => items.reduce((total, item) => total + mea
 export const shortId = id => id.slice(0, 4);
 export const number = value => value.toLocaleString("en");
 export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const rate = value => number(value < 10 ? Number(value.toFixed(1)) : Math.round(value));
+export const percent = (part, whole) => `${rate((100 * part) / (whole || 1))}%`;
+
+export function duration(ms) {
+  const units = [["h", 3_600_000], ["min", 60_000], ["s", 1000]];
+  const [unit, length] = units.find(([, length]) => ms >= length) ?? ["ms", 1];
+  return `${rate(ms / length)} ${unit}`;
+}
 
 export function size(bytes) {
   const power = Math.min(4, Math.floor(Math.log2(bytes || 1) / 10));

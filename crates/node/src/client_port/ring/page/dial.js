@@ -2,7 +2,7 @@
 // spares wait in the opening at the top. Shapes of one colour share a path, so that a thousand nodes
 // make hardly more elements than nine.
 
-import { flaw, shortId, show, svg } from "./common.js";
+import { flaw, show, svg } from "./common.js";
 
 const TURN = 2 * Math.PI;
 // The opening widens with the spares, between these angles.
@@ -15,11 +15,15 @@ const HEAT = [346, 404];
 const BAND = [410, 446];
 const FLAWS = [450, 458];
 const FOUND = [461, 467];
-const LABELS = 484;
-// Traffic below this never fills the scale, so that an idle ring looks idle.
-const LEAST_PEAK_OPS = 100;
+const HOSTS = 472;
+const TITLES = 360;
+// Work below this never fills the scale, so that an idle ring looks idle.
+const LEAST_PEAK_WORK = 100;
 const BARS_PER_ARC = 120;
-const NAME_WIDTH = 44;
+const CHARACTER_WIDTH = 11;
+const LINE_HEIGHT = 19;
+const HOST_CHARACTERS = 10;
+const MOST_LABELS = 150;
 const SPARE_PITCH = 12;
 const MOVES_DRAWN = 200;
 
@@ -49,6 +53,15 @@ function label(kind, text, angle, radius) {
   return svg("text", { class: kind, transform }, text);
 }
 
+// It points away from the centre. A name loses its domain, and a long one its middle, since hosts often differ only at one end.
+function spoke(kind, host, angle) {
+  const name = host.replace(/\.[a-z].*/i, "");
+  const text = name.length > HOST_CHARACTERS ? `${name.slice(0, HOST_CHARACTERS - 5)}…${name.slice(-4)}` : name;
+  const isLeft = Math.sin(angle) < 0;
+  const transform = `translate(${point(angle, HOSTS)}) rotate(${(angle / TURN) * 360 + (isLeft ? 90 : -90)})`;
+  return svg("text", { class: `host ${isLeft ? "left" : "right"} ${kind}`, transform }, text);
+}
+
 // Leaves a hairline between neighbours, or less where they are crowded.
 function inset([from, to]) {
   const margin = Math.min(0.003, (to - from) / 8);
@@ -68,7 +81,7 @@ export class Dial {
   constructor(ring) {
     this.ring = ring;
     this.arcs = [...Array(ring.replicas ?? 0).keys()];
-    const spares = ring.nodes.filter(node => !node.place && !node.unreachable);
+    const spares = ring.nodes.filter(node => node.figures && !node.figures.place);
     this.opening = Math.min(OPENING[1], OPENING[0] + OPENING_PER_SPARE * spares.length);
     this.arcWidth = (TURN - this.opening + ARC_GAP) / this.arcs.length;
     this.seats = this.arcs.flatMap(arc =>
@@ -82,10 +95,13 @@ export class Dial {
       const from = (index - spares.length / 2) * this.spareWidth;
       return { node, index, span: [from, from + this.spareWidth] };
     });
-    const homes = this.runs.filter(({ node: { place }, arc, first, last }) =>
-      place?.[0] === arc && first <= place[1] && place[1] <= last);
+    const homes = this.runs.filter(({ node, arc, first, last }) => {
+      const place = node.figures?.place;
+      return place?.[0] === arc && first <= place[1] && place[1] <= last;
+    });
     // Later entries win: a node is drawn at its own stretch rather than where it stands in.
     const spots = [...this.runs, ...this.spares, ...homes];
+    this.spots = new Map(spots.map(({ node, span }) => [node, span]));
     this.angles = new Map(spots.map(({ node, span }) => [node.id, middle(span)]));
   }
 
@@ -111,8 +127,9 @@ export class Dial {
     show("ring",
       path("bed", arcs.map(span => sector(span, HEAT))),
       path("track", arcs.map(span => sector(inset(span), BAND))),
-      arcs.map((span, arc) => label("arc", `ARC ${arc + 1}`, middle(span), LABELS)),
-      this.drawHeat(), this.drawNodes(), this.drawSpares(), this.drawFlaws(), this.drawMoves());
+      this.drawHeat(),
+      arcs.map((span, arc) => label("arc", `ARC ${arc + 1}`, middle(span), TITLES)),
+      this.drawNodes(), this.drawSpares(), this.drawFlaws(), this.drawMoves());
   }
 
   // Where segments are crowded, one bar stands for the busiest of several.
@@ -120,20 +137,40 @@ export class Dial {
     const perBar = Math.ceil(this.ring.segments.length / BARS_PER_ARC);
     const groups = Map.groupBy(this.seats, ({ arc, index }) => `${arc} ${Math.floor(index / perBar)}`);
     const bars = [...groups.values()].map(seats => {
-      return { span: [seats[0].span[0], seats.at(-1).span[1]], ops: Math.max(...seats.map(seat => seat.ops)) };
+      return { span: [seats[0].span[0], seats.at(-1).span[1]], work: Math.max(...seats.map(seat => seat.work)) };
     });
-    const peak = Math.max(LEAST_PEAK_OPS, ...bars.map(bar => bar.ops));
+    const peak = Math.max(LEAST_PEAK_WORK, ...bars.map(bar => bar.work));
     const [inner, outer] = HEAT;
-    const tip = ops => outer - (outer - inner) * Math.sqrt(ops / peak);
-    return path("heat", bars.filter(bar => bar.ops).map(bar => sector(inset(bar.span), [tip(bar.ops), outer])));
+    const tip = work => outer - (outer - inner) * Math.sqrt(work / peak);
+    return path("heat", bars.filter(bar => bar.work).map(bar => sector(inset(bar.span), [tip(bar.work), outer])));
   }
 
   drawNodes() {
-    const roomy = this.runs.filter(({ span: [from, to] }) => (to - from) * BAND[0] > NAME_WIDTH);
-    return [
-      ...pathsByKind(this.runs, run => run.node.colour, run => sector(inset(run.span), BAND)),
-      ...roomy.map(run => label("name", shortId(run.node.id), middle(run.span), middle(BAND))),
-    ];
+    return pathsByKind(this.runs, run => run.node.colour, run => sector(inset(run.span), BAND));
+  }
+
+  // A host's name goes on its node if it fits there, and otherwise beside it. Where nodes are too crowded for
+  // that, only those that are down or have been `found` are named, as far as there is room.
+  drawLabels(found) {
+    const isFound = new Set(found);
+    const urgency = ([node]) => (isFound.has(node) ? 2 : 0) + (node.figures ? 0 : 1);
+    const labels = [];
+    const taken = [];
+    for (const spot of [...this.spots].sort((a, b) => urgency(b) - urgency(a))) {
+      const [node, span] = spot;
+      const room = (span[1] - span[0]) * BAND[1];
+      const angle = middle(span);
+      if (room > (node.host.length + 2) * CHARACTER_WIDTH && node.figures && node.host.length <= 2 * HOST_CHARACTERS) {
+        labels.push(label(`name ${node.colour}`, node.host, angle, middle(BAND)));
+        continue;
+      }
+      const isCrowdedOut = this.spots.size > MOST_LABELS && !urgency(spot);
+      if (isCrowdedOut || taken.some(other => Math.abs(other - angle) * HOSTS < LINE_HEIGHT)) continue;
+      taken.push(angle);
+      labels.push(spoke(["", "down", "found", "found"][urgency(spot)], node.host, angle));
+    }
+    const held = [...this.runs, ...this.spares].filter(({ node }) => isFound.has(node));
+    show("labels", labels, path("outline found", held.map(({ span }) => flag(span, BAND))));
   }
 
   // They stand in several rows when there are too many for one.
@@ -146,7 +183,7 @@ export class Dial {
     const shape = ({ index, span }) => dot(middle(span), top - pitch * (index % rows), 0.38 * pitch);
     return [
       ...pathsByKind(this.spares, spare => spare.node.colour, shape),
-      label("arc", "SPARES", 0, LABELS),
+      label("arc", "SPARES", 0, HEAT[0] - LINE_HEIGHT),
     ];
   }
 

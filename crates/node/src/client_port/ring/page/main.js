@@ -1,15 +1,19 @@
 // Keeps the page up to date. It asks only the node that served it, and only while it can be seen.
 
-import { shortId, show, sum } from "./common.js";
+import { showClients } from "./clients.js";
+import { show, sum } from "./common.js";
 import { Dial } from "./dial.js";
+import { NodeList } from "./nodes.js";
 import { showHub, showPanel, showWhereabouts } from "./panel.js";
 
 const SITE_COLOURS = 6;
 const RETRY_MS = 2000;
 const PATIENCE_MS = 30000;
 
-const input = document.getElementById("key");
+const keyInput = document.getElementById("key");
+const nodeInput = document.getElementById("node");
 const drawing = document.getElementById("dial");
+const list = new NodeList();
 let dial;
 let pointer = { x: 0, y: 0 };
 
@@ -21,29 +25,46 @@ async function ask(path) {
 
 // Turns ids into references, and adds the totals and colours that dial and panel share.
 function link(ring) {
-  const bySite = Map.groupBy(ring.nodes, node => node.site);
+  // A site of which only memories are left must not take a colour from the others.
+  const bySite = Map.groupBy(ring.nodes.filter(node => node.figures || node.conditions.includes("down")), node => node.site);
   const sites = [...bySite.keys()].sort().map((name, index) => {
     return { name, colour: `site-${index % SITE_COLOURS}`, nodes: bySite.get(name) };
   });
-  for (const { colour, nodes } of sites) nodes.forEach(node => (node.colour = node.unreachable ? "down" : colour));
+  for (const node of ring.nodes) {
+    node.siteColour = sites.find(site => site.name === node.site)?.colour ?? "faint";
+    node.colour = node.figures ? node.siteColour : "down";
+  }
   const byId = new Map(ring.nodes.map(node => [node.id, node]));
   const segments = ring.segments.map(segment => {
-    const seats = segment.seats.map(([id, standing, ops]) => ({ node: byId.get(id), standing, ops }));
+    const seats = segment.seats.map(([id, standing, work]) => ({ node: byId.get(id), standing, work }));
     const voting = sum(seats, seat => seat.standing === "voting");
-    return { ...segment, seats, voting, ops: sum(seats, seat => seat.ops) };
+    return { ...segment, seats, voting, work: sum(seats, seat => seat.work) };
   });
-  return { ...ring, sites, byId, segments };
+  return { ...ring, sites, byId, segments, work: sum(segments, segment => segment.work) };
 }
 
 // Keys are shown with \x00 for odd bytes, so they can be typed that way too.
 const encode = key => encodeURIComponent(key).replace(/%5Cx([0-9a-fA-F]{2})/g, "%$1");
 
 async function locate() {
-  const key = input.value;
+  const key = keyInput.value;
   const whereabouts = key ? await ask(`ring/route?key=${encode(key)}`) : undefined;
-  if (key !== input.value || !dial) return;
+  if (key !== keyInput.value || !dial) return;
   dial.drawRoutes(whereabouts);
   showWhereabouts(dial.ring, whereabouts);
+}
+
+function findNodes() {
+  if (!dial) return;
+  const query = nodeInput.value.trim();
+  const found = list.search(dial.ring, query);
+  dial.drawLabels(query ? found : []);
+}
+
+// Both searches are kept in the address, so that a donor can bookmark their node.
+function remember() {
+  const searches = [["key", keyInput.value], ["node", nodeInput.value]].filter(([, text]) => text);
+  history.replaceState(null, "", searches.length ? `?${new URLSearchParams(searches)}` : ".");
 }
 
 const point = () => dial && showHub(dial.ring, dial.pointAt(pointer));
@@ -54,8 +75,10 @@ async function refresh() {
     dial = new Dial(ring);
     dial.draw();
     showPanel(ring);
+    showClients(ring);
+    findNodes();
     point();
-    show("freshness", `as ${shortId(ring.entrance)} saw it at ${new Date().toLocaleTimeString()}`);
+    show("freshness", `as ${ring.byId.get(ring.entrance).host} saw it at ${new Date().toLocaleTimeString()}`);
     document.body.className = "";
     await locate();
     return ring.rest_ms;
@@ -66,10 +89,18 @@ async function refresh() {
   }
 }
 
-input.value = new URLSearchParams(location.search).get("key") ?? "";
-input.oninput = () => {
-  history.replaceState(null, "", input.value ? `?${new URLSearchParams({ key: input.value })}` : ".");
-  locate();
+for (const [input, search] of [[keyInput, locate], [nodeInput, findNodes]]) {
+  input.value = new URLSearchParams(location.search).get(input.id) ?? "";
+  input.oninput = () => {
+    remember();
+    search();
+  };
+}
+drawing.onclick = () => {
+  const pointed = dial?.pointAt(pointer);
+  if (!pointed) return;
+  nodeInput.value = pointed.node.address;
+  nodeInput.oninput();
 };
 drawing.onpointermove = drawing.onpointerdown = ({ clientX, clientY }) => {
   pointer = new DOMPoint(clientX, clientY).matrixTransform(drawing.getScreenCTM().inverse());

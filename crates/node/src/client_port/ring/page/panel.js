@@ -1,13 +1,13 @@
 // Says in words and short tables what the dial draws.
 
-import { counted, flaw, html, number, shortId, show, size, sum } from "./common.js";
+import { counted, flaw, html, number, percent, rate, show, size, sum } from "./common.js";
+import { health } from "./nodes.js";
 
 const ROWS = 5;
 
 const key = segment => html("bdi", { class: "key", title: segment.start }, segment.start);
 const note = text => html("p", { class: "note" }, text);
-const badge = node =>
-  html("span", { class: `node ${node.colour}`, title: `${node.host} at ${node.address}` }, shortId(node.id));
+const badge = node => html("bdi", { class: `node ${node.colour}`, title: `${node.host} at ${node.address}` }, node.host);
 
 function table(header, items, cellsOf, most = Infinity) {
   if (!items.length) return [];
@@ -22,14 +22,16 @@ export function showPanel(ring) {
   document.getElementById("verdict").className = gravity;
   show("verdict", html("strong", {}, headline), concerns.map(concern => html("p", {}, concern.text)));
 
-  show("sites", table(["Site", "Nodes", "Holds", "Ops/s"], ring.sites, ({ name, colour, nodes }) => {
-    const live = nodes.filter(node => !node.unreachable);
-    const down = nodes.length - live.length;
+  const siteName = ({ name, colour }) => html("span", { class: `site ${colour}` }, name);
+  show("legend", ring.sites.map(siteName));
+  show("sites", table(["Site", "Nodes", "Holds", "Client ops/s"], ring.sites, site => {
+    const live = site.nodes.filter(node => node.figures);
+    const down = site.nodes.length - live.length;
     return [
-      html("span", { class: `site ${colour}` }, name),
+      siteName(site),
       [html("span", { class: "down" }, down ? `${number(down)} down · ` : ""), number(live.length)],
-      size(sum(live, node => node.bytes)),
-      number(sum(live, node => node.ops)),
+      size(sum(live, node => node.figures.bytes)),
+      rate(sum(live, node => node.figures.client_ops)),
     ];
   }));
 
@@ -42,46 +44,44 @@ export function showPanel(ring) {
   show("moves", table(["Moving", "For", "From", "To"], ring.moves, ({ segment, purpose, from, to }) =>
     [key(ring.segments[segment]), purpose, badge(ring.byId.get(from)), badge(ring.byId.get(to))], ROWS));
 
-  const busiest = ring.segments.filter(it => it.ops).sort((a, b) => b.ops - a.ops).slice(0, ROWS);
-  show("busiest", table(["Busiest segments", "Size", "Ops/s"], busiest, segment =>
-    [key(segment), size(segment.bytes), number(segment.ops)]));
+  const busiest = ring.segments.filter(it => it.work).sort((a, b) => b.work - a.work).slice(0, ROWS);
+  show("busiest", table(["Busiest segments", "Size", "Of all work"], busiest, segment =>
+    [key(segment), size(segment.bytes), percent(segment.work, ring.work)]));
 }
 
 // `whereabouts` is undefined while no key is typed, and null for a key that nobody holds.
 export function showWhereabouts(ring, whereabouts) {
   if (!whereabouts) return show("whereabouts", whereabouts === null ? note("No reachable node holds this key.") : []);
-  const replicas = table(["Arc", "Replica", "Host", `Route from ${shortId(ring.entrance)}`], whereabouts.replicas, (replica, arc) => {
-    const node = ring.byId.get(replica.node) ?? { id: replica.node, colour: "", host: "new" };
-    const hops = replica.route.slice(1).map(id => `›\u00a0${shortId(id)}`);
-    if (replica.route.at(-1) !== node.id) hops.push(`⇢\u00a0${shortId(node.id)}`);
-    const host = html("span", { class: flaw(replica.standing) }, node.host);
-    return [`${arc + 1}`, badge(node), host, html("span", { class: "route" }, hops.join(" ") || "here")];
+  // The route may be from a later survey than the drawing, and name a node that has only just joined.
+  const nodeOf = id => ring.byId.get(id) ?? { host: "a new node", address: "", colour: "" };
+  const replicas = table(["Arc", "Replica", `Route from ${nodeOf(ring.entrance).host}`], whereabouts.replicas, (replica, arc) => {
+    const node = nodeOf(replica.node);
+    const hops = replica.route.slice(1).map(id => `› ${nodeOf(id).host}`);
+    if (replica.route.at(-1) !== replica.node) hops.push(`⇢ ${node.host}`);
+    const route = hops.length ? hops.flatMap(hop => [html("span", {}, hop), " "]) : "here";
+    return [html("span", { class: flaw(replica.standing) }, `${arc + 1}`), badge(node), html("span", { class: "route" }, route)];
   });
   show("whereabouts", note(`Its segment holds ${whereabouts.range}.`), replicas);
 }
 
 // The middle of the dial: what the pointer is on, or else the whole ring.
 export function showHub(ring, pointed) {
-  const [title, ...lines] = pointed ? describeSeat(pointed) : describeRing(ring);
+  const [title, ...lines] = pointed ? describeSeat(ring, pointed) : describeRing(ring);
   show("hub", html("strong", {}, title), lines.map(line => html("p", {}, line)));
 }
 
 function describeRing({ nodes, segments, replicas }) {
   return [
-    counted(nodes.filter(node => !node.unreachable).length, "node"),
+    counted(nodes.filter(node => node.figures).length, "node"),
     `${size(sum(segments, segment => segment.bytes))} in ${counted(segments.length, "segment")}`,
     replicas ? `${replicas} replicas of each` : "no ring yet",
   ];
 }
 
-function describeSeat({ node, segment, standing, ops }) {
-  const gift = node.max_bytes ? ` of ${size(node.max_bytes)}` : "";
-  const load = node.unreachable ? "does not answer" : `${size(node.bytes)}${gift} · ${number(node.ops)} ops/s`;
-  const seat = segment && `${size(segment.bytes)} · ${flaw(standing) === "short" ? "catching up" : `${number(ops)} ops/s`}`;
-  return [
-    `node ${shortId(node.id)}`,
-    `${node.host} · ${node.site} · ${node.address}`,
-    load + (node.leaving ? " · leaving" : ""),
-    ...(segment ? [html("br", {}), key(segment), seat] : ["a spare"]),
-  ];
+function describeSeat(ring, { node, segment, standing, work }) {
+  const lines = [node.host, `${node.site} · ${node.address}`];
+  lines.push(node.figures ? `${health(node)} · holds ${size(node.figures.bytes)}` : health(node));
+  if (!segment) return [...lines, "a spare"];
+  const state = flaw(standing) === "short" ? "catching up" : `${percent(work, ring.work)} of all work`;
+  return [...lines, html("br", {}), key(segment), `${size(segment.bytes)} · ${state}`];
 }

@@ -12,6 +12,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Holes found by attack](holes-found-by-attack.md) | What hostile readings of the protocol found |
 | [What the simulator found](simulator.md) | Its bugs, the planted ones, and where random seeds are blind |
 | [What 100,000 seeds could not see](blind-spots.md) | Twins, crash loops and wrong clocks: why each was missed, and the invariants that now catch them |
+| [Twins, crash loops and wrong clocks in the drill](drill-twins-and-crash-loops.md) | Seeing each fault fail first, and three flaws that remained after the fixes |
 | [After an unknown outcome](unknown-outcomes.md) | Why a read does not settle it, and how wrong advice got past every check |
 | [Cutting the power](power-loss.md) | Real syncs on separate machines |
 | [Never writing over a synced record](garbled-writes.md) | Three files that a garbled block could destroy, and why no test saw it |

@@ -21,7 +21,7 @@ use crate::value_ref::{self, LoggedChange, ValueRef};
 /// A value passes from an intent to the newest version, and from there into history. Checkpoints go the other way.
 const ORDER: [Table; Table::VARIANTS.len()] = {
     use Table::*;
-    [History, Current, Intents, Meta, Journal, Sample, Dockets]
+    [History, Current, Intents, Meta, ChangeIndex, Sample, TxnRecords]
 };
 
 /// Whether a put in `table` may take its value from a row of `source`.

@@ -32,7 +32,7 @@ impl Sizes {
     pub(crate) fn cache_of(&self, table: Table) -> usize {
         match table {
             Table::Current => self.cache,
-            Table::Dockets | Table::Journal | Table::Sample => self.cache / 32,
+            Table::TxnRecords | Table::ChangeIndex | Table::Sample => self.cache / 32,
             Table::History | Table::Intents | Table::Meta => self.cache / 256,
         }
     }

@@ -19,7 +19,7 @@ use torc_storage::{DiskStore, Folder, Sizes};
 use torc_wal::{SyncPointFile, files};
 
 const WORK_IN: &str = "TORC_TEST_WORK_IN";
-const TABLES: [Table; 2] = [Table::Current, Table::Journal];
+const TABLES: [Table; 2] = [Table::Current, Table::ChangeIndex];
 /// Values pass through these, and are logged only for the first.
 const STATIONS: [Table; 3] = [Table::Intents, Table::Current, Table::History];
 const COUNT: &[u8] = b"batches";

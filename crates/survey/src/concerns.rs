@@ -57,10 +57,10 @@ fn concerns(survey: &Survey) -> Vec<Concern> {
     let only = |text| {
         strangers(survey).chain(unreachable(survey)).chain([Concern { gravity: NeedsPerson, text }]).collect()
     };
-    let Some(charter) = survey.nodes[0].charter else {
+    let Some(ring_config) = survey.nodes[0].ring_config else {
         return only("This node has not reached its ring yet. Its log may say why. Check the addresses that it joins, and the firewall.".into());
     };
-    let (nodes, replicas) = (survey.nodes.len(), usize::from(charter.replicas));
+    let (nodes, replicas) = (survey.nodes.len(), usize::from(ring_config.replicas));
     if survey.segments.is_empty() && survey.silent.is_empty() && nodes < replicas {
         return only(format!(
             "The ring has {nodes} of the {replicas} nodes that it needs to begin. Start more."

@@ -1,7 +1,7 @@
 //! Made-up reports. Node `n` runs on a host of its own, at site `n % 3`.
 
 use torc_protocol::formats::{RELEASE, WIRE};
-use torc_protocol::identity::{Charter, Gathering, Location, NodeId, Peer, RingId};
+use torc_protocol::identity::{Gathering, Location, NodeId, Peer, RingConfig, RingId};
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::report::{Report, SeatReport, Vitals};
 
@@ -37,7 +37,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         peer,
         client_address: ([127, 0, 0, 1], number).into(),
         location,
-        charter: Some(Charter { gathering: Gathering(1), ring: Some(RingId(1)), replicas: 3 }),
+        ring_config: Some(RingConfig { gathering: Gathering(1), ring: Some(RingId(1)), replicas: 3 }),
         release: RELEASE.into(),
         speaks: WIRE,
         strangers: Vec::new(),
@@ -56,7 +56,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         seats: seats.into(),
         copies: Vec::new(),
         intents: 0,
-        open_dockets: 0,
+        open_txn_records: 0,
         retained_commits: 0,
     }
 }

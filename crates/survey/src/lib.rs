@@ -60,9 +60,10 @@ impl Survey {
     where
         Asking: Future<Output = Option<Report>> + Send + 'static,
     {
-        let charter = first.charter;
-        let is_of_the_ring =
-            |report: &Report| report.charter.zip(charter).is_some_and(|(its, ours)| its.agrees_with(ours));
+        let ring_config = first.ring_config;
+        let is_of_the_ring = |report: &Report| {
+            report.ring_config.zip(ring_config).is_some_and(|(its, ours)| its.agrees_with(ours))
+        };
         // A node that comes back empty may have kept one of its addresses and not the other.
         let mut known = HashSet::from([(first.peer.address, first.client_address)]);
         let mut newcomers = |report: &Report| -> Vec<_> {

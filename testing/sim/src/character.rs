@@ -114,9 +114,9 @@ fn shorten_timings(tuning: &mut Tuning, dice: &mut Dice) {
     tuning.probe_interval = dice.millis(200.0, 500.0);
     tuning.repair_after = dice.millis(300.0, 4e3);
     tuning.site_grace = dice.millis(1e3, 10e3);
-    tuning.commit_patience = dice.millis(20.0, 400.0);
+    tuning.commit_timeout = dice.millis(20.0, 400.0);
     tuning.max_lateness = dice.millis(500.0, 3e3);
-    tuning.fence_patience = dice.millis(20.0, 150.0);
+    tuning.fence_timeout = dice.millis(20.0, 150.0);
     tuning.history = dice.millis(2e3, 10e3);
     tuning.steady_after = dice.millis(5e3, 60e3);
 }

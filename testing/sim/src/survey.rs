@@ -119,7 +119,7 @@ impl Survey {
     }
 
     pub(crate) fn demand_no_leftovers(&self) -> Result<(), String> {
-        self.reports.values().try_for_each(|report| match (report.intents, report.open_dockets + report.retained_commits) {
+        self.reports.values().try_for_each(|report| match (report.intents, report.open_txn_records + report.retained_commits) {
 (0, 0) => Ok(()),
 (intents, dockets) => {
 let machine = MachineId::at(report.peer.address);

@@ -127,7 +127,7 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         ("contacts_suspected", "Contacts that seem dead", suspected),
         ("unreachable", "1 if peers cannot connect to this node", report.vitals.unreachable.is_some().into()),
         ("intents", "Transactions that hold locks here", report.intents),
-        ("open_dockets", "Unfinished transactions managed here", report.open_dockets),
+        ("open_dockets", "Unfinished transactions managed here", report.open_txn_records),
         (
             "retained_commits",
             "Commits kept here for segments that cannot confirm them",

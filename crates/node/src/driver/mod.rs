@@ -190,7 +190,7 @@ impl Driver {
             return;
         }
         let report = self.node.report();
-        if let Some(ring) = report.charter.and_then(|charter| charter.ring) {
+        if let Some(ring) = report.ring_config.and_then(|ring_config| ring_config.ring) {
             tracing::info!(?ring, node = ?report.peer.id, "belongs to a ring");
             self.identity.get_or_init(|| Identity { ring: ring.0, node: report.peer.id.0 });
         }

@@ -1,24 +1,24 @@
 //! The write locks are exactly the writes of the intents, and a replica grants each to one transaction at a time.
 
-use super::require;
-use crate::keys::KeyRange;
+use super::require::require;
 use crate::replica::Intents;
+use crate::types::KeyRange;
 
-pub(super) fn check(intents: &Intents) -> Result<(), String> {
+pub(super) fn check_locks(intents: &Intents) -> Result<(), String> {
     let mut writes = 0;
     for intent in intents.iter() {
-        for write in &intent.share.writes {
+        for write in &intent.part.writes {
             writes += 1;
             let (id, key) = (intent.id, &write.key);
             let holders = intents.writers_of(key);
-            require!(intent.share.scope.contains(key), "{id:?} writes {key:?} outside its scope");
+            require!(intent.part.scope.contains(key), "{id:?} writes {key:?} outside its scope");
             require!(holders.iter().any(|lock| lock.id == id), "{id:?} writes {key:?} without a lock");
             // An intent that was inherited, or granted by an earlier run, has no coordinator and may conflict.
             if intent.coordinator.is_none() {
                 continue;
             }
             for rival in holders.iter().filter(|lock| lock.id != id).flat_map(|lock| intents.of(lock.id)) {
-                let is_granted = rival.coordinator.is_some() && rival.share.scope.contains(key);
+                let is_granted = rival.coordinator.is_some() && rival.part.scope.contains(key);
                 require!(!is_granted, "{key:?} was granted to both {id:?} and {:?}", rival.id);
             }
         }

@@ -1,38 +1,36 @@
 //! What the simulator may ask of a node, and no real driver does.
 
-use super::Node;
-use crate::config::Tuning;
-use crate::identity::RingId;
-use crate::invariants::{self, Fact, Memory};
-use crate::keys::Key;
-use crate::message::Packet;
+use super::state_machine::Node;
+use crate::invariants::{Memory, check};
+use crate::io::Fact;
 use crate::replica::versions;
-use crate::time::Timestamp;
+use crate::types::{Key, RingId, Timestamp, Tuning};
+use crate::wire::Packet;
 
 impl Node {
     /// Returns the facts since the last call, or the invariant that is broken. The first call
     /// should come before the node's first turn, and each run needs a `memory` of its own.
     pub fn check_invariants(&mut self, memory: &mut Memory) -> Result<Vec<Fact>, String> {
-        invariants::check(&mut self.cx, &self.local, memory)
+        check(&mut self.cx.io, &self.server, memory)
     }
 
     /// Facts need to agree only within one ring.
     pub fn ring_id(&self) -> Option<RingId> {
-        self.identity.charter?.ring
+        self.identity.ring_config?.ring
     }
 
     /// The timestamp of the key's newest version on this node, which may be a tombstone.
     pub fn newest_version(&self, key: &Key) -> Option<Timestamp> {
-        versions::newest(&self.cx, key).map(|version| version.at)
+        versions::newest(&self.cx.io, key).map(|version| version.at)
     }
 
-    pub fn homes_of_open_dockets(&self) -> Vec<Key> {
-        self.local.manager.open_dockets().map(|(_, docket)| docket.home.clone()).collect()
+    pub fn anchors_of_open_txn_records(&self) -> Vec<Key> {
+        self.server.manager.open_txn_records().map(|(_, txn_record)| txn_record.anchor.clone()).collect()
     }
 
     /// Some settings are read only at the start, and `sample_bytes` must never change.
     pub fn tuning_mut(&mut self) -> &mut Tuning {
-        &mut self.cx.tuning
+        &mut self.cx.io.tuning
     }
 }
 

@@ -4,18 +4,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Node;
-use crate::formats::{RELEASE, WIRE};
-use crate::message::Message;
-use crate::report::{ContactReport, Report, SeatReport, Vitals};
-use crate::ring::Card;
-use crate::time::Instant;
+use super::state_machine::Node;
+use crate::types::{ContactReport, Instant, RELEASE, Report, SeatReport, Vitals, WIRE};
+use crate::wire::{Message, NodeDescriptor};
 
 impl Node {
     /// Asks the node at `address` for its report, once. It may come as an [`Output::Report`](crate::Output).
     pub fn enquire(&mut self, now: Instant, address: SocketAddr) {
-        self.cx.now = now;
-        self.cx.outbox.knock(address, Message::Enquiry);
+        self.cx.io.now = now;
+        self.cx.io.outbox.knock(address, Message::Enquiry);
     }
 
     pub fn set_vitals(&mut self, vitals: Vitals) {
@@ -23,62 +20,63 @@ impl Node {
     }
 
     pub fn report(&self) -> Report {
-        let Self { cx, ring, local, upkeep, .. } = self;
-        let card = &ring.card;
-        let contact = |card: &Arc<Card>| ContactReport {
-            peer: card.peer,
-            client_address: card.client_address,
-            suspected: cx.detector.suspects(card.peer.id),
-            keeps_restarting: card.keeps_restarting,
-            leaving: card.leaving,
-            location: card.location.clone(),
+        let Self { cx, ring, server, maintenance, .. } = self;
+        let descriptor = &ring.descriptor;
+        let contact = |descriptor: &Arc<NodeDescriptor>| ContactReport {
+            peer: descriptor.peer,
+            client_address: descriptor.client_address,
+            suspected: cx.peers.detector.suspects(descriptor.peer.id),
+            keeps_restarting: descriptor.keeps_restarting,
+            leaving: descriptor.leaving,
+            location: descriptor.location.clone(),
         };
-        let seated = local.holdings.iter().filter(|holding| holding.view.arc_of(card.peer.id).is_some());
-        let seats = seated.map(|holding| SeatReport {
-            range: holding.range.clone(),
-            epoch: holding.view.epoch.0,
-            members: holding
+        let seated =
+            server.replicas.iter().filter(|replica| replica.view.arc_of(descriptor.peer.id).is_some());
+        let seats = seated.map(|replica| SeatReport {
+            range: replica.range.clone(),
+            epoch: replica.view.epoch.0,
+            members: replica
                 .view
                 .members
                 .iter()
                 .map(|member| (member.peer, member.location.clone()))
                 .collect(),
-            relieved: holding.view.relieved().collect(),
-            voting: holding.is_serving(cx.me) && cx.disk.is_synced(holding.merged),
-            complete: holding.is_complete(cx.me) && cx.disk.is_synced(holding.merged),
-            healthy: upkeep.healthy_members(cx, holding),
-            silent_secs: upkeep.silences(cx, holding).iter().map(Duration::as_secs).collect(),
-            outdated: upkeep.misses_past(holding),
-            bytes: holding.bytes,
-            ops_per_second: holding.load().work,
+            relieved: replica.view.relieved().collect(),
+            voting: replica.is_serving(cx.io.me) && cx.io.disk.is_synced(replica.caught_up),
+            complete: replica.is_complete(cx.io.me) && cx.io.disk.is_synced(replica.caught_up),
+            healthy: maintenance.healthy_members(cx, replica),
+            silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
+            outdated: maintenance.misses_past(replica),
+            bytes: replica.bytes,
+            ops_per_second: replica.load().work,
         });
         Report {
-            peer: card.peer,
-            client_address: card.client_address,
-            location: card.location.clone(),
-            charter: self.identity.public_charter(&cx.disk),
+            peer: descriptor.peer,
+            client_address: descriptor.client_address,
+            location: descriptor.location.clone(),
+            ring_config: self.identity.public_ring_config(&cx.io.disk),
             release: RELEASE.into(),
             speaks: WIRE,
             strangers: Vec::new(),
             vitals: self.vitals.clone(),
-            position: card.position.clone().map(|position| (position.arc, position.key)),
-            leaving: card.leaving,
-            keeps_restarting: card.keeps_restarting,
-            clock_offset_ms: card
+            position: descriptor.position.clone().map(|position| (position.arc, position.key)),
+            leaving: descriptor.leaving,
+            keeps_restarting: descriptor.keeps_restarting,
+            clock_offset_ms: descriptor
                 .wall_lead
                 .map_or(0, |lead| lead.saturating_sub(ring.median_wall_lead(cx)) / 1000),
-            bytes: card.load.bytes,
-            max_bytes: Some(cx.tuning.max_bytes).filter(|&most| most < u64::MAX),
-            ops_per_second: card.load.work,
+            bytes: descriptor.load.bytes,
+            max_bytes: Some(cx.io.tuning.max_bytes).filter(|&most| most < u64::MAX),
+            ops_per_second: descriptor.load.work,
             pointers: ring.pointers().to_vec(),
             successors: ring.successors().to_vec(),
             lookups_by_hops: ring.lookups_by_hops.into(),
             contacts: ring.contacts.all().map(contact).collect(),
             seats: seats.collect(),
-            copies: upkeep.copies(),
-            intents: local.replica.intents.len(),
-            open_dockets: local.manager.open_dockets().len(),
-            retained_commits: local.manager.retained().len(),
+            copies: maintenance.copies(),
+            intents: server.participant.intents.len(),
+            open_txn_records: server.manager.open_txn_records().len(),
+            retained_commits: server.manager.retained().len(),
         }
     }
 }

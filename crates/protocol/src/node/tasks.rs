@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-use crate::client::{Fetch, Operation, SharedPage, SharedSnapshots};
-use crate::commit::{Announcement, Finisher};
-use crate::keys::Key;
-use crate::runtime::TaskId;
-use crate::time::Instant;
+use crate::read::{Fetch, SharedSnapshots};
+use crate::request::{ClientRequest, SharedPage};
+use crate::txn::{Announcement, Finisher};
+use crate::types::{Instant, Key};
+use crate::wire::TaskId;
 
 /// Readers share fences if their ranges begin in the same segment and end in the same one.
 pub(super) type Span = (Key, Key);
@@ -16,12 +16,12 @@ pub(super) type Span = (Key, Key);
 #[derive(Debug)]
 pub(super) enum Task {
     Fetch(Fetch),
-    Operation(Box<Operation>),
+    ClientRequest(Box<ClientRequest>),
     Finisher(Finisher),
     Retained(Announcement),
     Snapshots(Span, SharedSnapshots),
     SharedPage(Box<SharedPage>),
-    Upkeep,
+    Maintenance,
 }
 
 #[derive(Debug)]
@@ -55,9 +55,9 @@ impl Tasks {
 
     /// In no particular order.
     #[expect(clippy::disallowed_methods, reason = "the only caller takes a minimum")]
-    pub fn operations(&self) -> impl Iterator<Item = &Operation> {
+    pub fn client_requests(&self) -> impl Iterator<Item = &ClientRequest> {
         self.tasks.values().filter_map(|(task, _)| match task {
-            Task::Operation(operation) => Some(&**operation),
+            Task::ClientRequest(client_request) => Some(&**client_request),
             _ => None,
         })
     }

@@ -1,102 +1,117 @@
-//! When each key was last written, in bounded memory.
-//! It forgets by rounding up, so it may answer too late but never too early.
+//! How a serving replica's watermarks rise, from what the members of its group tell each other.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use super::server::Server;
+use super::state::Replica;
+use crate::io::Io;
+use crate::replica::mvcc::layout::whole_buckets;
+use crate::replica::transfer::failed::Failed;
+use crate::types::{Key, Timestamp};
+use crate::wire::{Heartbeat, Merging, TxnId};
 
-use smallvec::SmallVec;
-
-use crate::keys::{Key, KeyRange};
-use crate::time::{Instant, Timestamp};
-
-const KEYS_PER_GENERATION: usize = 1 << 14;
-const GENERATION_AGE: Duration = Duration::from_secs(3);
-/// A query that spans more keys than this settles for the latest of them all.
-const MAX_KEYS_READ: usize = 64;
-
-#[derive(Debug, Default)]
-struct Generation {
-    /// Most keys lie in the tree itself, so that a search follows no pointers to them.
-    keys: BTreeMap<SmallVec<[u8; 56]>, Timestamp>,
-    ranges: Vec<(KeyRange, Timestamp)>,
-    top: Timestamp,
+/// What a node has lately heard from the members of one segment, itself included.
+pub(crate) struct GroupStatus<'a> {
+    /// From those that are alive and vote.
+    pub healthy: Vec<&'a Heartbeat>,
+    /// From each member, if all of them vote.
+    pub everyone: Option<Vec<&'a Heartbeat>>,
+    /// Whether old versions are to stay for now.
+    pub keeps_history: bool,
 }
 
-impl Generation {
-    fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
-        let has_key = || match range.only_key() {
-            Some(key) => self.keys.get(&key[..]).is_some_and(|&at| at > since),
-            None => {
-                let (start, end) = range.bounds();
-                let bounds = (start.map(|key| &key[..]), end.map(|key| &key[..]));
-                let mut keys = self.keys.range::<[u8], _>(bounds).rev().enumerate();
-                keys.any(|(read, (_, &at))| at > since || read >= MAX_KEYS_READ)
-            }
-        };
-        self.top > since
-            && (has_key() || self.ranges.iter().any(|(written, at)| *at > since && written.overlaps(range)))
-    }
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Watermarks {
-    young: Generation,
-    old: Generation,
-    floor: Timestamp,
-    young_since: Instant,
-}
-
-impl Watermarks {
-    pub fn raise_key(&mut self, now: Instant, key: &Key, to: Timestamp) {
-        self.young_at(now, to).keys.insert(SmallVec::from_slice(key), to);
-    }
-
-    pub fn raise(&mut self, now: Instant, range: &KeyRange, to: Timestamp) {
-        self.young_at(now, to).ranges.push((range.clone(), to));
-    }
-
-    pub fn raise_floor(&mut self, to: Timestamp) {
-        self.floor = self.floor.max(to);
-    }
-
-    pub fn latest(&self) -> Timestamp {
-        self.young.top
-    }
-
-    /// Whether anything in `range` may have been written after `since`.
-    pub fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
-        self.floor > since || self.young.is_after(range, since) || self.old.is_after(range, since)
-    }
-
-    /// `to` never falls from one call to the next.
-    fn young_at(&mut self, now: Instant, to: Timestamp) -> &mut Generation {
-        if self.young.keys.len() >= KEYS_PER_GENERATION || now - self.young_since >= GENERATION_AGE {
-            self.floor = self.floor.max(self.old.top);
-            self.old = std::mem::take(&mut self.young);
-            self.young_since = now;
-        }
-        self.young.top = to;
-        &mut self.young
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn never_misses_a_write_and_is_exact_until_it_forgets() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        let (mut marks, mut written) = (Watermarks::default(), Vec::new());
-        for step in 1..600 {
-            let (now, key) = (Instant(step * 20_000), Key::from(vec![rng.u8(..60)]));
-            marks.raise_key(now, &key, Timestamp(step));
-            written.push((key, Timestamp(step)));
-            let (start, since) = (rng.u8(..60), Timestamp(rng.u64(..step)));
-            let asked = KeyRange::new(vec![start], vec![start + rng.u8(1..4)]);
-            let truth = written.iter().any(|(key, at)| asked.contains(key) && *at > since);
-            assert!(marks.is_after(&asked, since) >= truth);
-            assert!(now.0 >= 6_000_000 || marks.is_after(&asked, since) == truth);
+impl Server {
+    pub fn heartbeat(&self, io: &mut Io, replica: &Replica) -> Heartbeat {
+        Heartbeat {
+            segment: replica.segment(),
+            voting: replica.is_serving(io.me),
+            complete: replica.is_complete(io.me),
+            watermarks: replica.watermarks,
+            closed_ts: self.participant.closed_ts(io, &replica.range),
+            txn_resolved_ts: self.manager.txn_resolved_ts(&replica.range),
+            latest: replica.latest,
+            is_offering: false,
+            is_full: false,
+            is_quiescent: false,
         }
     }
+
+    /// The heartbeat must be of a member, and of the replica's own epoch.
+    pub fn note_heartbeat(&mut self, io: &mut Io, heartbeat: &Heartbeat) {
+        let key = &heartbeat.segment.key;
+        if let Some(replica) = self.replicas.get_mut(key) {
+            replica.latest = replica.latest.max(heartbeat.latest);
+            self.raise_txn_gc_ts(io, key, heartbeat.watermarks.txn_gc_ts);
+        }
+    }
+
+    /// Once a tick, for each segment that this node serves.
+    pub fn advance_watermarks(&mut self, io: &mut Io, key: &Key, group: GroupStatus) {
+        let Some(replica) = self.replicas.get_mut(key) else { return };
+        if replica.view.merging != Merging::No {
+            replica.latest = replica.latest.max(io.timestamp());
+        }
+        let watermarks = replica.watermarks;
+        let theirs = group.healthy.iter().map(|heartbeat| heartbeat.watermarks.resolved_ts);
+        replica.common_resolved_ts = theirs.fold(watermarks.resolved_ts, Timestamp::min);
+        replica.lacks_room = group.healthy.iter().any(|heartbeat| heartbeat.is_full);
+
+        let now = io.timestamp();
+        if replica.latest > watermarks.resolved_ts {
+            self.participant.mark(io, now);
+        }
+        if replica.latest > watermarks.txn_gc_ts {
+            self.manager.raise_floor(io, whole_buckets(now - io.tuning.max_lateness));
+        }
+        let history_gc_ts = if group.keeps_history { watermarks.history_gc_ts } else { io.oldest_kept() };
+        let txn_gc_ts = raise_floors(io, replica, history_gc_ts, group.everyone);
+        self.raise_txn_gc_ts(io, key, txn_gc_ts);
+    }
+
+    /// Anti-entropy has brought every write up to `resolved_ts`, and those of the `expired` transactions if they committed.
+    pub fn finish_anti_entropy(
+        &mut self,
+        io: &mut Io,
+        key: &Key,
+        resolved_ts: Timestamp,
+        expired: &[TxnId],
+    ) -> Result<(), Failed> {
+        let replica = self.replicas.get_mut(key).ok_or(Failed)?;
+        replica.raise_resolved_ts(io, resolved_ts);
+        let range = replica.range.clone();
+        self.participant.discard(io, &mut self.replicas, &range, |intent| expired.contains(&intent.id));
+        Ok(())
+    }
+}
+
+/// `everyone` is the standing of each member, if all of them vote. Returns how far to forget.
+fn raise_floors(
+    io: &mut Io,
+    replica: &mut Replica,
+    history_gc_ts: Timestamp,
+    everyone: Option<Vec<&Heartbeat>>,
+) -> Timestamp {
+    let before = replica.watermarks;
+    let raise = |floor: Timestamp, to: Timestamp| {
+        if floor < replica.latest { floor.max(whole_buckets(to)) } else { floor }
+    };
+    let (mut tombstone_gc_ts, mut txn_gc_ts) = (before.tombstone_gc_ts, before.txn_gc_ts);
+    // Segments that are about to join hold still, so that each can be checked against the other's floors.
+    if let Some(everyone) = everyone.filter(|_| replica.view.merging == Merging::No) {
+        tombstone_gc_ts = raise(
+            tombstone_gc_ts,
+            everyone
+                .iter()
+                .map(|heartbeat| heartbeat.watermarks.resolved_ts)
+                .fold(history_gc_ts, Timestamp::min),
+        );
+        txn_gc_ts = raise(
+            txn_gc_ts,
+            everyone.iter().map(|heartbeat| heartbeat.txn_resolved_ts).fold(Timestamp::MAX, Timestamp::min),
+        );
+    }
+    (replica.watermarks.history_gc_ts, replica.watermarks.tombstone_gc_ts) =
+        (raise(before.history_gc_ts, history_gc_ts).max(tombstone_gc_ts), tombstone_gc_ts);
+    if replica.watermarks != before {
+        replica.save(io);
+    }
+    txn_gc_ts
 }

@@ -389,7 +389,7 @@ fn site_of(world: &World, member: MachineId) -> BTreeSet<MachineId> {
 
 /// A copy from before the node joined would be a wipe by another name, so there is none.
 fn back_up(world: &World, machine: MachineId) -> Option<(NodeId, Box<Image>)> {
-    let report = world.report_from_disk(machine).filter(|report| report.charter.is_some())?;
+    let report = world.report_from_disk(machine).filter(|report| report.ring_config.is_some())?;
     let copy = world.copy_disk(machine)?;
     world.note(format_args!("{machine:?} has its disk copied"));
     Some((report.peer.id, copy.into()))

@@ -42,12 +42,12 @@ impl Levels {
         range: KeyRange,
         from: Timestamp,
         to: Timestamp,
-        horizon: Timestamp,
+        history_gc_ts: Timestamp,
     ) -> Result<(), String> {
         let passed = self.writes.range((from.next(), Key::new())..(to.next(), Key::new()));
         for (at, key) in passed.filter(|(_, key)| range.contains(key)) {
             let newest = node.newest_version(key).or_else(|| self.last_deletions.get(key).copied());
-            if newest < Some(*at) && !self.is_replaced(key, *at, horizon) {
+            if newest < Some(*at) && !self.is_replaced(key, *at, history_gc_ts) {
                 return Err(format!("its level is {to:?}, but it lacks the write of {key:?} at {at:?}"));
             }
         }
@@ -59,8 +59,8 @@ impl Levels {
     }
 
     /// Nobody may read such a version, and the copy's source may have collected it.
-    fn is_replaced(&self, key: &Key, at: Timestamp, horizon: Timestamp) -> bool {
+    fn is_replaced(&self, key: &Key, at: Timestamp, history_gc_ts: Timestamp) -> bool {
         let later = self.writes.range((at.next(), Key::new())..);
-        later.take_while(|(at, _)| *at <= horizon).any(|(_, written)| written == key)
+        later.take_while(|(at, _)| *at <= history_gc_ts).any(|(_, written)| written == key)
     }
 }

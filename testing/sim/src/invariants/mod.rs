@@ -61,8 +61,8 @@ impl RingRecord {
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
             Fact::Committed { key, at, is_deletion } => self.levels.check_write(key, at, is_deletion),
-            Fact::Levelled { range, from, to, horizon } => {
-                self.levels.check_level(node, range, from, to, horizon)
+            Fact::Resolved { range, from, to, history_gc_ts } => {
+                self.levels.check_level(node, range, from, to, history_gc_ts)
             }
             Fact::CaughtUp { range, epoch } => {
                 run.vouched.set(range, epoch);

@@ -47,7 +47,7 @@ fn demand_closed_dockets(world: &World, cut_off: &BTreeSet<MachineId>) -> Result
             continue;
         }
         for manager in managers {
-            if world.homes_of_open_dockets(manager).iter().any(|home| group.range.contains(home)) {
+            if world.anchors_of_open_txn_records(manager).iter().any(|home| group.range.contains(home)) {
                 return Err(format!(
                     "a docket stays open on {manager:?} while {cut_off:?} are cut off: {group}"
                 ));

@@ -292,7 +292,7 @@ impl World {
     }
 
     pub(crate) fn is_in_ring(&self, id: MachineId) -> bool {
-        self.report(id).is_some_and(|report| report.charter.is_some())
+        self.report(id).is_some_and(|report| report.ring_config.is_some())
     }
 
     /// The machine that gets the packets for an address now, unless it is gone.
@@ -305,8 +305,8 @@ impl World {
         self.machines[id.0].node
     }
 
-    pub(crate) fn homes_of_open_dockets(&self, id: MachineId) -> Vec<Key> {
-        self.process(id).map_or(Vec::new(), |process| process.node.homes_of_open_dockets())
+    pub(crate) fn anchors_of_open_txn_records(&self, id: MachineId) -> Vec<Key> {
+        self.process(id).map_or(Vec::new(), |process| process.node.anchors_of_open_txn_records())
     }
 
     fn swap_disk(&mut self, id: MachineId, disk: Option<Disk>) {

@@ -46,11 +46,11 @@ impl World {
                 self.note(format_args!("{id:?} is down"));
                 continue;
             };
-            let Report { location, charter, bytes, intents, open_dockets, pointers, .. } = &report;
+            let Report { location, ring_config, bytes, intents, open_txn_records, pointers, .. } = &report;
             let suspected = report.contacts.iter().filter(|contact| contact.suspected);
             let suspected: Vec<_> = suspected.map(|contact| contact.peer.id).collect();
             self.note(format_args!(
-                "{id:?} {} on {}, {charter:?}: {bytes} bytes, {intents} intents, {open_dockets} open dockets, \
+                "{id:?} {} on {}, {ring_config:?}: {bytes} bytes, {intents} intents, {open_txn_records} open dockets, \
                  pointers {pointers:?}, {} contacts, suspects {suspected:?}",
                 standing(&report),
                 location.host,
@@ -116,7 +116,7 @@ impl World {
 }
 
 fn standing(report: &Report) -> String {
-    match (&report.charter, &report.position) {
+    match (&report.ring_config, &report.position) {
         (None, _) => format!("is {:?}, outside the ring", report.peer.id),
         (_, None) => format!("is {:?}, a spare", report.peer.id),
         (_, Some((arc, key))) => {

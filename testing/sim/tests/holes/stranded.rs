@@ -22,7 +22,8 @@ fn strand(seed: u64) -> Option<(Scenario, Vec<MachineId>)> {
     let cut_off = absent.clone();
     lose(&mut ring, move |it| cut_off.contains(&it.from) || cut_off.contains(&it.to));
     ring.run_for(SECOND);
-    let is_home = home.iter().all(|&node| ring.report(node).is_some_and(|report| report.open_dockets > 0));
+    let is_home =
+        home.iter().all(|&node| ring.report(node).is_some_and(|report| report.open_txn_records > 0));
     (is_home && absent.len() == 5).then_some((ring, absent))
 }
 

@@ -130,7 +130,7 @@ fn a_member_that_skipped_a_view_still_answers_the_roll_call_for_half_of_it() {
     lose(&mut ring, move |envelope| envelope.to == laggard);
     ring.crash(restarted);
     ring.start(restarted);
-    run_until(&mut ring, Event::MergedFromMajority);
+    run_until(&mut ring, Event::CaughtUpFromMajority);
     let copy = ring.copy_disk(steward).expect("it has a disk");
 
     write(&mut ring, steward, filler);
@@ -162,7 +162,7 @@ fn members_that_miss_a_join_and_the_next_split_keep_their_votes() {
         let (steward, rolled_back, cut_off) =
             (members[0], [members[1], members[2]], [members[3], members[4]]);
         write(&mut ring, steward, |_| Request::of([Step::Delete(Span::new("m02", "m30"))]));
-        run_until(&mut ring, Event::SegmentsJoined);
+        run_until(&mut ring, Event::SegmentsMerged);
         let copies = rolled_back.map(|member| ring.copy_disk(member).expect("it has a disk"));
         lose(&mut ring, move |envelope| cut_off.contains(&envelope.from) != cut_off.contains(&envelope.to));
         write(&mut ring, steward, |attempt| filler(100 + attempt));
@@ -194,7 +194,7 @@ fn members_that_miss_a_join_and_the_next_split_still_count_in_a_roll_call() {
         let (steward, rolled_back, cut_off) =
             (members[0], [members[1], members[2]], [members[3], members[4]]);
         write(&mut ring, steward, |_| Request::of([Step::Delete(Span::new("m02", "m30"))]));
-        run_until(&mut ring, Event::SegmentsJoined);
+        run_until(&mut ring, Event::SegmentsMerged);
         let is_cut =
             move |envelope: &Envelope| cut_off.contains(&envelope.from) != cut_off.contains(&envelope.to);
         lose(&mut ring, is_cut);

@@ -23,7 +23,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
     Some(match bug {
         Bug::CountAcrossEpochs => views::five_become_six,
         Bug::TakeFromSuspects => views::both_sides_think_the_other_dead,
-        Bug::MergeFromOne => views::the_first_source_missed_the_write,
+        Bug::CatchUpFromOne => views::the_first_source_missed_the_write,
         Bug::TrustOneRound => snapshots::a_write_falls_between_two_segments_replies,
         Bug::ReadWithoutFence => snapshots::a_later_write_has_a_lower_timestamp,
         Bug::FenceIgnoresPending | Bug::FenceTimestampFromProposals => {

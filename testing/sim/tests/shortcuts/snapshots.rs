@@ -40,9 +40,9 @@ fn ask_for_fence<const N: usize>(stage: &mut Stage, via: MachineId, steps: [Step
 }
 
 /// Once the fence's timestamp is chosen, one write commits above it and then another below it.
-fn two_writes_overtake_the_mark(casting: Casting, fence_patience: Duration) -> Stage {
+fn two_writes_overtake_the_mark(casting: Casting, fence_timeout: Duration) -> Stage {
     let (mut stage, Ends { k, fast, slow: [reader, slow, _], .. }) =
-        casting.two_ends(|tuning| tuning.fence_patience = fence_patience);
+        casting.two_ends(|tuning| tuning.fence_timeout = fence_timeout);
     let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
     let marking = stage
         .hold(move |packet| k.contains(&packet.to) && (packet.carries("Release") || packet.carries("Read")));
@@ -82,7 +82,7 @@ pub fn an_acknowledged_writer_is_still_pending(casting: Casting) -> Stage {
 
 pub fn a_duplicate_lets_a_writer_through_the_fence(casting: Casting) -> Stage {
     let (mut stage, Ends { k, fast, slow: [reader, slow, _], .. }) =
-        casting.two_ends(|tuning| tuning.fence_patience = SECOND);
+        casting.two_ends(|tuning| tuning.fence_timeout = SECOND);
     let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
 
     // The youngest pending writer has a fast clock, so slow ones will seem older for a while yet.

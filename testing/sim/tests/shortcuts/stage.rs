@@ -45,7 +45,7 @@ impl Casting {
         let mut stage = self.ring(Layout { clock_lag: 2 * FAST_BY, ..Layout::even(12, 3) }, |tuning| {
             (tuning.sample_bytes, tuning.min_segment_bytes) = (16, 256);
             // Nobody finishes a commit that the story is holding up.
-            tuning.commit_patience = 3 * SECOND;
+            tuning.commit_timeout = 3 * SECOND;
             tuning.repair_after = 3600 * SECOND;
             tune(tuning);
         });

@@ -60,7 +60,7 @@ pub fn a_later_reader_cuts_lower(casting: Casting) -> Stage {
 fn a_range_can_be_read_while_the_view_that_stamped_it_is_out_of_reach() {
     (0..TELLINGS).into_par_iter().for_each(|seed| {
         let (mut stage, Ends { stamping, slow: [reader, ..], .. }) =
-            Casting::new(seed, None).two_ends(|tuning| tuning.commit_patience = SECOND / 4);
+            Casting::new(seed, None).two_ends(|tuning| tuning.commit_timeout = SECOND / 4);
         let writing = stage.begin_puts(stamping, ["k1", "z1"]);
         stage.finish(writing);
         stage.lose(|packet| packet.carries("Mark"));

@@ -14,7 +14,7 @@ use super::nodes;
 pub fn of(survey: &Survey, rest: Duration) -> Value {
     json!({
         "entrance": id(survey.entrance),
-        "replicas": survey.nodes[0].charter.map(|charter| charter.replicas),
+        "replicas": survey.nodes[0].ring_config.map(|ring_config| ring_config.replicas),
         "rest_ms": rest.as_millis() as u64,
         "verdict": survey.verdict(),
         "traffic": survey.client_traffic(),

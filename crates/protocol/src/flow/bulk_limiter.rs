@@ -1,0 +1,112 @@
+//! Lets bulk writes in a few at a time, the oldest first, before their values have left their coordinators.
+//!
+//! However large a ring is, an import may aim all its writes at one group, from coordinators that have only one
+//! each and see no overload. So the queue is kept by the members. It only paces: a write without a pass is served too.
+//!
+//! Once the import has spread, a few at every member may still be too many for what the members share, such as a disk
+//! or a link. So a sluice widens only while its passes come back soon, and after a late one it rests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::load_shedder::LoadShedder;
+use crate::io::Io;
+use crate::types::{Instant, RefusalReason};
+use crate::wire::{Caller, Reply, Shed, TxnId};
+
+/// A waiter is sent away by the next beat after this, so that it asks again in the view of the day.
+pub(crate) const LONGEST_STAY: Duration = Duration::from_millis(500);
+/// Costs and widths count the smallest bulk writes. No write takes up more than half of this.
+const WIDEST: usize = 16;
+const DEAREST: usize = 256;
+/// A pass is due back within a commit's patience, and this for each unit of its cost.
+const TIME_FOR_BYTES: Duration = Duration::from_millis(15);
+/// One that is overdue by this much may be lost, and takes up no more room.
+const GRACE: Duration = Duration::from_millis(400);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const MOST_WAITING: usize = 1 << 14;
+
+#[derive(Debug)]
+struct Claim {
+    caller: Caller,
+    cost: usize,
+    /// When a waiter's stay is over, or a pass is due back.
+    until: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct BulkLimiter {
+    waiting: BTreeMap<TxnId, Claim>,
+    granted: BTreeMap<TxnId, Claim>,
+    /// However narrow, it lets one pass out.
+    width: usize,
+    paused_until: Instant,
+}
+
+impl BulkLimiter {
+    pub fn on_permit_wanted(
+        &mut self,
+        io: &mut Io,
+        load_shedder: &LoadShedder,
+        caller: Caller,
+        id: TxnId,
+        bytes: usize,
+        stay: Duration,
+    ) {
+        let cost = (bytes / io.tuning.bulk_write_bytes.max(1)).clamp(1, DEAREST);
+        self.granted.remove(&id);
+        self.waiting.insert(id, Claim { caller, cost, until: io.now + stay.min(LONGEST_STAY) });
+        self.issue_permits(io, load_shedder);
+        let is_full = self.waiting.len() > MOST_WAITING;
+        if (stay.is_zero() || is_full) && self.waiting.remove(&id).is_some() {
+            if is_full {
+                io.count_refusal(RefusalReason::ReplicaBulkQueue);
+            }
+            io.reply(caller, Reply::Permit { is_granted: false });
+        }
+    }
+
+    pub fn on_permit_returned(&mut self, io: &mut Io, load_shedder: &LoadShedder, id: TxnId) {
+        let now = io.now;
+        self.waiting.remove(&id);
+        match self.granted.remove(&id) {
+            Some(Claim { until, .. }) if now > until => {
+                self.width /= 2;
+                self.paused_until = self.paused_until.max(now + LONGEST_PAUSE.min(2 * (now - until)));
+            }
+            Some(_) => self.width = WIDEST.min(self.width + 1),
+            None => {}
+        }
+        self.issue_permits(io, load_shedder);
+    }
+
+    /// Once a beat.
+    pub fn tick(&mut self, io: &mut Io, load_shedder: &LoadShedder) {
+        let now = io.now;
+        self.granted.retain(|_, claim| now < claim.until + LONGEST_PAUSE);
+        self.issue_permits(io, load_shedder);
+        let overdue = self.waiting.extract_if(.., |_, claim| now > claim.until);
+        for (_, claim) in overdue.collect::<Vec<_>>() {
+            io.reply(claim.caller, Reply::Permit { is_granted: false });
+        }
+    }
+
+    fn issue_permits(&mut self, io: &mut Io, load_shedder: &LoadShedder) {
+        while self.has_room(io.now, load_shedder.shed() > Shed(0))
+            && let Some((id, claim)) = self.waiting.pop_first()
+        {
+            let is_granted = io.now <= claim.until;
+            io.reply(claim.caller, Reply::Permit { is_granted });
+            let until = io.now + io.tuning.commit_timeout + TIME_FOR_BYTES * claim.cost as u32;
+            if is_granted {
+                self.granted.insert(id, Claim { until, ..claim });
+            }
+        }
+    }
+
+    fn has_room(&self, now: Instant, is_strained: bool) -> bool {
+        let out = self.granted.values().filter(|claim| now < claim.until + GRACE);
+        let taken: usize = out.map(|claim| claim.cost.min(WIDEST / 2)).sum();
+        now >= self.paused_until && (taken == 0 || taken < self.width && !is_strained)
+    }
+}

@@ -1,0 +1,16 @@
+//! A node's overload controls, side by side.
+
+use super::bulk_limiter::BulkLimiter;
+use super::concurrency_limit::ConcurrencyLimit;
+use super::load_shedder::LoadShedder;
+use super::stall_breaker::StallBreaker;
+
+#[derive(Default)]
+pub(crate) struct Flow {
+    pub load_shedder: LoadShedder,
+    pub concurrency_limit: ConcurrencyLimit,
+    pub stall_breaker: StallBreaker,
+    pub bulk_limiter: BulkLimiter,
+    /// Before a restart, the node takes no new requests and has readers ask other replicas first.
+    pub is_stopping: bool,
+}

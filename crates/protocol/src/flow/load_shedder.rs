@@ -1,0 +1,76 @@
+//! Tells when a node is offered more than it can do, and what share of new work would have to go.
+//!
+//! A turn takes in all the input that is waiting, so its length is the time that input has to queue.
+//! The share travels in every packet, and coordinators refuse requests at the door, before any
+//! replica has spent anything on them.
+
+use std::time::Duration;
+
+use crate::types::Instant;
+use crate::wire::Shed;
+
+const TOLERABLE_TURN: f32 = 0.015;
+/// A node that is this far behind turns work away itself, and leaves it to the rest of its group.
+const HOPELESS_TURN: Duration = Duration::from_millis(150);
+/// How much strain builds up before anything is refused, so that one hiccup is simply sat out.
+const ALLOWANCE: f32 = 0.3;
+const MOST_SHED: f32 = 0.95;
+
+#[derive(Debug, Default)]
+pub(crate) struct LoadShedder {
+    turn_began: Option<Instant>,
+    last_turn: (Instant, Duration),
+    strain: f32,
+}
+
+impl LoadShedder {
+    pub fn note_input(&mut self, now: Instant) {
+        self.turn_began.get_or_insert(now);
+    }
+
+    pub fn end_turn(&mut self, now: Instant) {
+        let length = self.turn_began.take().map_or(Duration::ZERO, |began| now - began);
+        let excess = (length.as_secs_f32() / TOLERABLE_TURN - 1.0).min(2.0);
+        // A process that was idle, or stopped, has not been overloaded all that while.
+        let busy = if excess > 0.0 { HOPELESS_TURN.min(3 * length) } else { Duration::MAX };
+        let elapsed = (now - self.last_turn.0).min(busy);
+        self.strain = (self.strain + excess * elapsed.as_secs_f32()).clamp(0.0, ALLOWANCE + MOST_SHED);
+        self.last_turn = (now, length);
+    }
+
+    pub fn shed(&self) -> Shed {
+        if self.strain <= ALLOWANCE {
+            return Shed(0);
+        }
+        // Answering to the queue as well as to its history keeps the share from swinging.
+        let queue = (self.last_turn.1.as_secs_f32() / TOLERABLE_TURN - 1.0) / 8.0;
+        Shed(((self.strain - ALLOWANCE + queue).min(MOST_SHED) * 256.0) as u8)
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.strain > ALLOWANCE && self.last_turn.1 > HOPELESS_TURN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn turns(load_shedder: &mut LoadShedder, now: &mut Instant, count: u32, millis: u64) -> Shed {
+        for _ in 0..count {
+            load_shedder.note_input(*now);
+            *now = *now + Duration::from_millis(millis);
+            load_shedder.end_turn(*now);
+        }
+        load_shedder.shed()
+    }
+
+    #[test]
+    fn sits_out_a_hiccup_sheds_under_overload_and_recovers() {
+        let (load_shedder, now) = (&mut LoadShedder::default(), &mut Instant(0));
+        assert_eq!(turns(load_shedder, now, 1, 30_000), Shed(0));
+        assert_eq!(turns(load_shedder, now, 500, 1), Shed(0));
+        assert!(turns(load_shedder, now, 20, 50) > Shed(200));
+        assert_eq!(turns(load_shedder, now, 1_200, 1), Shed(0));
+    }
+}

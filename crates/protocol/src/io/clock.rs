@@ -1,0 +1,80 @@
+//! A node's own clocks.
+
+use std::time::Duration;
+
+use crate::types::{Instant, Timestamp};
+
+/// A hybrid logical clock. Each reading is above every earlier one and above every timestamp that it has heard,
+/// and in between it keeps pace with the monotonic clock.
+///
+/// The ring's time is the highest of its nodes' clocks, and history expires by it. So a clock advances only by
+/// the time that its node has witnessed, and never by what a wall clock says. After a start or a pause it is
+/// behind, until it hears from a peer.
+#[derive(Debug)]
+pub(crate) struct HybridClock {
+    last: Timestamp,
+    last_read_at: Instant,
+    /// A longer gap between readings is a pause of the process, or a jump of the monotonic clock.
+    longest_gap: Duration,
+    /// Since when it may have been far behind the ring's time.
+    behind_since: Option<Instant>,
+}
+
+impl HybridClock {
+    pub fn new(now: Instant, longest_gap: Duration) -> Self {
+        Self { last: Timestamp::ZERO, last_read_at: now, longest_gap, behind_since: Some(now) }
+    }
+
+    pub fn read(&mut self, now: Instant) -> Timestamp {
+        self.skip_gap(now);
+        // A burst of readings borrows from the future; `last_read_at` runs ahead to pay it back.
+        let step = (now - self.last_read_at).max(Duration::from_micros(1));
+        self.last = self.last + step;
+        self.last_read_at = self.last_read_at + step;
+        self.last
+    }
+
+    pub fn hear(&mut self, now: Instant, theirs: Timestamp) {
+        self.skip_gap(now);
+        if theirs >= self.last + (now - self.last_read_at) {
+            self.last = theirs;
+            self.last_read_at = now;
+        }
+    }
+
+    /// A peer has answered what was asked at `asked_at`. Other packets may have waited out the pause in a buffer.
+    pub fn note_answer(&mut self, asked_at: Instant) {
+        self.behind_since.take_if(|since| asked_at >= *since);
+    }
+
+    pub fn may_be_behind(&self, now: Instant) -> bool {
+        self.behind_since.is_some() || now - self.last_read_at > self.longest_gap
+    }
+
+    /// How far `theirs` is ahead, if that is further than a clock which has kept up could have fallen behind.
+    pub fn jump_to(&self, now: Instant, theirs: Timestamp) -> Option<Duration> {
+        let ours = self.last + (now - self.last_read_at);
+        let jump = Duration::from_micros(theirs.0.saturating_sub(ours.0));
+        (jump > self.longest_gap && !self.may_be_behind(now)).then_some(jump)
+    }
+
+    fn skip_gap(&mut self, now: Instant) {
+        if now - self.last_read_at > self.longest_gap {
+            self.last_read_at = now;
+            self.behind_since = Some(now);
+        }
+    }
+}
+
+/// What the machine's wall clock says. It dates the founding of a ring, and is otherwise only reported.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WallClock {
+    pub shown: Timestamp,
+    pub shown_at: Instant,
+}
+
+impl WallClock {
+    pub fn read(&self, now: Instant) -> Timestamp {
+        self.shown + (now - self.shown_at)
+    }
+}

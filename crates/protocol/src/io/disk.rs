@@ -1,0 +1,118 @@
+//! The store, and how much of what was written to it is known to be durable.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+
+use crate::types::{Change, Instant, Store, Table, Tidied, decode};
+
+/// How long a write that nobody waits for may go without asking for a sync of its own.
+const LAZY_SYNC: Duration = Duration::from_millis(40);
+
+/// Writes pile up in memory until they are synced, so this many bytes ask for a sync themselves.
+const MOST_UNREQUESTED: usize = 1 << 20;
+
+const SLOW_SYNC: Duration = Duration::from_millis(250);
+
+/// Stands for every write so far. Tickets rise, and a later one covers all earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncTicket(u64);
+
+pub(crate) struct Disk {
+    store: Box<dyn Store>,
+    written: SyncTicket,
+    requested: SyncTicket,
+    synced: SyncTicket,
+    sync_due: Instant,
+    unrequested_bytes: usize,
+    /// Since when a sync has been awaited, and how long the last wait was.
+    waiting_since: Option<Instant>,
+    pub last_wait: Duration,
+}
+
+impl Disk {
+    pub fn new(store: Box<dyn Store>) -> Self {
+        // After a mere process crash the store may show writes that never reached the disk,
+        // so what it holds at the start counts as unsynced.
+        let (written, none) = (SyncTicket(1), SyncTicket(0));
+        Self {
+            store,
+            written,
+            requested: none,
+            synced: none,
+            sync_due: Instant::NEVER,
+            unrequested_bytes: 0,
+            waiting_since: None,
+            last_wait: Duration::ZERO,
+        }
+    }
+
+    pub fn store(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    pub fn load<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Option<T> {
+        self.store.get(table, key).map(|bytes| decode(&bytes))
+    }
+
+    pub fn write(&mut self, batch: Vec<Change>) -> SyncTicket {
+        if !batch.is_empty() {
+            self.unrequested_bytes += batch.iter().map(Change::weight).sum::<usize>();
+            self.store.write(batch);
+            self.written.0 += 1;
+            if self.unrequested_bytes > MOST_UNREQUESTED {
+                self.sync_due = Instant(0);
+            }
+        }
+        self.written
+    }
+
+    pub fn tidy(&mut self) -> Tidied {
+        let tidied = self.store.tidy();
+        if tidied == Tidied::WantsSync {
+            self.sync_due = Instant(0);
+        }
+        tidied
+    }
+
+    pub fn is_synced(&self, ticket: SyncTicket) -> bool {
+        ticket <= self.synced
+    }
+
+    pub fn unsynced(&self) -> Option<SyncTicket> {
+        (self.written > self.synced).then_some(self.written)
+    }
+
+    pub fn sync_by(&mut self, deadline: Instant) {
+        if self.written > self.requested {
+            self.sync_due = self.sync_due.min(deadline);
+        }
+    }
+
+    pub fn sync_soon(&mut self, now: Instant) {
+        self.sync_by(now + LAZY_SYNC);
+    }
+
+    pub fn sync_due(&self) -> Instant {
+        self.sync_due
+    }
+
+    pub fn take_sync_request(&mut self, now: Instant) -> Option<SyncTicket> {
+        (self.sync_due <= now).then(|| {
+            (self.sync_due, self.unrequested_bytes) = (Instant::NEVER, 0);
+            self.waiting_since.get_or_insert(now);
+            self.requested = self.written;
+            self.requested
+        })
+    }
+
+    pub fn is_slow(&self, now: Instant) -> bool {
+        self.waiting_since.is_some_and(|since| self.last_wait.max(now - since) > SLOW_SYNC)
+    }
+
+    pub fn note_synced(&mut self, now: Instant, ticket: SyncTicket) {
+        self.synced = self.synced.max(ticket);
+        self.last_wait = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        self.waiting_since = (self.requested > self.synced).then_some(now);
+    }
+}

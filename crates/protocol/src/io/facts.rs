@@ -1,0 +1,136 @@
+//! What a node has done that must agree with what every other node has done.
+
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::types::{Incarnation, Key, KeyRange, NodeId, Timestamp};
+use crate::wire;
+use crate::wire::{Decision, Epoch, Row, TxnId, View, Votes};
+
+/// Stands for a value whose type is private to the protocol. Equal values have equal digests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Digest(u64);
+
+impl Digest {
+    fn of(value: &impl Serialize) -> Self {
+        Self(xxh3_64(&postcard::to_stdvec(value).expect("whatever is logged can be encoded")))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Transaction(TxnId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ballot(wire::Ballot);
+
+/// One run of one node.
+pub type Run = (NodeId, Incarnation);
+
+#[derive(Clone, Debug)]
+pub enum Fact {
+    /// It takes this view to have been chosen.
+    AdoptedView {
+        range: KeyRange,
+        epoch: u64,
+        members: Vec<Run>,
+        view: Digest,
+    },
+    /// It has accepted a proposal for a segment's next views. No two proposers share such a ballot.
+    AcceptedViews {
+        ballot: Ballot,
+        views: Digest,
+    },
+    AcceptedVotes {
+        transaction: Transaction,
+        ballot: Ballot,
+        votes: Digest,
+    },
+    /// It has acted on the outcome of a transaction. One that aborted has no timestamp.
+    Decided {
+        transaction: Transaction,
+        at: Option<Timestamp>,
+    },
+    /// It knows this write to have committed.
+    Committed {
+        key: Key,
+        at: Timestamp,
+        is_deletion: bool,
+    },
+    /// It has finished a merge in this epoch, or is a founder with nothing to merge.
+    CaughtUp {
+        range: KeyRange,
+        epoch: u64,
+    },
+    /// It has begun to vote in this epoch.
+    Votes {
+        run: Run,
+        range: KeyRange,
+        epoch: u64,
+    },
+    /// It now claims to have every write above `from` and up to `to`, unless one up to `history_gc_ts` has replaced it.
+    Resolved {
+        range: KeyRange,
+        from: Timestamp,
+        to: Timestamp,
+        history_gc_ts: Timestamp,
+    },
+}
+
+/// The facts since the last check. Nothing is kept until the first, since Cargo also turns the
+/// feature on for the real nodes that a workspace's tests run.
+#[derive(Default)]
+pub(crate) struct Facts(Option<Vec<Fact>>);
+
+impl Facts {
+    pub fn adopted(&mut self, view: &View) {
+        self.note(|| Fact::AdoptedView {
+            range: view.range.clone(),
+            epoch: view.epoch.0,
+            members: view.members.iter().map(|member| (member.peer.id, member.incarnation)).collect(),
+            view: Digest::of(view),
+        });
+    }
+
+    pub fn accepted_views(&mut self, ballot: wire::Ballot, views: &impl Serialize) {
+        self.note(|| Fact::AcceptedViews { ballot: Ballot(ballot), views: Digest::of(views) });
+    }
+
+    pub fn accepted_votes(&mut self, id: TxnId, ballot: wire::Ballot, votes: &Votes) {
+        self.note(|| Fact::AcceptedVotes {
+            transaction: Transaction(id),
+            ballot: Ballot(ballot),
+            votes: Digest::of(votes),
+        });
+    }
+
+    pub fn decided(&mut self, id: TxnId, decision: &Decision) {
+        let at = match decision {
+            Decision::Commit { at, .. } => Some(*at),
+            Decision::Abort => None,
+        };
+        self.note(|| Fact::Decided { transaction: Transaction(id), at });
+    }
+
+    pub fn committed(&mut self, row: &Row) {
+        let is_deletion = !row.version.is_live();
+        self.note(|| Fact::Committed { key: row.key.clone(), at: row.version.at, is_deletion });
+    }
+
+    pub fn caught_up(&mut self, range: &KeyRange, epoch: Epoch) {
+        self.note(|| Fact::CaughtUp { range: range.clone(), epoch: epoch.0 });
+    }
+
+    pub fn note(&mut self, fact: impl FnOnce() -> Fact) {
+        if let Some(facts) = &mut self.0 {
+            facts.push(fact());
+        }
+    }
+
+    pub fn switch_on(&mut self) {
+        self.0.get_or_insert_default();
+    }
+
+    pub fn take(&mut self) -> Vec<Fact> {
+        self.0.replace(Vec::new()).unwrap_or_default()
+    }
+}

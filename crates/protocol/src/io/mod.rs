@@ -1,0 +1,20 @@
+//! What a node can do without knowing anything of its peers: tell the time, draw random numbers, write and send.
+
+mod clock;
+mod disk;
+#[cfg(feature = "invariants")]
+pub(crate) mod facts;
+mod outbox;
+mod output;
+mod runtime;
+mod throttle;
+
+pub(crate) use clock::{HybridClock, WallClock};
+pub(crate) use disk::Disk;
+pub use disk::SyncTicket;
+#[cfg(feature = "invariants")]
+pub(crate) use facts::Fact;
+pub(crate) use outbox::Haste;
+pub use output::{Output, RequestId, Stop};
+pub(crate) use runtime::{Io, RunningTask};
+pub(crate) use throttle::Throttle;

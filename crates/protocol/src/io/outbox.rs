@@ -1,0 +1,137 @@
+//! Gathers a turn's messages into one packet for each destination. It holds back those that must not
+//! leave before a sync, and lets those that are in no hurry wait for a packet that is going anyway.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::disk::{Disk, SyncTicket};
+use super::output::Output;
+use crate::types::{Instant, NodeId, Peer};
+use crate::wire::{Message, Packet};
+
+/// A packet is closed once it weighs this much.
+const PACKET_WEIGHT: usize = 1 << 20;
+/// With a hung disk, messages beyond this many are lost instead of held.
+const MAX_HELD: usize = 1 << 18;
+const UNHURRIED_WAIT: Duration = Duration::from_millis(50);
+/// In a ring of hundreds, two nodes exchange only a few packets a second.
+const IDLE_WAIT: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Now,
+    Unhurried,
+    /// It only lets somebody forget.
+    Idle,
+}
+
+impl Haste {
+    /// How long the message may wait for a sync that is wanted anyway, or a packet that is going anyway.
+    pub(super) fn leeway(self) -> Duration {
+        match self {
+            Self::Now => Duration::ZERO,
+            Self::Unhurried => UNHURRIED_WAIT,
+            Self::Idle => IDLE_WAIT,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Lane {
+    address: SocketAddr,
+    node: Option<NodeId>,
+    bulk: bool,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    due: Instant,
+    messages: Vec<Message>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Outbox {
+    me: NodeId,
+    loopback: VecDeque<Message>,
+    ready: BTreeMap<Lane, Vec<Message>>,
+    held: VecDeque<(SyncTicket, Instant, Peer, Message)>,
+    waiting: BTreeMap<Lane, Waiting>,
+    dues: BTreeSet<(Instant, Lane)>,
+}
+
+impl Outbox {
+    pub fn new(me: NodeId) -> Self {
+        let (loopback, ready, held, waiting, dues) = Default::default();
+        Self { me, loopback, ready, held, waiting, dues }
+    }
+
+    pub(super) fn push(&mut self, now: Instant, due: Instant, to: Peer, message: Message) {
+        let lane = Lane { address: to.address, node: Some(to.id), bulk: message.is_bulk() };
+        if to.id == self.me {
+            return self.loopback.push_back(message);
+        }
+        if due <= now {
+            return self.ready.entry(lane).or_default().push(message);
+        }
+        // Those that fall due together share a turn.
+        let due = Instant(due.0 - due.0 % (UNHURRIED_WAIT.as_micros() as u64 / 2));
+        let waiting =
+            self.waiting.entry(lane).or_insert(Waiting { due: Instant::NEVER, messages: Vec::new() });
+        waiting.messages.push(message);
+        if due < waiting.due {
+            self.dues.remove(&(std::mem::replace(&mut waiting.due, due), lane));
+            self.dues.insert((due, lane));
+        }
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.dues.first().map_or(Instant::NEVER, |&(due, _)| due)
+    }
+
+    /// Sends to whichever node is at `address`.
+    pub fn knock(&mut self, address: SocketAddr, message: Message) {
+        self.ready.entry(Lane { address, node: None, bulk: false }).or_default().push(message);
+    }
+
+    pub(super) fn hold(&mut self, until: SyncTicket, due: Instant, to: Peer, message: Message) {
+        if self.held.len() < MAX_HELD {
+            self.held.push_back((until, due, to, message));
+        }
+    }
+
+    pub fn release(&mut self, now: Instant, disk: &Disk) {
+        while let Some((_, due, to, message)) = self.held.pop_front_if(|(ticket, ..)| disk.is_synced(*ticket))
+        {
+            self.push(now, due, to, message);
+        }
+    }
+
+    pub fn next_loopback(&mut self) -> Option<Message> {
+        self.loopback.pop_front()
+    }
+
+    /// `blank` is a packet from this node that still lacks its addressee and its messages.
+    pub fn flush(&mut self, now: Instant, blank: &Packet, outputs: &mut Vec<Output>) {
+        for &(_, lane) in self.dues.iter().take_while(|(due, _)| *due <= now) {
+            self.ready.entry(lane).or_default();
+        }
+        while let Some((lane, mut messages)) = self.ready.pop_first() {
+            if let Some(waiting) = self.waiting.remove(&lane) {
+                self.dues.remove(&(waiting.due, lane));
+                messages.extend(waiting.messages);
+            }
+            while !messages.is_empty() {
+                let mut weight = 0;
+                let filled = messages.iter().position(|message| {
+                    weight += message.weight();
+                    weight >= PACKET_WEIGHT
+                });
+                let rest = messages.split_off(filled.map_or(messages.len(), |last| last + 1));
+                let packet = Packet { to: lane.node, messages, ..blank.clone() };
+                outputs.push(Output::Send { to: lane.address, packet, bulk: lane.bulk });
+                messages = rest;
+            }
+        }
+    }
+}

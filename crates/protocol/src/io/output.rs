@@ -1,0 +1,43 @@
+//! What a node asks of its driver.
+
+use std::net::SocketAddr;
+
+use super::disk::SyncTicket;
+use crate::types::{Answer, Refusal, Report};
+use crate::wire::Packet;
+
+/// Chosen by the driver, to match answers to requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Debug)]
+pub enum Output {
+    /// Bulk packets are large and in no hurry, so they should not queue in front of others.
+    Send {
+        to: SocketAddr,
+        packet: Packet,
+        bulk: bool,
+    },
+    /// Every request gets exactly one, by its timeout at the latest.
+    Answer {
+        request: RequestId,
+        result: Result<Answer, Refusal>,
+    },
+    /// Make the store durable, then call [`Node::synced`](crate::Node::synced).
+    Sync(SyncTicket),
+    /// A peer's answer to [`Node::enquire`](crate::Node::enquire).
+    Report(Box<Report>),
+    Stop(Stop),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// After a leave: others hold everything that this node held.
+    HandedOver,
+    /// After a leave: nobody could take some of its segments, so its disk is still needed.
+    NobodyToTakeOver,
+    /// This seed belongs to another ring than the node's disk does.
+    ForeignRing(SocketAddr),
+    /// A copy of this node's disk is running at this address, and holds its seats.
+    AnotherRun(SocketAddr),
+}

@@ -1,0 +1,183 @@
+//! What every part of the protocol works with: time, randomness, the disk, and ways to be heard.
+//!
+//! Work that takes several round trips is a task: a state machine with one `advance` method, which
+//! runs whenever a reply for it arrives or a deadline that it named has come.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use super::clock::{HybridClock, WallClock};
+use super::disk::Disk;
+use super::outbox::{Haste, Outbox};
+use crate::types::{Bug, Event, Events, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning};
+use crate::wire::{Ballot, CallId, Caller, Holds, Message, Reply, TaskId};
+
+/// In probe intervals. A running node reads its clock at least once in each.
+const LONGEST_GAP: u32 = 4;
+
+/// The task that is running: what woke it, and when it wants to run again.
+#[derive(Debug)]
+pub(crate) struct RunningTask {
+    pub task: TaskId,
+    pub delivery: Option<(CallId, Sender, Reply)>,
+    pub wake: Instant,
+}
+
+pub(crate) struct Io {
+    pub now: Instant,
+    pub me: Sender,
+    pub location: Location,
+    pub tuning: Tuning,
+    pub rng: fastrand::Rng,
+    pub clock: HybridClock,
+    pub wall_clock: WallClock,
+    pub holds: Holds,
+    pub disk: Disk,
+    pub outbox: Outbox,
+    pub events: Events,
+    #[cfg(feature = "invariants")]
+    pub facts: super::facts::Facts,
+    pub turn: RunningTask,
+    /// Counts up, for whatever must be unique within this run.
+    pub serial: u64,
+}
+
+impl Io {
+    pub fn new(
+        me: Sender,
+        tuning: Tuning,
+        rng: fastrand::Rng,
+        disk: Disk,
+        task: TaskId,
+        now: Instant,
+        wall: Timestamp,
+    ) -> Self {
+        Self {
+            now,
+            me,
+            location: Location::default(),
+            clock: HybridClock::new(now, tuning.probe_interval * LONGEST_GAP),
+            wall_clock: WallClock { shown: wall, shown_at: now },
+            tuning,
+            rng,
+            holds: Default::default(),
+            outbox: Outbox::new(me.peer.id),
+            events: Events::default(),
+            #[cfg(feature = "invariants")]
+            facts: Default::default(),
+            turn: RunningTask { task, delivery: None, wake: Instant::NEVER },
+            serial: 0,
+            disk,
+        }
+    }
+
+    pub fn timestamp(&mut self) -> Timestamp {
+        self.clock.read(self.now)
+    }
+
+    /// How far back the past is to be kept readable.
+    pub fn oldest_kept(&mut self) -> Timestamp {
+        let now = self.timestamp();
+        (now - self.tuning.history).min(self.holds.in_force(now).oldest())
+    }
+
+    /// After an outage, a node that comes back late may have witnessed more time than the rest. The ring's time then
+    /// jumps, and holds must not run out for that.
+    pub fn hear_clock(&mut self, theirs: Timestamp) {
+        if let Some(jump) = self.clock.jump_to(self.now, theirs) {
+            self.holds.prolong(jump);
+        }
+        self.clock.hear(self.now, theirs);
+    }
+
+    pub fn count(&mut self, event: Event) {
+        self.events.add(event, 1);
+    }
+
+    pub fn count_refusal(&mut self, reason: RefusalReason) {
+        self.events.add_refusals(reason, 1);
+    }
+
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn ballot_above(&mut self, rival: Ballot) -> Ballot {
+        Ballot { round: rival.round.saturating_add(1), proposer: (self.me.incarnation, self.next_serial()) }
+    }
+
+    /// A random span between nothing and `most`.
+    pub fn jitter(&mut self, most: Duration) -> Duration {
+        Duration::from_micros(self.rng.u64(..=most.as_micros() as u64))
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    pub fn planted(&self, bug: Bug) -> bool {
+        self.tuning.planted_bug == Some(bug)
+    }
+
+    #[cfg(not(feature = "planted-bugs"))]
+    pub fn planted(&self, _: Bug) -> bool {
+        false
+    }
+
+    pub fn send(&mut self, to: Peer, message: Message) {
+        self.outbox.push(self.now, self.now, to, message);
+    }
+
+    pub fn send_unhurried(&mut self, to: Peer, message: Message) {
+        self.outbox.push(self.now, self.now + Haste::Unhurried.leeway(), to, message);
+    }
+
+    /// Sends once everything written so far is on disk. Every promise leaves this way.
+    pub fn send_synced(&mut self, to: Peer, message: Message) {
+        self.disk.sync_by(self.now);
+        self.send_behind_disk(Haste::Now, to, message);
+    }
+
+    /// The same, but nobody is waiting, so it can ride on a sync and a packet that others need.
+    pub fn send_synced_soon(&mut self, haste: Haste, to: Peer, message: Message) {
+        self.disk.sync_by(self.now + haste.leeway() * 3 / 4);
+        self.send_behind_disk(haste, to, message);
+    }
+
+    fn send_behind_disk(&mut self, haste: Haste, to: Peer, message: Message) {
+        let due = self.now + haste.leeway();
+        match self.disk.unsynced() {
+            Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => self.outbox.hold(ticket, due, to, message),
+            _ => self.outbox.push(self.now, due, to, message),
+        }
+    }
+
+    pub fn reply(&mut self, to: Caller, reply: Reply) {
+        self.send(to.peer, Message::Reply { call: to.call, reply });
+    }
+
+    pub fn reply_synced(&mut self, to: Caller, reply: Reply) {
+        self.send_synced(to.peer, Message::Reply { call: to.call, reply });
+    }
+
+    /// An address for replies to the running task.
+    pub fn new_call_id(&mut self) -> CallId {
+        CallId { task: self.turn.task, serial: self.next_serial() as u32 }
+    }
+
+    pub fn take_reply(&mut self, call: CallId) -> Option<(Sender, Reply)> {
+        let (_, from, reply) = self.turn.delivery.take_if(|(id, ..)| *id == call)?;
+        Some((from, reply))
+    }
+
+    /// Has the running task run again by `at`, if that is still to come. It must ask anew each time that it runs.
+    pub fn wake_at(&mut self, at: Instant) {
+        if at > self.now {
+            self.turn.wake = self.turn.wake.min(at);
+        }
+    }
+
+    /// Polls a timer, as one polls a future: it is ready once `deadline` has come, and until then it wakes the task.
+    pub fn sleep_until(&mut self, deadline: Instant) -> Poll<()> {
+        self.wake_at(deadline);
+        if self.now >= deadline { Poll::Ready(()) } else { Poll::Pending }
+    }
+}

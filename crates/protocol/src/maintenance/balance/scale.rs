@@ -1,0 +1,109 @@
+//! A node's fair share of the bytes and of the work, from the cards of the nodes that this one knows.
+
+use crate::replica::{Replica, Spot};
+use crate::types::Tuning;
+use crate::wire::{Load, NodeDescriptor};
+
+/// A segment is split when it has more than one such part of a share, in bytes or in work.
+const SEGMENTS_PER_SHARE: u64 = 3;
+/// Nor may it have more than one such part of a disk, or a nearly full ring would have no room to move it.
+const SEGMENTS_PER_DISK: u64 = 8;
+/// How far above its share a node's work may be before anything moves for its sake.
+const WORK_SLACK: f64 = 0.1;
+/// Measured work wavers by about its square root.
+const NOISE_SLACK: f64 = 2.0;
+
+/// A load in shares: the mean node's is 1 and 1.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Weight {
+    pub bytes: f64,
+    pub work: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Scale {
+    /// The mean, but no less than a load that is worth a node.
+    pub(super) share: Load,
+    /// The most that one segment should have.
+    pub(super) segment: Load,
+    /// In shares.
+    pub(super) work_slack: f64,
+    mean_work: u64,
+}
+
+impl Scale {
+    pub fn new<'a>(tuning: &Tuning, descriptors: impl Iterator<Item = &'a NodeDescriptor> + Clone) -> Self {
+        let (total, count) = (
+            descriptors.clone().map(|descriptor| descriptor.load).sum::<Load>(),
+            descriptors.clone().count() as u64,
+        );
+        let least_work = tuning.light_work.max(1);
+        let mean_work = (total.work / count).max(least_work);
+        // A spot that is too much for one node cannot be shared out, so it is no part of the others' due.
+        // What its node has shed for it is.
+        let pinned = descriptors.filter(|descriptor| descriptor.terms.spot_work > mean_work);
+        let unshared = pinned
+            .clone()
+            .map(|descriptor| descriptor.terms.spot_work.min(descriptor.load.work))
+            .fold(0, u64::saturating_add);
+        let emptied =
+            pinned.clone().filter(|descriptor| descriptor.load.bytes < total.bytes / count).count() as u64;
+        let pinned = pinned.count() as u64;
+        let share = Load {
+            bytes: (total.bytes / (count - emptied).max(1)).max(tuning.min_segment_bytes).max(1),
+            work: ((total.work - unshared) / (count - pinned).max(1)).max(least_work),
+        };
+        let segment = Load {
+            bytes: (share.bytes / SEGMENTS_PER_SHARE)
+                .min(tuning.max_bytes / SEGMENTS_PER_DISK)
+                .min(tuning.max_segment_bytes)
+                .max(tuning.min_segment_bytes),
+            work: share.work / SEGMENTS_PER_SHARE,
+        };
+        Self { share, segment, work_slack: WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt(), mean_work }
+    }
+
+    pub(super) fn weigh(&self, load: Load) -> Weight {
+        let share = self.share;
+        Weight { bytes: load.bytes as f64 / share.bytes as f64, work: load.work as f64 / share.work as f64 }
+    }
+
+    pub(super) fn load_of(&self, weight: Weight) -> Load {
+        let part = |shares: f64, share: u64| (shares * share as f64) as u64;
+        Load { bytes: part(weight.bytes, self.share.bytes), work: part(weight.work, self.share.work) }
+    }
+
+    pub(super) fn most_work(&self) -> f64 {
+        self.share.work as f64 * (1.0 + self.work_slack)
+    }
+
+    /// Whether one spot gives the node all the work that it should have.
+    pub(super) fn is_pinned(&self, descriptor: &NodeDescriptor) -> bool {
+        descriptor.terms.spot_work > self.mean_work
+    }
+
+    /// Well beyond pinned, so that a node which wavers does not shed seats and take them back by turns.
+    pub(super) fn is_swamped_by(&self, spot_work: u64) -> bool {
+        spot_work / 3 > self.mean_work / 2
+    }
+
+    /// Whether one more seat would probably have to be passed on.
+    pub fn is_busy(&self, descriptor: &NodeDescriptor) -> bool {
+        let weight = self.weigh(descriptor.terms.prospect);
+        weight.bytes.max(weight.work) > 1.0 + self.work_slack / 2.0
+    }
+
+    /// The segment's spot, if it is busy enough to deserve a segment of its own.
+    pub(super) fn hot_spot<'a>(&self, replica: &'a Replica) -> Option<&'a Spot> {
+        replica.traffic.spot().filter(|(_, work)| 2.0 * work > self.segment.work as f64).map(|(spot, _)| spot)
+    }
+
+    pub(super) fn has_tail(&self, replica: &Replica) -> bool {
+        self.hot_spot(replica).is_some_and(|spot| spot.first != spot.last)
+    }
+
+    /// Whether a hot spot in the segment would have been noticed by now.
+    pub(super) fn is_known(&self, replica: &Replica) -> bool {
+        replica.traffic.is_charted() || replica.load().work <= self.segment.work
+    }
+}

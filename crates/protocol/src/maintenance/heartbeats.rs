@@ -1,0 +1,147 @@
+//! The members of a group tell each other where they stand, once a beat. That is how a laggard hears
+//! of new views, how floors rise, and how a relieved node learns that it may let go.
+//!
+//! In a large ring hardly two of a node's segments have a member in common, and most see little traffic.
+//! Their standings would be most of its packets, so they rest, and speak only every few beats.
+
+use std::collections::BTreeMap;
+
+use super::state::Maintenance;
+use crate::io::{Haste, Io};
+use crate::quorum::Context;
+use crate::replica::{Contents, GroupStatus, Replicas, Server};
+use crate::ring::{Partner, QUIESCENT_TICKS, Ring};
+use crate::types::{Key, KeyRange, NodeId, Peer, Sender};
+use crate::wire::{Heartbeat, Lookup, Message};
+
+/// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
+const KEEP_UNNEEDED: u32 = 10;
+/// In beats: how often a resting segment lets go of old versions, since each time costs a sync and a few scans.
+const GC_WHILE_QUIESCENT: u64 = 20;
+/// With no more partners than this, a packet to each at every beat costs little.
+const FEW_PARTNERS: usize = 8;
+
+impl Maintenance {
+    pub(super) fn partners(&self, io: &Io, replicas: &Replicas) -> BTreeMap<NodeId, Partner> {
+        let mut partners = BTreeMap::new();
+        for (seat, _) in replicas.seats(io) {
+            let reconciler = self.reconcilers.get(&seat.range.start);
+            for peer in seat.view.peers().filter(|peer| peer.id != io.me.peer.id) {
+                let partner = partners.entry(peer.id).or_insert(Partner { peer, is_quiescent: true });
+                partner.peer = peer;
+                partner.is_quiescent &=
+                    reconciler.is_some_and(|reconciler| reconciler.hears_of_quiescence(peer.id));
+            }
+        }
+        partners
+    }
+
+    /// Standings are promises, so they wait for the disk.
+    pub(super) fn send_heartbeats(
+        &mut self,
+        cx: &mut Context,
+        server: &Server,
+        ring: &Ring,
+        range: &KeyRange,
+    ) {
+        let me = cx.io.me.peer.id;
+        let is_full = server.replicas.load_of_seats(&cx.io).bytes > cx.io.tuning.max_bytes;
+        let may_rest = ring.partners.len() > FEW_PARTNERS && !is_full && !ring.descriptor.leaving;
+        let mut by_peer: BTreeMap<Peer, Vec<Heartbeat>> = BTreeMap::new();
+        for replica in server.replicas.overlapping(range).filter(|replica| replica.view.mentions(me)) {
+            let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
+            let mut heartbeat = server.heartbeat(&mut cx.io, replica);
+            (heartbeat.is_offering, heartbeat.is_full) = (self.balancer.is_giving(&replica.range), is_full);
+            heartbeat.watermarks.resolved_ts =
+                heartbeat.watermarks.resolved_ts.min(reconciler.pinned_resolved_ts(cx.io.now));
+            heartbeat.is_quiescent = may_rest
+                && heartbeat.voting
+                && !heartbeat.is_offering
+                && replica.load().work < cx.io.tuning.light_work
+                && reconciler.is_uneventful(cx, &replica.view);
+            let has_said_so = std::mem::replace(&mut reconciler.is_quiescent, heartbeat.is_quiescent);
+            if !(heartbeat.is_quiescent && has_said_so) || self.ticks.is_multiple_of(QUIESCENT_TICKS.into()) {
+                replica
+                    .view
+                    .peers()
+                    .for_each(|peer| by_peer.entry(peer).or_default().push(heartbeat.clone()));
+            }
+        }
+        for (peer, heartbeats) in by_peer {
+            let peer = cx.peers.detector.locate(cx.io.now, peer);
+            cx.io.send_synced_soon(Haste::Unhurried, peer, Message::Heartbeats(heartbeats));
+        }
+    }
+
+    pub fn on_heartbeat(&mut self, io: &mut Io, server: &mut Server, from: Sender, heartbeat: Heartbeat) {
+        let key = heartbeat.segment.key.clone();
+        let epoch = server.replicas.epoch_at(&key);
+        if epoch < heartbeat.segment.epoch {
+            return io.send(from.peer, Message::Lookup(Lookup::direct(io.me.peer, key, epoch)));
+        }
+        let Some(replica) = server.replicas.get(&key) else { return };
+        if epoch > heartbeat.segment.epoch {
+            return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
+        }
+        let Some(reconciler) = self.reconcilers.get_mut(&key).filter(|_| replica.is_intact()) else { return };
+        if replica.view.arc_of(from.peer.id).is_some() {
+            server.note_heartbeat(io, &heartbeat);
+            reconciler.hear(io.now, from, heartbeat);
+        } else if replica
+            .view
+            .relievers_of(from.peer.id)
+            .any(|arc| replica.view.members[arc].peer.id == io.me.peer.id)
+        {
+            let heartbeats = server.replicas.get(&key).map(|replica| server.heartbeat(io, replica));
+            io.send_synced_soon(
+                Haste::Unhurried,
+                from.peer,
+                Message::Heartbeats(heartbeats.into_iter().collect()),
+            );
+        }
+    }
+
+    /// Acts on what has been heard about one segment.
+    pub(super) fn review(&mut self, cx: &mut Context, server: &mut Server, key: &Key) {
+        let (Some(reconciler), Some(replica)) = (self.reconcilers.get_mut(key), server.replicas.get(key))
+        else {
+            return;
+        };
+        let view = replica.view.clone();
+        let me = cx.io.me.peer.id;
+        let is_deserted = reconciler.healthy(cx).len() < view.majority()
+            && cx.io.now - reconciler.opened > 2 * cx.io.tuning.probe_interval;
+        // Members who are heard but send no standings mostly have slow disks, and lookups only add to the strain.
+        let is_heard =
+            |peer: &Peer| cx.peers.detector.heard_within(cx.io.now, peer.id, 4 * cx.io.tuning.probe_interval);
+        let is_urgent = view.peers().filter(is_heard).count() < view.slack();
+        if is_deserted && view.mentions(me) && (is_urgent || cx.io.rng.u8(..8) == 0) {
+            // The group may have moved on, and all who knew us may be gone.
+            cx.peers.views.look_up(cx.io.now, key);
+        }
+        if view.arc_of(me).is_none() {
+            let mut relievers = view.relievers_of(me).map(|arc| view.members[arc].peer.id).peekable();
+            let is_unneeded = match relievers.peek() {
+                Some(_) if replica.replica_id.is_some() => {
+                    relievers.all(|reliever| reconciler.is_complete(reliever))
+                }
+                _ => cx.io.now - reconciler.last_busy > cx.io.tuning.probe_interval * KEEP_UNNEEDED,
+            };
+            if is_unneeded && reconciler.job.is_none() && replica.contents != Contents::Nothing {
+                server.drop_contents(&mut cx.io, key);
+            }
+            return;
+        }
+        if replica.is_serving(cx.io.me) {
+            // A member that is cut off cannot know of holds, and gets no writes that would pile up.
+            let keeps_history =
+                is_deserted || reconciler.is_quiescent && !self.ticks.is_multiple_of(GC_WHILE_QUIESCENT);
+            let healthy = reconciler.healthy(cx).into_iter().map(|(_, heartbeat)| heartbeat).collect();
+            server.advance_watermarks(
+                &mut cx.io,
+                key,
+                GroupStatus { healthy, everyone: reconciler.everyone(&view), keeps_history },
+            );
+        }
+    }
+}

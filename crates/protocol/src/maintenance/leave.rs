@@ -1,0 +1,45 @@
+//! A graceful leave. The node only says on its card that it is leaving; the stewards move its seats.
+
+use super::job::Job;
+use super::state::Maintenance;
+use crate::io::{Io, Stop};
+use crate::quorum::Context;
+use crate::replica::{Replica, Server};
+use crate::ring::Ring;
+
+/// In probe intervals: how long a leave may stand still with, and without, anyone to take over.
+const LEAVE_TIMEOUT: u32 = 60;
+const LONELY_LEAVE_TIMEOUT: u32 = 4;
+
+impl Maintenance {
+    pub fn begin_leave(&mut self, io: &mut Io, ring: &mut Ring) {
+        if !ring.descriptor.leaving {
+            ring.update_descriptor(io, |descriptor| descriptor.leaving = true);
+            self.last_progress = io.now;
+            for reconciler in self.reconcilers.values_mut() {
+                reconciler.job.take_if(|job| matches!(job, Job::Handoff(_)));
+            }
+        }
+    }
+
+    /// For a node that is leaving: whether it is time to go, and how it went.
+    pub fn departure(&self, cx: &Context, server: &Server, ring: &Ring) -> Option<Stop> {
+        let is_needed = |replica: &&Replica| {
+            let is_seated = replica.view.arc_of(cx.io.me.peer.id).is_some();
+            is_seated || replica.replica_id.is_some() && replica.view.mentions(cx.io.me.peer.id)
+        };
+        let needed: Vec<&Replica> = server.replicas.iter().filter(is_needed).collect();
+        let live = ring.contacts.live(cx);
+        let has_heir = |replica: &&Replica| {
+            let is_outside = |node| replica.view.arc_of(node).is_none();
+            is_outside(cx.io.me.peer.id)
+                || live.iter().any(|descriptor| !descriptor.leaving && is_outside(descriptor.peer.id))
+        };
+        let timeout = if needed.iter().any(has_heir) { LEAVE_TIMEOUT } else { LONELY_LEAVE_TIMEOUT };
+        match needed.is_empty() {
+            true => Some(Stop::HandedOver),
+            false => (cx.io.now - self.last_progress > cx.io.tuning.probe_interval * timeout)
+                .then_some(Stop::NobodyToTakeOver),
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Keeps each group at full strength, and spread over sites and hosts.
+
+pub(super) mod candidates;
+pub(super) mod spread;
+pub(super) mod steward;

@@ -1,0 +1,68 @@
+//! Brings a voter level with its group in the background, and so proves how far it is complete.
+//!
+//! Every commit was prepared at a majority. If each of a majority has applied all that it has voted
+//! for up to some timestamp, and will only propose later ones, they have every such write between them.
+
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::destination::Destination;
+use super::pull::Pull;
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::replica::{Failed, Participant, Replica, whole_buckets};
+use crate::types::{Sender, Timestamp};
+use crate::wire::{Heartbeat, TxnId};
+
+/// A resting segment has few writes, and levelling after each would take as many packets as its commit.
+const LEAST_GAIN_WHILE_QUIESCENT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(crate) struct AntiEntropy {
+    pulls: Vec<Pull>,
+    resolved_ts: Timestamp,
+    /// If one of these committed, a majority has applied it, and the pulls will bring its writes.
+    expired: Vec<TxnId>,
+}
+
+impl AntiEntropy {
+    /// `others` are the other voters that seem alive. Gives nothing if there is nothing to gain.
+    pub fn begin(
+        io: &mut Io,
+        replica: &Replica,
+        participant: &Participant,
+        mut others: Vec<(Sender, &Heartbeat)>,
+        is_quiescent: bool,
+    ) -> Option<Self> {
+        others.sort_by_key(|(_, heartbeat)| std::cmp::Reverse(heartbeat.closed_ts));
+        let sources = others.get(..replica.view.majority() - 1)?;
+        let closed_ts = sources
+            .iter()
+            .map(|(_, heartbeat)| heartbeat.closed_ts)
+            .fold(participant.closed_ts(io, &replica.range), Timestamp::min);
+        let resolved_ts = whole_buckets(closed_ts);
+        let expired = participant
+            .intents
+            .iter()
+            .filter(|intent| intent.expired && intent.part.scope.overlaps(&replica.range));
+        let expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
+        let least_gain = if is_quiescent { LEAST_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
+        let is_behind = replica.watermarks.resolved_ts < (resolved_ts - least_gain).min(replica.latest);
+        let until = if expired.is_empty() { resolved_ts } else { Timestamp::MAX };
+        let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
+        (is_behind || !expired.is_empty()).then_some(Self { pulls, resolved_ts, expired })
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
+        while let Some(pull) = self.pulls.last_mut() {
+            ready!(pull.advance(cx, destination))?;
+            self.pulls.pop();
+        }
+        Poll::Ready(destination.server.finish_anti_entropy(
+            &mut cx.io,
+            destination.key,
+            self.resolved_ts,
+            &self.expired,
+        ))
+    }
+}

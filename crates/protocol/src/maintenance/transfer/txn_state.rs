@@ -1,0 +1,62 @@
+//! A segment's ledger is its commit state: the intents and the dockets. A member that merges takes over
+//! each source's, page by page.
+
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::destination::Destination;
+use crate::quorum::{Call, Context};
+use crate::replica::{Failed, Replica};
+use crate::types::{Instant, Key, Sender};
+use crate::wire::{IntentKey, Reply, Request, TxnStateCursor, TxnStatePage};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The heir's side, for one source.
+#[derive(Debug)]
+pub(crate) struct TxnStateTransfer {
+    source: Sender,
+    cursor: TxnStateCursor,
+    /// With its deadline.
+    call: Option<(Call, Instant)>,
+}
+
+impl TxnStateTransfer {
+    pub fn of(source: Sender) -> Self {
+        Self { source, cursor: TxnStateCursor::Intents(IntentKey::default()), call: None }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
+        let Destination { server, key, .. } = destination;
+        loop {
+            let mut page = ready!(self.next_page(cx, server.replicas.get(key).ok_or(Failed)?, key))?;
+            let next = page.next.take();
+            server.inherit(&mut cx.io, key, page)?;
+            match next {
+                Some(next) => self.cursor = next,
+                None => return Poll::Ready(Ok(())),
+            }
+        }
+    }
+
+    fn next_page(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        key: &Key,
+    ) -> Poll<Result<TxnStatePage, Failed>> {
+        let (call, deadline) = self.call.get_or_insert_with(|| {
+            let request = Request::TxnState(self.cursor.clone());
+            (Call::each(cx, &replica.view, key, [(self.source.peer, request)]), cx.io.now + TIMEOUT)
+        });
+        if cx.io.sleep_until(*deadline).is_ready() {
+            return Poll::Ready(Err(Failed));
+        }
+        ready!(call.poll_count(cx, 1)).map_err(|_| Failed)?;
+        let answered = self.call.take().and_then(|(call, _)| call.into_answers().next()).ok_or(Failed)?;
+        Poll::Ready(match answered.reply {
+            Reply::TxnStatePage(page) if answered.from.incarnation == self.source.incarnation => Ok(*page),
+            _ => Err(Failed),
+        })
+    }
+}

@@ -1,0 +1,62 @@
+//! Views without a past: the first one, for all keys, and that of a range whose every replica an operator has given up.
+//! Each seats the node that draws it, and any others: placement is corrected later.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::maintenance::placement::spread::Shortfall;
+use crate::quorum::Context;
+use crate::replica::whole_buckets;
+use crate::ring::Ring;
+use crate::types::{KeyRange, NodeId};
+use crate::wire::{Epoch, Member, Merging, NodeDescriptor, Origin, View};
+
+/// Both give nothing until enough nodes have been heard from first-hand.
+pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Option<View> {
+    let members = gather(cx, ring, replicas, Origin::Founder, |_| true)?;
+    Some(View { range: KeyRange::ALL, epoch: Epoch::default().next(), members, merging: Merging::No })
+}
+
+/// The lost views' epochs are lost with them, yet this one must be higher. Epochs rise by one with each change, and no
+/// segment keeps up a change a millisecond, so the ring's time in milliseconds is above them all.
+pub(crate) fn view_anew(
+    cx: &mut Context,
+    ring: &Ring,
+    replicas: usize,
+    range: KeyRange,
+    survivors: &[NodeId],
+) -> Option<View> {
+    // The ring's time may have fallen back in an outage, to the last that the survivors had logged.
+    let now = cx.io.timestamp() + Duration::from_micros(ring.median_wall_lead(cx).try_into().unwrap_or(0));
+    let origin = Origin::Refounder { since: whole_buckets(now) };
+    // The lost nodes may have been heard from only a moment ago.
+    let members = gather(cx, ring, replicas, origin, |node| survivors.contains(&node))?;
+    Some(View { range, epoch: Epoch(now.0 / 1000), members, merging: Merging::No })
+}
+
+fn gather(
+    cx: &mut Context,
+    ring: &Ring,
+    replicas: usize,
+    origin: Origin,
+    is_eligible: impl Fn(NodeId) -> bool,
+) -> Option<Vec<Member>> {
+    let mut free = ring.contacts.live(cx);
+    free.retain(|descriptor| {
+        is_eligible(descriptor.peer.id)
+            && !descriptor.leaving
+            && cx.peers.detector.heard_within(cx.io.now, descriptor.peer.id, 4 * cx.io.tuning.probe_interval)
+    });
+    let mut chosen: Vec<&Arc<NodeDescriptor>> = vec![&ring.descriptor];
+    while chosen.len() < replicas {
+        let shortfall = |descriptor: &Arc<NodeDescriptor>| {
+            Shortfall::of(
+                chosen.iter().chain([&descriptor]).map(|descriptor| &descriptor.location),
+                replicas / 2,
+            )
+        };
+        let best = (0..free.len()).min_by_key(|&index| shortfall(free[index]))?;
+        chosen.push(free.swap_remove(best));
+    }
+    Some(chosen.into_iter().map(|descriptor| Member::new(&mut cx.io, descriptor, origin.clone())).collect())
+}

@@ -1,0 +1,4 @@
+//! Proposes views.
+
+pub(super) mod change;
+pub(super) mod founding;

@@ -1,0 +1,67 @@
+//! Which node this disk is, and which ring it belongs to.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::io::{Disk, SyncTicket};
+use crate::types::{Change, Gathering, NodeId, RingConfig, Table};
+use crate::wire::View;
+
+const KEY: &[u8] = b"identity";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Founding {
+    NotByUs,
+    /// This node drew the charter, and is waiting for enough others.
+    Gathering,
+    Proclaimed(Arc<View>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub id: NodeId,
+    pub ring_config: Option<RingConfig>,
+    pub(super) founding: Founding,
+    /// The write that gave it its charter.
+    #[serde(skip)]
+    pub(super) enrolled: SyncTicket,
+    /// The write with which it founded the ring.
+    #[serde(skip)]
+    pub(super) proclaimed: SyncTicket,
+}
+
+impl Identity {
+    pub fn load_or_create(disk: &mut Disk, rng: &mut fastrand::Rng, found_with_replicas: Option<u8>) -> Self {
+        let fresh = Self {
+            id: NodeId(rng.u64(..)),
+            ring_config: None,
+            founding: Founding::NotByUs,
+            enrolled: SyncTicket::default(),
+            proclaimed: SyncTicket::default(),
+        };
+        let mut identity = disk.load(Table::Meta, KEY).unwrap_or(fresh);
+        if let (None, Some(replicas)) = (identity.ring_config, found_with_replicas) {
+            identity.ring_config =
+                Some(RingConfig { gathering: Gathering(rng.u64(..)), ring: None, replicas });
+            identity.founding = Founding::Gathering;
+            identity.save(disk);
+        }
+        identity
+    }
+
+    /// Keeps back a ring's id that a crash could still undo: whoever took it would wait for its first view for ever.
+    pub fn public_ring_config(&self, disk: &Disk) -> Option<RingConfig> {
+        let is_lasting = disk.is_synced(self.proclaimed);
+        self.ring_config
+            .map(|ring_config| RingConfig { ring: ring_config.ring.filter(|_| is_lasting), ..ring_config })
+    }
+
+    pub fn is_enrolled(&self, disk: &Disk) -> bool {
+        self.ring_config.is_some() && disk.is_synced(self.enrolled)
+    }
+
+    pub(super) fn save(&self, disk: &mut Disk) -> SyncTicket {
+        disk.write(vec![Change::put(Table::Meta, KEY, self)])
+    }
+}

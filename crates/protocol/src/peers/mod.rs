@@ -1,0 +1,9 @@
+//! What a node has learned about others: who seems alive and near, and which view holds which keys.
+
+mod detector;
+mod knowledge;
+mod popular_pages;
+mod view_cache;
+
+pub(crate) use knowledge::Peers;
+pub(crate) use view_cache::Tile;

@@ -1,0 +1,34 @@
+//! Which pages are worth leaving to one of their replicas.
+
+use std::time::Duration;
+
+use crate::types::{Instant, Read};
+
+/// How long a page counts as popular after it was last seen to be.
+const POPULAR_FOR: Duration = Duration::from_secs(10);
+
+const MAX_POPULAR: usize = 8;
+
+/// The pages that this node has lately read from the segment that stamps their writers.
+#[derive(Debug, Default)]
+pub(crate) struct PopularPages {
+    pages: Vec<(Read, Instant)>,
+    /// Follows the slower of the errands for them.
+    pub usual_wait: Option<Duration>,
+}
+
+impl PopularPages {
+    pub fn note(&mut self, now: Instant, read: &Read) {
+        self.pages.retain(|(known, _)| known != read);
+        self.pages.insert(0, (read.clone(), now));
+        self.pages.truncate(MAX_POPULAR);
+    }
+
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.usual_wait = Some(self.usual_wait.map_or(wait, |usual| wait.max((usual * 15 + wait) / 16)));
+    }
+
+    pub fn contains(&self, now: Instant, read: &Read) -> bool {
+        self.pages.iter().any(|(known, noted)| known == read && now - *noted < POPULAR_FOR)
+    }
+}

@@ -1,0 +1,179 @@
+//! A cache of views, so that a warm request goes straight to its replicas.
+//! An entry may be stale; the members it names then say so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use crate::io::Io;
+use crate::types::{End, Instant, Key, KeyRange, RangeMap, Ranged};
+use crate::wire::{Epoch, Heat, TaskId, View};
+
+const CAPACITY: usize = 1 << 15;
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long word of a hot segment is believed.
+const HEAT_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_HOT_SPOTS: usize = 64;
+
+#[derive(Debug)]
+struct HotSpot {
+    range: KeyRange,
+    heat: Heat,
+    heard_at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ViewCache {
+    /// The hottest first.
+    hot_spots: Vec<HotSpot>,
+    tiles: RangeMap<Tile>,
+    looked_up: BTreeMap<Key, Instant>,
+    /// Keys whose lookups the ring has yet to send.
+    pub wanted: Vec<Key>,
+    /// Tasks to run again when a view is learned.
+    pub waiting: BTreeSet<TaskId>,
+}
+
+impl ViewCache {
+    /// Returns whether the view was news. One that is partly out of date still says whom to ask about
+    /// the rest of its range, and may be all that a former member there can tell.
+    pub fn learn(&mut self, view: &Arc<View>) -> bool {
+        if self.tiles.len() >= CAPACITY {
+            self.tiles = RangeMap::default();
+        }
+        let older = self.tiles.overlapping(&view.range).filter(|tile| tile.view.epoch < view.epoch);
+        for range in older.map(|tile| tile.range.intersect(&view.range)).collect::<Vec<_>>() {
+            self.tiles.carve(&range);
+        }
+        let gaps = self.gaps(&view.range);
+        for range in &gaps {
+            self.tiles.insert(Tile { range: range.clone(), view: view.clone() });
+        }
+        !gaps.is_empty()
+    }
+
+    pub fn view_at(&self, key: &Key) -> Option<&Arc<View>> {
+        self.tiles.get(key).map(|tile| &tile.view)
+    }
+
+    /// The view whose range ends at `key`.
+    pub fn view_below(&self, key: &Key) -> Option<&Arc<View>> {
+        self.tiles.below(key).map(|tile| &tile.view)
+    }
+
+    pub fn epoch_at(&self, key: &Key) -> Epoch {
+        self.view_at(key).map(|view| view.epoch).unwrap_or_default()
+    }
+
+    /// The view at `key` and some after it, since whoever asks for one often needs the next.
+    pub fn views_from(&self, key: &Key, count: usize) -> Vec<Arc<View>> {
+        let onward = KeyRange { start: key.clone(), end: End::Open };
+        self.tiles.overlapping(&onward).take(count).map(|tile| tile.view.clone()).collect()
+    }
+
+    pub fn note_heat(&mut self, now: Instant, range: &KeyRange, heat: Option<Heat>) {
+        self.hot_spots.retain(|spot| !spot.range.overlaps(range) && now - spot.heard_at < HEAT_LIFETIME);
+        if let Some(heat) = heat {
+            let place = self.hot_spots.partition_point(|spot| spot.heat > heat);
+            self.hot_spots.insert(place, HotSpot { range: range.clone(), heat, heard_at: now });
+            self.hot_spots.truncate(MAX_HOT_SPOTS);
+        }
+    }
+
+    pub fn heat_at(&self, now: Instant, key: &Key) -> Option<Heat> {
+        let is_there = |spot: &&HotSpot| spot.range.contains(key) && now - spot.heard_at < HEAT_LIFETIME;
+        self.hot_spots.iter().find(is_there).map(|spot| spot.heat)
+    }
+
+    /// Asks the ring for a newer view of `key` than the cached one, unless it was asked just now.
+    pub fn look_up(&mut self, now: Instant, key: &Key) {
+        if self.looked_up.get(key).is_none_or(|&at| now - at >= LOOKUP_INTERVAL) {
+            self.looked_up.insert(key.clone(), now);
+            self.wanted.push(key.clone());
+        }
+    }
+
+    /// A view that is narrower than the cached one shows the rest of that to be stale too. One lookup brings
+    /// many views, where each request would have to be turned away to bring one.
+    pub fn look_up_beside(&mut self, now: Instant, view: &View) {
+        let stale = self.tiles.get(&view.range.start).filter(|tile| tile.view.epoch < view.epoch);
+        for rest in stale.map(|tile| tile.range.clone()).iter().flat_map(|range| range.without(&view.range)) {
+            self.look_up(now, &rest.start);
+        }
+    }
+
+    pub fn views_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a View> {
+        self.tiles.overlapping(range).map(|tile| &*tile.view)
+    }
+
+    /// Cuts `range` along the borders of the cached views. If there are gaps, it looks them up, and wakes the running task later.
+    pub fn tile(&mut self, io: &mut Io, range: &KeyRange) -> Poll<Vec<Tile>> {
+        if let Some(tile) = self.tiles.get(&range.start).filter(|tile| tile.range.covers(range)) {
+            return Poll::Ready(vec![Tile { range: range.clone(), view: tile.view.clone() }]);
+        }
+        let gaps = self.gaps(range);
+        if gaps.is_empty() {
+            let clip = |tile: &Tile| Tile { range: tile.range.intersect(range), view: tile.view.clone() };
+            return Poll::Ready(self.tiles.overlapping(range).map(clip).collect());
+        }
+        for gap in gaps {
+            self.look_up(io.now, &gap.start);
+        }
+        self.waiting.insert(io.turn.task);
+        io.wake_at(io.now + LOOKUP_INTERVAL);
+        Poll::Pending
+    }
+
+    pub fn forget_old_lookups(&mut self, now: Instant) {
+        self.looked_up.retain(|_, at| now - *at < LOOKUP_INTERVAL);
+    }
+
+    fn gaps(&self, range: &KeyRange) -> Vec<KeyRange> {
+        let mut gaps = Vec::new();
+        let mut covered_to = Some(&range.start);
+        for tile in self.tiles.overlapping(range) {
+            let gap = covered_to.filter(|&start| *start < tile.range.start);
+            gaps.extend(gap.map(|start| KeyRange::new(start.clone(), tile.range.start.clone())));
+            covered_to = tile.range.end.key();
+        }
+        let last = covered_to.filter(|start| range.end.is_above(start));
+        gaps.extend(last.map(|start| KeyRange { start: start.clone(), end: range.end.clone() }));
+        gaps
+    }
+}
+
+/// Part of a view's range.
+#[derive(Clone, Debug)]
+pub(crate) struct Tile {
+    pub range: KeyRange,
+    pub view: Arc<View>,
+}
+
+impl Ranged for Tile {
+    fn range(&self) -> &KeyRange {
+        &self.range
+    }
+
+    fn set_range(&mut self, range: KeyRange) {
+        self.range = range;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Merging;
+
+    #[test]
+    fn each_key_keeps_the_latest_view_that_covers_it() {
+        let mut views = ViewCache::default();
+        let mut learn = |start: &'static str, end: &'static str, epoch| {
+            let (range, epoch) = (KeyRange::new(start, end), Epoch(epoch));
+            views.learn(&Arc::new(View { range, epoch, members: Vec::new(), merging: Merging::No }))
+        };
+        assert!(learn("a", "z", 1) && learn("a", "m", 3) && learn("a", "z", 2) && !learn("a", "z", 2));
+        assert_eq!(["b", "n"].map(|key| views.epoch_at(&key.into())), [Epoch(3), Epoch(2)]);
+    }
+}

@@ -1,0 +1,96 @@
+//! All that a node works with when it asks other nodes: its own means, what it has heard, and how busy it is.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use crate::flow::Flow;
+use crate::io::Io;
+use crate::peers::{Peers, Tile};
+use crate::types::{Key, KeyRange, NodeId};
+use crate::wire::{Health, Member, Shed, View};
+
+pub(crate) struct Context {
+    pub io: Io,
+    pub peers: Peers,
+    pub flow: Flow,
+}
+
+impl Context {
+    pub fn new(io: Io) -> Self {
+        Self { io, peers: Peers::default(), flow: Flow::default() }
+    }
+
+    pub fn health(&self) -> Health {
+        Health {
+            is_stopping: self.flow.is_stopping,
+            shed: self.flow.load_shedder.shed(),
+            has_slow_disk: self.io.disk.is_slow(self.io.now),
+        }
+    }
+
+    /// Whether this node, or one that it has heard lately, has more work than it can do.
+    pub fn knows_of_strain(&self) -> bool {
+        self.flow.load_shedder.shed() > Shed(0) || self.peers.detector.knows_of_overload(self.io.now)
+    }
+
+    pub fn health_of(&self, node: NodeId) -> Health {
+        if node == self.io.me.peer.id {
+            self.health()
+        } else {
+            self.peers.detector.health_of(self.io.now, node)
+        }
+    }
+
+    /// The members in the order in which to ask them. `turn` rotates among those equally near.
+    pub fn nearest_first<'a>(&self, view: &'a View, turn: usize) -> Vec<&'a Member> {
+        let size = view.members.len();
+        let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + turn) % size]).collect();
+        members.sort_by_cached_key(|member| {
+            let node = member.peer.id;
+            let is_other = node != self.io.me.peer.id;
+            let distance = self.peers.detector.nearness(
+                self.io.now,
+                member,
+                member.location.site == self.io.location.site,
+            );
+            (self.peers.detector.is_doubtful(self.io.now, node), self.health_of(node), is_other, distance)
+        });
+        members
+    }
+
+    /// Cuts `range` along the borders of the cached views, once lookups have filled every gap.
+    pub fn tile(&mut self, range: &KeyRange) -> Poll<Vec<Tile>> {
+        self.peers.views.tile(&mut self.io, range)
+    }
+
+    pub fn view_of(&mut self, key: &Key) -> Poll<Arc<View>> {
+        match self.peers.views.view_at(key) {
+            Some(view) => Poll::Ready(view.clone()),
+            None => self.tile(&KeyRange::single(key)).map(|mut tiles| tiles.swap_remove(0).view),
+        }
+    }
+
+    /// Whether to refuse a new request for these ranges. A segment is overloaded only as far as its
+    /// least loaded majority is.
+    pub fn sheds(&mut self, ranges: impl Iterator<Item = KeyRange>) -> bool {
+        if !self.knows_of_strain() {
+            return false;
+        }
+        let shed_of = |view: &View| {
+            let mut sheds: Vec<Shed> = view.peers().map(|peer| self.health_of(peer.id).shed).collect();
+            *sheds.select_nth_unstable(view.majority() - 1).1
+        };
+        let worst = ranges
+            .filter_map(|range| self.peers.views.views_in(&range).map(shed_of).max())
+            .fold(self.flow.load_shedder.shed(), Shed::max);
+        Shed(self.io.rng.u8(..)) < worst
+    }
+
+    /// Whether a new request for these ranges would only join enough others in waiting.
+    pub fn is_backed_up(&self, mut ranges: impl Iterator<Item = KeyRange>) -> bool {
+        let stall_breaker = &self.flow.stall_breaker;
+        stall_breaker.has_too_many_stuck()
+            && ranges
+                .any(|range| self.peers.views.views_in(&range).any(|view| stall_breaker.is_stalled(view)))
+    }
+}

@@ -1,0 +1,136 @@
+//! The newest version of one key: the commonest request, so it has a short way of its own.
+//!
+//! The nearest replica sends the value. The rest of a majority only say how late the key may have been
+//! written, and whoever knows of something later is asked for the value too. Readers of one key who
+//! arrive in the same turn share all this, which begins after the last of them has come.
+
+use std::task::{Poll, ready};
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::io::{Io, RequestId};
+use crate::quorum::{Call, Context};
+use crate::types::{
+    Answer, Detail, Effect, Entry, Event, Instant, Key, Outcome, Page, Read, Refusal, RefusalReason,
+    Timestamp, Transaction,
+};
+use crate::wire::{Newest, Reply, Request};
+
+#[derive(Debug)]
+pub(crate) struct Fetch {
+    /// Each with its deadline, the earliest last.
+    readers: SmallVec<[(Instant, RequestId); 1]>,
+    key: Key,
+    /// With the timestamp that it marks.
+    call: Option<(Call, Timestamp)>,
+}
+
+impl Fetch {
+    /// Gives nothing if the transaction does more than read one key's present value.
+    pub fn of(request: RequestId, transaction: &Transaction, deadline: Instant) -> Option<Self> {
+        let read = transaction.only_read()?;
+        let Read { range, detail: Detail::Values, at: None, limit: None | Some(1..), .. } = read else {
+            return None;
+        };
+        Some(Self { readers: smallvec![(deadline, request)], key: range.only_key()?.clone(), call: None })
+    }
+
+    /// None of them may have begun.
+    pub fn coalesce(io: &mut Io, fetches: &mut Vec<Fetch>) {
+        let arrived = fetches.len();
+        fetches.sort_unstable_by(|a, b| (&b.key, &b.readers).cmp(&(&a.key, &a.readers)));
+        fetches.dedup_by(|next, first| {
+            let is_shared = next.key == first.key;
+            if is_shared {
+                first.readers.push(next.readers[0]);
+            }
+            is_shared
+        });
+        io.events.add(Event::ReadShared, (arrived - fetches.len()) as u64);
+    }
+
+    /// Ready once it has given every reader to `answer`.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        mut answer: impl FnMut(RequestId, Result<Answer, Refusal>),
+    ) -> Poll<()> {
+        while let Some(&(deadline, request)) = self.readers.last()
+            && cx.io.sleep_until(deadline).is_ready()
+        {
+            self.readers.pop();
+            cx.io.count_refusal(RefusalReason::Deadline);
+            answer(request, Err(RefusalReason::Deadline.into()));
+        }
+        if !self.readers.is_empty() {
+            let copies = std::iter::repeat_n(ready!(self.read(cx)), self.readers.len());
+            for (&(_, request), copy) in self.readers.iter().zip(copies) {
+                answer(request, Ok(copy));
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn read(&mut self, cx: &mut Context) -> Poll<Answer> {
+        loop {
+            let Some((call, at)) = &mut self.call else {
+                self.call = Some(ready!(self.ask(cx)));
+                continue;
+            };
+            if ready!(call.poll_majority(cx)).is_err() {
+                self.call = None;
+                continue;
+            }
+            let told = call.replies().filter_map(|reply| match reply {
+                Reply::Newest(newest) => Some(newest),
+                _ => None,
+            });
+            let best = told.max_by_key(|newest| newest.reach());
+            let reach = best.map(Newest::reach);
+            let knows_more = |reply: &Reply| match reply {
+                Reply::Newest(_) => false,
+                Reply::NothingAbove(written) => Some(*written) > reach,
+                _ => true,
+            };
+            if let Some(best) = best
+                && !call.replies().any(knows_more)
+            {
+                return Poll::Ready(answer_from(best, &self.key, *at));
+            }
+            cx.io.count(Event::ValueRefetched);
+            call.ask_again(cx, knows_more, || Request::Refetch { at: *at });
+        }
+    }
+
+    fn ask(&self, cx: &mut Context) -> Poll<(Call, Timestamp)> {
+        let view = ready!(cx.view_of(&self.key));
+        let at = cx.io.timestamp();
+        let rotation = cx.io.rng.usize(..1 << 16);
+        let majority = view.majority();
+        // A reserve sends the value too, since it may stand in for the nearest.
+        let request = |rank| Request::Fetch { at, with_value: rank == 0 || rank >= majority };
+        let members = cx.nearest_first(&view, rotation).into_iter().enumerate();
+        let targets = members.map(|(rank, member)| (member.peer, request(rank)));
+        Poll::Ready((Call::hedged(cx, &view, &self.key, targets, majority), at))
+    }
+}
+
+fn answer_from(
+    Newest { version, value, tombstone_gc_ts, .. }: &Newest,
+    key: &Key,
+    marked: Timestamp,
+) -> Answer {
+    let entries = Vec::from_iter(version.filter(|version| version.is_live()).map(|version| Entry {
+        key: key.clone(),
+        value: value.clone(),
+        created: version.created,
+        modified: version.at,
+        generation: version.generation,
+    }));
+    let page = Page { count: entries.len() as u64, entries, more: false };
+    Answer {
+        // A key that is missing may have been deleted as late as `tombstone_gc_ts`, after the read's mark.
+        timestamp: marked.max(version.map_or(*tombstone_gc_ts, |version| version.at)),
+        outcome: Outcome { conditions_held: true, effects: vec![Effect::Read(page)] },
+    }
+}

@@ -1,0 +1,96 @@
+//! The second step of a scan: reads its ranges at a known timestamp, in as many rounds as their size takes.
+
+use std::task::{Poll, ready};
+
+use super::pages::{Combined, Witness, combine_next};
+use super::round::{Extent, Round, RoundStatus, Routing, Slices, ViewQuery, refusal_for};
+use super::scan::Scan;
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::types::{Event, Instant, MAX_ANSWER_BYTES, Refusal, Timestamp};
+use crate::wire::{Hold, ReadMode, Reply};
+
+#[derive(Debug)]
+pub(super) struct Paging {
+    pub at: Timestamp,
+    mode: ReadMode,
+    routing: Routing,
+    /// For a snapshot: when its reading began.
+    snapshot_began: Option<Instant>,
+    round: Option<Round>,
+    /// The size of all the rows so far.
+    bytes: usize,
+}
+
+impl Paging {
+    pub fn new(at: Timestamp, mode: ReadMode, routing: Routing, snapshot_began: Option<Instant>) -> Self {
+        Self { at, mode, routing, snapshot_began, round: None, bytes: 0 }
+    }
+
+    /// Ready once every scan is done.
+    pub fn advance(&mut self, cx: &mut Context, scans: &mut [Scan]) -> Poll<Result<(), Refusal>> {
+        loop {
+            let Some(round) = &mut self.round else {
+                if scans.iter().all(Scan::is_done) {
+                    return Poll::Ready(Ok(()));
+                }
+                self.hold_history_if_slow(&mut cx.io);
+                let slices = ready!(Slices::locate(cx, scans, Extent::NextPages));
+                let queries = slices.into_queries(cx, self.routing, &self.mode, self.at);
+                self.round = Some(Round::send(cx, self.routing, queries));
+                continue;
+            };
+            match round.poll(cx) {
+                // A doomed round is waited for too, so that one round finds every view that has moved on.
+                RoundStatus::Waiting | RoundStatus::WaitingToRepeat => return Poll::Pending,
+                RoundStatus::Superseded => {}
+                RoundStatus::Complete => {
+                    let round = std::mem::take(round);
+                    self.take_pages(&mut cx.io, scans, round)?;
+                }
+            }
+            self.round = None;
+        }
+    }
+
+    /// Adds the pages of a complete round at this timestamp to their scans.
+    pub fn take_pages(&mut self, io: &mut Io, scans: &mut [Scan], round: Round) -> Result<(), Refusal> {
+        if let Some(reply) = round.replies().find(|reply| !matches!(reply, Reply::Readout(_))) {
+            return Err(refusal_for(reply));
+        }
+        let mut pages = Vec::new();
+        for (ViewQuery { query, positions, .. }, call) in round.calls {
+            let readouts = call.into_answers().filter_map(|answered| match answered.reply {
+                Reply::Readout(readout) => Some(readout.into()),
+                _ => None,
+            });
+            let mut witnesses: Vec<Witness> = readouts.collect();
+            for (slice, position) in query.slices.iter().zip(positions).filter(|(slice, _)| slice.limit > 0) {
+                match combine_next(io, slice, &mut witnesses) {
+                    Combined::Page(page, tombstone_gc_ts) => {
+                        pages.push((position, slice.clone(), page, tombstone_gc_ts))
+                    }
+                    Combined::ValuesMissing => {
+                        io.count(Event::ValueRefetched);
+                        self.routing.values_from_all = true;
+                    }
+                    Combined::NotReached => break,
+                }
+            }
+        }
+        pages.sort_by_key(|&(position, ..)| position);
+        for (position, slice, page, tombstone_gc_ts) in pages {
+            self.bytes += scans[position.scan].extend(&slice, page, tombstone_gc_ts);
+        }
+        if self.bytes > MAX_ANSWER_BYTES { Err(Refusal::TooLarge) } else { Ok(()) }
+    }
+
+    /// A snapshot that takes longer to read than history is kept would otherwise begin anew for ever.
+    fn hold_history_if_slow(&self, io: &mut Io) {
+        let history = io.tuning.history;
+        if self.snapshot_began.is_some_and(|began| io.now - began > history / 4) {
+            let until = io.timestamp() + history;
+            io.holds.add(Hold { at: self.at, until });
+        }
+    }
+}

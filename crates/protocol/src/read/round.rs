@@ -1,0 +1,198 @@
+//! One round of a scan: a query for each view that its ranges lie in, and a majority's replies to each.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::scan::Scan;
+use crate::peers::Tile;
+use crate::quorum::{Call, Context};
+use crate::types::{Direction, Peer, Refusal, Timestamp};
+use crate::wire::{Member, Query, ReadMode, Reply, Request, SegmentRef, Slice, View};
+
+/// How long a reader waits for one view, or for one who reads on its behalf, before it tries another way.
+pub(crate) fn timeout(cx: &Context) -> Duration {
+    cx.io.tuning.commit_timeout + 4 * cx.peers.detector.slow_round_trip()
+}
+
+/// Which members of a view a reader asks, and for how much.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Routing {
+    /// Chooses among equally near members. It keeps later rounds with the same ones, whose clocks have just been heard.
+    pub rotation: usize,
+    /// Whether to ask every member at once, and not only the nearest majority.
+    pub asks_all: bool,
+    /// Whether every member is to send values, and not only the nearest.
+    pub values_from_all: bool,
+}
+
+/// Where a slice belongs: in which scan, and how many segments from the start of what that has yet to read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SlicePosition {
+    pub scan: usize,
+    pub rank: usize,
+}
+
+/// How much of each unfinished scan a round covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Extent {
+    /// The segments whose rows come next.
+    NextPages,
+    /// Those, and every other segment of the range as well, which is asked for no rows.
+    WholeRanges,
+}
+
+/// The slices that a round will ask for, each with the view that holds it.
+pub(super) struct Slices(Vec<(Arc<View>, (Slice, SlicePosition))>);
+
+impl Slices {
+    /// Ready once every view is known.
+    pub fn locate(cx: &mut Context, scans: &[Scan], extent: Extent) -> Poll<Self> {
+        // All the lookups are begun before any is waited for.
+        let unfinished = scans.iter().enumerate().filter(|(_, scan)| !scan.is_done());
+        let tilings: Vec<_> = unfinished.map(|(index, scan)| (index, cx.tile(&scan.unread))).collect();
+        let mut slices = Vec::new();
+        for (index, tiling) in tilings {
+            let scan = &scans[index];
+            let mut tiles = ready!(tiling);
+            if scan.need.direction == Direction::Descending {
+                tiles.reverse();
+            }
+            if extent == Extent::NextPages {
+                tiles.truncate(scan.width);
+            }
+            for (rank, Tile { range, view }) in tiles.into_iter().enumerate() {
+                slices.push((view, (scan.slice(range, rank), SlicePosition { scan: index, rank })));
+            }
+        }
+        Poll::Ready(Self(slices))
+    }
+
+    pub fn into_queries(
+        self,
+        cx: &mut Context,
+        routing: Routing,
+        mode: &ReadMode,
+        at: Timestamp,
+    ) -> Vec<ViewQuery> {
+        let query_for = |(view, slices): (Arc<View>, Vec<_>)| {
+            let (slices, positions) = slices.into_iter().unzip();
+            let members = cx.nearest_first(&view, routing.rotation);
+            let since = |member: &Member| {
+                if member.peer.id == cx.io.me.peer.id { at } else { cx.peers.detector.clock_of(member) }
+            };
+            let members = members.into_iter().map(|member| (member.peer, since(member))).collect();
+            ViewQuery { view, query: Arc::new(Query { mode: mode.clone(), at, slices }), positions, members }
+        };
+        View::group(self.0).map(query_for).collect()
+    }
+}
+
+/// What a round asks of one view.
+#[derive(Debug)]
+pub(super) struct ViewQuery {
+    pub view: Arc<View>,
+    pub query: Arc<Query>,
+    /// One for each of the query's slices.
+    pub positions: Vec<SlicePosition>,
+    /// Nearest first, each with its clock as it was last heard before the attempt.
+    members: Vec<(Peer, Timestamp)>,
+}
+
+impl ViewQuery {
+    /// The view among whose stamps its timestamp was cut, if it belongs to the second round of such a snapshot.
+    pub fn stamper(&self) -> Option<&SegmentRef> {
+        match &self.query.mode {
+            ReadMode::Quiet { but_for } => but_for.as_ref(),
+            _ => None,
+        }
+    }
+
+    pub fn send(&self, cx: &mut Context, routing: Routing) -> Call {
+        let majority = self.view.majority();
+        // Only those who gave a stamp wait for its writer, so a stamper's pages often differ.
+        let is_stamper = self.stamper().is_some_and(|stamper| *stamper == self.view.name());
+        // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
+        let request = |(rank, &(peer, since)): (usize, &(Peer, Timestamp))| {
+            let with_values = rank == 0 || rank >= majority || routing.values_from_all || is_stamper;
+            (peer, Request::Read { query: self.query.clone(), since, with_values })
+        };
+        let targets = self.members.iter().enumerate().map(request);
+        let key = &self.query.slices[0].range.start;
+        if routing.asks_all {
+            return Call::each(cx, &self.view, key, targets);
+        }
+        let call = Call::hedged(cx, &self.view, key, targets, majority);
+        // Such replies wait for commits, and say nothing of the network.
+        if self.stamper().is_some() && self.query.slices.iter().any(|slice| slice.limit > 0) {
+            call.with_double_timeout(cx)
+        } else {
+            call
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RoundStatus {
+    /// Some view has yet to give a majority.
+    Waiting,
+    /// Some view has yet to give a majority, and another has been superseded, so the round will have to be repeated.
+    WaitingToRepeat,
+    /// Every call has ended, some of them because their views have been superseded.
+    Superseded,
+    /// A majority of every view has replied.
+    Complete,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Round {
+    pub calls: Vec<(ViewQuery, Call)>,
+}
+
+impl Round {
+    pub fn send(cx: &mut Context, routing: Routing, queries: Vec<ViewQuery>) -> Self {
+        let with_call = |query: ViewQuery| {
+            let call = query.send(cx, routing);
+            (query, call)
+        };
+        Self { calls: queries.into_iter().map(with_call).collect() }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) -> RoundStatus {
+        let mut is_waiting = false;
+        let mut is_superseded = false;
+        for (_, call) in &mut self.calls {
+            match call.poll_majority(cx) {
+                Poll::Pending => is_waiting = true,
+                Poll::Ready(Err(_)) => is_superseded = true,
+                Poll::Ready(Ok(())) => {}
+            }
+        }
+        match (is_waiting, is_superseded) {
+            (true, false) => RoundStatus::Waiting,
+            (true, true) => RoundStatus::WaitingToRepeat,
+            (false, true) => RoundStatus::Superseded,
+            (false, false) => RoundStatus::Complete,
+        }
+    }
+
+    pub fn replies(&self) -> impl Iterator<Item = &Reply> {
+        self.calls.iter().flat_map(|(_, call)| call.replies())
+    }
+
+    pub fn includes(&self, view: &SegmentRef) -> bool {
+        self.calls.iter().any(|(query, _)| query.view.name() == *view)
+    }
+
+    pub fn into_queries(self) -> Vec<ViewQuery> {
+        self.calls.into_iter().map(|(query, _)| query).collect()
+    }
+}
+
+/// What it means for the reader that a replica has sent `reply` in place of a page.
+pub(super) fn refusal_for(reply: &Reply) -> Refusal {
+    match reply {
+        Reply::Collected => Refusal::Collected,
+        _ => Refusal::Unavailable,
+    }
+}

@@ -1,0 +1,95 @@
+//! The progress of reading one range, page by page.
+
+use super::facts::{Need, Seen};
+use super::pages::{Ending, Rows};
+use crate::types::{Detail, Direction, KeyRange, Timestamp};
+use crate::wire::Slice;
+
+const WIDEST: usize = 32;
+/// In rows.
+const SHORT_PAGE: usize = 256;
+
+#[derive(Debug)]
+pub(super) struct Scan {
+    pub need: Need,
+    pub unread: KeyRange,
+    /// How many segments to ask for rows at once. It grows while they keep fitting in one reply each.
+    pub width: usize,
+    /// The replicas differ on the first unread key, and only its tombstones can tell who is right.
+    is_in_doubt: bool,
+    seen: Seen,
+}
+
+impl Scan {
+    pub fn new(need: Need) -> Self {
+        let seen = Seen { covered: need.range.clone(), rows: Vec::new(), live: 0, newest: Timestamp::ZERO };
+        Self { unread: need.range.clone(), need, width: 1, is_in_doubt: false, seen }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unread.is_empty() || self.seen.live >= self.need.limit
+    }
+
+    /// What to ask of `range`. Only the segments that come next are asked for rows.
+    pub fn slice(&self, range: KeyRange, rank: usize) -> Slice {
+        let limit = if rank < self.width { self.need.limit - self.seen.live } else { 0 };
+        let values = self.need.detail == Detail::Values;
+        let tombstones = self.is_in_doubt && rank == 0;
+        Slice { range, direction: self.need.direction, limit, values, tombstones }
+    }
+
+    /// Takes in a slice's page, if that is what comes next. Returns the bytes that it now holds in addition.
+    pub fn extend(
+        &mut self,
+        slice: &Slice,
+        Rows { mut rows, mut end }: Rows,
+        tombstone_gc_ts: Timestamp,
+    ) -> usize {
+        let is_next = match slice.direction {
+            Direction::Ascending => slice.range.start == self.unread.start,
+            Direction::Descending => slice.range.end == self.unread.end,
+        };
+        if self.is_done() || !is_next {
+            return 0;
+        }
+        // A popular listing may lie in many small segments, and a short page should not take a round for every few.
+        let missing = self.need.limit - self.seen.live;
+        let likely = if missing <= SHORT_PAGE { 2 * missing / (rows.len() + 1) } else { 0 };
+        self.width = if end != Ending::Whole { 1 } else { WIDEST.min(likely.max(self.width + 2)) };
+        let seen = &mut self.seen;
+        // A key that is missing may have been deleted as late as this, after the read's mark.
+        seen.newest = seen.newest.max(tombstone_gc_ts);
+        let last_wanted = rows.iter().position(|row| {
+            seen.live += usize::from(row.version.is_live());
+            seen.newest = seen.newest.max(row.version.at);
+            seen.live >= self.need.limit
+        });
+        if let Some(last) = last_wanted {
+            rows.truncate(last + 1);
+            end = Ending::After(rows[last].key.clone());
+        }
+        self.is_in_doubt = matches!(end, Ending::InDoubtOf(_));
+        self.unread = match end {
+            Ending::Whole => self.unread.without(&slice.range).next().unwrap_or(KeyRange::NONE),
+            Ending::After(key) => self.unread.split_after(&key, slice.direction).1,
+            Ending::InDoubtOf(key) => self.unread.split_after(&key, slice.direction.reversed()).0,
+        };
+        if self.need.detail == Detail::Count {
+            return 0;
+        }
+        let bytes = rows.iter().map(|row| row.weight() + size_of_val(row)).sum();
+        if seen.rows.is_empty() {
+            seen.rows = rows
+        } else {
+            seen.rows.append(&mut rows)
+        }
+        bytes
+    }
+
+    pub fn finish(mut self) -> (Need, Seen) {
+        if !self.unread.is_empty() {
+            self.seen.covered = self.need.range.without(&self.unread).next().unwrap_or(self.seen.covered);
+        }
+        (self.need, self.seen)
+    }
+}

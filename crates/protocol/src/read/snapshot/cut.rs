@@ -1,0 +1,95 @@
+//! Finds a timestamp at which to cut the transactions that one view stamps.
+//!
+//! The members' frontiers are a register, which is read at a majority and written back to one.
+//! Reading it covers every transaction and every other cut that had taken effect when the read began.
+//! Writing it back makes this cut take effect: all that it covers holds its locks by then, and no
+//! later reader can miss it, although it may not be decided yet.
+//!
+//! A member that has reported the highest frontier needs no telling. That is mostly the farthest, who was
+//! asked last, so the write-back seldom leaves the reader's site.
+
+use std::task::{Poll, ready};
+
+use crate::quorum::{Answered, Call, Context};
+use crate::read::round::timeout;
+use crate::types::{Instant, NodeId, Timestamp};
+use crate::wire::{Reply, Request, SegmentRef};
+
+#[derive(Debug)]
+pub(super) struct Cut {
+    pub stamper: SegmentRef,
+    at: Timestamp,
+    /// Once a majority has been read: those whose frontiers are at `at` already.
+    abreast: Option<Vec<NodeId>>,
+    call: Option<Call>,
+    /// The ranges may be readable although their stamper is out of reach.
+    gives_up_at: Instant,
+}
+
+impl Cut {
+    /// `calls` have their majorities. If one of them went to the stamper, that saves a round.
+    pub fn new<'a>(
+        cx: &Context,
+        stamper: SegmentRef,
+        at: Timestamp,
+        mut calls: impl Iterator<Item = &'a Call>,
+    ) -> Self {
+        let gives_up_at = cx.io.now + timeout(cx);
+        let first_round = calls.find(|call| call.view().name() == stamper);
+        let mut cut = Self { stamper, at, abreast: None, call: None, gives_up_at };
+        if let Some(call) = first_round {
+            cut.cover(call);
+        }
+        cut
+    }
+
+    /// Gives nothing if the view is over, or silent.
+    pub fn advance(&mut self, cx: &mut Context, asks_all: bool) -> Poll<Option<Timestamp>> {
+        while cx.io.sleep_until(self.gives_up_at).is_pending() {
+            if let Some(call) = &mut self.call {
+                let needed = call.view().majority() - self.abreast.as_ref().map_or(0, Vec::len);
+                if ready!(call.poll_count(cx, needed)).is_err() || call.view().name() != self.stamper {
+                    break;
+                }
+                if self.abreast.is_some() {
+                    return Poll::Ready(Some(self.at));
+                }
+            }
+            if let Some(call) = self.call.take() {
+                self.cover(&call);
+            }
+            let view = ready!(cx.view_of(&self.stamper.key));
+            let abreast = self.abreast.as_deref().unwrap_or_default();
+            if view.epoch > self.stamper.epoch {
+                break;
+            } else if abreast.len() >= view.majority() {
+                return Poll::Ready(Some(self.at));
+            }
+            // If our view is older than the stamper's, the answers will bring the newer one.
+            let members = cx.nearest_first(&view, self.at.0 as usize % view.members.len());
+            let behind = members.iter().filter(|member| !abreast.contains(&member.peer.id));
+            let targets = behind.map(|member| (member.peer, Request::Mark { at: self.at }));
+            self.call = Some(if asks_all {
+                Call::each(cx, &view, &self.stamper.key, targets)
+            } else {
+                Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - abreast.len())
+            });
+        }
+        Poll::Ready(None)
+    }
+
+    /// Rises to the frontiers of a majority of the stamper.
+    fn cover(&mut self, call: &Call) {
+        self.at = call.answers().map(frontier).fold(self.at, Timestamp::max);
+        let abreast = call.answers().filter(|answered| frontier(answered) == self.at);
+        self.abreast = Some(abreast.map(|answered| answered.from.peer.id).collect());
+    }
+}
+
+fn frontier(answered: &Answered) -> Timestamp {
+    match &answered.reply {
+        Reply::Stamping { frontier, .. } | Reply::Marked { frontier } => *frontier,
+        Reply::Readout(readout) => readout.frontier,
+        _ => Timestamp::ZERO,
+    }
+}

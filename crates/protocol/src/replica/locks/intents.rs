@@ -1,0 +1,231 @@
+//! Prepared transactions and the locks that they hold. An intent is on disk before its vote leaves.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use super::table::{Lock, Locks};
+use crate::io::Io;
+use crate::types::{Change, Direction, Key, KeyRange, Source, Table, Timestamp, Value, decode, encoded_size};
+use crate::wire::{Intent, IntentKey, Observation, SegmentRef, TxnId, TxnPart, Write};
+
+/// The keys of all of one transaction's intents.
+fn of(id: TxnId) -> Range<IntentKey> {
+    let next =
+        id.nonce.checked_add(1).map_or(TxnId { at: id.at.next(), nonce: 0 }, |nonce| TxnId { nonce, ..id });
+    (id, Key::new())..(next.max(id), Key::new())
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Intents {
+    intents: BTreeMap<IntentKey, Intent>,
+    write_locks: Locks,
+    key_read_locks: Locks,
+    range_read_locks: Vec<(KeyRange, TxnId)>,
+    last_stamper: Option<Arc<SegmentRef>>,
+}
+
+impl Intents {
+    pub fn load(io: &Io) -> Self {
+        let mut intents = Self::default();
+        io.disk.store().scan(Table::Intents, &[], None, Direction::Ascending, &mut |_, record| {
+            intents.index(Intent { arrived: io.now, ..decode(record) });
+            ControlFlow::Continue(())
+        });
+        intents
+    }
+
+    pub fn len(&self) -> usize {
+        self.intents.len()
+    }
+
+    /// Oldest timestamp first.
+    pub fn iter(&self) -> impl Iterator<Item = &Intent> {
+        self.intents.values()
+    }
+
+    pub fn from(&self, first: IntentKey) -> impl Iterator<Item = &Intent> {
+        self.intents.range(first..).map(|(_, intent)| intent)
+    }
+
+    pub fn of(&self, id: TxnId) -> impl Iterator<Item = &Intent> {
+        self.intents.range(of(id)).map(|(_, intent)| intent)
+    }
+
+    pub fn mark_expired(&mut self, id: TxnId) {
+        self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.expired = true);
+    }
+
+    pub fn note_blocking(&mut self, id: TxnId) {
+        self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.has_blocked = true);
+    }
+
+    /// Notes that the intent which holds `key` may now commit as low as `stamp`. Returns whether there is one.
+    pub fn note_stamp(&mut self, id: TxnId, key: &Key, stamp: Timestamp) -> bool {
+        let mut own = self.intents.range_mut(of(id)).map(|(_, intent)| intent);
+        let Some(intent) = own.find(|intent| intent.part.scope.contains(key)) else { return false };
+        intent.earliest = intent.earliest.min(stamp);
+        let lock = intent.lock(&mut self.last_stamper);
+        intent.part.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
+        true
+    }
+
+    pub fn writers_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
+        self.write_locks.within(range)
+    }
+
+    pub fn writers_of(&self, key: &Key) -> &[Lock] {
+        self.write_locks.on(key)
+    }
+
+    /// Of the transactions other than `id` whose locks conflict with `part`: when it was first tried, and its id.
+    pub fn most_senior_in_the_way(&self, id: TxnId, part: &TxnPart) -> Option<(Timestamp, TxnId)> {
+        let against_writes = part.writes.iter().flat_map(|Write { key, .. }| {
+            let locks = self.write_locks.on(key).iter().chain(self.key_read_locks.on(key));
+            let ranges = self.range_read_locks.iter().filter(|(range, _)| range.contains(key));
+            locks.map(|lock| lock.id).chain(ranges.map(|&(_, reader)| reader))
+        });
+        let writers = part.reads.iter().flat_map(|read| self.writers_in(&read.range)).map(|lock| lock.id);
+        let others = writers.chain(against_writes).filter(|&holder| holder != id);
+        others
+            .map(|holder| {
+                (self.of(holder).map(|intent| intent.first_tried).min().unwrap_or_default(), holder)
+            })
+            .min()
+    }
+
+    /// Adds whatever part of the intent is not here yet.
+    pub fn insert(&mut self, io: &mut Io, intent: Intent) {
+        let held =
+            self.of(intent.id).map(|held| &held.part.scope).find(|held| held.overlaps(&intent.part.scope));
+        if let Some(held) = held {
+            return intent.without(&held.clone()).for_each(|rest| self.insert(io, rest));
+        }
+        io.disk.write(vec![Change::put(Table::Intents, intent.place(), &intent)]);
+        self.index(intent);
+    }
+
+    /// Takes out what `id` holds within `range`. The caller must apply the writes, if it is going
+    /// to, before it writes the returned deletions.
+    pub fn take(&mut self, id: TxnId, range: &KeyRange) -> (Vec<Intent>, Vec<Change>) {
+        let keys: Vec<IntentKey> =
+            self.of(id).filter(|held| held.part.scope.overlaps(range)).map(Intent::key).collect();
+        let (mut taken, mut batch) = (Vec::new(), Vec::new());
+        for mut intent in keys.iter().filter_map(|key| self.intents.remove(key)).collect::<Vec<_>>() {
+            self.unindex(&intent);
+            batch.push(Change::Delete { table: Table::Intents, key: intent.place() });
+            if !range.covers(&intent.part.scope) {
+                for rest in intent.without(range) {
+                    batch.push(Change::put(Table::Intents, rest.place(), &rest));
+                    self.index(rest);
+                }
+                intent.part = intent.part.within(range);
+            }
+            taken.push(intent);
+        }
+        (taken, batch)
+    }
+
+    fn index(&mut self, intent: Intent) {
+        let (id, lock) = (intent.id, intent.lock(&mut self.last_stamper));
+        intent.part.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
+        for Observation { range, .. } in &intent.part.reads {
+            match range.only_key() {
+                Some(key) if self.write_locks.on(key).iter().any(|holder| holder.id == id) => {}
+                Some(key) => self.key_read_locks.take(key, &lock),
+                None => self.range_read_locks.push((range.clone(), id)),
+            }
+        }
+        self.intents.insert(intent.key(), intent);
+    }
+
+    fn unindex(&mut self, intent: &Intent) {
+        let Intent { id, part, .. } = intent;
+        for row in &part.writes {
+            self.write_locks.release(&row.key, *id);
+        }
+        for key in part.reads.iter().filter_map(|read| read.range.only_key()) {
+            self.key_read_locks.release(key, *id);
+        }
+        self.range_read_locks.retain(|(range, reader)| reader != id || !part.scope.covers(range));
+    }
+}
+
+impl Intent {
+    pub fn key(&self) -> IntentKey {
+        (self.id, self.part.scope.start.clone())
+    }
+
+    pub fn within(&self, range: &KeyRange) -> Intent {
+        Intent {
+            anchor: self.anchor.clone(),
+            stamper: self.stamper.clone(),
+            part: self.part.within(range),
+            ..*self
+        }
+    }
+
+    /// Its writes, and where their values lie in its record.
+    pub fn logged_writes(&self) -> impl Iterator<Item = (&Write, Option<Source>)> {
+        let (Intent { id, anchor, epoch, part: TxnPart { scope, reads, writes }, .. }, place) =
+            (self, self.place());
+        let mut end = encoded_size(&(id, anchor, epoch, scope, reads, writes.len()));
+        writes.iter().map(move |write| {
+            end += encoded_size(write);
+            (write, Source::of(Table::Intents, &place, end - write.value.as_ref().map_or(0, Value::len)..end))
+        })
+    }
+
+    fn lock(&self, last_stamper: &mut Option<Arc<SegmentRef>>) -> Lock {
+        let stamper = self.stamper.as_ref().map(|stamper| {
+            last_stamper.take_if(|last| **last != *stamper);
+            last_stamper.get_or_insert_with(|| Arc::new(stamper.clone())).clone()
+        });
+        Lock { id: self.id, earliest: self.earliest, stamper }
+    }
+
+    fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {
+        let rests = self.part.scope.without(range).map(|rest| self.within(&rest));
+        rests
+            .filter(|rest| !rest.part.reads.is_empty() || !rest.part.writes.is_empty())
+            .collect::<Vec<_>>()
+            .into_iter()
+    }
+
+    fn place(&self) -> Vec<u8> {
+        [&self.id.at.0.to_be_bytes()[..], &self.id.nonce.to_be_bytes(), &self.part.scope.start].concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Instant;
+    use crate::wire::Epoch;
+
+    #[test]
+    fn an_intent_knows_where_its_values_lie() {
+        let write =
+            |size: usize| Write { key: size.to_string().into(), value: Some(vec![size as u8; size].into()) };
+        let deletion = Write { key: "gone".into(), value: None };
+        let writes = [deletion].into_iter().chain((0..200).map(|index| write(100 * index))).collect();
+        let reads = vec![Observation { range: KeyRange::single(b"read"), rows: Vec::new() }];
+        let intent = Intent {
+            id: TxnId::default(),
+            anchor: "home".into(),
+            coordinator: None,
+            epoch: Epoch::default(),
+            part: TxnPart { scope: KeyRange::ALL, reads, writes },
+            stamper: None,
+            earliest: Timestamp::ZERO,
+            first_tried: Default::default(),
+            arrived: Instant(0),
+            has_blocked: false,
+            expired: false,
+        };
+        let record = postcard::to_stdvec(&intent).unwrap();
+        for (write, source) in intent.logged_writes().skip(4) {
+            assert_eq!(Some(&record[source.unwrap().bytes]), write.value.as_deref());
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Intents, their locks, and the prepares that wait for a lock or a fence.
+
+pub(super) mod fences;
+pub(super) mod intents;
+pub(super) mod table;
+pub(super) mod waiters;

@@ -1,0 +1,57 @@
+//! Who holds each key. A reader of a hot range looks at hundreds of locks, so each carries all that
+//! a reader needs to know of its holder.
+
+use std::collections::{BTreeMap, btree_map};
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::types::{Key, KeyRange, Timestamp};
+use crate::wire::{SegmentRef, TxnId};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Lock {
+    pub id: TxnId,
+    /// If this replica's word goes into its timestamp, that will be no lower. Zero when unknown.
+    pub earliest: Timestamp,
+    /// Neighbours mostly share one, which makes them quick to compare.
+    pub stamper: Option<Arc<SegmentRef>>,
+}
+
+/// Inherited intents may conflict with each other, so even a write lock can have several holders.
+#[derive(Debug, Default)]
+pub(super) struct Locks(BTreeMap<Key, SmallVec<[Lock; 1]>>);
+
+impl Locks {
+    pub fn on(&self, key: &Key) -> &[Lock] {
+        self.0.get(key).map_or(&[], |holders| holders)
+    }
+
+    pub fn within<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
+        self.0.range::<Key, _>(range.bounds()).flat_map(|(_, holders)| holders)
+    }
+
+    /// Takes the place of the same transaction's lock, if there is one.
+    pub fn take(&mut self, key: &Key, lock: &Lock) {
+        let holders = self.0.entry(key.clone()).or_default();
+        holders.retain(|holder| holder.id != lock.id);
+        holders.push(lock.clone());
+    }
+
+    pub fn release(&mut self, key: &Key, id: TxnId) {
+        if let btree_map::Entry::Occupied(mut holders) = self.0.entry(key.clone()) {
+            holders.get_mut().retain(|holder| holder.id != id);
+            if holders.get().is_empty() {
+                holders.remove();
+            }
+        }
+    }
+}
+
+/// In order, and each once.
+pub(crate) fn ids<'a>(locks: impl Iterator<Item = &'a Lock>) -> Vec<TxnId> {
+    let mut ids: Vec<TxnId> = locks.map(|lock| lock.id).collect();
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}

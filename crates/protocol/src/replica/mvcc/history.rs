@@ -1,0 +1,115 @@
+//! Superseded versions. Each is filed under the timestamp of the version that took its place.
+//!
+//! So a key's versions form a chain that leads back from the newest, the table grows only at its end,
+//! and all that has passed the horizon goes in a few range deletions, without being read.
+
+use std::ops::ControlFlow;
+
+use super::layout::{Timeline, end_of_bucket, parse, timeline_key};
+use crate::replica::state::Replica;
+use crate::types::{Change, KeyRange, Source, Store, Table, Timestamp, Value};
+
+/// A key with more versions than this since the timestamp in question is searched from the other end
+/// too, by a bucket for each step. That end may be as far, if the key was quiet for long.
+const LONGEST_WALK: usize = 8;
+
+/// The stored version that the one at `at` superseded.
+pub(crate) fn before(store: &dyn Store, key: &[u8], at: Timestamp) -> Option<Value> {
+    store.get(Table::History, &timeline_key(key, at))
+}
+
+/// The stored version that was the newest at `at`. The key's newest now is at `newest`, above that.
+pub(crate) fn as_of(store: &dyn Store, key: &[u8], newest: Timestamp, at: Timestamp) -> Option<Value> {
+    step_over(store, key, newest, at).1
+}
+
+/// [`as_of`] for the keys of a range. At the end of a log hundreds are newer than a reader's timestamp,
+/// and one look tells that none of them took another version's place.
+pub(crate) struct PastVersions<'a> {
+    store: &'a dyn Store,
+    superseded: Timeline<'a>,
+    keys_asked: usize,
+    is_empty: bool,
+}
+
+impl<'a> PastVersions<'a> {
+    pub fn new(store: &'a dyn Store, range: &'a KeyRange, at: Timestamp) -> Self {
+        let superseded = Timeline { table: Table::History, range, after: at, until: Timestamp::MAX };
+        Self { store, superseded, keys_asked: 0, is_empty: false }
+    }
+
+    pub fn version_of(&mut self, key: &[u8], newest: Timestamp) -> Option<Value> {
+        self.keys_asked += 1;
+        if self.keys_asked == LONGEST_WALK {
+            self.is_empty = self.superseded.scan(self.store, &[], |_| ControlFlow::Break(())).is_none();
+        }
+        if self.is_empty { None } else { as_of(self.store, key, newest, self.superseded.after) }
+    }
+}
+
+/// The timestamp of the first version above `at`, and the stored version before that one.
+pub(super) fn step_over(
+    store: &dyn Store,
+    key: &[u8],
+    mut later: Timestamp,
+    at: Timestamp,
+) -> (Timestamp, Option<Value>) {
+    let (mut steps, mut searched_to) = (0, at);
+    loop {
+        match before(store, key, later) {
+            Some(record) if parse(&record).0.at > at => later = parse(&record).0.at,
+            found => return (later, found),
+        }
+        steps += 1;
+        if steps >= LONGEST_WALK {
+            let (range, until) = (&KeyRange::single(key), end_of_bucket(searched_to.next()).min(later));
+            Timeline { table: Table::History, range, after: searched_to, until }.scan(store, &[], |row| {
+                later = row.at;
+                ControlFlow::Break(())
+            });
+            searched_to = until;
+        }
+    }
+}
+
+/// Files `record` as superseded at `at`, unless no reader can ask for it any more.
+pub(super) fn retire(replica: &Replica, key: &[u8], record: Value, at: Timestamp) -> Option<Change> {
+    let change = || {
+        let source = Source::of(Table::Current, key, 0..record.len());
+        Change::put_from(Table::History, timeline_key(key, at), record, source)
+    };
+    (at > replica.watermarks.history_gc_ts).then(change)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::memory_store::Memory;
+    use crate::wire::Version;
+
+    /// How many reads it takes to find a key's first version, if the later ones are at these seconds. Another key is
+    /// written every second.
+    fn reads_back_over(seconds: impl Iterator<Item = u64>) -> usize {
+        let record = |at| Value::copy_from_slice(&Version::tombstone(at).to_bytes());
+        let link = |key, at, older| Change::Put {
+            table: Table::History,
+            key: timeline_key(key, at),
+            value: record(older),
+        };
+        let (mut store, first) = (Memory::default(), Timestamp(1));
+        store.write((0..3600).map(|second| link(b"other", Timestamp(second << 20), first)).collect());
+        let newest = seconds.fold(first, |older, second| {
+            let at = Timestamp(second << 20).max(older.next());
+            store.write(vec![link(b"key", at, older)]);
+            at
+        });
+        assert_eq!(as_of(&store, b"key", newest, first), Some(record(first)));
+        store.reads.get()
+    }
+
+    #[test]
+    fn neither_many_versions_nor_a_long_quiet_time_make_the_past_dear() {
+        assert!(reads_back_over(1..3600) < 20);
+        assert!(reads_back_over([3000; 10].into_iter()) < 20);
+    }
+}

@@ -1,0 +1,192 @@
+//! How keys and timestamps are laid out in the store's tables.
+//!
+//! - `Current` and `Sample`: the key itself.
+//! - `History`, `ChangeIndex` and `TxnRecords` are timelines: a bucket of about a second, the escaped key, the
+//!   timestamp, and any suffix. One segment's recent rows are then a few short runs, wherever its
+//!   borders come to lie.
+
+use std::ops::ControlFlow;
+
+use crate::types::{Change, Direction, Key, KeyRange, Store, Table, Timestamp};
+use crate::wire::Version;
+
+const BUCKET_BITS: u32 = 20;
+const BUCKETS_WALKED: u64 = 16;
+const TERMINATOR: [u8; 2] = [0, 0];
+
+/// A stored version is its encoded [`Version`], followed by its value.
+pub(crate) fn parse(record: &[u8]) -> (Version, &[u8]) {
+    let (version, value) = record.split_first_chunk().expect("a stored version is never this short");
+    (Version::from_bytes(version), value)
+}
+
+/// Keeps the order of keys whatever follows them: a zero byte becomes `0 1`, and `0 0` ends the key.
+fn escape(bucket: u64, key: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(key.len() + 32);
+    out.extend(bucket.to_be_bytes());
+    for run in key.split_inclusive(|&byte| byte == 0) {
+        out.extend_from_slice(run);
+        out.extend(run.ends_with(&[0]).then_some(1));
+    }
+    out.extend(TERMINATOR);
+    out
+}
+
+/// The escaped key in a row's place, and what follows it.
+fn split(place: &[u8]) -> (&[u8], &[u8]) {
+    let rest = &place[size_of::<u64>()..];
+    let end = rest.windows(TERMINATOR.len()).position(|pair| pair == TERMINATOR).expect("every key is ended");
+    (&rest[..end], &rest[end + TERMINATOR.len()..])
+}
+
+fn leading_number(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |chunk| u64::from_be_bytes(*chunk))
+}
+
+fn bucket_of(at: Timestamp) -> u64 {
+    at.0 >> BUCKET_BITS
+}
+
+/// The last timestamp of the last bucket that lies wholly at or below `at`.
+pub(crate) fn whole_buckets(at: Timestamp) -> Timestamp {
+    Timestamp(bucket_of(at.next()) << BUCKET_BITS).previous()
+}
+
+pub(super) fn end_of_bucket(at: Timestamp) -> Timestamp {
+    Timestamp(at.0 | ((1 << BUCKET_BITS) - 1))
+}
+
+pub(crate) fn timeline_key(key: &[u8], at: Timestamp) -> Vec<u8> {
+    let mut out = escape(bucket_of(at), key);
+    out.extend(at.0.to_be_bytes());
+    out
+}
+
+pub(crate) struct TimelineRow<'a> {
+    /// The row's own key in the table, which also serves as a cursor.
+    pub place: &'a [u8],
+    pub at: Timestamp,
+    pub value: &'a [u8],
+}
+
+impl TimelineRow<'_> {
+    pub fn key(&self) -> Key {
+        let mut was_zero = false;
+        split(self.place)
+            .0
+            .iter()
+            .copied()
+            .filter(|&byte| !std::mem::replace(&mut was_zero, byte == 0))
+            .collect()
+    }
+}
+
+/// The rows of one range of keys in a timeline, with timestamps above `after` and up to `until`.
+#[derive(Clone, Copy)]
+pub(crate) struct Timeline<'a> {
+    pub table: Table,
+    pub range: &'a KeyRange,
+    pub after: Timestamp,
+    pub until: Timestamp,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn whole(table: Table, range: &'a KeyRange) -> Self {
+        Self { table, range, after: Timestamp::ZERO, until: Timestamp::MAX }
+    }
+
+    /// Visits rows from the cursor `from` on. If the visitor breaks, returns a cursor at that row.
+    pub fn scan(
+        &self,
+        store: &dyn Store,
+        from: &[u8],
+        mut visit: impl FnMut(TimelineRow) -> ControlFlow<()>,
+    ) -> Option<Vec<u8>> {
+        let mut stopped_at = None;
+        let mut bucket = Some(bucket_of(self.after.next()).max(leading_number(from)))
+            .filter(|&first| first <= bucket_of(self.until));
+        while let Some(found) = bucket {
+            let (start, end) = self.run_in(found);
+            store.scan(
+                self.table,
+                from.max(&start),
+                Some(&end),
+                Direction::Ascending,
+                &mut |place, value| {
+                    let at = Timestamp(leading_number(split(place).1));
+                    if at > self.after
+                        && at <= self.until
+                        && visit(TimelineRow { place, at, value }).is_break()
+                    {
+                        stopped_at = Some(place.to_vec());
+                        return ControlFlow::Break(());
+                    }
+                    ControlFlow::Continue(())
+                },
+            );
+            if stopped_at.is_some() {
+                break;
+            }
+            bucket = self.bucket_from(store, found + 1);
+        }
+        stopped_at
+    }
+
+    /// The deletions of its rows, each with the end of its bucket. It must begin and end with whole buckets.
+    pub fn clear(self, store: &dyn Store) -> impl Iterator<Item = (Timestamp, Change)> {
+        let first = self.bucket_from(store, bucket_of(self.after.next()));
+        std::iter::successors(first, move |&last| self.bucket_from(store, last + 1)).filter_map(
+            move |bucket| {
+                let (start, end) = self.run_in(bucket);
+                first_row(store, self.table, &start, &end)?;
+                let deletion = Change::DeleteRange { table: self.table, start, end: Some(end) };
+                Some((Timestamp((bucket + 1) << BUCKET_BITS).previous(), deletion))
+            },
+        )
+    }
+
+    /// The first bucket from this one on that may have rows.
+    fn bucket_from(&self, store: &dyn Store, bucket: u64) -> Option<u64> {
+        let last = bucket_of(self.until);
+        // Searching means wading through other segments' deleted rows.
+        if last.checked_sub(bucket)? < BUCKETS_WALKED {
+            return Some(bucket);
+        }
+        first_row(store, self.table, &bucket.to_be_bytes(), &(last + 1).to_be_bytes())
+    }
+
+    fn run_in(&self, bucket: u64) -> (Vec<u8>, Vec<u8>) {
+        let border = |key: &Key| escape(bucket, key);
+        (
+            border(&self.range.start),
+            self.range.end.key().map_or_else(|| (bucket + 1).to_be_bytes().into(), border),
+        )
+    }
+}
+
+/// The bucket of the first row between two places.
+fn first_row(store: &dyn Store, table: Table, start: &[u8], end: &[u8]) -> Option<u64> {
+    let mut found = None;
+    store.scan(table, start, Some(end), Direction::Ascending, &mut |place, _| {
+        found = Some(leading_number(place));
+        ControlFlow::Break(())
+    });
+    found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escaping_keeps_keys_and_their_order() {
+        let keys: [&[u8]; 8] = [b"", b"\0", b"\0\0", b"\0\x01", b"\x01", b"a", b"a\0", b"a\xff"];
+        for pair in keys.windows(2) {
+            assert!(timeline_key(pair[0], Timestamp(9)) < timeline_key(pair[1], Timestamp::ZERO), "{pair:?}");
+        }
+        for key in keys {
+            let at = Timestamp(7);
+            assert_eq!(TimelineRow { place: &timeline_key(key, at), at, value: &[] }.key(), key);
+        }
+    }
+}

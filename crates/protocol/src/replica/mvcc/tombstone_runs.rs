@@ -1,0 +1,283 @@
+//! Long stretches of keys in which this node's disk has nothing but tombstones, so that a scan can hop
+//! over them.
+//!
+//! A void is always true of the newest versions: it is learned by walking them, and cut wherever a key
+//! is written. Sweeping and clearing only take rows away. Voids are kept in memory, and forgetting one
+//! costs a walk.
+
+use std::cmp::Reverse;
+use std::ops::ControlFlow;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::layout::parse;
+use super::versions::scan_current;
+use crate::types::{Direction, Key, KeyRange, RangeMap, Ranged, Store, Timestamp, Tuning};
+use crate::wire::Row;
+
+const MAX_RUNS: usize = 4096;
+/// A run of tombstones is long if this many like it would use up a reply.
+const RUNS_PER_REPLY: usize = 64;
+/// In long runs: how far a deletion looks to each side.
+const OUTLOOK: usize = 16;
+
+#[derive(Clone, Debug)]
+struct TombstoneRun {
+    range: KeyRange,
+    /// None of its tombstones is later, so a read from then on finds nothing here.
+    latest: Timestamp,
+    /// The earliest `latest` among the voids that it was joined from.
+    earliest: Timestamp,
+    /// Roughly how many rows it spares a scan. The parts of a cut one share them.
+    rows: usize,
+}
+
+impl Ranged for TombstoneRun {
+    fn range(&self) -> &KeyRange {
+        &self.range
+    }
+
+    fn set_range(&mut self, range: KeyRange) {
+        self.rows /= if range == self.range { 1 } else { 2 };
+        self.range = range;
+    }
+}
+
+impl TombstoneRun {
+    fn unexplored(range: KeyRange) -> Self {
+        Self { range, latest: Timestamp::ZERO, earliest: Timestamp::MAX, rows: 0 }
+    }
+
+    fn add_tombstone(&mut self, at: Timestamp) {
+        self.latest = self.latest.max(at);
+        (self.earliest, self.rows) = (self.latest, self.rows + 1);
+    }
+
+    /// Takes in its neighbour if neither is twice the other's age. So a queue leaves a short chain behind,
+    /// and a read of the past can still hop over most of what was gone by then.
+    fn absorb(&mut self, next: &TombstoneRun, now: Timestamp) -> bool {
+        let (earliest, latest) = (self.earliest.min(next.earliest), self.latest.max(next.latest));
+        let fits = latest.0.saturating_sub(earliest.0) <= now.0 - latest.0;
+        if fits {
+            *self =
+                Self { range: self.range.hull(&next.range), latest, earliest, rows: self.rows + next.rows };
+        }
+        fits
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct TombstoneRuns {
+    known: RangeMap<TombstoneRun>,
+    long_run: usize,
+}
+
+impl TombstoneRuns {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { known: RangeMap::default(), long_run: (tuning.page_rows / RUNS_PER_REPLY).max(1) }
+    }
+
+    /// Must be told of every version that is stored, before the next scan.
+    pub fn note_stored(&mut self, store: &dyn Store, within: &KeyRange, rows: &[Row]) {
+        rows.iter().for_each(|row| self.cut_at(store, row));
+        rows.iter()
+            .filter(|row| !row.version.is_live())
+            .for_each(|row| self.look_around(store, within, &row.key));
+    }
+
+    /// Keeps each side of a void that is still long.
+    fn cut_at(&mut self, store: &dyn Store, Row { key, version, .. }: &Row) {
+        let is_news = |known_run: &&TombstoneRun| version.is_live() || version.at > known_run.latest;
+        let Some(known_run) = self.known.get(key).filter(is_news).cloned() else { return };
+        let is_long = |side: &KeyRange| {
+            let outwards = if side.start > *key { Direction::Ascending } else { Direction::Descending };
+            let mut rows = 0;
+            scan_current(store, side, outwards, |_, _| {
+                rows += 1;
+                go_on_if(rows < self.long_run)
+            });
+            rows == self.long_run
+        };
+        let sides: Vec<_> = known_run.range.without(&KeyRange::single(key)).filter(is_long).collect();
+        self.known.carve(&known_run.range);
+        for side in &sides {
+            self.known.insert(TombstoneRun {
+                range: side.clone(),
+                rows: known_run.rows / sides.len(),
+                ..known_run
+            });
+        }
+    }
+
+    /// Looks to both sides of one deletion in a long run's worth, and so finds a void before a reader has to.
+    fn look_around(&mut self, store: &dyn Store, within: &KeyRange, key: &Key) {
+        if xxh3_64(key).is_multiple_of(self.long_run as u64) {
+            let (below, above) = within.split_after(key, Direction::Ascending);
+            for (side, outwards) in [(below, Direction::Descending), (above, Direction::Ascending)] {
+                let mut steps = 0..OUTLOOK * self.long_run;
+                self.scan(store, &side, outwards, Timestamp::MAX, |_, record| {
+                    go_on_if(!parse(record).0.is_live() && steps.next().is_some())
+                });
+            }
+        }
+    }
+
+    /// Like [`scan_current`], but it may pass over tombstones up to `at`. None of those is later than what it returns.
+    pub fn scan(
+        &mut self,
+        store: &dyn Store,
+        range: &KeyRange,
+        direction: Direction,
+        at: Timestamp,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Timestamp {
+        let mut walk = Walk { store, direction, at, long_run: self.long_run, learned: Vec::new() };
+        let (mut rest, mut hopped) = (range.clone(), None);
+        let flow =
+            self.known.along(range, direction).filter(|known_run| known_run.latest <= at).try_for_each(
+                |known_run| {
+                    let (gap, beyond) = rest.around(&known_run.range, direction);
+                    walk.through(&gap, hopped.is_some(), &mut visit)?;
+                    (rest, hopped) = (beyond, hopped.max(Some(known_run.latest)));
+                    ControlFlow::Continue(())
+                },
+            );
+        if flow.is_continue() {
+            _ = walk.through(&rest, false, &mut visit);
+        }
+        walk.learned.into_iter().for_each(|known_run| self.remember(known_run));
+        hopped.unwrap_or_default()
+    }
+
+    fn remember(&mut self, known_run: TombstoneRun) {
+        self.known.carve(&known_run.range);
+        let mut stretch = known_run.range.clone();
+        self.known.insert(known_run);
+        while let Some(below) = self.known.below(&stretch.start) {
+            stretch.start = below.range.start.clone();
+        }
+        while let Some(above) = stretch.end.key().and_then(|end| self.known.get(end)) {
+            stretch.end = above.range.end.clone();
+        }
+        let mut chain = self.known.carve(&stretch);
+        let now = chain.iter().map(|known_run| known_run.latest).max().unwrap_or_default();
+        chain.dedup_by(|next, known_run| known_run.absorb(next, now));
+        if self.known.len() + chain.len() > MAX_RUNS {
+            chain.extend(self.known.carve(&KeyRange::ALL));
+            chain.sort_by_key(|known_run| Reverse(known_run.rows));
+            chain.truncate(MAX_RUNS / 2);
+        }
+        chain.into_iter().for_each(|known_run| self.known.insert(known_run));
+    }
+}
+
+/// Goes through the rows between known voids, and finds new ones.
+struct Walk<'a> {
+    store: &'a dyn Store,
+    direction: Direction,
+    at: Timestamp,
+    long_run: usize,
+    learned: Vec<TombstoneRun>,
+}
+
+impl Walk<'_> {
+    /// A bridge has a void at each end, so it is worth knowing to be empty however few its rows are.
+    fn through(
+        &mut self,
+        gap: &KeyRange,
+        is_bridge: bool,
+        visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let (direction, backwards) = (self.direction, self.direction.reversed());
+        let is_long = |run: &TombstoneRun| run.rows >= self.long_run;
+        let split = |range: &KeyRange, key: &[u8], way| range.split_after(&Key::copy_from_slice(key), way);
+        // It reaches to the end of the gap, until a row or the visitor ends it.
+        let (mut run, mut flow) = (Some(TombstoneRun::unexplored(gap.clone())), ControlFlow::Continue(()));
+        scan_current(self.store, gap, direction, |key, record| {
+            let version = parse(record).0;
+            if !version.is_live() && version.at <= self.at {
+                run.get_or_insert_with(|| TombstoneRun::unexplored(split(gap, key, backwards).0))
+                    .add_tombstone(version.at);
+            } else if let Some(run) = run.take().filter(is_long) {
+                self.learned.push(TombstoneRun { range: split(&run.range, key, backwards).1, ..run });
+            }
+            flow = visit(key, record);
+            if let Some(run) = run.as_mut().filter(|_| flow.is_break()) {
+                run.range = split(&run.range, key, direction).0;
+            }
+            flow
+        });
+        self.learned
+            .extend(run.filter(|run| is_long(run) || is_bridge && run.range == *gap && !gap.is_empty()));
+        flow
+    }
+}
+
+fn go_on_if(condition: bool) -> ControlFlow<()> {
+    if condition { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::memory_store::Memory;
+    use crate::types::{Change, Table};
+    use crate::wire::Version;
+
+    fn write(store: &mut Memory, tombstone_runs: &mut TombstoneRuns, key: Key, version: Version) {
+        let value = version.to_bytes().to_vec().into();
+        store.write(vec![Change::Put { table: Table::Current, key: key.to_vec(), value }]);
+        tombstone_runs.note_stored(store, &KeyRange::ALL, &[Row { key, version, value: Key::new() }]);
+    }
+
+    #[test]
+    fn a_void_does_not_grow_by_being_cut_and_joined() {
+        let (mut store, mut tombstone_runs) =
+            (Memory::default(), TombstoneRuns { known: RangeMap::default(), long_run: 1 });
+        let tombstone = Version::tombstone(Timestamp(1));
+        (0..9).for_each(|key| write(&mut store, &mut tombstone_runs, vec![key].into(), tombstone));
+        for version in [Version { generation: 1, ..tombstone }, tombstone].repeat(100) {
+            write(&mut store, &mut tombstone_runs, vec![4].into(), version);
+        }
+        assert!(tombstone_runs.known.iter().map(|known_run| known_run.rows).sum::<usize>() < 200);
+    }
+
+    #[test]
+    fn a_scan_passes_over_nothing_but_the_tombstones_that_it_owns_up_to() {
+        for seed in 0..200 {
+            let (mut rng, mut store) = (fastrand::Rng::with_seed(seed), Memory::default());
+            let mut tombstone_runs = TombstoneRuns { known: RangeMap::default(), long_run: rng.usize(1..5) };
+            let any_key = |rng: &mut fastrand::Rng| Key::from([rng.u8(..30), 0][..rng.usize(1..=2)].to_vec());
+            for now in 1..400 {
+                let (key, generation) = (any_key(&mut rng), (rng.u8(..8) == 0).into());
+                write(
+                    &mut store,
+                    &mut tombstone_runs,
+                    key,
+                    Version { generation, ..Version::tombstone(Timestamp(now)) },
+                );
+                if rng.u8(..4) == 0 {
+                    store
+                        .write(vec![Change::Delete { table: Table::Current, key: any_key(&mut rng).into() }]);
+                }
+
+                let range = KeyRange::new(any_key(&mut rng), any_key(&mut rng));
+                let direction = if rng.bool() { Direction::Ascending } else { Direction::Descending };
+                let (at, limit, mut visited) =
+                    (Timestamp(rng.u64(now / 2..=now)), rng.usize(1..30), Vec::new());
+                let passed = tombstone_runs.scan(&store, &range, direction, at, |key, _| {
+                    visited.push(key.to_vec());
+                    go_on_if(visited.len() < limit)
+                });
+                let (is_cut, mut visited) = (visited.len() == limit, visited.iter().peekable());
+                scan_current(&store, &range, direction, |key, record| {
+                    let version = parse(record).0;
+                    let was_visited = visited.next_if(|visited| *visited == key).is_some();
+                    assert!(was_visited || !version.is_live() && version.at <= passed.min(at), "seed {seed}");
+                    go_on_if(!is_cut || visited.peek().is_some())
+                });
+                assert_eq!(visited.next(), None, "seed {seed}");
+            }
+        }
+    }
+}

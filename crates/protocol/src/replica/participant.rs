@@ -1,0 +1,171 @@
+//! What one node does as a replica: it keeps versions, locks keys, and serves its share of reads.
+//!
+//! Timestamps agree with the order of conflicting transactions because the node's clock is a
+//! Lamport clock. Reading or committing at a timestamp marks it, which is to move the clock past it,
+//! and whatever is prepared afterwards proposes a later one.
+
+use std::time::Duration;
+
+use super::replicas::Replicas;
+use super::state::{Contents, Replica};
+use crate::io::{Io, SyncTicket};
+use crate::replica::locks::fences::Fences;
+use crate::replica::locks::intents::Intents;
+use crate::replica::locks::waiters::Waiters;
+use crate::replica::mvcc::tombstone_runs::TombstoneRuns;
+use crate::replica::mvcc::versions;
+use crate::replica::mvcc::versions::VersionPlace;
+use crate::replica::reads::parked::Parked;
+use crate::replica::reads::recent_writes::RecentWrites;
+use crate::types::{Bug, Change, KeyRange, Source, Table, Timestamp};
+use crate::wire::{Caller, Intent, Reply, Row};
+
+const CEILING_KEY: &[u8] = b"ceiling";
+/// Marks are not logged one by one. A ceiling above them all is, in steps of this size.
+const CEILING_STEP: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(crate) struct Participant {
+    pub intents: Intents,
+    pub(super) recent_writes: RecentWrites,
+    /// The highest timestamp that this run has accepted as a manager, or been told that a reader cuts at.
+    pub frontier: Timestamp,
+    pub(super) fences: Fences,
+    pub(super) tombstone_runs: TombstoneRuns,
+    pub(super) parked: Vec<Parked>,
+    pub waiters: Waiters,
+    pub ceiling: Timestamp,
+    /// The ceiling before the last raise, and the write that raised it.
+    former_ceiling: (Timestamp, SyncTicket),
+    /// Stands in for the clock of earlier runs.
+    pub ceiling_at_start: Timestamp,
+}
+
+impl Participant {
+    pub fn load(io: &mut Io) -> Self {
+        let ceiling: Timestamp = io.disk.load(Table::Meta, CEILING_KEY).unwrap_or_default();
+        // The ring's time had got this far. Starting at the ceiling itself would push it on with every restart.
+        io.clock.hear(io.now, ceiling - CEILING_STEP);
+        Self {
+            intents: Intents::load(io),
+            recent_writes: RecentWrites::default(),
+            frontier: Timestamp::ZERO,
+            fences: Fences::default(),
+            tombstone_runs: TombstoneRuns::new(&io.tuning),
+            parked: Vec::new(),
+            waiters: Waiters::default(),
+            ceiling,
+            former_ceiling: (Timestamp::ZERO, io.disk.unsynced().unwrap_or_default()),
+            ceiling_at_start: ceiling,
+        }
+    }
+
+    /// No write in `range` that this replica has voted for, or will, commits at or below this
+    /// without having been applied here.
+    pub fn closed_ts(&self, io: &mut Io, range: &KeyRange) -> Timestamp {
+        let oldest = self.intents.iter().find(|intent| intent.part.scope.overlaps(range));
+        oldest.map_or(Timestamp::MAX, |intent| intent.id.at.previous()).min(io.timestamp()).min(self.ceiling)
+    }
+
+    /// Nothing is known about when the range was last read or written, so it was just now.
+    pub fn assume_busy(&mut self, io: &mut Io, range: &KeyRange) {
+        let now = io.timestamp();
+        self.mark(io, now);
+        self.recent_writes.note_unknown_writes(io.now, range, now);
+    }
+
+    /// Stores a committed version, unless the holding's level shows it to be here already or garbage.
+    pub fn apply(&mut self, io: &mut Io, replica: &mut Replica, row: &Row, source: Option<Source>) {
+        if replica.contents == Contents::Whole && row.version.at > replica.watermarks.resolved_ts {
+            self.mark(io, row.version.at);
+            versions::apply(io, replica, row, source);
+            self.tombstone_runs.note_stored(io.disk.store(), &replica.range, std::slice::from_ref(row));
+        }
+    }
+
+    /// Stores part of a full copy. Each key's versions come newest first, and follow `last`.
+    pub fn restore(&mut self, io: &mut Io, replica: &mut Replica, last: Option<&Row>, rows: &[Row]) {
+        self.mark(io, rows.iter().map(|row| row.version.at).max().unwrap_or_default());
+        let mut batch = Vec::with_capacity(2 * rows.len());
+        for (before, row) in [last].into_iter().chain(rows.iter().map(Some)).zip(rows) {
+            let place = match before.filter(|before| before.key == row.key) {
+                Some(later) => VersionPlace::Superseded { at: later.version.at, after: None },
+                None => VersionPlace::Newest { after: None },
+            };
+            versions::store(io, replica, row, None, place, &mut batch);
+        }
+        io.disk.write(batch);
+        self.tombstone_runs.note_stored(io.disk.store(), &replica.range, rows);
+    }
+
+    /// Deletes every version in a holding, together with the record that says so.
+    pub fn clear(&mut self, io: &mut Io, replica: &Replica) {
+        let mut batch = vec![replica.record()];
+        batch.extend(versions::clear(io.disk.store(), &replica.range));
+        io.disk.write(batch);
+    }
+
+    /// Lets go of intents in `range` without applying them.
+    pub fn discard(
+        &mut self,
+        io: &mut Io,
+        replicas: &mut Replicas,
+        range: &KeyRange,
+        which: impl Fn(&Intent) -> bool,
+    ) {
+        let doomed = self.intents.iter().filter(|intent| intent.part.scope.overlaps(range) && which(intent));
+        for id in doomed.map(|intent| intent.id).collect::<Vec<_>>() {
+            self.assume_busy(io, range);
+            let (_, deletions) = self.intents.take(id, range);
+            io.disk.write(deletions);
+            self.stop_waiting_for(io, replicas, id);
+        }
+    }
+
+    /// Turns away whatever was waiting on a view that has just been sealed.
+    pub fn on_view_change(&mut self, io: &mut Io, replicas: &mut Replicas) {
+        self.answer_parked(io, replicas, |parked, replicas| {
+            replicas.epoch_at(&parked.segment.key) != parked.segment.epoch
+        });
+        self.fences.drop_where(|fence| replicas.epoch_at(&fence.segment.key) != fence.segment.epoch);
+    }
+
+    /// From now on this replica proposes only later timestamps. The ceiling rises well before it is
+    /// reached, so that readers seldom wait for the disk.
+    pub fn mark(&mut self, io: &mut Io, at: Timestamp) {
+        io.clock.hear(io.now, at);
+        if at + CEILING_STEP / 2 > self.ceiling {
+            let durable = self.durable_ceiling(io);
+            self.ceiling = at + CEILING_STEP;
+            self.former_ceiling =
+                (durable, io.disk.write(vec![Change::put(Table::Meta, CEILING_KEY, &self.ceiling)]));
+            io.disk.sync_soon(io.now);
+        }
+    }
+
+    /// What was stamped up to `at` is about to take effect: later stamps must lie above, later cuts not below.
+    pub fn raise_frontier(&mut self, io: &mut Io, at: Timestamp) {
+        self.mark(io, at);
+        self.frontier = self.frontier.max(at);
+    }
+
+    pub fn on_cut(&mut self, io: &mut Io, caller: Caller, at: Timestamp) {
+        self.note_cut(io, at);
+        io.reply(caller, Reply::Marked { frontier: self.frontier });
+    }
+
+    /// A reader means to cut at `at`.
+    pub fn note_cut(&mut self, io: &mut Io, at: Timestamp) {
+        if io.planted(Bug::CutsMayRetreat) { self.mark(io, at) } else { self.raise_frontier(io, at) }
+    }
+
+    /// Replies once the mark at `at` would survive a restart.
+    pub fn reply_marked(&self, io: &mut Io, caller: Caller, at: Timestamp, reply: Reply) {
+        if at <= self.durable_ceiling(io) { io.reply(caller, reply) } else { io.reply_synced(caller, reply) }
+    }
+
+    fn durable_ceiling(&self, io: &Io) -> Timestamp {
+        let (former, raise) = self.former_ceiling;
+        if io.disk.is_synced(raise) { self.ceiling } else { former }
+    }
+}

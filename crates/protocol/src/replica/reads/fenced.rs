@@ -1,0 +1,124 @@
+//! A replica's side of a fenced read: it sets the fence, waits for the pending writers, and releases it.
+
+use std::time::Duration;
+
+use super::parked::Owed;
+use crate::io::Io;
+use crate::replica::locks::fences::Fence;
+use crate::replica::locks::table::ids;
+use crate::replica::locks::waiters::Postponed;
+use crate::replica::participant::Participant;
+use crate::replica::state::Replica;
+use crate::types::{Bug, Event, Instant, KeyRange, RefusalReason, Timestamp};
+use crate::wire::{Caller, FenceId, FenceToken, Reply, TxnId};
+
+const MAX_FENCES: usize = 256;
+const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Participant {
+    pub fn on_fence(
+        &mut self,
+        io: &mut Io,
+        replica: &Replica,
+        id: FenceId,
+        ranges: Vec<KeyRange>,
+        timeout: Duration,
+    ) -> Reply {
+        let pending = self.pending_in(&ranges).into_iter().filter(|_| !io.planted(Bug::FenceIgnoresPending));
+        let youngest = pending.map(|writer| writer.at).max().unwrap_or_default();
+
+        let active = &mut self.fences.active;
+        if let Some(fence) = active.iter().find(|fence| fence.id == id) {
+            return Reply::Fenced { token: fence.token, youngest };
+        }
+        if active.len() >= MAX_FENCES {
+            io.count_refusal(RefusalReason::ReplicaFenceLimit);
+            return Reply::NotServing;
+        }
+        if io.now < self.fences.none_until {
+            io.count_refusal(RefusalReason::ReplicaFenceBackoff);
+            return Reply::NotServing;
+        }
+        self.waiters.refuse_fenced(io, &ranges);
+        let token = FenceToken(io.next_serial());
+        if !io.planted(Bug::ReadWithoutFence) {
+            let expires = io.now + timeout.min(MAX_TIMEOUT);
+            active.push(Fence {
+                id,
+                token,
+                segment: replica.segment(),
+                ranges,
+                set_at: io.now,
+                expires,
+                has_opened: false,
+            });
+        }
+        Reply::Fenced { token, youngest }
+    }
+
+    /// The first half of settling. The prepares that this frees must be served before the second.
+    /// It happens only once, since the reply that counts may not wait for those freed by a repeat.
+    pub fn open_fence(&mut self, io: &Io, id: FenceId, up_to: Timestamp) {
+        if let Some(fence) = self.fences.active.iter_mut().find(|fence| fence.id == id)
+            && (!std::mem::replace(&mut fence.has_opened, true) || io.planted(Bug::FenceReopens))
+        {
+            let token = fence.token;
+            self.fences.let_through(token, up_to);
+        }
+    }
+
+    /// Answers once every writer in `ranges` that began no later than `up_to` has been decided.
+    pub fn settle(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        ranges: &[KeyRange],
+        up_to: Timestamp,
+    ) {
+        let mut awaited = self.pending_in(ranges);
+        awaited.retain(|writer| writer.at <= up_to && !io.planted(Bug::FenceTimestampFromProposals));
+        self.answer_when_decided(io, replica, caller, Owed::Settled, awaited);
+    }
+
+    /// Those who hold locks in `ranges`, and those who may yet take some without asking a new fence.
+    fn pending_in(&self, ranges: &[KeyRange]) -> Vec<TxnId> {
+        let mut pending = ids(ranges.iter().flat_map(|range| self.intents.writers_in(range)));
+        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.postponed.prepare);
+        pending.extend(deferred.filter(|prepare| prepare.part.writes_in(ranges)).map(|prepare| prepare.id));
+        pending.sort();
+        pending.dedup();
+        pending
+    }
+
+    pub fn on_release(&mut self, io: &mut Io, caller: Caller, id: FenceId, at: Timestamp) {
+        self.mark(io, at);
+        let token = self.fences.drop_where(|fence| fence.id == id);
+        self.reply_marked(io, caller, at, Reply::Released(token));
+    }
+
+    pub fn next_fence_expiry(&self) -> Instant {
+        self.fences.active.iter().map(|fence| fence.expires).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn drop_expired_fences(&mut self, io: &mut Io) {
+        let expired = self.fences.active.iter().filter(|fence| fence.expires <= io.now);
+        if let Some(longest) = expired.map(|fence| fence.expires - fence.set_at).max() {
+            self.fences.none_until = io.now + longest;
+            self.fences.drop_where(|fence| fence.expires <= io.now);
+            io.count(Event::FenceDropped);
+        }
+    }
+
+    /// The deferred prepares that no fence holds any more.
+    pub fn take_freed(&mut self) -> Vec<Postponed> {
+        if !std::mem::take(&mut self.fences.loosened) {
+            return Vec::new();
+        }
+        self.fences
+            .deferred
+            .extract_if(.., |waiting| waiting.behind.is_empty())
+            .map(|waiting| waiting.postponed)
+            .collect()
+    }
+}

@@ -1,0 +1,10 @@
+//! A replica's side of every kind of read.
+
+pub(super) mod concurrent_writers;
+pub(super) mod fenced;
+pub(super) mod last_writes;
+pub(super) mod parked;
+pub(super) mod point;
+pub(super) mod range;
+pub(super) mod readout;
+pub(super) mod recent_writes;

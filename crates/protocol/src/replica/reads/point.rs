@@ -1,0 +1,51 @@
+//! A replica's side of reading one key as it is now.
+
+use super::parked::Owed;
+use crate::io::Io;
+use crate::replica::locks::table::ids;
+use crate::replica::mvcc::layout::parse;
+use crate::replica::mvcc::versions::newest;
+use crate::replica::participant::Participant;
+use crate::replica::state::Replica;
+use crate::types::{Key, Table, Timestamp, Value};
+use crate::wire::{Caller, Newest, Reply, Version};
+
+impl Participant {
+    pub fn on_fetch(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        (key, at): (Key, Timestamp),
+        with_value: bool,
+    ) {
+        self.mark(io, at);
+        let awaited = ids(self.intents.writers_of(&key).iter());
+        self.answer_when_decided(io, replica, caller, Owed::Fetch { key, at, with_value }, awaited);
+    }
+
+    pub fn on_refetch(&self, io: &mut Io, replica: &mut Replica, caller: Caller, key: &Key, at: Timestamp) {
+        let reply = self.fetch(io, replica, key, true);
+        self.reply_marked(io, caller, at, reply);
+    }
+
+    pub fn fetch(&self, io: &Io, replica: &mut Replica, key: &Key, with_value: bool) -> Reply {
+        replica.traffic.note_read(key, 0);
+        let (common, tombstone_gc_ts) = (replica.common_resolved_ts, replica.watermarks.tombstone_gc_ts);
+        if with_value {
+            let record = io.disk.store().get(Table::Current, key);
+            let version = record.as_deref().map(|record| parse(record).0);
+            let value = record.map_or_else(Value::new, Version::strip);
+            Reply::Newest(Newest {
+                version,
+                value,
+                tombstone_gc_ts,
+                resolved_ts: replica.watermarks.resolved_ts,
+            })
+        } else if replica.latest <= common || !self.recent_writes.may_have_written(key, common) {
+            Reply::NothingAbove(common)
+        } else {
+            Reply::NothingAbove(newest(io, key).map_or(tombstone_gc_ts, |version| version.at))
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What a replica has in a query's ranges at its timestamp, as far as one reply has room.
+
+use std::ops::ControlFlow;
+
+use crate::io::Io;
+use crate::replica::mvcc::history;
+use crate::replica::mvcc::layout::parse;
+use crate::replica::mvcc::tombstone_runs::TombstoneRuns;
+use crate::replica::mvcc::versions::scan_current;
+use crate::replica::participant::Participant;
+use crate::replica::state::Replica;
+use crate::types::{Bug, Key, KeyRange, Timestamp};
+use crate::wire::{Account, PackedPage, Packer, Query, ReadMode, Readout, Slice, size_of_row};
+
+impl Participant {
+    pub(super) fn read_out(
+        &mut self,
+        io: &Io,
+        replica: &mut Replica,
+        query: &Query,
+        with_values: bool,
+    ) -> Readout {
+        let at = if query.mode == ReadMode::Latest { Timestamp::MAX } else { query.at };
+        let mut room = Room { rows: io.tuning.page_rows, bytes: io.tuning.chunk_bytes };
+        let mut pages = Vec::with_capacity(query.slices.len());
+        for slice in query.slices.iter().filter(|slice| slice.limit > 0) {
+            if room.is_used_up() {
+                break;
+            }
+            let common = replica.common_resolved_ts;
+            if !with_values
+                && (replica.latest <= common
+                    || self.recent_writes.stampers_after(&slice.range, common).next().is_none())
+            {
+                replica.traffic.note_read(&slice.range.start, 0);
+                pages.push(Account::NothingAbove(common));
+                continue;
+            }
+            pages.push(Account::Page(read_page(
+                io,
+                replica,
+                &mut self.tombstone_runs,
+                slice,
+                at,
+                with_values,
+                &mut room,
+            )));
+        }
+        Readout {
+            pages,
+            with_values,
+            tombstone_gc_ts: replica.watermarks.tombstone_gc_ts,
+            resolved_ts: replica.watermarks.resolved_ts,
+            frontier: self.frontier,
+        }
+    }
+}
+
+/// What is left of a reply's allowance.
+struct Room {
+    rows: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn take(&mut self, key: &[u8], value: &[u8]) {
+        (self.rows, self.bytes) =
+            (self.rows.saturating_sub(1), self.bytes.saturating_sub(size_of_row(key, value)));
+    }
+
+    fn is_used_up(&self) -> bool {
+        self.rows == 0 || self.bytes == 0
+    }
+}
+
+fn read_page(
+    io: &Io,
+    replica: &mut Replica,
+    tombstone_runs: &mut TombstoneRuns,
+    slice: &Slice,
+    at: Timestamp,
+    with_values: bool,
+    room: &mut Room,
+) -> PackedPage {
+    let (store, is_one_key) = (io.disk.store(), slice.range.only_key().is_some());
+    let lists_tombstones = (slice.tombstones || is_one_key) && !io.planted(Bug::PageWithoutTombstones);
+    let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, with_values);
+    let (mut first, mut cut, mut rows, mut live) = (None, None, 0, 0);
+    let mut past = history::PastVersions::new(store, &slice.range, at);
+    let mut omitted = Timestamp::ZERO;
+    let visit = |key: &[u8], newest: &[u8]| {
+        first.get_or_insert_with(|| Key::copy_from_slice(key));
+        let written = parse(newest).0.at;
+        let older = (written > at).then(|| past.version_of(key, written));
+        match older.as_ref().map_or(Some(newest), Option::as_deref).map(parse) {
+            Some((version, value)) if version.is_live() || lists_tombstones => {
+                // Values count even where another replica sends them, so that all cut at the same key.
+                let value = if slice.values { value } else { &[] };
+                packer.push(key, version, value, room.bytes);
+                room.take(key, value);
+                (rows, live) = (rows + 1, live + usize::from(version.is_live()));
+            }
+            passed => {
+                omitted = omitted.max(passed.map(|(tombstone, _)| tombstone.at).unwrap_or_default());
+                room.take(key, &[]);
+            }
+        }
+        if (live < slice.limit && !room.is_used_up()) || is_one_key {
+            return ControlFlow::Continue(());
+        }
+        cut = Some(Key::copy_from_slice(key));
+        ControlFlow::Break(())
+    };
+    if lists_tombstones {
+        scan_current(store, &slice.range, slice.direction, visit);
+    } else {
+        let hopped = tombstone_runs.scan(store, &slice.range, slice.direction, at, visit);
+        omitted = if io.planted(Bug::PageWithoutTombstones) { Timestamp::ZERO } else { omitted.max(hopped) };
+    }
+    replica.traffic.note_read(first.as_ref().unwrap_or(&slice.range.start), rows);
+    if let Some(first) = first.filter(|_| rows > 1) {
+        let last = cut.as_ref().map_or_else(|| slice.range.clone(), |cut| KeyRange::single(cut));
+        replica.traffic.note_page(KeyRange { start: first, end: last.end });
+    }
+    packer.finish(cut, omitted)
+}

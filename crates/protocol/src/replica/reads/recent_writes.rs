@@ -1,0 +1,68 @@
+//! Who has written what lately, as far as a reader needs to know: when, and under whose stamp.
+//!
+//! Only writes that held their locks here are noted. That is enough, since every write held them at
+//! some replica of any majority that a reader asks.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::last_writes::LastWrites;
+use crate::types::{Instant, Key, KeyRange, Timestamp};
+use crate::wire::{SegmentRef, Stamper};
+
+const MAX_STAMPERS: usize = 4;
+const HASH_SLOTS: usize = 1 << 15;
+
+#[derive(Debug, Default)]
+pub(crate) struct RecentWrites {
+    unstamped: LastWrites,
+    stamped: Vec<(SegmentRef, LastWrites)>,
+    /// The same by the hash of each key, which is quicker to ask about one. Empty until the first write.
+    by_hash: Vec<Timestamp>,
+    /// When a whole range was last taken to be written.
+    unknown: Timestamp,
+}
+
+impl RecentWrites {
+    pub fn note_write(&mut self, now: Instant, key: &Key, stamper: &Stamper, clock: Timestamp) {
+        self.by_hash.resize(HASH_SLOTS, Timestamp::ZERO);
+        self.by_hash[slot_of(key)] = clock;
+        let Some(stamper) = stamper else { return self.unstamped.raise_key(now, key, clock) };
+        let index = self.stamped.iter().position(|(known, _)| known == stamper).unwrap_or_else(|| {
+            if self.stamped.len() == MAX_STAMPERS {
+                self.stamped.sort_by_key(|(_, written)| std::cmp::Reverse(written.latest()));
+                self.stamped
+                    .pop()
+                    .into_iter()
+                    .for_each(|(_, written)| self.unstamped.raise_floor(written.latest()));
+            }
+            self.stamped.push((stamper.clone(), LastWrites::default()));
+            self.stamped.len() - 1
+        });
+        self.stamped[index].1.raise_key(now, key, clock);
+    }
+
+    pub fn note_unknown_writes(&mut self, now: Instant, range: &KeyRange, clock: Timestamp) {
+        self.unstamped.raise(now, range, clock);
+        self.unknown = clock;
+    }
+
+    pub fn may_have_written(&self, key: &Key, since: Timestamp) -> bool {
+        self.unknown > since || self.by_hash.get(slot_of(key)).is_some_and(|&written| written > since)
+    }
+
+    /// The stampers of all that may have been written in `range` after `since`.
+    pub fn stampers_after<'a>(
+        &'a self,
+        range: &'a KeyRange,
+        since: Timestamp,
+    ) -> impl Iterator<Item = Option<&'a SegmentRef>> {
+        let all = [(None, &self.unstamped)]
+            .into_iter()
+            .chain(self.stamped.iter().map(|(stamper, written)| (Some(stamper), written)));
+        all.filter(move |(_, written)| written.is_after(range, since)).map(|(stamper, _)| stamper)
+    }
+}
+
+fn slot_of(key: &Key) -> usize {
+    xxh3_64(key) as usize % HASH_SLOTS
+}

@@ -1,0 +1,177 @@
+//! Every segment that this node holds or has held, and the one place where a request's epoch is checked.
+//!
+//! Only this layer can borrow a replica to change it, so nothing outside it can set the right to vote.
+//!
+//! Adopting a view is what seals the one before: from then on the old epoch gets no answer here.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::state::{Contents, PREFIX, PREFIX_END, Replica};
+use crate::io::Io;
+use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
+use crate::wire::{Epoch, Load, Reply, SegmentRef, View, Watermarks};
+
+#[derive(Debug, Default)]
+pub(crate) struct Replicas(RangeMap<Replica>);
+
+impl Replicas {
+    pub fn load(io: &Io) -> Self {
+        let mut replicas = Self::default();
+        io.disk.store().scan(
+            Table::Meta,
+            PREFIX,
+            Some(PREFIX_END),
+            Direction::Ascending,
+            &mut |_, record| {
+                let mut replica: Replica = decode(record);
+                if io.planted(Bug::TrustOldDisk)
+                    && let Some(arc) = replica.view.arc_of(io.me.peer.id)
+                {
+                    Arc::make_mut(&mut replica.view).members[arc].incarnation = io.me.incarnation;
+                    replica.fresh = true;
+                }
+                replicas.0.insert(replica);
+                ControlFlow::Continue(())
+            },
+        );
+        replicas
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.0.iter()
+    }
+
+    /// The holdings whose views name this node, each with its arc.
+    pub fn seats(&self, io: &Io) -> impl Iterator<Item = (&Replica, usize)> + use<'_> {
+        let me = io.me.peer.id;
+        self.iter().filter_map(move |replica| Some((replica, replica.view.arc_of(me)?)))
+    }
+
+    pub fn seat_at(&self, io: &Io, key: &Key) -> Option<(&Replica, usize)> {
+        self.get(key).and_then(|replica| Some((replica, replica.view.arc_of(io.me.peer.id)?)))
+    }
+
+    pub fn load_of_seats(&self, io: &Io) -> Load {
+        self.seats(io).map(|(seat, _)| seat.load()).sum()
+    }
+
+    pub fn overlapping<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Replica> {
+        self.0.overlapping(range)
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Replica> {
+        self.0.get(key)
+    }
+
+    /// The holding whose range ends at `key`.
+    pub fn below(&self, key: &Key) -> Option<&Replica> {
+        self.0.below(key)
+    }
+
+    pub(super) fn get_mut(&mut self, key: &Key) -> Option<&mut Replica> {
+        self.0.get_mut(key)
+    }
+
+    /// Takes in the work of the tick that has just ended, if this node serves the segment.
+    pub fn measure_traffic(&mut self, io: &Io, key: &Key, elapsed: Duration) {
+        if let Some(replica) = self.get_mut(key).filter(|replica| replica.is_serving(io.me)) {
+            replica.traffic.tick(elapsed);
+        }
+    }
+
+    /// Starts a segment's statistics from another replica's.
+    pub fn expect_traffic(&mut self, key: &Key, work: u64) {
+        if let Some(replica) = self.get_mut(key) {
+            replica.traffic.expect(work);
+        }
+    }
+
+    pub fn epoch_at(&self, key: &Key) -> Epoch {
+        self.get(key).map(|replica| replica.view.epoch).unwrap_or_default()
+    }
+
+    /// The holding that may serve a request for `segment`, or the reply that turns it away.
+    pub(super) fn admit(
+        &mut self,
+        io: &Io,
+        segment: &SegmentRef,
+        needs_voter: bool,
+    ) -> Result<&mut Replica, Reply> {
+        let Some(replica) = self.0.get_mut(&segment.key) else { return Err(Reply::Behind) };
+        if needs_voter && io.planted(Bug::CountAcrossEpochs) && replica.is_serving(io.me) {
+            Ok(replica)
+        } else if replica.view.epoch > segment.epoch {
+            Err(Reply::Moved(replica.view.clone()))
+        } else if replica.view.epoch < segment.epoch {
+            Err(Reply::Behind)
+        } else if needs_voter && !replica.is_serving(io.me) {
+            Err(Reply::NotServing)
+        } else {
+            Ok(replica)
+        }
+    }
+
+    /// The first part of the view's range for which neither it nor a later view is known.
+    fn unaware_of(&self, view: &View) -> Option<KeyRange> {
+        let mut aware = self.overlapping(&view.range).filter(|replica| replica.view.epoch >= view.epoch);
+        aware.try_fold(view.range.clone(), |rest, known| match rest.overlaps(&known.range) {
+            true => rest.without(&known.range).next(),
+            false => Some(rest),
+        })
+    }
+
+    /// Moves on to `view`, if it is news. Returns the range of all the holdings that changed.
+    pub(super) fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
+        // A member adopts even a part: the roll call that chooses the rest of a split cannot do without it.
+        let is_member = view.arc_of(io.me.peer.id).is_some();
+        let range = self.unaware_of(view).filter(|range| is_member || *range == view.range)?;
+        let touched = self.overlapping(&range).fold(range.clone(), |all, old| all.hull(&old.range));
+        let mut batch: Vec<Change> = self.overlapping(&range).map(Replica::deletion).collect();
+        let pieces = self.0.carve(&range);
+        let mut replica = Replica { range: range.clone(), ..Replica::empty(view) };
+        match &pieces[..] {
+            [old] if old.range == range => {
+                let (promised, replica_id) = (replica.promised, old.replica_id_in(view, io.me));
+                replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
+            }
+            [left, right] if left.continues_into(right) && left.range.hull(&right.range) == range => {
+                replica.join(left, right);
+            }
+            _ if pieces.iter().any(|old| old.contents != Contents::Nothing) => {
+                replica.contents = Contents::Fragments
+            }
+            _ => {}
+        }
+        if let Some(seat) = view.member(io.me.peer.id)
+            && let Some(since) = seat.origin.founded_at()
+            && (seat.incarnation, replica.contents) == (io.me.incarnation, Contents::Nothing)
+        {
+            // As if all that went before had been deleted and swept, so that no older copy is read or merged.
+            replica.watermarks = Watermarks {
+                resolved_ts: since,
+                history_gc_ts: since,
+                tombstone_gc_ts: since,
+                ..replica.watermarks
+            };
+            io.clock.hear(io.now, since);
+            (replica.contents, replica.replica_id, replica.fresh) =
+                (Contents::Whole, Some(seat.replica_id), true);
+            #[cfg(feature = "invariants")]
+            io.facts.caught_up(&replica.range, view.epoch);
+        }
+        if view.member(io.me.peer.id).is_some_and(|seat| seat.incarnation != io.me.incarnation)
+            && !io.planted(Bug::VoteAfterAnotherRun)
+        {
+            // Another run of this disk holds the seat, and may vote for what this one never hears of.
+            replica.fresh = false;
+        }
+        #[cfg(feature = "invariants")]
+        io.facts.adopted(view);
+        self.0.insert(replica);
+        batch.extend(self.overlapping(&touched).map(Replica::record));
+        io.disk.write(batch);
+        Some(touched)
+    }
+}

@@ -1,0 +1,186 @@
+//! Every request that a member is asked passes the epoch check here, and goes to the code that answers it.
+//!
+//! An answer that is a promise leaves by `reply_synced`, so only after the disk has it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::server::Server;
+use super::state::{Contents, Replica};
+use super::view_acceptor::on_view_ballot;
+use crate::io::{Haste, Io};
+use crate::replica::transfer::txn_state::txn_state_page;
+use crate::replica::transfer::vote::source_status;
+use crate::types::{Key, KeyRange, Read, RefusalReason};
+use crate::wire::{Ballot, Caller, Decision, Message, PullCursor, Reply, Request, SegmentRef, TxnId};
+
+/// A request that has passed the epoch check, but whose answer takes more than a replica may touch.
+pub(crate) enum PassedOn {
+    SharePage(Read),
+    Establish { ranges: Vec<KeyRange>, failures: u32 },
+    Permit { id: TxnId, cost: usize, stay: Duration },
+    Pull(PullCursor),
+}
+
+impl Server {
+    /// An overloaded node leaves new work to the rest of its group.
+    pub fn serve(
+        &mut self,
+        io: &mut Io,
+        caller: Caller,
+        segment: &SegmentRef,
+        request: Request,
+        is_overloaded: bool,
+    ) -> Option<PassedOn> {
+        // These take effect in every epoch. Only their answers must come from the one that was named.
+        let mut has_applied = false;
+        match &request {
+            Request::Decide { id, scope, decision, writes } => {
+                has_applied = self.participant.resolve(io, &mut self.replicas, *id, scope, decision)
+                    || writes.is_some();
+                if **decision == Decision::Abort {
+                    return None;
+                }
+                self.participant.apply_writes(
+                    io,
+                    &mut self.replicas,
+                    writes.as_deref().unwrap_or_default(),
+                    decision,
+                );
+            }
+            Request::Settle { id, up_to, .. } => {
+                self.participant.open_fence(io, *id, *up_to);
+                self.lock_for_freed(io);
+            }
+            _ => {}
+        }
+
+        let Self { replicas, participant, manager } = self;
+        let replica = match replicas.admit(io, segment, request.needs_voter()) {
+            Ok(replica) => replica,
+            Err(reply) => {
+                io.reply(caller, reply);
+                return None;
+            }
+        };
+        if is_overloaded && request.is_new_work() {
+            io.count_refusal(RefusalReason::ReplicaLoadShedding);
+            io.reply(caller, Reply::NotServing);
+            return None;
+        }
+        match request {
+            Request::SharePage(read) => return Some(PassedOn::SharePage(read)),
+            Request::Establish { ranges, failures } => return Some(PassedOn::Establish { ranges, failures }),
+            Request::Permit { id, cost, stay } => return Some(PassedOn::Permit { id, cost, stay }),
+            Request::Pull(cursor) => return Some(PassedOn::Pull(cursor)),
+
+            // Reads.
+            Request::Fetch { at, with_value } => {
+                participant.on_fetch(io, replica, caller, (segment.key.clone(), at), with_value)
+            }
+            Request::Refetch { at } => participant.on_refetch(io, replica, caller, &segment.key, at),
+            Request::Read { query, since, with_values } => {
+                participant.on_read(io, replica, caller, query, since, with_values)
+            }
+            Request::Mark { at } => participant.on_cut(io, caller, at),
+            Request::Fence { id, ranges, timeout } => {
+                let reply = participant.on_fence(io, replica, id, ranges, timeout);
+                io.reply(caller, reply);
+            }
+            Request::Settle { ranges, up_to, .. } => participant.settle(io, replica, caller, &ranges, up_to),
+            Request::Release { id, at } => {
+                participant.on_release(io, caller, id, at);
+                self.lock_for_freed(io);
+            }
+
+            // Commits.
+            Request::Prepare(prepare) => participant.on_prepare(io, replica, caller, prepare),
+            Request::ChainedVotes(chained) => {
+                chained.pass_on(io, (replica, participant, manager), caller, segment)
+            }
+            Request::Stamp { id, keys, takes_over: false } => {
+                let reply = participant.on_stamp(io, id, &keys, None);
+                io.reply(caller, reply);
+            }
+            Request::Stamp { id, keys, takes_over: true } => {
+                let reply = match manager.on_ballot(io, replica, (id, &segment.key), Ballot::TAKEOVER, None) {
+                    Reply::Promised(accepted) => {
+                        participant.on_stamp(io, id, &keys, accepted.map(|(_, votes)| votes))
+                    }
+                    refusal => refusal,
+                };
+                io.reply_synced(caller, reply);
+            }
+            Request::PromiseVotes { id, ballot } => {
+                let reply = manager.on_ballot(io, replica, (id, &segment.key), ballot, None);
+                io.reply_synced(caller, reply);
+            }
+            Request::AcceptVotes { id, ballot, votes } => {
+                participant.raise_frontier(io, votes.timestamp().unwrap_or_default());
+                let reply = manager.on_ballot(io, replica, (id, &segment.key), ballot, Some(votes));
+                io.reply_synced(caller, reply);
+            }
+            Request::Decide { decision, .. } => confirm(io, replica, caller, &decision, has_applied),
+            Request::Retain(commit) => {
+                manager.retain(io, Arc::unwrap_or_clone(commit));
+                io.reply_synced(caller, Reply::Retained);
+            }
+
+            // Views and catching up.
+            Request::PromiseView { ballot } => on_view_ballot(io, replica, caller, ballot, None),
+            Request::AcceptView { ballot, next } => on_view_ballot(io, replica, caller, ballot, Some(next)),
+            Request::SourceStatus => {
+                let reply = source_status(io, replica, participant, manager);
+                io.reply_synced(caller, reply);
+            }
+            Request::TxnState(cursor) => {
+                let reply = txn_state_page(io, replica, participant, manager, &cursor);
+                io.reply(caller, reply);
+            }
+        }
+        None
+    }
+
+    pub fn on_finished(&mut self, io: &mut Io, id: TxnId, anchor: &Key, decision: Decision) {
+        if let Some(replica) =
+            self.replicas.get_mut(anchor).filter(|replica| replica.contents != Contents::Nothing)
+        {
+            self.manager.close(io, replica, id, anchor, decision);
+        }
+    }
+
+    /// Serves the prepares that no fence, or no lock, holds back any more.
+    pub fn lock_for_freed(&mut self, io: &mut Io) {
+        let Self { replicas, participant, .. } = self;
+        let freed = participant.take_freed();
+        let ids: Vec<_> = freed.iter().map(|deferred| deferred.prepare.id).collect();
+        for deferred in freed {
+            match replicas.admit(io, &deferred.segment, true) {
+                Ok(replica) => participant.lock(io, replica, deferred.caller, deferred.prepare),
+                Err(reply) => io.reply(deferred.caller, reply),
+            }
+        }
+        ids.into_iter().for_each(|id| participant.stop_waiting_for(io, replicas, id));
+        for waiter in participant.waiters.take_freed() {
+            match replicas.admit(io, &waiter.segment, true) {
+                Ok(replica) => participant.on_prepare(io, replica, waiter.caller, waiter.prepare),
+                Err(reply) => io.reply(waiter.caller, reply),
+            }
+        }
+    }
+}
+
+/// Says whether a commit's writes are here. `has_applied` is whether they have only just been stored.
+fn confirm(io: &mut Io, replica: &mut Replica, caller: Caller, decision: &Decision, has_applied: bool) {
+    let Decision::Commit { at, .. } = *decision else { return };
+    replica.latest = replica.latest.max(at);
+    if has_applied || at <= replica.watermarks.resolved_ts {
+        io.send_synced_soon(
+            Haste::Idle,
+            caller.peer,
+            Message::Reply { call: caller.call, reply: Reply::Applied },
+        );
+    } else {
+        io.reply(caller, Reply::Missing);
+    }
+}

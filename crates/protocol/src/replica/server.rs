@@ -1,0 +1,85 @@
+//! All that a node keeps on behalf of its segments, and the changes that touch several parts of it.
+
+use std::sync::Arc;
+
+use super::participant::Participant;
+use super::replicas::Replicas;
+use super::state::{Contents, Replica};
+use super::txn_manager::TxnManager;
+use crate::io::Io;
+use crate::replica::mvcc::layout::Timeline;
+use crate::replica::mvcc::versions;
+use crate::types::{Key, KeyRange, Table, Timestamp};
+use crate::wire::View;
+
+#[derive(Debug)]
+pub(crate) struct Server {
+    pub replicas: Replicas,
+    pub participant: Participant,
+    pub manager: TxnManager,
+}
+
+impl Server {
+    pub fn load(io: &mut Io) -> Self {
+        let mut server = Self {
+            replicas: Replicas::load(io),
+            participant: Participant::load(io),
+            manager: TxnManager::load(io),
+        };
+        server.measure(io, &KeyRange::ALL);
+        server
+    }
+
+    /// Moves on to `view`, if it is news. Returns the range of all the replicas that changed.
+    pub fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
+        let touched = self.replicas.adopt(io, view)?;
+        self.measure(io, &touched);
+        self.participant.on_view_change(io, &mut self.replicas);
+        Some(touched)
+    }
+
+    /// Estimates the size of the holdings in `range` whose borders are new. That reads all of their sample.
+    fn measure(&mut self, io: &Io, range: &KeyRange) {
+        let is_due = |replica: &&Replica| !replica.is_measured && replica.contents != Contents::Nothing;
+        for key in self
+            .replicas
+            .overlapping(range)
+            .filter(is_due)
+            .map(|replica| replica.range.start.clone())
+            .collect::<Vec<_>>()
+        {
+            if let Some(replica) = self.replicas.get_mut(&key) {
+                replica.bytes = versions::estimate_bytes(io.disk.store(), &replica.range);
+                replica.is_measured = true;
+            }
+        }
+    }
+
+    pub(super) fn raise_txn_gc_ts(&mut self, io: &mut Io, key: &Key, txn_gc_ts: Timestamp) {
+        let Some(replica) = self.replicas.get_mut(key) else { return };
+        if txn_gc_ts > replica.watermarks.txn_gc_ts {
+            replica.watermarks.txn_gc_ts = txn_gc_ts;
+            replica.save(io);
+        }
+        self.manager.discard(&replica.range, replica.watermarks.txn_gc_ts);
+    }
+
+    /// Deletes everything about a segment but the newest known view.
+    pub fn drop_contents(&mut self, io: &mut Io, key: &Key) {
+        let Some(replica) = self.replicas.get_mut(key) else { return };
+        // If a crash cuts this short, what is left counts as fragments, and is dropped again.
+        replica.disown(Contents::Fragments);
+        let range = replica.range.clone();
+        self.participant.clear(io, replica);
+        let txn_records = Timeline::whole(Table::TxnRecords, &range).clear(io.disk.store());
+        let deletions = txn_records.map(|(_, deletion)| deletion).collect();
+        io.disk.write(deletions);
+        self.manager.discard(&range, Timestamp::MAX);
+        self.manager.release(io, |commit| range.contains(&commit.anchor));
+        self.participant.discard(io, &mut self.replicas, &range, |_| true);
+        if let Some(replica) = self.replicas.get_mut(key) {
+            replica.contents = Contents::Nothing;
+            replica.save(io);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The one range, if any, that most of a segment's readers ask for while it is being written under the segment's own stamps.
+//!
+//! Each of them needs one instant for all of it, wherever its page ends. With a border inside, the writers on either side
+//! would have a stamper of their own, and every reader would have to fence them all.
+
+use std::time::Duration;
+
+use crate::types::KeyRange;
+
+/// By so many readers it must lead all other ranges together, and by no more than so many can it.
+const LEAD: u8 = 8;
+const LONGEST_LEAD: u8 = 32;
+/// Readers are turned away in just those troubles in which it matters most.
+const MEMORY: Duration = Duration::from_secs(60);
+
+/// A running majority vote, after Boyer and Moore (1991).
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Listing {
+    candidate: Option<KeyRange>,
+    lead: u8,
+    unread_for: Duration,
+}
+
+impl Listing {
+    /// A reader has met writers in `range`. If another segment stamps them all, borders do no harm there.
+    pub fn note_meeting(&mut self, range: &KeyRange, is_stamped_elsewhere: bool) {
+        if self.lead == 0 && !is_stamped_elsewhere {
+            self.candidate = Some(range.clone());
+        }
+        if self.candidate.as_ref() == Some(range) && !is_stamped_elsewhere {
+            (self.lead, self.unread_for) = (LONGEST_LEAD.min(self.lead + 1), Duration::ZERO);
+        } else {
+            self.lead = self.lead.saturating_sub(1);
+        }
+    }
+
+    pub fn range(&self) -> Option<&KeyRange> {
+        self.candidate.as_ref().filter(|_| self.lead >= LEAD)
+    }
+
+    pub(super) fn tick(&mut self, elapsed: Duration) {
+        self.unread_for += elapsed;
+        if self.unread_for > MEMORY {
+            *self = Self::default();
+        }
+    }
+
+    pub(super) fn narrow(&mut self, range: &KeyRange) {
+        match &mut self.candidate {
+            Some(candidate) if candidate.overlaps(range) => *candidate = candidate.intersect(range),
+            _ => *self = Self::default(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn is_the_range_of_most_readers_until_they_stay_away_or_another_segment_stamps_it() {
+        let (popular, mut listing) = (KeyRange::new("b", "c"), Listing::default());
+        let cursor = |n: u32| KeyRange::new(format!("a{n}"), "z");
+        (0..100).for_each(|n| listing.note_meeting(&cursor(n), false));
+        assert_eq!(listing.range(), None);
+        (0..100)
+            .for_each(|n| listing.note_meeting(&if n % 3 == 0 { cursor(n) } else { popular.clone() }, false));
+        assert_eq!(listing.range(), Some(&popular));
+
+        let mut unread = listing.clone();
+        unread.tick(2 * MEMORY);
+        (0..LONGEST_LEAD).for_each(|_| listing.note_meeting(&popular, true));
+        assert_eq!((unread.range(), listing.range()), (None, None));
+    }
+}

@@ -1,0 +1,118 @@
+//! The source's side of a pull. It keeps no state: each request says where to go on.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::io::{Io, Throttle};
+use crate::replica::mvcc::history;
+use crate::replica::mvcc::layout::{Timeline, parse};
+use crate::replica::mvcc::versions;
+use crate::replica::state::Replica;
+use crate::types::{Direction, Key, KeyRange, Table, Timestamp};
+use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row, size_of_row};
+
+/// A leisurely copy counts so many more bytes for each row that is sent.
+const LEISURE_PER_ROW_SENT: u64 = 200;
+
+impl PullCursor {
+    fn is_full(&self, io: &Io, rows: usize, bytes: usize) -> bool {
+        let scale = usize::from(self.scale.clamp(1, MAX_SCALE));
+        rows >= io.tuning.chunk_rows * scale || bytes >= io.tuning.chunk_bytes * scale
+    }
+}
+
+pub(crate) fn next_chunk(
+    io: &mut Io,
+    replica: &Replica,
+    cursor: &PullCursor,
+    uplink: &mut Throttle,
+) -> Reply {
+    let (rows, next) = match &cursor.from {
+        _ if !replica.is_source() => return Reply::NotServing,
+        PullPosition::ChangeIndex(_) if cursor.after < replica.watermarks.tombstone_gc_ts => {
+            return Reply::Truncated;
+        }
+        PullPosition::ChangeIndex(start) => missing_from_change_index(io, replica, cursor, start),
+        PullPosition::Keys(key, at) => all_versions(io, replica, cursor, key, *at),
+    };
+    let leisure = if cursor.is_leisurely { LEISURE_PER_ROW_SENT * rows.len() as u64 } else { 0 };
+    uplink.spend(io, io.now, Row::weigh(&rows) as u64 + leisure);
+    let rest = uplink.next_at - io.now;
+    Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), rest }))
+}
+
+fn missing_from_change_index(
+    io: &Io,
+    replica: &Replica,
+    cursor: &PullCursor,
+    start: &[u8],
+) -> (Vec<Row>, Option<PullPosition>) {
+    let have: BTreeSet<u64> = cursor.have.iter().copied().collect();
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let change_index = Timeline {
+        table: Table::ChangeIndex,
+        range: &replica.range,
+        after: cursor.after,
+        until: cursor.until,
+    };
+    let mut visited = 0;
+    let stopped_at = change_index.scan(io.disk.store(), start, |entry| {
+        let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.place >= &end[..]);
+        if is_unlisted || cursor.is_full(io, visited / 2, bytes) {
+            return ControlFlow::Break(());
+        }
+        visited += 1;
+        if !have.contains(&xxh3_64(entry.place))
+            && let Some(row) = versions::exact(io.disk.store(), entry.key(), entry.at)
+        {
+            bytes += row.weight();
+            rows.push(row);
+        }
+        ControlFlow::Continue(())
+    });
+    (rows, stopped_at.map(PullPosition::ChangeIndex))
+}
+
+/// Leaves out what a sweep would delete, since the copy gets no journal entries for that.
+fn all_versions(
+    io: &Io,
+    replica: &Replica,
+    cursor: &PullCursor,
+    first: &Key,
+    first_at: Timestamp,
+) -> (Vec<Row>, Option<PullPosition>) {
+    let store = io.disk.store();
+    let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
+    let (mut rows, mut visited, mut bytes, mut next) = (Vec::new(), 0, 0, None);
+    versions::scan_current(store, &range, Direction::Ascending, |key, newest| {
+        let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
+        let key = Key::copy_from_slice(key);
+        let mut offer = |record: &[u8]| {
+            let (version, value) = parse(record);
+            let is_last_needed = version.at <= replica.watermarks.tombstone_gc_ts;
+            if version.at <= up_to {
+                if cursor.is_full(io, visited, bytes) {
+                    next = Some(PullPosition::Keys(key.clone(), version.at));
+                    return ControlFlow::Break(());
+                }
+                (visited, bytes) = (visited + 1, bytes + size_of_row(&key, value));
+                if version.is_live() || !is_last_needed {
+                    rows.push(versions::row_of(key.clone(), record));
+                }
+            }
+            if is_last_needed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        // A version that the horizon has passed is the last that anybody can read.
+        let (mut flow, mut later) = (offer(newest), parse(newest).0.at);
+        while flow.is_continue()
+            && later > replica.watermarks.history_gc_ts
+            && let Some(record) = history::as_of(store, &key, later, later.previous().min(up_to))
+        {
+            (flow, later) = (offer(&record), parse(&record).0.at);
+        }
+        if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    (rows, next)
+}

@@ -1,0 +1,158 @@
+//! The receiving side of a pull: what to ask for next, and what each chunk does to the replica.
+//!
+//! Usually a pull compares the change indexes above the replica's own resolved timestamp, so only what was missed
+//! travels. If the source's index no longer reaches back that far, tombstones may be gone that this disk never
+//! saw. The disk is then no head start at all, and is replaced by a full copy.
+
+use std::ops::ControlFlow;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::failed::Failed;
+use crate::io::Io;
+use crate::replica::mvcc::layout::Timeline;
+use crate::replica::server::Server;
+use crate::replica::state::{Contents, Replica};
+use crate::types::{Bug, Event, Key, Table, Timestamp};
+use crate::wire::{Chunk, PullCursor, PullPosition, Row};
+
+#[derive(Debug)]
+pub(crate) struct Ingest {
+    pub until: Timestamp,
+    pub may_replace_disk: bool,
+    pub(super) place: PullPosition,
+    /// The source's resolved timestamp when this pass began, which is ours once it ends.
+    promised_resolved_ts: Option<Timestamp>,
+    /// The last row that a full copy has stored.
+    last_row: Option<Row>,
+}
+
+impl Ingest {
+    /// Only adds to what is here.
+    pub fn recent(until: Timestamp) -> Self {
+        Self {
+            until,
+            may_replace_disk: false,
+            place: PullPosition::ChangeIndex(Vec::new()),
+            promised_resolved_ts: None,
+            last_row: None,
+        }
+    }
+
+    pub fn everything() -> Self {
+        Self { may_replace_disk: true, ..Self::recent(Timestamp::MAX) }
+    }
+
+    pub fn begin_full_copy(&mut self) {
+        (self.place, self.promised_resolved_ts, self.last_row) =
+            (PullPosition::Keys(Key::new(), Timestamp::MAX), None, None);
+    }
+
+    /// What to ask the source for next.
+    pub fn cursor(
+        &mut self,
+        io: &Io,
+        replica: &Replica,
+        scale: u8,
+        is_leisurely: bool,
+    ) -> Result<PullCursor, Failed> {
+        if replica.contents != Contents::Whole && matches!(self.place, PullPosition::ChangeIndex(_)) {
+            if !self.may_replace_disk {
+                return Err(Failed);
+            }
+            self.begin_full_copy();
+        }
+        let from = self.place.clone();
+        let until = self.until;
+        let PullPosition::ChangeIndex(start) = &from else {
+            let after = self.promised_resolved_ts.unwrap_or(Timestamp::MAX);
+            return Ok(PullCursor {
+                from,
+                after,
+                until,
+                have: Vec::new(),
+                listed_to: None,
+                scale,
+                is_leisurely,
+            });
+        };
+        let (after, mut have) = (replica.watermarks.resolved_ts, Vec::new());
+        let listed_to = Timeline { table: Table::ChangeIndex, range: &replica.range, after, until }.scan(
+            io.disk.store(),
+            start,
+            |entry| {
+                if have.len() >= io.tuning.chunk_rows * usize::from(scale) {
+                    return ControlFlow::Break(());
+                }
+                have.push(xxh3_64(entry.place));
+                ControlFlow::Continue(())
+            },
+        );
+        Ok(PullCursor { from, after, until, have, listed_to, scale, is_leisurely })
+    }
+
+    /// Returns whether the pull is done.
+    pub fn absorb(
+        &mut self,
+        io: &mut Io,
+        server: &mut Server,
+        key: &Key,
+        chunk: Chunk,
+    ) -> Result<bool, Failed> {
+        let replica = server.replicas.get_mut(key).ok_or(Failed)?;
+        let Chunk { mut rows, next, watermarks: theirs, clock, .. } = chunk;
+        io.clock.hear(io.now, clock);
+        rows.retain(|row| replica.range.contains(&row.key));
+        let is_full_copy = matches!(self.place, PullPosition::Keys(..));
+        if is_full_copy && self.promised_resolved_ts.is_none() {
+            io.events.add(Event::CopiedInFull, (replica.contents == Contents::Whole).into());
+            let is_blank = replica.contents == Contents::Nothing;
+            replica.disown(Contents::Fragments);
+            replica.watermarks.resolved_ts = theirs.resolved_ts;
+            if is_blank || io.planted(Bug::KeepCollectedKeys) {
+                replica.save(io);
+            } else {
+                server.participant.clear(io, replica);
+            }
+        }
+        let resolved_ts = *self.promised_resolved_ts.get_or_insert(theirs.resolved_ts);
+        if theirs.resolved_ts < resolved_ts {
+            // The source has let go of the copy that made the promise.
+            return Err(Failed);
+        }
+        // What the source has collected never arrives, so we cannot be read below its horizon either.
+        if theirs.history_gc_ts > replica.watermarks.history_gc_ts
+            && (is_full_copy || theirs.history_gc_ts > replica.watermarks.resolved_ts)
+        {
+            replica.watermarks.history_gc_ts = theirs.history_gc_ts;
+            replica.save(io);
+        }
+        if is_full_copy {
+            if theirs.tombstone_gc_ts > resolved_ts {
+                return Err(Failed);
+            }
+            replica.watermarks.tombstone_gc_ts =
+                replica.watermarks.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
+            server.participant.restore(io, replica, self.last_row.as_ref(), &rows);
+            self.last_row = rows.last().map(Row::without_value).or(self.last_row.take());
+        } else {
+            rows.iter().for_each(|row| server.participant.apply(io, replica, row, None));
+            if self.until < Timestamp::MAX {
+                io.events.add(Event::VersionsSynchronized, rows.len() as u64);
+            }
+        }
+        match next {
+            Some(place) => self.place = place,
+            None if is_full_copy => {
+                replica.contents = Contents::Whole;
+                replica.save(io);
+                (self.place, self.promised_resolved_ts) = (PullPosition::ChangeIndex(Vec::new()), None);
+            }
+            None => {
+                replica.raise_resolved_ts(io, resolved_ts.min(self.until));
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

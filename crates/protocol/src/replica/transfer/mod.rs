@@ -1,0 +1,10 @@
+//! A replica's side of state transfer, as a source and as a learner.
+
+pub(super) mod chunks;
+pub(super) mod failed;
+pub(super) mod ingest;
+#[cfg(test)]
+mod model;
+pub(super) mod sources;
+pub(super) mod txn_state;
+pub(super) mod vote;

@@ -1,0 +1,325 @@
+//! Copies of two segments take versions in any order, pull from each other and sweep, a small step at a time.
+//! Each must read like the true history wherever it claims to, and keep nothing but the live keys in the end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use fastrand::Rng;
+
+use super::chunks::next_chunk;
+use super::failed::Failed;
+use super::ingest::Ingest;
+use crate::io::{Disk, Io, Throttle};
+use crate::replica::gc::GarbageCollector;
+use crate::replica::mvcc::history;
+use crate::replica::mvcc::layout::{parse, whole_buckets};
+use crate::replica::mvcc::versions;
+use crate::replica::server::Server;
+use crate::replica::state::{Contents, Replica};
+use crate::types::memory_store::Memory;
+use crate::types::{
+    Direction, Incarnation, Instant, Key, KeyRange, NodeId, Peer, Sender, Table, Timestamp, Tuning, Value,
+};
+use crate::wire::{Epoch, Merging, PullPosition, Reply, Row, TaskId, Version, View, Watermarks};
+
+const KEYS: [&[u8]; 7] = [b"", b"\0", b"a", b"b", b"b\0", b"b\0\0", b"c"];
+/// The second segment begins at this one of the keys.
+const BORDER: usize = 4;
+const NODES: usize = 4;
+const SECOND: u64 = 1 << 20;
+
+struct Node {
+    io: Io,
+    server: Server,
+    copies: [Copy; 2],
+}
+
+#[derive(Default)]
+struct Copy {
+    collector: GarbageCollector,
+    /// With its source, and what that had been given when it began.
+    pull: Option<(Ingest, usize, BTreeSet<Timestamp>)>,
+    /// The writes that it must show, even above its level.
+    given: BTreeSet<Timestamp>,
+}
+
+fn start_of(segment: usize) -> Key {
+    Key::from_static(KEYS[segment * BORDER])
+}
+
+fn segment_of(row: &Row) -> usize {
+    (row.key >= KEYS[BORDER]).into()
+}
+
+impl Node {
+    fn new(rng: &mut Rng) -> Self {
+        let peer = Peer { id: NodeId(0), address: (Ipv4Addr::LOCALHOST, 0).into() };
+        let me = Sender { peer, incarnation: Incarnation(1) };
+        let tuning =
+            Tuning { chunk_rows: rng.usize(1..6), copy_bandwidth: 1, sample_bytes: 64, ..Tuning::default() };
+        let disk = Disk::new(Box::new(Memory::default()));
+        let mut io = Io::new(me, tuning, rng.fork(), disk, TaskId(0), Instant(0), Timestamp::ZERO);
+        let mut server = Server::load(&mut io);
+        let border = start_of(1);
+        for range in [KeyRange::new(Key::new(), border.clone()), KeyRange { start: border, ..KeyRange::ALL }]
+        {
+            let view =
+                View { range, epoch: Epoch::default().next(), members: Vec::new(), merging: Merging::No };
+            server.replicas.adopt(&mut io, &Arc::new(view));
+        }
+        Self { io, server, copies: Default::default() }
+    }
+
+    fn replica(&mut self, segment: usize) -> &mut Replica {
+        self.server.replicas.get_mut(&start_of(segment)).unwrap()
+    }
+
+    fn give(&mut self, row: &Row) {
+        let replica = self.server.replicas.get_mut(&row.key).unwrap();
+        self.server.participant.apply(&mut self.io, replica, row, None);
+        self.copies[segment_of(row)]
+            .given
+            .extend((replica.contents == Contents::Whole).then_some(row.version.at));
+    }
+
+    fn sweep(&mut self, segment: usize) -> bool {
+        self.copies[segment].collector.step(&mut self.io, &mut self.server.replicas, &start_of(segment))
+    }
+
+    fn read(&self, key: &Key, at: Timestamp) -> Option<Row> {
+        let store = self.io.disk.store();
+        let record = store.get(Table::Current, key)?;
+        let newest = parse(&record).0.at;
+        let record = if newest > at { history::as_of(store, key, newest, at)? } else { record };
+        Some(versions::row_of(key.clone(), &record))
+    }
+
+    fn keys_in(&self, table: Table) -> Vec<Key> {
+        let mut keys = Vec::new();
+        self.io.disk.store().scan(table, &[], None, Direction::Ascending, &mut |key, _| {
+            keys.push(Key::copy_from_slice(key));
+            ControlFlow::Continue(())
+        });
+        keys
+    }
+}
+
+struct Group {
+    rng: Rng,
+    now: Timestamp,
+    truth: Vec<Row>,
+    /// The first node gets every write sooner or later, and has its level from that.
+    undelivered: Vec<Row>,
+    nodes: Vec<Node>,
+}
+
+impl Group {
+    fn new(mut rng: Rng) -> Self {
+        let mut nodes: Vec<_> = (0..NODES).map(|_| Node::new(&mut rng)).collect();
+        (0..2).for_each(|segment| nodes[0].replica(segment).contents = Contents::Whole);
+        Self { rng, now: Timestamp(SECOND), truth: Vec::new(), undelivered: Vec::new(), nodes }
+    }
+
+    fn commit(&mut self) {
+        self.now.0 += 1 + (self.rng.u64(..8 * SECOND) >> self.rng.u8(..10));
+        let (at, key) =
+            (self.now, Key::from_static(KEYS[self.rng.usize(..KEYS.len()).max(self.rng.usize(..4))]));
+        let row = match self.rng.u8(..3) {
+            0 => Row { key, version: Version::tombstone(at), value: Value::new() },
+            _ => Row {
+                key,
+                version: Version { at, created: at, generation: 1 },
+                value: at.0.to_string().into(),
+            },
+        };
+        self.truth.push(row.clone());
+        self.undelivered.push(row);
+    }
+
+    fn deliver(&mut self) {
+        if !self.undelivered.is_empty() {
+            let row = self.undelivered.remove(self.rng.usize(..self.undelivered.len()));
+            self.nodes[0].give(&row);
+        }
+        let resolved_ts = self.undelivered.first().map_or(self.now, |row| row.version.at.previous());
+        (0..2).for_each(|segment| {
+            self.nodes[0].replica(segment).watermarks.resolved_ts = whole_buckets(resolved_ts)
+        });
+    }
+
+    fn deliver_all(&mut self) {
+        (0..=self.undelivered.len()).for_each(|_| self.deliver());
+    }
+
+    /// Nobody waits for the last node, which so falls behind what has been swept.
+    fn raise_floors(&mut self, node: usize, segment: usize, lag: u64) {
+        let members = self.nodes.iter_mut().enumerate().filter(|&(it, _)| it == node || it < NODES - 1);
+        let resolved_ts =
+            members.map(|(_, member)| member.replica(segment).watermarks.resolved_ts).min().unwrap();
+        let replica = self.nodes[node].replica(segment);
+        if replica.contents == Contents::Whole {
+            let Watermarks { history_gc_ts, tombstone_gc_ts, .. } = &mut replica.watermarks;
+            *history_gc_ts = whole_buckets(Timestamp(self.now.0.saturating_sub(lag))).max(*history_gc_ts);
+            *tombstone_gc_ts = resolved_ts.min(*history_gc_ts).max(*tombstone_gc_ts);
+        }
+    }
+
+    fn begin_pull(&mut self, node: usize, segment: usize, source: usize) {
+        let (pull, given) = (Ingest::everything(), &self.nodes[source].copies[segment].given);
+        self.nodes[node].copies[segment].pull = Some((pull, source, given.clone()));
+    }
+
+    /// Exchanges one chunk. Returns whether a pull is still under way.
+    fn pull(&mut self, node: usize, segment: usize) -> bool {
+        let key = &start_of(segment);
+        let Some((mut pull, from, given)) = self.nodes[node].copies[segment].pull.take() else {
+            return false;
+        };
+        if matches!(pull.place, PullPosition::Keys(..)) {
+            self.start_over(node, segment);
+        }
+        let Ok([Node { io, server, copies }, source]) = self.nodes.get_disjoint_mut([node, from]) else {
+            return false;
+        };
+        let cursor = pull.cursor(io, server.replicas.get(key).unwrap(), 1, false).unwrap();
+        match next_chunk(
+            &mut source.io,
+            source.server.replicas.get(key).unwrap(),
+            &cursor,
+            &mut Throttle::default(),
+        ) {
+            Reply::Truncated => pull.begin_full_copy(),
+            Reply::Chunk(chunk) => match pull.absorb(io, server, key, *chunk) {
+                Ok(false) => {}
+                Ok(true) => {
+                    copies[segment].given.extend(given);
+                    return false;
+                }
+                Err(Failed) => return false,
+            },
+            _ => return false,
+        }
+        copies[segment].pull = Some((pull, from, given));
+        true
+    }
+
+    fn pull_everything(&mut self, node: usize, segment: usize, source: usize) {
+        self.begin_pull(node, segment, source);
+        while self.pull(node, segment) {}
+    }
+
+    fn check(&mut self, node: usize, key: &Key, back: u64) {
+        let (node, segment) = (&mut self.nodes[node], usize::from(*key >= KEYS[BORDER]));
+        let Replica { contents: Contents::Whole, watermarks, .. } = *node.replica(segment) else { return };
+        let at = Timestamp(self.now.0.saturating_sub(back)).max(watermarks.history_gc_ts);
+        let writes = || self.truth.iter().rev().filter(|row| row.key == key && row.version.at <= at);
+        // A level does not vouch for what a later version has made garbage.
+        let is_garbage = writes()
+            .any(|row| watermarks.resolved_ts < row.version.at && row.version.at <= watermarks.history_gc_ts);
+        let is_due = |at| {
+            if at <= watermarks.resolved_ts { !is_garbage } else { node.copies[segment].given.contains(&at) }
+        };
+        let due = writes().map(|row| row.version.at).find(|&at| is_due(at));
+        let mut allowed = writes().filter(|row| Some(row.version.at) >= due);
+        let is_right = match node.read(key, at) {
+            Some(found) => allowed.any(|row| (row.version, &row.value) == (found.version, &found.value)),
+            None => {
+                due.is_none()
+                    || allowed
+                        .any(|row| !row.version.is_live() && row.version.at <= watermarks.tombstone_gc_ts)
+            }
+        };
+        assert!(
+            is_right,
+            "{key:?} at {at:?} is {:?}, with {due:?} due and {watermarks:?}",
+            node.read(key, at)
+        );
+    }
+
+    fn step(&mut self, history: u64) {
+        let (node, segment, lag) = (self.rng.usize(..NODES), self.rng.usize(..2), self.rng.u64(..=history));
+        match self.rng.u8(..40) {
+            0..4 => self.commit(),
+            4..8 => self.deliver(),
+            8..12 if !self.truth.is_empty() => {
+                let back = self.rng.usize(..self.truth.len().min(30));
+                self.nodes[node].give(&self.truth[self.truth.len() - 1 - back]);
+            }
+            12 => self.raise_floors(node, segment, history + lag),
+            13..17 => _ = self.nodes[node].sweep(segment),
+            17..20 if node > 0 && self.nodes[node].copies[segment].pull.is_none() => {
+                let source = self.rng.usize(..NODES);
+                self.begin_pull(node, segment, source);
+            }
+            20 if node == NODES - 1 && self.rng.u8(..4) == 0 => self.wipe(node, segment),
+            _ => _ = self.pull(node, segment),
+        }
+        for (key, back) in KEYS.into_iter().flat_map(|key| [(key, lag), (key, 4 * lag)]) {
+            self.check(node, &Key::from_static(key), back);
+        }
+    }
+
+    fn wipe(&mut self, node: usize, segment: usize) {
+        let Node { io, server, .. } = &mut self.nodes[node];
+        server.drop_contents(io, &start_of(segment));
+        self.start_over(node, segment);
+    }
+
+    /// A copy that is replaced owes nothing any more, not even to those who are pulling from it.
+    fn start_over(&mut self, node: usize, segment: usize) {
+        self.nodes[node].copies[segment] = Copy::default();
+        let pulls = self.nodes.iter_mut().filter_map(|other| other.copies[segment].pull.as_mut());
+        pulls.filter(|(_, source, _)| *source == node).for_each(|(.., given)| given.clear());
+    }
+
+    fn settle(&mut self) {
+        self.now.0 += 2 * SECOND;
+        self.deliver_all();
+        let copies = || (0..NODES).flat_map(|node| [(node, 0), (node, 1)]);
+        copies().for_each(|(node, segment)| self.pull_everything(node, segment, 0));
+        // One copy is made between the rise of its source's floors and the sweep.
+        self.raise_floors(0, 1, 0);
+        self.wipe(NODES - 1, 1);
+        self.pull_everything(NODES - 1, 1, 0);
+        for (node, segment) in copies() {
+            self.raise_floors(node, segment, 0);
+            while self.nodes[node].sweep(segment) {}
+        }
+        let last: BTreeMap<_, _> = self.truth.iter().map(|row| (row.key.clone(), row.version)).collect();
+        let live: Vec<_> = last.keys().filter(|key| last[*key].is_live()).cloned().collect();
+        for node in &self.nodes {
+            assert_eq!(node.keys_in(Table::Current), live);
+            assert!(live.iter().all(|key| node.read(key, self.now).unwrap().version == last[key]));
+            assert!(node.keys_in(Table::Sample).iter().all(|key| live.contains(key)));
+            assert_eq!([Table::History, Table::ChangeIndex].map(|table| node.keys_in(table).len()), [0, 0]);
+        }
+    }
+}
+
+#[test]
+fn copies_read_like_the_true_history_and_keep_nothing_else() {
+    for seed in 0..48 {
+        println!("seed {seed}");
+        let mut group = Group::new(Rng::with_seed(seed));
+        (0..3000).for_each(|_| group.step(SECOND << (seed % 8)));
+        group.settle();
+    }
+}
+
+#[test]
+fn a_source_that_is_replaced_between_two_chunks_gives_no_resolved_ts() {
+    let mut group = Group::new(Rng::with_seed(0));
+    [1, 2].into_iter().for_each(|behind| group.pull_everything(behind, 0, 0));
+    (0..100).for_each(|_| group.commit());
+    group.deliver_all();
+    group.pull_everything(3, 0, 0);
+
+    group.begin_pull(1, 0, 3);
+    assert!(group.pull(1, 0));
+    group.wipe(3, 0);
+    group.pull_everything(3, 0, 2);
+    while group.pull(1, 0) {}
+    assert_eq!(group.nodes[1].replica(0).watermarks.resolved_ts, Timestamp::ZERO);
+}

@@ -1,0 +1,101 @@
+//! The intents and transaction records of a segment, page by page, as a source sends them and a learner takes them over.
+
+use std::ops::ControlFlow;
+
+use super::failed::Failed;
+use crate::io::Io;
+use crate::replica::mvcc::layout::Timeline;
+use crate::replica::participant::Participant;
+use crate::replica::server::Server;
+use crate::replica::state::Replica;
+use crate::replica::txn_manager::TxnManager;
+use crate::types::{Event, Key, Table, Timestamp, decode};
+use crate::wire::{Intent, Reply, TxnStateCursor, TxnStatePage};
+
+impl Server {
+    /// What a learner inherits blocks other transactions, but is never its own vote.
+    pub fn inherit(&mut self, io: &mut Io, key: &Key, page: TxnStatePage) -> Result<(), Failed> {
+        self.raise_txn_gc_ts(io, key, page.txn_gc_ts);
+        let replica = self.replicas.get_mut(key).ok_or(Failed)?;
+        for intent in page.intents {
+            io.count(Event::IntentInherited);
+            // Its decision may have passed by already, so hearing from its coordinator is no reason to wait.
+            let intent = Intent {
+                coordinator: None,
+                arrived: io.now,
+                earliest: Timestamp::ZERO,
+                expired: false,
+                ..intent
+            };
+            self.participant.intents.insert(io, intent);
+        }
+        page.txn_records.into_iter().for_each(|row| self.manager.inherit(io, replica, row));
+        page.retained.into_iter().for_each(|commit| self.manager.retain(io, commit));
+        Ok(())
+    }
+}
+
+/// A hot home opens thousands of dockets a second, and a distant newcomer must fetch them much faster than that.
+const TXN_RECORDS_PER_ROW: usize = 12;
+
+/// The source's side.
+pub(crate) fn txn_state_page(
+    io: &Io,
+    replica: &Replica,
+    participant: &Participant,
+    manager: &TxnManager,
+    cursor: &TxnStateCursor,
+) -> Reply {
+    let txn_gc_ts = replica.watermarks.txn_gc_ts;
+    let mut page = TxnStatePage {
+        intents: Vec::new(),
+        txn_records: Vec::new(),
+        retained: Vec::new(),
+        txn_gc_ts,
+        next: None,
+    };
+    match cursor {
+        _ if !replica.is_source() => return Reply::NotServing,
+        TxnStateCursor::Intents(first) => {
+            // What was prepared in this epoch found its majority without the newcomer.
+            let is_owed = |intent: &&Intent| {
+                intent.epoch < replica.view.epoch && intent.part.scope.overlaps(&replica.range)
+            };
+            let mut bytes = 0;
+            page.next = Some(TxnStateCursor::TxnRecords(Vec::new()));
+            for intent in participant.intents.from(first.clone()).filter(is_owed) {
+                // A cursor names a whole transaction, since its pieces may be cut anew in between.
+                let is_new = page.intents.last().is_some_and(|last: &Intent| last.id != intent.id);
+                if is_new && bytes >= io.tuning.chunk_bytes {
+                    page.next = Some(TxnStateCursor::Intents((intent.id, Key::new())));
+                    break;
+                }
+                bytes += intent.part.weight();
+                page.intents.push(intent.within(&replica.range));
+            }
+        }
+        TxnStateCursor::TxnRecords(start) => {
+            // They are few: only what was in flight when some segment lost its majority.
+            if start.is_empty() {
+                page.retained.extend(
+                    manager.retained().filter(|commit| replica.range.contains(&commit.anchor)).cloned(),
+                );
+            }
+            let txn_records = Timeline {
+                table: Table::TxnRecords,
+                range: &replica.range,
+                after: txn_gc_ts,
+                until: Timestamp::MAX,
+            };
+            let stopped_at = txn_records.scan(io.disk.store(), start, |row| {
+                if page.txn_records.len() >= TXN_RECORDS_PER_ROW * io.tuning.chunk_rows {
+                    return ControlFlow::Break(());
+                }
+                page.txn_records.push(decode(row.value));
+                ControlFlow::Continue(())
+            });
+            page.next = stopped_at.map(TxnStateCursor::TxnRecords);
+        }
+    }
+    Reply::TxnStatePage(Box::new(page))
+}

@@ -1,0 +1,61 @@
+//! The end of a catch-up, which is the only way for a member with a past to become a voter.
+
+use super::failed::Failed;
+use super::sources::Sources;
+use crate::io::Io;
+use crate::replica::participant::Participant;
+use crate::replica::server::Server;
+use crate::replica::state::{Contents, Replica};
+use crate::replica::txn_manager::TxnManager;
+use crate::types::{Event, Key, Timestamp};
+use crate::wire::{Reply, SourceStatus};
+
+pub(crate) fn source_status(
+    io: &mut Io,
+    replica: &Replica,
+    participant: &Participant,
+    manager: &TxnManager,
+) -> Reply {
+    let earlier_runs = if replica.fresh { Timestamp::ZERO } else { participant.ceiling_at_start };
+    Reply::SourceStatus(SourceStatus {
+        voter: replica.is_serving(io.me),
+        fresh: replica.fresh,
+        replica_id: replica.replica_id,
+        whole: replica.contents == Contents::Whole,
+        watermarks: replica.watermarks,
+        floor: manager.floor(),
+        clock: io.timestamp().max(earlier_runs).max(manager.floor()).max(replica.watermarks.history_gc_ts),
+    })
+}
+
+impl Server {
+    /// None of the sources has a copy, so the segment's past is empty.
+    pub fn begin_empty(&mut self, io: &mut Io, key: &Key) {
+        if let Some(replica) = self.replicas.get_mut(key) {
+            replica.disown(Contents::Whole);
+            self.participant.clear(io, replica);
+        }
+    }
+
+    /// The replica has taken over the intents, transaction records and versions of all the `sources`.
+    pub fn finish_catch_up(&mut self, io: &mut Io, key: &Key, sources: &Sources) -> Result<(), Failed> {
+        let replica = self.replicas.get_mut(key).ok_or(Failed)?;
+        for (_, status) in sources.iter() {
+            self.manager.raise_floor(io, status.floor);
+            io.clock.hear(io.now, status.clock);
+        }
+        self.participant.assume_busy(io, &replica.range);
+        replica.replica_id = replica.view.member(io.me.peer.id).map(|seat| seat.replica_id);
+        replica.fresh = true;
+        replica.latest = replica.latest.max(io.timestamp());
+        replica.caught_up = io.disk.write(vec![replica.record()]);
+        #[cfg(feature = "invariants")]
+        io.facts.caught_up(&replica.range, replica.view.epoch);
+        io.count(if sources.is_roll_call() {
+            Event::CaughtUpFromRollCall
+        } else {
+            Event::CaughtUpFromMajority
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! A member's side of the Paxos instance that chooses its segment's next view.
+
+use std::sync::Arc;
+
+use super::state::Replica;
+use crate::io::Io;
+use crate::wire::{Ballot, Caller, Reply, View, ViewPromise};
+
+/// Phase 1, or with `next` phase 2.
+pub(crate) fn on_view_ballot(
+    io: &mut Io,
+    replica: &mut Replica,
+    caller: Caller,
+    ballot: Ballot,
+    next: Option<Vec<Arc<View>>>,
+) {
+    if ballot < replica.promised {
+        return io.reply_synced(caller, Reply::Outbid(replica.promised));
+    }
+    replica.promised = ballot;
+    let (voter, complete) = (replica.is_voter(io.me), replica.is_complete(io.me));
+    let reply = match next {
+        None => Reply::PromisedView(ViewPromise {
+            voter,
+            complete,
+            location: io.location.clone(),
+            accepted: replica.accepted.clone(),
+        }),
+        Some(next) => {
+            #[cfg(feature = "invariants")]
+            io.facts.accepted_views(ballot, &next);
+            replica.accepted = Some((ballot, next));
+            Reply::AcceptedView { voter }
+        }
+    };
+    replica.save(io);
+    io.reply_synced(caller, reply);
+}

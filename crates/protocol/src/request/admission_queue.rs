@@ -1,0 +1,142 @@
+//! Lets clients' requests in, has them wait a moment, or refuses them before anything is spent on them.
+//!
+//! Waiting serves a burst, and a client that keeps a fixed number of requests open. But once it has been in
+//! vain, the ring is offered more than it will ever catch up on, and waiting would only make every answer late.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::client_request::ClientRequest;
+use crate::io::{Io, RequestId};
+use crate::quorum::Context;
+use crate::read::Fetch;
+use crate::types::{Answer, Instant, Refusal, RefusalReason, Transaction};
+
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// For this long after a wait in vain, whoever finds no room is refused at once.
+const FLOOD_LASTS: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+struct Arrival {
+    request: RequestId,
+    transaction: Transaction,
+    deadline: Instant,
+    waits_until: Instant,
+}
+
+/// The requests that have ended in this turn.
+pub(crate) type Answers = Vec<(RequestId, Result<Answer, Refusal>)>;
+
+#[derive(Default)]
+pub(crate) struct Admitted {
+    #[expect(clippy::vec_box, reason = "each goes on into a task of its own")]
+    pub client_requests: Vec<Box<ClientRequest>>,
+    pub fetches: Vec<Fetch>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct AdmissionQueue {
+    waiting: VecDeque<Arrival>,
+    flooded_until: Instant,
+}
+
+impl AdmissionQueue {
+    pub fn next_due(&self, io: &Io) -> Instant {
+        if io.clock.may_be_behind(io.now) {
+            return self.waiting.iter().map(|arrival| arrival.deadline).min().unwrap_or(Instant::NEVER);
+        }
+        self.waiting.front().map_or(Instant::NEVER, |first| first.waits_until)
+    }
+
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        transaction: Transaction,
+        timeout: Duration,
+        answers: &mut Answers,
+    ) {
+        cx.flow.stall_breaker.begin(cx.io.now, request);
+        if cx.flow.stall_breaker.len() - answers.len() > cx.io.tuning.max_requests {
+            return refuse(&mut cx.io, request, RefusalReason::MaxRequests, answers);
+        }
+        let deadline = cx.io.now + timeout;
+        let waits_until = cx.io.now + LONGEST_WAIT.min(timeout);
+        self.waiting.push_back(Arrival { request, transaction, deadline, waits_until });
+    }
+
+    /// Lets in those for whom there is room, and refuses those who cannot wait for it.
+    pub fn admit(&mut self, cx: &mut Context, is_stopping: bool, answers: &mut Answers) -> Admitted {
+        let mut admitted = Admitted::default();
+        // A read would be given a revision from long ago, and a commit would come too late for its managers.
+        if cx.io.clock.may_be_behind(cx.io.now) {
+            self.refuse_expired(&mut cx.io, answers);
+            return admitted;
+        }
+        while let Some(first) = self.waiting.front() {
+            let open = cx.flow.stall_breaker.len() - answers.len() - self.waiting.len();
+            let has_room = cx
+                .flow
+                .concurrency_limit
+                .admits(cx.io.now, open.saturating_sub(cx.flow.stall_breaker.stuck()));
+            let is_flooded = cx.io.now < self.flooded_until;
+            let may_wait = cx.io.now < first.waits_until && !is_flooded;
+            if !has_room && may_wait {
+                break;
+            }
+            let Some(arrival) = self.waiting.pop_front() else { break };
+            let request = arrival.request;
+            if !has_room {
+                if !is_flooded {
+                    self.flooded_until = cx.io.now + FLOOD_LASTS;
+                }
+                refuse(&mut cx.io, request, RefusalReason::ConcurrencyLimit, answers);
+            } else if is_stopping {
+                refuse(&mut cx.io, request, RefusalReason::Stopping, answers);
+            } else if let Err(reason) = admitted.add(cx, arrival, open == 0) {
+                refuse(&mut cx.io, request, reason, answers);
+            }
+        }
+        Fetch::coalesce(&mut cx.io, &mut admitted.fetches);
+        admitted
+    }
+
+    fn refuse_expired(&mut self, io: &mut Io, answers: &mut Answers) {
+        for arrival in std::mem::take(&mut self.waiting) {
+            if arrival.deadline <= io.now {
+                refuse(io, arrival.request, RefusalReason::Deadline, answers);
+            } else {
+                self.waiting.push_back(arrival);
+            }
+        }
+    }
+}
+
+impl Admitted {
+    /// Decides on a request for which the concurrency limit has room.
+    fn add(&mut self, cx: &mut Context, arrival: Arrival, is_alone: bool) -> Result<(), RefusalReason> {
+        let Arrival { request, transaction, deadline, .. } = arrival;
+        if cx.is_backed_up(transaction.ranges()) {
+            return Err(RefusalReason::StalledSegment);
+        }
+        match Fetch::of(request, &transaction, deadline) {
+            None => self.client_requests.push(Box::new(ClientRequest::admit(
+                cx,
+                request,
+                transaction,
+                deadline,
+                is_alone,
+            )?)),
+            Some(_) if !is_alone && cx.sheds(transaction.ranges()) => {
+                return Err(RefusalReason::LoadShedding);
+            }
+            Some(fetch) => self.fetches.push(fetch),
+        }
+        Ok(())
+    }
+}
+
+fn refuse(io: &mut Io, request: RequestId, reason: RefusalReason, answers: &mut Answers) {
+    io.count_refusal(reason);
+    answers.push((request, Err(reason.into())));
+}

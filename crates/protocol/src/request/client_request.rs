@@ -1,0 +1,329 @@
+//! Takes a client's transaction through its stages, and tries again after a conflict until its deadline.
+//!
+//! A transaction reads what it needs, works out its effects, and commits them on condition that the
+//! reads still hold. If its writes do not depend on what is there, it takes its locks first and
+//! learns what is there on the way.
+
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::permit::Permit;
+use super::planner::{Effects, Plan, Planner, blind_effects};
+use super::shed_gate::ShedGate;
+use crate::io::{Io, RequestId};
+use crate::quorum::Context;
+use crate::read::{Audience, Consistency, Findings, Reading, SharedPageCall, only_page};
+use crate::txn::{Commit, Failure, Finisher, LockFailure, Locked, Locking};
+use crate::types::{Answer, Event, Instant, Outcome, Refusal, RefusalReason, Timestamp, Transaction};
+use crate::wire::{TxnId, TxnPart};
+
+const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+enum Stage {
+    Admitting(ShedGate),
+    Sharing(SharedPageCall),
+    Evaluating,
+    SyncingClock(Reading),
+    Reading(Reading),
+    /// The effects of a blind attempt are not known yet.
+    Locking(Locking, Option<Effects>),
+    Committing(Commit, Outcome),
+    BackingOff(Instant),
+}
+
+/// How a stage has ended.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is only returned, and a box would cost an allocation at each stage"
+)]
+enum Transition {
+    To(Stage),
+    Answer(Answer),
+    /// The request itself is at fault.
+    Reject(Refusal),
+    /// The ring could not serve it.
+    Refuse(RefusalReason),
+}
+
+#[derive(Debug)]
+pub(crate) struct ClientRequest {
+    pub request: RequestId,
+    pub(super) transaction: Transaction,
+    audience: Audience,
+    deadline: Instant,
+    /// What to lock without reading first, for as long as that seems likely to work.
+    blind_part: Option<TxnPart>,
+    permit: Option<Permit>,
+    planner: Planner,
+    first_tried: Option<Timestamp>,
+    conflicts: u32,
+    stage: Stage,
+}
+
+impl ClientRequest {
+    pub fn admit(
+        cx: &mut Context,
+        request: RequestId,
+        transaction: Transaction,
+        deadline: Instant,
+        is_alone: bool,
+    ) -> Result<Self, RefusalReason> {
+        let permit = Permit::for_bulk(&mut cx.io, &transaction, deadline);
+        if let Some(permit) = &permit
+            && !cx.flow.stall_breaker.reserve_bulk(request, permit.cost)
+        {
+            return Err(RefusalReason::BulkMemory);
+        }
+        // Under overload, a node's only request waits where others are refused: its client is no flood.
+        // So does a bulk write, which is dear to send again.
+        let stage = Stage::Admitting(ShedGate::new(is_alone || permit.is_some()));
+        Ok(Self { permit, ..Self::new(request, transaction, Audience::OneClient, deadline, stage) })
+    }
+
+    /// A read that other nodes have admitted already. Its answer goes to them, so it needs no id.
+    pub(super) fn for_peers(transaction: Transaction, deadline: Instant) -> Self {
+        Self::new(RequestId(0), transaction, Audience::Peers, deadline, Stage::Evaluating)
+    }
+
+    fn new(
+        request: RequestId,
+        transaction: Transaction,
+        audience: Audience,
+        deadline: Instant,
+        stage: Stage,
+    ) -> Self {
+        Self {
+            request,
+            blind_part: transaction.blind_part(),
+            transaction,
+            audience,
+            deadline,
+            permit: None,
+            planner: Planner::default(),
+            first_tried: None,
+            conflicts: 0,
+            stage,
+        }
+    }
+
+    /// The commit that it is still trying to decide.
+    pub fn attempt(&self) -> Option<TxnId> {
+        match &self.stage {
+            Stage::Locking(locking, _) => Some(locking.id),
+            Stage::Committing(commit, _) => Some(commit.id),
+            _ => None,
+        }
+    }
+
+    /// What is left to do about each commit attempt goes to `finishers`.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        finishers: &mut Vec<Finisher>,
+    ) -> Poll<Result<Answer, Refusal>> {
+        let polled = self.run(cx, finishers);
+        if let Some(permit) = &mut self.permit {
+            // It must not keep others waiting while it waits for another segment.
+            let is_needed = match &self.stage {
+                Stage::Evaluating => true,
+                Stage::Locking(locking, _) => !locking.has_locked(&permit.key),
+                _ => false,
+            };
+            if polled.is_ready() || !is_needed {
+                permit.hand_back(&mut cx.io);
+            }
+        }
+        polled
+    }
+
+    fn run(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Result<Answer, Refusal>> {
+        if cx.io.now >= self.deadline {
+            let reason = self.give_up(cx, finishers);
+            return Poll::Ready(Err(self.refuse(&mut cx.io, reason)));
+        }
+        cx.io.wake_at(self.deadline);
+        loop {
+            match ready!(self.poll_stage(cx, finishers)) {
+                Transition::To(stage) => self.stage = stage,
+                Transition::Answer(answer) => return Poll::Ready(Ok(answer)),
+                Transition::Reject(refusal) => return Poll::Ready(Err(refusal)),
+                Transition::Refuse(reason) => return Poll::Ready(Err(self.refuse(&mut cx.io, reason))),
+            }
+        }
+    }
+
+    fn poll_stage(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Transition> {
+        Poll::Ready(match &mut self.stage {
+            Stage::Admitting(gate) => match ready!(gate.poll(cx, &self.transaction)) {
+                Ok(()) => Transition::To(
+                    SharedPageCall::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing),
+                ),
+                Err(reason) => Transition::Refuse(reason),
+            },
+            Stage::Sharing(call) => match ready!(call.advance(cx)) {
+                Some(answer) => Transition::Answer(answer),
+                None => Transition::To(Stage::Evaluating),
+            },
+            Stage::Evaluating => ready!(self.evaluate(cx)),
+            Stage::SyncingClock(reading) => {
+                self.planner.has_synced_clock = ready!(reading.advance(cx)).is_ok();
+                Transition::To(Stage::Evaluating)
+            }
+            Stage::Reading(reading) => {
+                let result = ready!(reading.advance(cx));
+                let consistency = reading.consistency;
+                self.after_reading(cx, consistency, result)
+            }
+            Stage::Locking(locking, effects) => match ready!(locking.advance(cx)) {
+                Ok(locked) => {
+                    let effects = effects.take();
+                    self.after_locking(cx, locked, effects)
+                }
+                Err(failure) => {
+                    locking.abort(cx);
+                    self.after_abort(cx, failure)
+                }
+            },
+            Stage::Committing(commit, outcome) => {
+                let (result, finisher) = ready!(commit.advance(cx));
+                finishers.extend(finisher);
+                match result {
+                    Ok(timestamp) => {
+                        cx.io.count(Event::Committed);
+                        Transition::Answer(Answer {
+                            timestamp,
+                            outcome: outcome.take_committed_at(timestamp),
+                        })
+                    }
+                    Err(Failure::Forgotten) => Transition::Refuse(RefusalReason::OutcomeUnknown),
+                    Err(Failure::Aborted) => self.after_abort(cx, LockFailure::Conflict),
+                }
+            }
+            Stage::BackingOff(until) => {
+                ready!(cx.io.sleep_until(*until));
+                // Another attempt costs as much as a new request, so it may be shed like one.
+                Transition::To(Stage::Admitting(ShedGate::new(true)))
+            }
+        })
+    }
+
+    /// Pending only while it cannot begin to lock: for want of a bulk write's pass, or of a view.
+    fn evaluate(&mut self, cx: &mut Context) -> Poll<Transition> {
+        let planned_share;
+        let (part, effects) = match &self.blind_part {
+            Some(part) => (part, None),
+            None => match self.planner.plan(&mut cx.io, &self.transaction) {
+                Plan::Commit(part, effects) => {
+                    planned_share = part;
+                    (&planned_share, Some(effects))
+                }
+                Plan::SyncClock(need) => {
+                    let reading = Reading::new(cx, Consistency::Latest, [need], Audience::OneClient);
+                    return Poll::Ready(Transition::To(Stage::SyncingClock(reading)));
+                }
+                Plan::Read(consistency, needs) => {
+                    let reading = Reading::new(cx, consistency, needs, self.audience);
+                    return Poll::Ready(Transition::To(Stage::Reading(reading)));
+                }
+                Plan::WaitUntil(until) => return Poll::Ready(Transition::To(Stage::BackingOff(until))),
+                Plan::Answer(answer) => return Poll::Ready(Transition::Answer(answer)),
+                Plan::Reject(refusal) => return Poll::Ready(Transition::Reject(refusal)),
+            },
+        };
+        if let Some(permit) = &mut self.permit
+            && let Err(reason) = ready!(permit.obtain(cx, &self.transaction))
+        {
+            return Poll::Ready(Transition::Refuse(reason));
+        }
+        let is_blind = effects.is_none();
+        let locking = ready!(Locking::begin(cx, part, is_blind, &mut self.first_tried));
+        Poll::Ready(Transition::To(Stage::Locking(locking, effects)))
+    }
+
+    fn after_reading(
+        &mut self,
+        cx: &mut Context,
+        consistency: Consistency,
+        result: Result<Findings, Refusal>,
+    ) -> Transition {
+        match result {
+            Ok(findings) => {
+                if findings.has_read_a_stamper
+                    && let Some(read) = only_page(&self.transaction)
+                {
+                    cx.peers.popular_pages.note(cx.io.now, read);
+                }
+                self.planner.learn(consistency, findings);
+                Transition::To(Stage::Evaluating)
+            }
+            // The client did not choose that timestamp, and a later one will do.
+            Err(Refusal::Collected) if consistency == Consistency::Snapshot => {
+                Transition::To(Stage::Evaluating)
+            }
+            Err(Refusal::Unavailable) => Transition::Refuse(RefusalReason::UnexpectedReply),
+            Err(refusal) => Transition::Reject(refusal),
+        }
+    }
+
+    fn after_locking(&mut self, cx: &mut Context, locked: Locked, effects: Option<Effects>) -> Transition {
+        let effects =
+            effects.or_else(|| blind_effects(&self.transaction, self.blind_part.as_ref()?, &locked));
+        let Some(Effects { outcome, key_metas }) = effects else {
+            locked.abort(&mut cx.io);
+            self.blind_part = None;
+            return Transition::To(Stage::Evaluating);
+        };
+        Transition::To(Stage::Committing(Commit::begin(cx, locked, &key_metas), outcome))
+    }
+
+    /// Decides whether, when and how to try again.
+    fn after_abort(&mut self, cx: &mut Context, failure: LockFailure) -> Transition {
+        if failure == LockFailure::NoRoom {
+            return Transition::Refuse(RefusalReason::NoSpace);
+        }
+        cx.io.count(Event::Aborted);
+        self.planner.forget_present();
+        if failure == LockFailure::Superseded {
+            return Transition::To(Stage::Evaluating);
+        }
+        // Reading first finds a lost race, or waits for an absent segment, without holding anyone up.
+        if failure == LockFailure::Silence || !self.transaction.conditions.is_empty() {
+            self.blind_part = None;
+        }
+        self.conflicts += 1;
+        let unit = cx.peers.detector.slow_round_trip() + Duration::from_millis(1);
+        let longest = (unit * (1 << self.conflicts.min(8))).min(LONGEST_BACKOFF);
+        Transition::To(Stage::BackingOff(cx.io.now + cx.io.jitter(longest)))
+    }
+
+    /// At the deadline: lets go of whatever the present stage holds.
+    fn give_up(&self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> RefusalReason {
+        match &self.stage {
+            Stage::Admitting(gate) if gate.has_shed() => RefusalReason::LoadShedding,
+            Stage::Evaluating if self.permit.as_ref().is_some_and(Permit::is_queued) => {
+                RefusalReason::BulkQueue
+            }
+            Stage::Locking(locking, _) => {
+                locking.abort(cx);
+                RefusalReason::Deadline
+            }
+            Stage::Committing(commit, _) => match commit.abandon(&mut cx.io) {
+                Some(finisher) => {
+                    finishers.push(finisher);
+                    RefusalReason::OutcomeUnknown
+                }
+                None => RefusalReason::Deadline,
+            },
+            _ => RefusalReason::Deadline,
+        }
+    }
+
+    fn refuse(&self, io: &mut Io, reason: RefusalReason) -> Refusal {
+        // Peers go on to read for themselves, so none of their clients has been refused.
+        if self.audience == Audience::OneClient {
+            io.count_refusal(reason);
+        }
+        reason.into()
+    }
+}

@@ -1,0 +1,287 @@
+//! What a transaction means, as a pure function of what has been read.
+//! Where a fact is missing it carries on regardless, so that one round can fetch most of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::read::{Facts, Need, Seen};
+use crate::types::{
+    Condition, Detail, Effect, Entry, Key, KeyRange, MAX_ANSWER_BYTES, Operand, Operation, Outcome, Page,
+    Read, Refusal, Relation, Timestamp, Transaction, Value,
+};
+use crate::wire::{KeyMeta, Observation, Row, TxnPart, Version, Write};
+
+/// What a commit may carry in all. A replica holds it in memory, and gets it in one packet.
+const MAX_COMMIT_BYTES: usize = 24 << 20;
+/// Stands for the transaction's own timestamp, which is chosen last.
+const AT_COMMIT: Timestamp = Timestamp::MAX;
+
+pub(super) struct Evaluation<'a> {
+    /// Meaningless unless nothing is missing.
+    pub result: Result<Outcome, Refusal>,
+    pub missing: Vec<Need>,
+    pub used: BTreeMap<&'a Need, &'a Seen>,
+    /// In key order.
+    pub writes: Vec<Write>,
+    pub key_metas: Vec<KeyMeta>,
+}
+
+pub(super) fn fact_about(key: &Key, version: Option<Version>) -> (Need, Seen) {
+    let range = KeyRange::single(key);
+    let rows: Vec<Row> =
+        version.map(|version| Row { key: key.clone(), version, value: Value::new() }).into_iter().collect();
+    let (live, newest) = version.map(|version| (version.is_live().into(), version.at)).unwrap_or_default();
+    (Need::all(range.clone(), Detail::Keys), Seen { covered: range, rows, live, newest })
+}
+
+pub(super) fn evaluate<'a>(transaction: &Transaction, facts: &'a Facts) -> Evaluation<'a> {
+    let mut run = Run {
+        facts,
+        may_write: transaction.may_write(),
+        guessing: false,
+        missing: Vec::new(),
+        used: BTreeMap::new(),
+        writes: BTreeMap::new(),
+        answer_bytes: 0,
+        refusal: None,
+    };
+    let outcome = run.transaction(transaction);
+    let Run { missing, used, writes, answer_bytes, mut refusal, .. } = run;
+    let key_meta = |Row { key, version, .. }: &Row| KeyMeta {
+        key: key.clone(),
+        created: version.created,
+        generation: version.generation,
+    };
+    let is_heir = |row: &&Row| row.version.is_live() && row.version.created != AT_COMMIT;
+    let key_metas = writes.values().filter(is_heir).map(key_meta).collect();
+    let write = |Row { key, version, value }| Write { key, value: version.is_live().then_some(value) };
+    let writes: Vec<Write> = writes.into_values().map(write).collect();
+    let read_bytes =
+        || used.values().flat_map(|seen| &seen.rows).map(|row| row.without_value().weight()).sum::<usize>();
+    if answer_bytes > MAX_ANSWER_BYTES
+        || (!writes.is_empty() && Write::weigh(&writes) + read_bytes() > MAX_COMMIT_BYTES)
+    {
+        refusal = Some(Refusal::TooLarge);
+    }
+    Evaluation { result: refusal.map_or(Ok(outcome), Err), missing, used, writes, key_metas }
+}
+
+impl Outcome {
+    pub(super) fn take_committed_at(&mut self, at: Timestamp) -> Outcome {
+        for effect in &mut self.effects {
+            match effect {
+                Effect::Nested(nested) => *nested = nested.take_committed_at(at),
+                Effect::Read(page) => {
+                    let timestamps =
+                        page.entries.iter_mut().flat_map(|entry| [&mut entry.created, &mut entry.modified]);
+                    for timestamp in timestamps {
+                        if *timestamp == AT_COMMIT {
+                            *timestamp = at;
+                        }
+                    }
+                }
+                Effect::Written | Effect::Deleted { .. } => {}
+            }
+        }
+        Outcome { conditions_held: self.conditions_held, effects: std::mem::take(&mut self.effects) }
+    }
+}
+
+impl Transaction {
+    /// What to lock, if the success branch only writes single keys, each once, and the conditions
+    /// need no values. Locking then tells all that there is to know.
+    pub(super) fn blind_part(&self) -> Option<TxnPart> {
+        let write = |operation: &Operation| match operation {
+            Operation::Put { key, value } => Some(Write { key: key.clone(), value: Some(value.clone()) }),
+            Operation::Delete { range } => Some(Write { key: range.only_key()?.clone(), value: None }),
+            _ => None,
+        };
+        let mut writes: Vec<Write> = self.then.iter().map(write).collect::<Option<_>>()?;
+        writes.sort_by(|a, b| a.key.cmp(&b.key));
+        let mut read_keys = BTreeSet::new();
+        for Condition { range, operand, .. } in &self.conditions {
+            if matches!(operand, Operand::Value(_)) {
+                return None;
+            }
+            let key = range.only_key()?;
+            if writes.binary_search_by(|write| write.key.cmp(key)).is_err() {
+                read_keys.insert(range);
+            }
+        }
+        let reads = read_keys
+            .into_iter()
+            .map(|range| Observation { range: range.clone(), rows: Vec::new() })
+            .collect();
+        let is_plain = !writes.is_empty() && writes.is_sorted_by(|a, b| a.key < b.key);
+        is_plain.then_some(TxnPart { scope: KeyRange::ALL, reads, writes })
+    }
+}
+
+struct Run<'a> {
+    facts: &'a Facts,
+    may_write: bool,
+    /// Inside a branch that may not be the one to run. Only cheap reads are risked for it.
+    guessing: bool,
+    missing: Vec<Need>,
+    used: BTreeMap<&'a Need, &'a Seen>,
+    writes: BTreeMap<Key, Row>,
+    answer_bytes: usize,
+    refusal: Option<Refusal>,
+}
+
+impl<'a> Run<'a> {
+    fn transaction(&mut self, transaction: &Transaction) -> Outcome {
+        let verdicts: Vec<Option<bool>> =
+            transaction.conditions.iter().map(|condition| self.holds(condition)).collect();
+        let conditions_held = !verdicts.contains(&Some(false));
+        let was_guessing = self.guessing;
+        self.guessing |= conditions_held && verdicts.contains(&None);
+        let branch = if conditions_held { &transaction.then } else { &transaction.otherwise };
+        let effects = branch.iter().map(|operation| self.operation(operation)).collect();
+        self.guessing = was_guessing;
+        Outcome { conditions_held, effects }
+    }
+
+    fn holds(&mut self, Condition { range, relation, operand }: &Condition) -> Option<bool> {
+        let detail = if matches!(operand, Operand::Value(_)) { Detail::Values } else { Detail::Keys };
+        let seen = self.fact(Need::all(range.clone(), detail))?;
+        let is_true_of = |version: Version, value: &Value| {
+            let order = match operand {
+                Operand::Created(number) => (version.created.0 as i64).cmp(number),
+                Operand::Modified(number) => (version.at.0 as i64).cmp(number),
+                Operand::Generation(number) => (version.generation as i64).cmp(number),
+                Operand::Value(other) => value.cmp(other),
+            };
+            match relation {
+                Relation::Equal => order.is_eq(),
+                Relation::NotEqual => order.is_ne(),
+                Relation::Less => order.is_lt(),
+                Relation::Greater => order.is_gt(),
+            }
+        };
+        Some(match seen.live {
+            0 => detail == Detail::Keys && is_true_of(Version::tombstone(Timestamp::ZERO), &Value::new()),
+            _ => seen
+                .rows
+                .iter()
+                .filter(|row| row.version.is_live())
+                .all(|row| is_true_of(row.version, &row.value)),
+        })
+    }
+
+    fn operation(&mut self, operation: &Operation) -> Effect {
+        match operation {
+            Operation::Read(read) => Effect::Read(self.read(read)),
+            Operation::Put { key, value } => self.put(key, Some(value)),
+            Operation::Touch { key } => self.put(key, None),
+            Operation::Delete { range } => {
+                let doomed = self.live_rows(Need::all(range.clone(), Detail::Keys));
+                let count = doomed.len() as u64;
+                for Row { key, .. } in doomed {
+                    self.writes.insert(
+                        key.clone(),
+                        Row { key, version: Version::tombstone(AT_COMMIT), value: Value::new() },
+                    );
+                }
+                Effect::Deleted { count }
+            }
+            Operation::Nested(nested) => Effect::Nested(self.transaction(nested)),
+        }
+    }
+
+    fn put(&mut self, key: &Key, value: Option<&Value>) -> Effect {
+        let detail = if value.is_some() { Detail::Keys } else { Detail::Values };
+        let before = self.live_rows(Need::all(KeyRange::single(key), detail)).pop();
+        let (created, generation) =
+            before.as_ref().map_or((AT_COMMIT, 0), |row| (row.version.created, row.version.generation));
+        match value.cloned().or(before.map(|row| row.value)) {
+            Some(value) => {
+                let version = Version { at: AT_COMMIT, created, generation: generation + 1 };
+                self.writes.insert(key.clone(), Row { key: key.clone(), version, value });
+            }
+            None => self.refusal = Some(Refusal::KeyNotFound),
+        }
+        Effect::Written
+    }
+
+    fn read(&mut self, read: &Read) -> Page {
+        let Read { range, direction, limit, detail, at } = read.clone();
+        if detail == Detail::Count {
+            // Without writes to overlay or validate, the keys need not be held.
+            let need =
+                Need { at, ..Need::all(range, if self.may_write { Detail::Keys } else { Detail::Count }) };
+            let count = if self.may_write {
+                self.live_rows(need).len()
+            } else {
+                self.fact(need).map_or(0, |seen| seen.live)
+            };
+            return Page { count: count as u64, ..Page::default() };
+        }
+        let need = match limit.filter(|_| range.only_key().is_none()) {
+            // One more tells whether there is more, and each of our own deletions uses one up.
+            Some(limit) => {
+                let deleted = self
+                    .writes
+                    .range::<Key, _>(range.bounds())
+                    .filter(|(_, row)| !row.version.is_live())
+                    .count();
+                Need {
+                    at,
+                    range,
+                    direction,
+                    limit: limit.saturating_add((deleted + 1).next_power_of_two()),
+                    detail,
+                }
+            }
+            None if range.only_key().is_some() => Need { at, ..Need::all(range, detail) },
+            None => Need { at, direction, ..Need::all(range, detail) },
+        };
+        let mut rows = self.live_rows(need);
+        let count = rows.len();
+        rows.truncate(limit.unwrap_or(usize::MAX));
+        let entry = |Row { key, version, value }| {
+            let value = if detail == Detail::Values { value } else { Value::new() };
+            self.answer_bytes += key.len() + value.len() + size_of::<Entry>();
+            Entry {
+                key,
+                value,
+                created: version.created,
+                modified: version.at,
+                generation: version.generation,
+            }
+        };
+        let more = count > rows.len();
+        let entries = rows.into_iter().map(entry).collect();
+        let is_kept = self.answer_bytes <= MAX_ANSWER_BYTES;
+        Page { entries: if is_kept { entries } else { Vec::new() }, more, count: count as u64 }
+    }
+
+    /// The live rows that a need yields once the transaction's own writes are laid over them.
+    fn live_rows(&mut self, need: Need) -> Vec<Row> {
+        let range = need.range.clone();
+        let direction = need.direction;
+        let is_present = need.at.is_none();
+        let Some(seen) = self.fact(need) else { return Vec::new() };
+        let mut rows: Vec<Row> = Vec::with_capacity(seen.live);
+        if is_present {
+            rows.extend(self.writes.range::<Key, _>(range.bounds()).map(|(_, row)| row.clone()));
+        }
+        let is_overlaid = !rows.is_empty();
+        rows.extend(seen.rows.iter().cloned());
+        if is_overlaid {
+            rows.sort_by(|a, b| direction.order(&a.key, &b.key));
+            rows.dedup_by(|read, written| read.key == written.key);
+        }
+        rows.retain(|row| row.version.is_live());
+        rows
+    }
+
+    fn fact(&mut self, need: Need) -> Option<&'a Seen> {
+        let fuller = need.with_values().and_then(|fuller| self.facts.get_key_value(&fuller));
+        let found = fuller.or_else(|| self.facts.get_key_value(&need));
+        if found.is_none() && (!self.guessing || (need.at.is_none() && need.range.only_key().is_some())) {
+            self.missing.push(need);
+        }
+        self.used.extend(found);
+        found.map(|(_, seen)| seen)
+    }
+}

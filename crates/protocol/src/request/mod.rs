@@ -1,0 +1,13 @@
+//! A client's request, from its admission to its answer.
+
+mod admission_queue;
+mod client_request;
+mod evaluate;
+mod permit;
+mod planner;
+mod shared_page;
+mod shed_gate;
+
+pub(crate) use admission_queue::{AdmissionQueue, Admitted, Answers};
+pub(crate) use client_request::ClientRequest;
+pub(crate) use shared_page::SharedPage;

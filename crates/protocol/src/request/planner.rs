@@ -1,0 +1,150 @@
+//! Keeps what a transaction has read so far, and says what it has to do next: read more, commit, or answer.
+//!
+//! A transaction that writes has its reads checked when it takes its locks, so they may come from different instants.
+//! One that turns out to write nothing takes no locks, so its reads must have come from one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::evaluate::{Evaluation, evaluate, fact_about};
+use crate::io::Io;
+use crate::read::{Consistency, Facts, Findings, Need};
+use crate::txn::Locked;
+use crate::types::{Answer, Instant, KeyRange, Outcome, Refusal, Timestamp, Transaction};
+use crate::wire::{KeyMeta, TxnPart};
+
+/// A timestamp further ahead than this cannot have been handed out.
+const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
+/// From this far ahead on, it may be this node's clock that is wrong.
+const DOUBTFULLY_AHEAD: Duration = Duration::from_millis(100);
+
+/// What a transaction will answer, and what its keys inherit, if it commits.
+#[derive(Debug)]
+pub(super) struct Effects {
+    pub outcome: Outcome,
+    pub key_metas: Vec<KeyMeta>,
+}
+
+pub(super) enum Plan {
+    /// Read this, only to hear a majority's clocks, which a node that has just started has not.
+    SyncClock(Need),
+    /// Plan again then, when the timestamp that the transaction names has come.
+    WaitUntil(Instant),
+    Read(Consistency, Vec<Need>),
+    /// Lock this, and commit if its reads still hold.
+    Commit(TxnPart, Effects),
+    Answer(Answer),
+    /// The request itself is at fault.
+    Reject(Refusal),
+}
+
+/// How the facts about the present were read.
+#[derive(Clone, Copy, Debug)]
+struct Basis {
+    consistency: Consistency,
+    marked: Timestamp,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Planner {
+    /// All that any evaluation so far has asked of the present. It is always read together.
+    needs: BTreeSet<Need>,
+    facts: Facts,
+    basis: Option<Basis>,
+    pub has_synced_clock: bool,
+}
+
+impl Planner {
+    pub fn plan(&mut self, io: &mut Io, transaction: &Transaction) -> Plan {
+        let Evaluation { result, missing, used, writes, key_metas } = evaluate(transaction, &self.facts);
+        if let Some((at, first)) = missing.iter().find_map(|need| Some((need.at?, need))) {
+            if !self.has_synced_clock && at > io.timestamp() + DOUBTFULLY_AHEAD {
+                return Plan::SyncClock(first.first_key_now());
+            }
+            return read_past(io, at, missing.into_iter().filter(|need| need.at == Some(at)).collect());
+        }
+        if !missing.is_empty() {
+            self.needs.extend(missing);
+            let is_validated_later = self.basis.is_none() && transaction.may_write();
+            let needs_snapshot = !self.needs_one_key() && !is_validated_later;
+            return self.read_present(if needs_snapshot {
+                Consistency::Snapshot
+            } else {
+                Consistency::Latest
+            });
+        }
+        let present = || used.iter().filter(|(need, _)| need.at.is_none());
+        let result = match result {
+            Ok(outcome) if !writes.is_empty() => {
+                let reads = present().map(|(_, seen)| seen.observation()).collect();
+                let part = TxnPart { scope: KeyRange::ALL, reads, writes };
+                return Plan::Commit(part, Effects { outcome, key_metas });
+            }
+            result => result,
+        };
+        // One key's newest version is always the truth at some instant during its read.
+        let is_one_key = present().count() <= 1 && present().all(|(need, _)| need.range.only_key().is_some());
+        let timestamp = match self.basis {
+            Some(Basis { consistency, marked }) if present().next().is_some() => {
+                if consistency == Consistency::Latest && !is_one_key {
+                    return self.read_present(Consistency::Snapshot);
+                }
+                present().map(|(_, seen)| seen.newest).fold(marked, Timestamp::max)
+            }
+            _ => used.keys().filter_map(|need| need.at).max().unwrap_or_else(|| io.timestamp()),
+        };
+        match result {
+            Ok(outcome) => Plan::Answer(Answer { timestamp, outcome }),
+            Err(refusal) => Plan::Reject(refusal),
+        }
+    }
+
+    /// Takes in the result of a `Plan::Read`.
+    pub fn learn(&mut self, consistency: Consistency, findings: Findings) {
+        self.facts.extend(findings.facts);
+        if !matches!(consistency, Consistency::At(_)) {
+            self.basis = Some(Basis { consistency, marked: findings.marked });
+        }
+    }
+
+    /// After a failed attempt to commit. What was read of the past is still true.
+    pub fn forget_present(&mut self) {
+        self.facts.retain(|need, _| need.at.is_some());
+        self.basis = None;
+    }
+
+    fn needs_one_key(&self) -> bool {
+        let first_key = self.needs.first().and_then(|need| need.range.only_key());
+        first_key.is_some() && self.needs.iter().all(|need| need.range.only_key() == first_key)
+    }
+
+    fn read_present(&mut self, consistency: Consistency) -> Plan {
+        self.facts.retain(|need, _| need.at.is_some());
+        let is_implied = |need: &Need| need.with_values().is_some_and(|fuller| self.needs.contains(&fuller));
+        Plan::Read(consistency, self.needs.iter().filter(|need| !is_implied(need)).cloned().collect())
+    }
+}
+
+fn read_past(io: &mut Io, at: Timestamp, needs: Vec<Need>) -> Plan {
+    let now = io.timestamp();
+    if at > now + FURTHEST_AHEAD {
+        Plan::Reject(Refusal::Future)
+    } else if at < io.oldest_kept() {
+        Plan::Reject(Refusal::Collected)
+    } else if at > now {
+        // Marking it now would let any client push the ring's clock ahead.
+        Plan::WaitUntil(io.now + Duration::from_micros(at.0 - now.0))
+    } else {
+        Plan::Read(Consistency::At(at), needs)
+    }
+}
+
+/// What a transaction does, given what was found in locking `part` without reading first. Gives nothing if that is
+/// not what was locked for.
+pub(super) fn blind_effects(transaction: &Transaction, part: &TxnPart, locked: &Locked) -> Option<Effects> {
+    let facts: Facts = locked.found().map(|(key, version)| fact_about(key, version)).collect();
+    let Evaluation { result, missing, writes, key_metas, .. } = evaluate(transaction, &facts);
+    let outcome = result.ok()?;
+    let is_as_planned = outcome.conditions_held && missing.is_empty() && writes.len() == part.writes.len();
+    is_as_planned.then_some(Effects { outcome, key_metas })
+}

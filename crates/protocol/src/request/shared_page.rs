@@ -1,0 +1,58 @@
+//! A replica's side of sharing a popular page: it lets callers gather for a moment, and then reads once for them all.
+//!
+//! The reading begins after the last of them has come, which makes its answer right for each.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use super::client_request::ClientRequest;
+use crate::quorum::Context;
+use crate::read::{LONGEST_GATHERING, SHORTEST_GATHERING, only_page, timeout};
+use crate::types::api;
+use crate::types::{Effect, Event, Instant, Read};
+use crate::wire::{Caller, Reply};
+
+#[derive(Debug)]
+pub(crate) struct SharedPage {
+    callers: Vec<Caller>,
+    begins_at: Instant,
+    operation: ClientRequest,
+}
+
+impl SharedPage {
+    pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
+        let operation = ClientRequest::for_peers(api::Operation::Read(read).into(), cx.io.now + timeout(cx));
+        let gathering =
+            (cx.peers.detector.slow_round_trip() / 3).clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
+        Self { callers: vec![caller], begins_at: cx.io.now + gathering, operation }
+    }
+
+    pub fn is_gathering(&self, now: Instant) -> bool {
+        now < self.begins_at
+    }
+
+    /// Returns whether the caller will be answered from this reading.
+    pub fn admit(&mut self, now: Instant, read: &Read, caller: Caller) -> bool {
+        let is_welcome = self.is_gathering(now) && only_page(&self.operation.transaction) == Some(read);
+        if is_welcome {
+            self.callers.push(caller);
+        }
+        is_welcome
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
+        ready!(cx.io.sleep_until(self.begins_at));
+        let answer = ready!(self.operation.advance(cx, &mut Vec::new()));
+        let reply = match answer.map(|mut answer| (answer.timestamp, answer.outcome.effects.pop())) {
+            Ok((at, Some(Effect::Read(page)))) if page.weight() <= cx.io.tuning.chunk_bytes => {
+                cx.io.events.add(Event::PageShared, self.callers.len() as u64 - 1);
+                Reply::SharedPage { at, page: Arc::new(page), was_shared: self.callers.len() > 1 }
+            }
+            _ => Reply::NotServing,
+        };
+        for &caller in &self.callers {
+            cx.io.reply(caller, reply.clone());
+        }
+        Poll::Ready(())
+    }
+}

@@ -1,0 +1,346 @@
+//! The Chord# ring (Schütt, Schintke and Reinefeld, 2006): how a node finds the view of any key.
+//!
+//! A position is an arc and a key, with no hashing. Pointers count nodes instead of keys, each one
+//! reaching twice as far as the one before, so a lookup takes a logarithmic number of hops however
+//! the keys are skewed. Everything here is a hint: a wrong ring delays a lookup and nothing more.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::contacts::{Contacts, clockwise};
+
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::types::{Change, Event, Instant, NodeId, Peer, Table};
+use crate::wire::{Message, NodeDescriptor, Probe, ProbeReply};
+
+/// Stale pointers can form loops.
+pub(super) const MAX_HOPS: u8 = 24;
+const GOSSIP: usize = 4;
+/// So many partners are probed at each beat although they have been heard from.
+const PARTNERS_IN_TURN: usize = 4;
+/// In probe intervals: how often the members of a resting segment speak.
+pub(crate) const QUIESCENT_TICKS: u32 = 4;
+/// In probe intervals: how often to knock at a seed, and to write down whom to try after a restart.
+const SLOW_TICK: u64 = 20;
+const REMEMBERED_KEY: &[u8] = b"contacts";
+const REMEMBERED: usize = 8;
+
+/// One who shares a segment with this node, and so speaks to it anyway: at every beat, unless it rests in all.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Partner {
+    pub peer: Peer,
+    pub is_quiescent: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Ring {
+    pub descriptor: Arc<NodeDescriptor>,
+    pub contacts: Contacts,
+    /// Entry `i` is the node 2^i places on.
+    pub(super) pointers: Vec<NodeId>,
+    pub(super) successors: Vec<NodeId>,
+    predecessors: Vec<NodeId>,
+    /// The addresses given at the start, then those remembered from the last run.
+    seeds: Vec<SocketAddr>,
+    remembered: Vec<SocketAddr>,
+    /// Peers to probe at the next beat besides the ring's own choice.
+    watched: BTreeMap<NodeId, Peer>,
+    pub partners: BTreeMap<NodeId, Partner>,
+    last_partner: NodeId,
+    last_sampled: NodeId,
+    last_rank: usize,
+    /// The beat at which a pointer last changed.
+    last_shift: u64,
+    ticks: u64,
+    /// The lookups that this node has answered.
+    pub lookups_by_hops: [u64; MAX_HOPS as usize + 1],
+    /// Another address at which gossip has placed this node, and when it last did. A copy of its disk may run there.
+    pub rumoured_at: Option<(SocketAddr, Instant)>,
+}
+
+impl Ring {
+    pub fn new(io: &Io, descriptor: NodeDescriptor, mut seeds: Vec<SocketAddr>) -> Self {
+        let remembered: Vec<SocketAddr> = io.disk.load(Table::Meta, REMEMBERED_KEY).unwrap_or_default();
+        seeds.extend(&remembered);
+        seeds.retain(|&seed| seed != descriptor.peer.address);
+        Self {
+            descriptor: Arc::new(descriptor),
+            contacts: Contacts::default(),
+            pointers: Vec::new(),
+            successors: Vec::new(),
+            predecessors: Vec::new(),
+            seeds,
+            remembered,
+            watched: BTreeMap::new(),
+            partners: BTreeMap::new(),
+            last_partner: NodeId::default(),
+            last_sampled: NodeId::default(),
+            last_rank: 0,
+            last_shift: 0,
+            ticks: 0,
+            lookups_by_hops: Default::default(),
+            rumoured_at: None,
+        }
+    }
+
+    pub fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
+        seeds.extend(&self.remembered);
+        seeds.retain(|&seed| seed != self.descriptor.peer.address);
+        self.seeds = seeds;
+    }
+
+    pub fn pointers(&self) -> &[NodeId] {
+        &self.pointers
+    }
+
+    pub fn successors(&self) -> &[NodeId] {
+        &self.successors
+    }
+
+    pub fn update_descriptor(&mut self, io: &mut Io, change: impl FnOnce(&mut NodeDescriptor)) {
+        let descriptor = Arc::make_mut(&mut self.descriptor);
+        change(descriptor);
+        descriptor.issued = io.timestamp();
+        let wall_lead = io.wall_clock.read(io.now).0.wrapping_sub(descriptor.issued.0) as i64;
+        descriptor.wall_lead = (!io.clock.may_be_behind(io.now)).then_some(wall_lead);
+    }
+
+    /// How many microseconds the median wall clock is ahead of the ring's time, which stands still while every node is down.
+    pub fn median_wall_lead(&self, cx: &Context) -> i64 {
+        let descriptors = self.contacts.live(cx).into_iter().chain([&self.descriptor]);
+        let mut leads: Vec<i64> = descriptors.filter_map(|descriptor| descriptor.wall_lead).collect();
+        leads.sort_unstable();
+        leads.get(leads.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    /// Asks for a sign of life, without counting its absence against the peer.
+    pub fn ping(&self, cx: &mut Context, peer: Peer) {
+        let probe = self.probe(cx, None);
+        cx.io.send(peer, probe);
+    }
+
+    pub fn watch(&mut self, peer: Peer) {
+        self.watched.insert(peer.id, peer);
+    }
+
+    /// Probes the successor, one pointer, one other contact, some partners, and everyone who is being watched.
+    /// While most of its partners rest, it asks only one of them, and one of the first three unless pointers are shifting.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.ticks += 1;
+        self.find_neighbours(cx);
+        let pinned = [&self.pointers, &self.successors, &self.predecessors];
+        self.contacts.trim(cx, |node| {
+            self.watched.contains_key(&node)
+                || self.partners.contains_key(&node)
+                || pinned.iter().any(|ids| ids.contains(&node))
+        });
+
+        let is_quiescent =
+            2 * self.partners.values().filter(|it| it.is_quiescent).count() > self.partners.len();
+        let is_shifting = self.ticks - self.last_shift <= self.pointers.len() as u64;
+        let is_due = |turn| !is_quiescent || self.ticks % 3 == turn || turn > 0 && is_shifting;
+        let [samples, asks_successor, asks_pointer] = [0, 1, 2].map(is_due);
+        self.watch_faded_neighbours();
+        self.watch_some_partners(cx, if is_quiescent { 1 } else { PARTNERS_IN_TURN });
+        let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
+        let in_doubt = self
+            .contacts
+            .all()
+            .filter(|descriptor| self.is_in_doubt(cx, descriptor))
+            .map(|descriptor| descriptor.peer);
+        probes.extend(self.watched.values().copied().chain(in_doubt).map(|peer| (peer.id, (peer, None))));
+        self.watched.clear();
+        if let Some(descriptor) = self.contacts.next_after(self.last_sampled).filter(|_| samples) {
+            self.last_sampled = descriptor.peer.id;
+            probes.insert(descriptor.peer.id, (descriptor.peer, Some(0)));
+        }
+        self.last_rank = (self.last_rank + usize::from(asks_pointer)) % self.pointers.len().max(1);
+        for rank in asks_successor.then_some(0).into_iter().chain(asks_pointer.then_some(self.last_rank)) {
+            let descriptor = self.pointers.get(rank).and_then(|&node| self.contacts.get(node));
+            probes.extend(
+                descriptor.map(|descriptor| (descriptor.peer.id, (descriptor.peer, Some(rank as u8)))),
+            );
+        }
+        probes.remove(&cx.io.me.peer.id);
+        for (peer, rank) in probes.into_values() {
+            if cx.peers.detector.note_probe(cx.io.now, peer.id) {
+                cx.io.count(Event::Suspected);
+            }
+            let probe = self.probe(cx, rank);
+            cx.io.send(peer, probe);
+        }
+
+        if self.successors.is_empty() {
+            self.seeds.iter().for_each(|&seed| self.knock(cx, seed));
+        } else if self.ticks.is_multiple_of(SLOW_TICK) || self.remembered.is_empty() {
+            self.remember_contacts(cx);
+            if let Some(&seed) = cx.io.rng.choice(&self.seeds) {
+                self.knock(cx, seed);
+            }
+            cx.peers.detector.forget_strangers(cx.io.now);
+        }
+    }
+
+    /// They may have moved, and nobody else would tell.
+    fn watch_faded_neighbours(&mut self) {
+        let descriptors =
+            self.successors.iter().chain(&self.predecessors).filter_map(|&id| self.contacts.get(id));
+        let faded = descriptors.filter(|descriptor| !self.contacts.is_recent(descriptor));
+        self.watched.extend(faded.map(|descriptor| (descriptor.peer.id, descriptor.peer)));
+    }
+
+    /// All who have fallen silent or are strangers, and a few others in turn. A node that is leaving tells all.
+    fn watch_some_partners(&mut self, cx: &Context, in_turn: usize) {
+        let mut partners: Vec<Partner> = self.partners.values().copied().collect();
+        let next = partners.partition_point(|partner| partner.peer.id <= self.last_partner);
+        partners.rotate_left(next);
+        for (turn, Partner { peer, is_quiescent }) in partners.into_iter().enumerate() {
+            let pause = cx.io.tuning.probe_interval * if is_quiescent { QUIESCENT_TICKS } else { 1 };
+            let is_familiar = self.contacts.get(peer.id).is_some()
+                && cx.peers.detector.heard_within(cx.io.now, peer.id, pause * 5 / 4);
+            if turn < in_turn {
+                self.last_partner = peer.id;
+            }
+            if turn < in_turn || !is_familiar || self.descriptor.leaving {
+                self.watch(peer);
+            }
+        }
+    }
+
+    pub fn on_probe(&mut self, cx: &mut Context, probe: Probe) {
+        let prober = probe.descriptor.clone();
+        let mut gossip = Vec::new();
+        if let Some(known) = self.contacts.get(prober.peer.id)
+            && known.peer.address != prober.peer.address
+        {
+            // Either it has moved, or it runs twice. Only the prober can find out which.
+            gossip.push(known.clone());
+        }
+        self.learn(cx, probe.gossip.into_iter().chain([probe.descriptor]));
+        if probe.rank.is_some() {
+            // The prober's best neighbours as seen from here. This is all there is to stabilization,
+            // and coming from random contacts it also joins rings that a partition left apart.
+            gossip.extend(self.contacts.around(cx, prober.place(), &[]).into_iter().flatten().cloned());
+            gossip.extend(self.contacts.gossip(cx, GOSSIP));
+        }
+        let descriptor_at = |rank: u8| self.contacts.get(*self.pointers.get(usize::from(rank))?).cloned();
+        let pointer = probe.rank.map(|rank| (rank, descriptor_at(rank)));
+        let reply = ProbeReply { descriptor: self.descriptor.clone(), sent: probe.sent, pointer, gossip };
+        cx.io.send(prober.peer, Message::ProbeReply(reply));
+    }
+
+    pub fn on_probe_reply(&mut self, cx: &mut Context, reply: ProbeReply) {
+        let node = reply.descriptor.peer.id;
+        if cx.io.clock.may_be_behind(cx.io.now) {
+            cx.io.clock.note_answer(reply.sent);
+            // Nobody keeps a card that seems to have been issued long ago.
+            self.update_descriptor(&mut cx.io, |_| {});
+        }
+        let believed = cx.io.rng.f64() >= cx.io.tuning.suspect_rate;
+        cx.peers.detector.note_probe_reply(node, believed);
+        cx.peers.detector.note_round_trip(cx.io.now, node, reply.sent);
+        cx.peers.detector.note_site(node, &reply.descriptor.location.site);
+        if !believed && cx.peers.detector.declare_dead(cx.io.now, node) {
+            cx.io.count(Event::Suspected);
+        }
+        let has_stayed =
+            self.contacts.get(node).is_some_and(|known| known.position == reply.descriptor.position);
+        let their_pointer = reply.pointer.iter().flat_map(|(_, descriptor)| descriptor.clone());
+        self.learn(cx, reply.gossip.into_iter().chain(their_pointer).chain([reply.descriptor.clone()]));
+        // One that has moved points into another part of the ring, and would spoil every longer pointer.
+        if let Some((rank, descriptor)) = reply.pointer.filter(|_| has_stayed) {
+            self.double_pointer(usize::from(rank), &reply.descriptor, descriptor.as_deref());
+        }
+    }
+
+    pub fn learn(&mut self, cx: &Context, descriptors: impl IntoIterator<Item = Arc<NodeDescriptor>>) {
+        for descriptor in descriptors {
+            if descriptor.peer.id == cx.io.me.peer.id && descriptor.peer.address != cx.io.me.peer.address {
+                self.rumoured_at = Some((descriptor.peer.address, cx.io.now));
+            }
+            self.contacts.learn(&cx.io, descriptor);
+        }
+        if self.successors.is_empty() {
+            self.find_neighbours(cx);
+        }
+    }
+
+    /// Our pointer after `rank` is that node's own pointer of the same rank, unless it laps us.
+    fn double_pointer(&mut self, rank: usize, pointee: &NodeDescriptor, beyond: Option<&NodeDescriptor>) {
+        if self.pointers.get(rank) != Some(&pointee.peer.id) {
+            return;
+        }
+        let here = self.descriptor.place();
+        let is_further = |descriptor: &&NodeDescriptor| {
+            descriptor.peer.id != here.1
+                && clockwise(here, descriptor.place()) > clockwise(here, pointee.place())
+        };
+        let beyond = beyond.filter(is_further);
+        if beyond.map(|descriptor| &descriptor.peer.id) != self.pointers.get(rank + 1) {
+            self.last_shift = self.ticks;
+        }
+        match beyond {
+            Some(descriptor) if rank + 1 < self.pointers.len() => {
+                self.pointers[rank + 1] = descriptor.peer.id
+            }
+            Some(descriptor) if rank < 32 => self.pointers.push(descriptor.peer.id),
+            _ => self.pointers.truncate(rank + 1),
+        }
+    }
+
+    fn find_neighbours(&mut self, cx: &Context) {
+        let present = [&self.successors[..], &self.predecessors].concat();
+        let around = self.contacts.around(cx, self.descriptor.place(), &present);
+        [self.successors, self.predecessors] =
+            around.map(|descriptors| descriptors.iter().map(|descriptor| descriptor.peer.id).collect());
+        match (self.successors.first(), self.pointers.first_mut()) {
+            (Some(&successor), Some(first)) => *first = successor,
+            (successor, _) => self.pointers = successor.into_iter().copied().collect(),
+        }
+    }
+
+    /// Whether a contact needs another probe at once: to reach a verdict, or because it has shown
+    /// signs of life since the verdict.
+    fn is_in_doubt(&self, cx: &Context, descriptor: &NodeDescriptor) -> bool {
+        let node = descriptor.peer.id;
+        let recently = cx.io.tuning.probe_interval * 4;
+        cx.peers.detector.awaits(node)
+            || cx.peers.detector.suspects(node)
+                && (cx.peers.detector.heard_within(cx.io.now, node, recently)
+                    || descriptor.issued + recently > self.descriptor.issued)
+    }
+
+    fn probe(&self, cx: &mut Context, rank: Option<u8>) -> Message {
+        let gossip = if rank.is_some() { self.contacts.gossip(cx, GOSSIP) } else { Vec::new() };
+        Message::Probe(Probe { descriptor: self.descriptor.clone(), sent: cx.io.now, rank, gossip })
+    }
+
+    /// A node that is back with its old ring has no need of its seeds, but must find out at once if they are of another.
+    pub fn knock_while_new(&self, cx: &mut Context, seeds: &[SocketAddr]) {
+        if self.ticks <= SLOW_TICK && !self.successors.is_empty() {
+            seeds.iter().filter(|seed| self.seeds.contains(seed)).for_each(|&seed| self.knock(cx, seed));
+        }
+    }
+
+    fn knock(&self, cx: &mut Context, seed: SocketAddr) {
+        let probe = self.probe(cx, Some(0));
+        cx.io.outbox.knock(seed, probe);
+    }
+
+    fn remember_contacts(&mut self, cx: &mut Context) {
+        let live: Vec<SocketAddr> = self
+            .contacts
+            .live(cx)
+            .iter()
+            .take(REMEMBERED)
+            .map(|descriptor| descriptor.peer.address)
+            .collect();
+        if live != self.remembered {
+            cx.io.disk.write(vec![Change::put(Table::Meta, REMEMBERED_KEY, &live)]);
+            cx.io.disk.sync_soon(cx.io.now);
+            self.remembered = live;
+        }
+    }
+}

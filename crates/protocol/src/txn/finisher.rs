@@ -1,0 +1,152 @@
+//! Sees a transaction through: decides it if need be, tells the segments, and closes the dockets.
+//! The coordinator does so after every commit, and anyone else whom the transaction has kept waiting.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use super::announcement::{Announcement, Unconfirmed};
+use super::recovery::{Recovered, Recovery};
+use crate::io::Io;
+use crate::quorum::{Call, Context};
+use crate::replica::Server;
+use crate::types::{Bug, Event, Instant, Key, KeyRange};
+use crate::wire::{Decision, Message, Proposal, Request, TxnId};
+
+#[derive(Debug)]
+enum Stage {
+    Deciding(Box<Recovery>),
+    Learning(Box<Recovery>),
+    Announcing(Announcement, Retention),
+    Closing(Decision),
+}
+
+/// If some segment does not confirm a commit in good time, the managers are asked to see to it.
+#[derive(Debug)]
+enum Retention {
+    NotBefore(Instant),
+    Asked(Call),
+}
+
+#[derive(Debug)]
+pub(crate) struct Finisher {
+    pub id: TxnId,
+    anchor: Key,
+    stage: Stage,
+}
+
+impl Finisher {
+    pub fn of_undecided(id: TxnId, anchor: Key) -> Self {
+        Self { id, anchor: anchor.clone(), stage: Stage::Deciding(Box::new(Recovery::new(id, anchor))) }
+    }
+
+    /// Only for this node's sake: the coordinator is expected back, and will tell the others.
+    pub fn of_proposed(id: TxnId, anchor: Key, proposal: Proposal) -> Self {
+        Self {
+            id,
+            anchor: anchor.clone(),
+            stage: Stage::Learning(Box::new(Recovery::seconding(id, anchor, proposal))),
+        }
+    }
+
+    pub(super) fn of_decided(
+        io: &Io,
+        id: TxnId,
+        anchor: Key,
+        decision: Decision,
+        parts: Vec<Unconfirmed>,
+    ) -> Self {
+        Self { id, anchor, stage: Stage::announcing(io, id, decision, parts) }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, server: &mut Server) -> Poll<()> {
+        let id = self.id;
+        loop {
+            self.stage = match &mut self.stage {
+                Stage::Deciding(recovery) => {
+                    let recovered = ready!(recovery.advance(cx));
+                    let Some((decision, parts)) = apply(&mut cx.io, server, id, recovered) else {
+                        return Poll::Ready(());
+                    };
+                    Stage::announcing(&cx.io, id, decision, parts)
+                }
+                Stage::Learning(recovery) => {
+                    let recovered = ready!(recovery.advance(cx));
+                    apply(&mut cx.io, server, id, recovered);
+                    return Poll::Ready(());
+                }
+                Stage::Announcing(announcement, retention) => {
+                    if announcement.advance(cx).is_pending() {
+                        ready!(retention.advance(cx, &self.anchor, announcement));
+                    }
+                    cx.io.events.add(Event::CommitStraddledHandoff, announcement.straddled.into());
+                    Stage::Closing(announcement.decision.clone())
+                }
+                Stage::Closing(decision) => {
+                    for manager in ready!(cx.view_of(&self.anchor)).peers() {
+                        cx.io.send_unhurried(
+                            manager,
+                            Message::Finished { id, anchor: self.anchor.clone(), decision: decision.clone() },
+                        );
+                    }
+                    return Poll::Ready(());
+                }
+            };
+        }
+    }
+}
+
+impl Stage {
+    fn announcing(io: &Io, id: TxnId, decision: Decision, parts: Vec<Unconfirmed>) -> Self {
+        Self::Announcing(
+            Announcement::new(id, decision, parts),
+            Retention::NotBefore(io.now + io.tuning.max_lateness),
+        )
+    }
+}
+
+impl Retention {
+    /// Ready once a majority of the managers has the commit on disk.
+    fn advance(&mut self, cx: &mut Context, anchor: &Key, announcement: &Announcement) -> Poll<()> {
+        loop {
+            *self = match self {
+                Self::NotBefore(_) if cx.io.planted(Bug::NeverRetain) => return Poll::Pending,
+                Self::NotBefore(due) => {
+                    ready!(cx.io.sleep_until(*due));
+                    let managers = ready!(cx.view_of(anchor));
+                    let request = Request::Retain(Arc::new(announcement.to_retain(anchor)));
+                    Self::Asked(Call::everyone(cx, &managers, anchor, request))
+                }
+                Self::Asked(call) => match ready!(call.poll_majority(cx)) {
+                    Ok(()) => {
+                        cx.io.count(Event::CommitRetained);
+                        return Poll::Ready(());
+                    }
+                    Err(_) => Self::NotBefore(cx.io.now),
+                },
+            };
+        }
+    }
+}
+
+/// Carries out at this node what a recovery has found. Gives the decision and those who may not know it yet, if there is one.
+fn apply(
+    io: &mut Io,
+    server: &mut Server,
+    id: TxnId,
+    recovered: Recovered,
+) -> Option<(Decision, Vec<Unconfirmed>)> {
+    let (decision, votes) = match recovered {
+        Recovered::Decided(votes) => (votes.decision(), votes),
+        Recovered::Closed(decision) => (decision, Default::default()),
+        Recovered::Forgotten if io.planted(Bug::ForgottenMeansAborted) => {
+            (Decision::Abort, Default::default())
+        }
+        Recovered::Forgotten => {
+            io.count(Event::IntentExpired);
+            server.participant.intents.mark_expired(id);
+            return None;
+        }
+    };
+    server.participant.resolve(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
+    Some((decision, votes.0.iter().map(|vote| Unconfirmed::without_writes(&vote.scope)).collect()))
+}

@@ -1,0 +1,130 @@
+//! Decides a transaction with a higher ballot, in all its instances at once.
+//! Anyone may do so at any time: it can only confirm a commit, or abort what had not committed.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use crate::quorum::{Call, Context};
+use crate::types::{Event, Instant, Key};
+use crate::wire::{Ballot, Decision, Proposal, Reply, Request, TxnId, Votes};
+
+#[derive(Debug)]
+pub(super) enum Recovered {
+    Decided(Arc<Votes>),
+    /// Someone else has already seen it through.
+    Closed(Decision),
+    /// It either never committed, or was applied by a majority of every segment long ago.
+    Forgotten,
+}
+
+#[derive(Debug)]
+enum Phase {
+    Idle { until: Instant },
+    Seconding(Proposal),
+    Promise(Call, Ballot),
+    Accept(Call, Arc<Votes>),
+}
+
+#[derive(Debug)]
+pub(super) struct Recovery {
+    id: TxnId,
+    anchor: Key,
+    highest_seen: Ballot,
+    defeats: u32,
+    phase: Phase,
+}
+
+impl Recovery {
+    pub fn new(id: TxnId, anchor: Key) -> Self {
+        Self {
+            id,
+            anchor,
+            highest_seen: Ballot::default(),
+            defeats: 0,
+            phase: Phase::Idle { until: Instant(0) },
+        }
+    }
+
+    /// Begins by repeating a proposal of the coordinator's, which takes one round and spoils nothing for it.
+    pub fn seconding(id: TxnId, anchor: Key, proposal: Proposal) -> Self {
+        Self { phase: Phase::Seconding(proposal), ..Self::new(id, anchor) }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<Recovered> {
+        loop {
+            let call = match &mut self.phase {
+                Phase::Promise(call, _) | Phase::Accept(call, ..) => call,
+                Phase::Seconding((ballot, votes)) => {
+                    let view = ready!(cx.view_of(&self.anchor));
+                    let request = Request::AcceptVotes { id: self.id, ballot: *ballot, votes: votes.clone() };
+                    self.phase =
+                        Phase::Accept(Call::everyone(cx, &view, &self.anchor, request), votes.clone());
+                    continue;
+                }
+                Phase::Idle { until } => {
+                    ready!(cx.io.sleep_until(*until));
+                    let view = ready!(cx.view_of(&self.anchor));
+                    let ballot = cx.io.ballot_above(self.highest_seen);
+                    self.highest_seen = ballot;
+                    let request = Request::PromiseVotes { id: self.id, ballot };
+                    self.phase = Phase::Promise(Call::everyone(cx, &view, &self.anchor, request), ballot);
+                    continue;
+                }
+            };
+            let polled = call.poll_majority(cx);
+            let view = call.view().clone();
+            let (mut found, mut rival, mut forgetful) = (None, None, 0);
+            for reply in call.replies() {
+                match reply {
+                    Reply::Closed(decision) => return Poll::Ready(Recovered::Closed(decision.clone())),
+                    Reply::Forgotten => forgetful += 1,
+                    Reply::Outbid(ballot) => rival = rival.max(Some(*ballot)),
+                    Reply::Promised(accepted) => {
+                        found = found.into_iter().chain(accepted.clone()).max_by_key(|(ballot, _)| *ballot)
+                    }
+                    _ => {}
+                }
+            }
+            // It takes a majority to show that the commit has not been retained.
+            if forgetful >= view.majority() {
+                return Poll::Ready(Recovered::Forgotten);
+            }
+            if let Some(rival) = rival {
+                self.give_way(cx, rival);
+                continue;
+            }
+            let superseded = ready!(polled).is_err();
+            if forgetful > 0 {
+                // The others will soon have the same floor.
+                self.give_way(cx, Ballot::default());
+                continue;
+            }
+            match std::mem::replace(&mut self.phase, Phase::Idle { until: cx.io.now }) {
+                Phase::Promise(_, ballot) if !superseded => {
+                    let votes = found.map(|(_, votes)| votes).unwrap_or_default();
+                    let request = Request::AcceptVotes { id: self.id, ballot, votes: votes.clone() };
+                    self.phase = Phase::Accept(Call::everyone(cx, &view, &self.anchor, request), votes);
+                }
+                Phase::Accept(_, votes) if !superseded => {
+                    cx.io.count(if self.highest_seen == Ballot::default() {
+                        Event::CommitSeconded
+                    } else {
+                        Event::CommitRecovered
+                    });
+                    return Poll::Ready(Recovered::Decided(votes));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn give_way(&mut self, cx: &mut Context, rival: Ballot) {
+        self.highest_seen = self.highest_seen.max(rival);
+        self.defeats += 1;
+        let one_recovery = 2 * cx.peers.detector.slow_round_trip() + Duration::from_millis(20);
+        self.phase = Phase::Idle {
+            until: cx.io.now + one_recovery + cx.io.jitter(one_recovery * (1 << self.defeats.min(4))),
+        };
+    }
+}

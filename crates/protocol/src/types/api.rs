@@ -1,0 +1,200 @@
+//! What a client can ask of the ring. Every request is a [`Transaction`], and strictly serializable.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::keys::{Direction, Key, KeyRange, Value};
+use super::time::Timestamp;
+
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+pub const MAX_VALUE_BYTES: usize = 4 << 20;
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+pub const MAX_OPERATIONS: usize = 1024;
+/// A request that would have to hold more than this in memory is refused, never cut short.
+pub const MAX_ANSWER_BYTES: usize = 256 << 20;
+/// How long a timestamp stays readable after the last [`Node::hold`](crate::Node::hold) on it.
+pub const HOLD_LASTS: Duration = Duration::from_secs(300);
+
+/// Runs `then` if every condition holds, and `otherwise` if not.
+///
+/// Operations see the effects of earlier ones. Conditions, nested ones too, see the state before
+/// the whole transaction.
+#[derive(Clone, Debug, Default)]
+pub struct Transaction {
+    pub conditions: Vec<Condition>,
+    pub then: Vec<Operation>,
+    pub otherwise: Vec<Operation>,
+}
+
+impl Transaction {
+    /// All that it does, if that is one read.
+    pub(crate) fn only_read(&self) -> Option<&Read> {
+        match (&self.conditions[..], &self.then[..]) {
+            ([], [Operation::Read(read)]) => Some(read),
+            _ => None,
+        }
+    }
+
+    /// Roughly what it touches.
+    pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
+        let operations = self.then.iter().filter_map(|operation| match operation {
+            Operation::Read(Read { range, .. }) | Operation::Delete { range } => Some(range.clone()),
+            Operation::Put { key, .. } | Operation::Touch { key } => Some(KeyRange::single(key)),
+            Operation::Nested(_) => None,
+        });
+        self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
+    }
+
+    /// A write counts even in a branch that would not run.
+    pub fn may_write(&self) -> bool {
+        self.then.iter().chain(&self.otherwise).any(|operation| match operation {
+            Operation::Read(_) => false,
+            Operation::Nested(nested) => nested.may_write(),
+            Operation::Put { .. } | Operation::Touch { .. } | Operation::Delete { .. } => true,
+        })
+    }
+}
+
+impl From<Operation> for Transaction {
+    fn from(operation: Operation) -> Self {
+        Self { then: vec![operation], ..Self::default() }
+    }
+}
+
+/// Holds if `field relation operand` is true of every key in the range. If the range has no key,
+/// numeric fields count as zero and a condition on the value is false.
+#[derive(Clone, Debug)]
+pub struct Condition {
+    pub range: KeyRange,
+    pub relation: Relation,
+    pub operand: Operand,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    Equal,
+    NotEqual,
+    Less,
+    Greater,
+}
+
+/// Names a field of an [`Entry`], and gives what to compare it with.
+#[derive(Clone, Debug)]
+pub enum Operand {
+    Created(i64),
+    Modified(i64),
+    Generation(i64),
+    Value(Value),
+}
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    Read(Read),
+    Put {
+        key: Key,
+        value: Value,
+    },
+    /// Writes a key's present value again; the key must exist.
+    Touch {
+        key: Key,
+    },
+    Delete {
+        range: KeyRange,
+    },
+    Nested(Transaction),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub range: KeyRange,
+    pub direction: Direction,
+    pub limit: Option<usize>,
+    pub detail: Detail,
+    /// Reads the past instead of the present.
+    pub at: Option<Timestamp>,
+}
+
+impl Read {
+    /// Every entry in `range` as it is now, in ascending order.
+    pub fn of(range: KeyRange) -> Self {
+        Self { range, direction: Direction::Ascending, limit: None, detail: Detail::Values, at: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Detail {
+    /// No entries, only their number. The limit is ignored.
+    Count,
+    /// Entries with empty values.
+    Keys,
+    Values,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: Key,
+    pub value: Value,
+    pub created: Timestamp,
+    pub modified: Timestamp,
+    /// How often the key has been written since it was created, counting from 1.
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// The commit timestamp, or one at which the same reads give the same answer again.
+    pub timestamp: Timestamp,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    pub conditions_held: bool,
+    /// One for each operation of the branch that ran.
+    pub effects: Vec<Effect>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Read(Page),
+    Written,
+    Deleted { count: u64 },
+    Nested(Outcome),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub entries: Vec<Entry>,
+    /// Whether the limit left out at least one entry.
+    pub more: bool,
+    /// Exact unless `more` is set, and then a lower bound.
+    pub count: u64,
+}
+
+impl Page {
+    pub(crate) fn weight(&self) -> usize {
+        self.entries.iter().map(|entry| entry.key.len() + entry.value.len() + size_of::<Entry>()).sum()
+    }
+}
+
+/// Why there is no answer. After all but [`Refusal::OutcomeUnknown`], nothing was changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the timestamp is older than the history that is kept")]
+    Collected,
+    #[error("the timestamp lies in the future")]
+    Future,
+    #[error("the key does not exist")]
+    KeyNotFound,
+    #[error("the range is too large to hold at once; work through it in pages")]
+    TooLarge,
+    #[error("the ring is overloaded; nothing was changed")]
+    Overloaded,
+    #[error("a node that would hold the write is full; nothing was changed")]
+    NoRoom,
+    #[error("the ring could not serve the request in time; nothing was changed")]
+    Unavailable,
+    #[error("the ring could not confirm the write in time; it may or may not take effect")]
+    OutcomeUnknown,
+}

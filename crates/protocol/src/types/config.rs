@@ -1,0 +1,160 @@
+//! How a node is set up. Nothing in [`Tuning`] can make an answer wrong, only late.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::identity::Location;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub address: SocketAddr,
+    /// Where clients reach this node; the protocol only passes it on.
+    pub client_address: SocketAddr,
+    pub location: Location,
+    /// Ignored once the disk belongs to a ring.
+    pub found_with_replicas: Option<u8>,
+    /// Members to knock at until one answers.
+    pub seeds: Vec<SocketAddr>,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often neighbours are probed and segments looked after.
+    pub probe_interval: Duration,
+    /// The share of probes on which a live peer is declared dead, for fault drills.
+    pub suspect_rate: f64,
+    /// How long a member stays suspected before its repair begins.
+    pub repair_after: Duration,
+    /// How long a whole site may be away before its replicas are made again elsewhere.
+    pub site_grace: Duration,
+    /// How long a run must last not to count as short. A node whose last few were all short loses its seats.
+    pub steady_after: Duration,
+    /// The unit of all patience with commits. Others finish one whose coordinator is silent well within it.
+    pub commit_timeout: Duration,
+    /// How long a commit may take to reach its managers. Decisions are remembered at least this long.
+    pub max_lateness: Duration,
+    /// How long a reader may hold writers back.
+    pub fence_timeout: Duration,
+    /// How long old versions stay readable.
+    pub history: Duration,
+    /// The bytes a second that this node fetches for repairs and moves, and that it sends for them.
+    pub copy_bandwidth: u64,
+    /// The most bytes in one reply to a read or a copy.
+    pub chunk_bytes: usize,
+    /// The most rows in one reply to a copy, each of which has to be written.
+    pub chunk_rows: usize,
+    /// The most rows that one reply to a read goes through, tombstones included.
+    pub page_rows: usize,
+    /// A write that brings one segment this much waits for its turn there.
+    pub bulk_write_bytes: usize,
+    /// Sizes are estimated from one key in about this many bytes.
+    pub sample_bytes: u64,
+    /// Smaller segments are not split for their size.
+    pub min_segment_bytes: u64,
+    /// Larger segments are always split, so that each handoff stays short.
+    pub max_segment_bytes: u64,
+    /// The most that this node holds, counting each key's newest version before compression.
+    pub max_bytes: u64,
+    /// Work a second, in reads of one key, below which a node's traffic matters less than its bytes.
+    pub light_work: u64,
+    /// Client requests in progress, beyond which new ones are refused.
+    pub max_requests: usize,
+    /// A node that gets this many packets a second, from many peers, has neighbours bundle them.
+    pub crowded_packets: u64,
+    #[cfg(feature = "planted-bugs")]
+    pub planted_bug: Option<Bug>,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            probe_interval: Duration::from_millis(500),
+            suspect_rate: 0.0,
+            repair_after: Duration::from_secs(4),
+            site_grace: Duration::from_secs(600),
+            steady_after: Duration::from_secs(120),
+            commit_timeout: Duration::from_millis(400),
+            max_lateness: Duration::from_secs(5),
+            fence_timeout: Duration::from_millis(150),
+            history: Duration::from_secs(300),
+            copy_bandwidth: 100 << 20,
+            chunk_bytes: 256 << 10,
+            chunk_rows: 256,
+            page_rows: 2048,
+            bulk_write_bytes: 64 << 10,
+            sample_bytes: 16 << 10,
+            min_segment_bytes: 1 << 20,
+            max_segment_bytes: 512 << 20,
+            max_bytes: u64::MAX,
+            light_work: 200,
+            max_requests: 8192,
+            crowded_packets: 9000,
+            #[cfg(feature = "planted-bugs")]
+            planted_bug: None,
+        }
+    }
+}
+
+/// Tempting shortcuts that give wrong answers or break another promise. They exist only under the `planted-bugs` feature,
+/// so that the simulator can prove that it notices each one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::EnumString, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Bug {
+    /// A replica serves requests that name another epoch than its own.
+    CountAcrossEpochs,
+    /// Members that look dead are given up, so a minority takes over their range.
+    TakeFromSuspects,
+    /// A busy range is read at the highest timestamp seen, without a fence.
+    ReadWithoutFence,
+    /// The newest versions in one round of replies are taken for a snapshot.
+    TrustOneRound,
+    /// A fence's timestamp leaves out the writers that are still pending.
+    FenceIgnoresPending,
+    /// A fence's timestamp is taken from the pending writers before they are decided.
+    FenceTimestampFromProposals,
+    /// A stamp is as old as the hot key's own lock, not as the transaction's last.
+    StampBeforeLocks,
+    /// A transaction takes stamps in every segment that it touches.
+    StampEverywhere,
+    /// A cut binds the later stamps, but not the later cuts.
+    CutsMayRetreat,
+    /// A fence lets writers through again when it is asked to settle again.
+    FenceReopens,
+    /// A fence counts as having held without asking the replicas that set it.
+    SkipFenceConfirmation,
+    /// Replicas leave tombstones out of pages, and do not say so.
+    PageWithoutTombstones,
+    /// A replica that lacks a key, and has left out a later tombstone, is taken to have deleted it.
+    DoubtMeansDeleted,
+    /// The same replica is taken to have missed the write.
+    DoubtMeansAlive,
+    /// Merged pages are not cut where the shortest reply ends.
+    PageWithoutCut,
+    /// A range is validated by its highest timestamp instead of key by key.
+    ValidateByHighestTimestamp,
+    /// A newcomer merges from one replica.
+    CatchUpFromOne,
+    /// A forgotten transaction counts as aborted.
+    ForgottenMeansAborted,
+    /// Replies do not wait for the disk.
+    ReplyBeforeSync,
+    /// A restarted node votes at once.
+    TrustOldDisk,
+    /// A stale disk keeps its keys although their tombstones are gone.
+    KeepCollectedKeys,
+    /// A run keeps its vote while another run of its disk holds the seat.
+    VoteAfterAnotherRun,
+    /// Two runs of one disk do not ask after each other.
+    IgnoreOtherRuns,
+    /// Every new view throws away the copy that is under way.
+    RestartCopies,
+    /// A node that keeps restarting does not say so.
+    HideRestarts,
+    /// A node's clock follows its wall clock.
+    TrustWallClock,
+    /// A node's clock follows a jump of its monotonic clock.
+    CountUnseenTime,
+    /// A docket stays open until every segment has confirmed the commit.
+    NeverRetain,
+}

@@ -1,0 +1,61 @@
+//! The versions of what nodes say and store. `docs/upgrades.md` says how to change either.
+
+use std::fmt;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
+/// one node at a time.
+pub const WIRE: Versions = Versions { oldest: 8, newest: 8 };
+/// Of everything in a data folder.
+pub const DISK: u32 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Versions {
+    pub oldest: u8,
+    pub newest: u8,
+}
+
+/// What keeps one side from talking with the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    #[error("too old")]
+    TooOld,
+    #[error("too new")]
+    TooNew,
+}
+
+impl Versions {
+    /// The newest version that both speak, or else what is wrong with `theirs`.
+    pub fn agree_with(self, theirs: Self) -> Result<u8, Mismatch> {
+        match self.newest.min(theirs.newest) {
+            common if common < self.oldest => Err(Mismatch::TooOld),
+            common if common < theirs.oldest => Err(Mismatch::TooNew),
+            common => Ok(common),
+        }
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self { oldest, newest } if oldest == newest => write!(out, "wire version {newest}"),
+            Self { oldest, newest } => write!(out, "wire versions {oldest} to {newest}"),
+        }
+    }
+}
+
+/// What can be sent in each of several versions. With only one, that is its plain postcard encoding.
+pub trait Versioned: Serialize + DeserializeOwned {
+    const VERSIONS: Versions;
+
+    fn encode(&self, _version: u8, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("packets are plain data");
+    }
+
+    fn decode(_version: u8, bytes: &[u8]) -> Option<Self> {
+        postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+    }
+}

@@ -1,0 +1,32 @@
+//! Plain data that every layer uses, and all that a driver or a client sees of the protocol.
+
+pub mod api;
+pub mod config;
+pub mod events;
+pub mod formats;
+pub mod identity;
+pub mod keys;
+#[cfg(test)]
+pub(crate) mod memory_store;
+mod range_map;
+pub mod refusals;
+pub mod report;
+pub mod store;
+pub mod time;
+
+pub(crate) use api::{
+    Answer, Condition, Detail, Effect, Entry, HOLD_LASTS, MAX_ANSWER_BYTES, Operand, Operation, Outcome,
+    Page, Read, Refusal, Relation, Transaction,
+};
+pub(crate) use config::{Bug, Config, Tuning};
+pub(crate) use events::{Event, Events};
+pub(crate) use formats::{RELEASE, Versioned, Versions, WIRE};
+pub(crate) use identity::{
+    Gathering, Incarnation, Location, NodeId, Peer, ReplicaId, RingConfig, RingId, Sender,
+};
+pub(crate) use keys::{Direction, End, Key, KeyRange, Value};
+pub(crate) use range_map::{RangeMap, Ranged};
+pub(crate) use refusals::RefusalReason;
+pub(crate) use report::{ContactReport, CopyReport, Purpose, Report, SeatReport, Vitals};
+pub(crate) use store::{Change, Source, Store, Table, Tidied, decode, encoded_size};
+pub(crate) use time::{Instant, Timestamp};

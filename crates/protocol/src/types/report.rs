@@ -1,0 +1,199 @@
+//! What one node knows of itself and its surroundings, for operators and tests.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use strum::{IntoStaticStr, VariantArray};
+
+use super::formats::Versions;
+use super::identity::{Location, NodeId, Peer, RingConfig};
+use super::keys::{Key, KeyRange};
+
+/// A larger offset is pointed out, although it does no harm to data.
+pub const TOLERABLE_CLOCK_OFFSET_MS: u64 = 5000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub peer: Peer,
+    pub client_address: SocketAddr,
+    pub location: Location,
+    pub release: String,
+    pub speaks: Versions,
+    /// Peers that have lately turned out to be too old or too new. Only the driver knows them.
+    pub strangers: Vec<(SocketAddr, Versions)>,
+    #[serde(default)]
+    pub vitals: Vitals,
+    /// Unknown until the node has reached its ring for the first time.
+    #[serde(rename = "charter")]
+    pub ring_config: Option<RingConfig>,
+    /// The arc and key at which the node's stretch begins; a spare has none.
+    pub position: Option<(u8, Key)>,
+    /// Whether it is handing its segments over.
+    pub leaving: bool,
+    /// Whether its last few runs were all short.
+    pub keeps_restarting: bool,
+    /// How far its wall clock is ahead of the median of its contacts' and its own. Zero while that is unknown.
+    pub clock_offset_ms: i64,
+    pub bytes: u64,
+    /// Its donor's gift, if that has a limit.
+    pub max_bytes: Option<u64>,
+    pub ops_per_second: u64,
+    /// The Chord# pointers: the nodes 1, 2, 4, 8 ... places further round the ring.
+    pub pointers: Vec<NodeId>,
+    pub successors: Vec<NodeId>,
+    /// How many lookups it has answered that had come no hops, one hop, two hops ...
+    pub lookups_by_hops: Vec<u64>,
+    /// Following these from any live node reaches every other.
+    pub contacts: Vec<ContactReport>,
+    /// The segments whose newest known view names this node.
+    pub seats: Vec<SeatReport>,
+    /// The seats that it is copying the data for, in order to take them over.
+    pub copies: Vec<CopyReport>,
+    /// Transactions that hold locks here.
+    pub intents: usize,
+    /// Transactions that this node manages and does not know to be finished.
+    #[serde(rename = "open_dockets")]
+    pub open_txn_records: usize,
+    /// Commits that this node remembers for segments which cannot confirm them.
+    pub retained_commits: usize,
+}
+
+impl Report {
+    pub fn has_wrong_clock(&self) -> bool {
+        self.clock_offset_ms.unsigned_abs() > TOLERABLE_CLOCK_OFFSET_MS
+    }
+
+    /// The node as others would list it.
+    pub fn as_contact(&self) -> ContactReport {
+        ContactReport {
+            peer: self.peer,
+            client_address: self.client_address,
+            suspected: false,
+            keeps_restarting: self.keeps_restarting,
+            leaving: self.leaving,
+            location: self.location.clone(),
+        }
+    }
+
+    /// Orders nodes round the ring. Spares come before the first arc.
+    pub fn place(&self) -> (Option<&(u8, Key)>, NodeId) {
+        (self.position.as_ref(), self.peer.id)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContactReport {
+    pub peer: Peer,
+    pub client_address: SocketAddr,
+    pub suspected: bool,
+    pub keeps_restarting: bool,
+    /// Whether it was handing its segments over when this node last heard of it.
+    #[serde(default)]
+    pub leaving: bool,
+    #[serde(default)]
+    pub location: Location,
+}
+
+/// What the driver measures outside the protocol. The node only passes it on in its reports.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    pub disk: Option<DiskSpace>,
+    /// Why peers cannot connect to this node, if they cannot.
+    pub unreachable: Option<String>,
+    /// The nodes that have lately asked this one to connect to them, in vain.
+    pub unreachable_peers: Vec<UnreachablePeer>,
+    /// One for each [`ClientTraffic::INTERVAL`] of the last minutes, the newest last.
+    pub client_traffic: Vec<ClientTraffic>,
+}
+
+/// Of the file system that holds the data folder, in bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free: u64,
+    pub total: u64,
+}
+
+impl DiskSpace {
+    pub fn is_nearly_full(self) -> bool {
+        self.free < self.total / 20
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnreachablePeer {
+    /// The peer address that it gives out.
+    pub address: SocketAddr,
+    pub location: Location,
+    pub reason: String,
+}
+
+/// The client requests that ended at one node in one interval.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientTraffic {
+    /// Those that the ring failed to answer. A request that was itself at fault is not among them.
+    pub errors: u64,
+    /// All requests, by the first of [`ClientTraffic::LATENCY_BOUNDS`] that they were within. The count after
+    /// the last bound is of slower ones. Zeros at the end are left out.
+    pub by_latency: Vec<u64>,
+}
+
+impl ClientTraffic {
+    pub const INTERVAL: Duration = Duration::from_secs(5);
+    /// In seconds.
+    pub const LATENCY_BOUNDS: [f64; 13] =
+        [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.35, 0.5, 1.0, 2.5, 10.0];
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeatReport {
+    pub range: KeyRange,
+    pub epoch: u64,
+    /// One for each arc.
+    pub members: Vec<(Peer, Location)>,
+    /// The nodes that members have taken over from, by arc, whose disks may still be needed.
+    pub relieved: Vec<(u8, Peer)>,
+    /// Whether this node has caught up since it last started, and so votes and answers.
+    pub voting: bool,
+    /// Whether its disk has ever caught up with this group; it may be an old copy all the same.
+    pub complete: bool,
+    /// How many members have told this node lately that they vote, itself included.
+    pub healthy: usize,
+    /// For how many seconds each member has not said where it stands, in this epoch and this run of the node.
+    #[serde(default)]
+    pub silent_secs: Vec<u64>,
+    /// Whether a roll call has found most of the group's disks to be from before they held their seats.
+    #[serde(default)]
+    pub outdated: bool,
+    pub bytes: u64,
+    pub ops_per_second: u64,
+}
+
+impl SeatReport {
+    pub fn is_short(&self) -> bool {
+        self.healthy < self.members.len()
+    }
+
+    pub fn lacks_majority(&self) -> bool {
+        self.healthy <= self.members.len() / 2
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// The segment's first key.
+    pub start: Key,
+    pub arc: u8,
+    pub purpose: Purpose,
+}
+
+/// Why a replica moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr, VariantArray)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Purpose {
+    Repair,
+    Leave,
+    Placement,
+    Balance,
+}

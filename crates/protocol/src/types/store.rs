@@ -1,0 +1,136 @@
+//! What the protocol needs of a disk: a few ordered tables of bytes.
+//!
+//! A write is visible at once. A crash keeps a prefix of the batches, which includes every batch
+//! written before the last completed sync began. A store that cannot read or write, or that finds
+//! damage, must stop the process: it may never answer "not there" in place of "don't know".
+
+use std::ops::{ControlFlow, Range};
+
+use bytes::Bytes;
+use postcard::experimental::serialized_size;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::keys::Direction;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::VariantArray, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Table {
+    /// The node's identity, floors and segments. A handful of rows.
+    Meta,
+    /// The newest version of each key. Nearly all the bytes, and nearly all the reads.
+    Current,
+    /// Older versions, for the length of the history window. Appended to and deleted in time order.
+    History,
+    /// Which keys were written when. Appended to and deleted in time order.
+    #[strum(serialize = "journal")]
+    ChangeIndex,
+    /// A thin sample of the keys, by size.
+    Sample,
+    /// Prepared transactions. Rows live for milliseconds and are only read after a restart.
+    Intents,
+    /// Commit managers' acceptor state. Rows live for seconds.
+    #[strum(serialize = "dockets")]
+    TxnRecords,
+}
+
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
+pub trait Store: Send {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes>;
+
+    /// Visits the rows from `start` up to but not including `end`, until told to break.
+    /// The visitor may itself get rows, and scan other tables. `end` may lie at or below `start`.
+    fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor);
+
+    /// Applies the changes in order, all or none.
+    fn write(&mut self, batch: Vec<Change>);
+
+    /// Gives up memory that it has had no use for lately. It is called every few seconds, and changes no row.
+    fn tidy(&mut self) -> Tidied {
+        Tidied::TooBusy
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tidied {
+    TooBusy,
+    /// More can go after one, even if nothing has been written since the last.
+    WantsSync,
+    Done,
+}
+
+#[derive(Clone, Debug)]
+pub enum Change {
+    Put {
+        table: Table,
+        key: Vec<u8>,
+        value: Bytes,
+    },
+    /// A put, with a hint that lets a store avoid logging the same bytes again. A wrong hint does no harm.
+    Repeat {
+        table: Table,
+        key: Vec<u8>,
+        value: Bytes,
+        source: Source,
+    },
+    Delete {
+        table: Table,
+        key: Vec<u8>,
+    },
+    DeleteRange {
+        table: Table,
+        start: Vec<u8>,
+        end: Option<Vec<u8>>,
+    },
+}
+
+/// The bytes of another row with which a value ends.
+#[derive(Clone, Debug)]
+pub struct Source {
+    pub table: Table,
+    pub key: Vec<u8>,
+    pub bytes: Range<usize>,
+}
+
+impl Source {
+    /// Fewer bytes are as cheap to log again.
+    const SHORTEST: usize = 256;
+
+    pub(crate) fn of(table: Table, key: &[u8], bytes: Range<usize>) -> Option<Self> {
+        (bytes.len() >= Self::SHORTEST).then(|| Self { table, key: key.to_vec(), bytes })
+    }
+}
+
+impl Change {
+    pub fn weight(&self) -> usize {
+        match self {
+            Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => key.len() + value.len(),
+            Change::Delete { key, .. } | Change::DeleteRange { start: key, .. } => key.len(),
+        }
+    }
+
+    pub(crate) fn put_from(table: Table, key: Vec<u8>, value: Bytes, source: Option<Source>) -> Self {
+        match source {
+            Some(source) => Change::Repeat { table, key, value, source },
+            None => Change::Put { table, key, value },
+        }
+    }
+
+    pub(crate) fn put(table: Table, key: impl Into<Vec<u8>>, record: &impl Serialize) -> Self {
+        let value = postcard::to_io(record, Vec::with_capacity(encoded_size(record)))
+            .expect("records are plain data");
+        Change::Put { table, key: key.into(), value: value.into() }
+    }
+}
+
+pub(crate) fn encoded_size(record: &impl Serialize) -> usize {
+    serialized_size(record).expect("records are plain data")
+}
+
+/// The store's checksums have passed, so a record that does not parse is a bug, and we must stop.
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("a stored record is not in the format that this version writes")
+}

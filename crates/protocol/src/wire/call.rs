@@ -1,0 +1,35 @@
+//! How a reply finds its way back, and how rival proposers are ordered.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Incarnation, Peer};
+
+/// Counts up from a random start, so that a reply meant for an earlier run matches no task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TaskId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CallId {
+    pub task: TaskId,
+    pub serial: u32,
+}
+
+/// Where a reply goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Caller {
+    pub peer: Peer,
+    pub call: CallId,
+}
+
+/// A Paxos ballot. The default is ballot 0, which no recovering proposer ever uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub round: u32,
+    /// No two attempts share these, not even of one node.
+    pub proposer: (Incarnation, u64),
+}
+
+impl Ballot {
+    /// Follows ballot 0, and belongs to a transaction's coordinator. Recoveries begin above it.
+    pub const TAKEOVER: Ballot = Ballot { round: 0, proposer: (Incarnation(0), 1) };
+}

@@ -1,0 +1,102 @@
+//! What nodes say about themselves and about the ring.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::load::{Load, Terms};
+use super::view::Epoch;
+use crate::types::{Incarnation, Instant, Key, Location, NodeId, Peer, Timestamp};
+
+/// A place on the ring: `arc` whole copies of the key space, and then `key`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub arc: u8,
+    pub key: Key,
+}
+
+/// Orders nodes round the ring. Spares, whose stretch is empty, come before the first arc.
+pub(crate) type RingPlace<'a> = (Option<&'a Position>, NodeId);
+
+/// What a node says about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeDescriptor {
+    pub peer: Peer,
+    pub incarnation: Incarnation,
+    pub client_address: SocketAddr,
+    pub location: Location,
+    /// Where its stretch begins. The stretch ends where its successor's begins.
+    pub position: Option<Position>,
+    pub load: Load,
+    pub terms: Terms,
+    pub leaving: bool,
+    /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so
+    /// nobody may count on it.
+    pub is_enrolled: bool,
+    /// Whether its last few runs were all short, so that it should hold no seats.
+    pub keeps_restarting: bool,
+    /// Whether this run is not its first, and may yet turn out shorter than a slow copy.
+    pub has_restarted_lately: bool,
+    /// How many microseconds its wall clock is ahead of the ring's time, once it knows that.
+    pub wall_lead: Option<i64>,
+    pub issued: Timestamp,
+}
+
+impl NodeDescriptor {
+    pub fn place(&self) -> RingPlace<'_> {
+        (self.position.as_ref(), self.peer.id)
+    }
+
+    pub fn is_spare(&self) -> bool {
+        self.position.is_none()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub descriptor: Arc<NodeDescriptor>,
+    pub sent: Instant,
+    /// Asks for the receiver's pointer of this rank, for the sender's neighbours and for gossip.
+    /// Without it, the probe only asks whether the receiver is alive.
+    pub rank: Option<u8>,
+    pub gossip: Vec<Arc<NodeDescriptor>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ProbeReply {
+    pub descriptor: Arc<NodeDescriptor>,
+    pub sent: Instant,
+    pub pointer: Option<(u8, Option<Arc<NodeDescriptor>>)>,
+    pub gossip: Vec<Arc<NodeDescriptor>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Lookup {
+    pub origin: Peer,
+    pub target: Position,
+    /// Only a later view than this is worth an answer.
+    pub known: Epoch,
+    pub hops: u8,
+    /// Whoever sent it last. A node that has moved can so hand it back, which puts the sender's card of it right.
+    pub passed_by: Option<Arc<NodeDescriptor>>,
+}
+
+impl Lookup {
+    /// For a peer that is known to have a later view; it goes no further.
+    pub fn direct(origin: Peer, key: Key, known: Epoch) -> Self {
+        Self { origin, target: Position { arc: 0, key }, known, hops: u8::MAX, passed_by: None }
+    }
+}
+
+/// A share of new requests, in 256ths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Shed(pub u8);
+
+/// What a node says of itself in every packet. Of two replicas, readers ask the lesser.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub is_stopping: bool,
+    pub has_slow_disk: bool,
+    pub shed: Shed,
+}

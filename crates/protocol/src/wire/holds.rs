@@ -1,0 +1,74 @@
+//! Keeps a timestamp readable beyond the history window, for as long as somebody keeps asking for it.
+//!
+//! Every packet repeats the holds that its sender knows of, so one reaches the whole ring, and reaches a
+//! newcomer or a restarted node before any data does. A hold is only a hint: a replica that has missed
+//! it lets the past go and then refuses to be read there, as it would without.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::Timestamp;
+
+/// The youngest give way, since an older hold serves them too until they are renewed.
+const MOST: usize = 8;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    pub at: Timestamp,
+    pub until: Timestamp,
+}
+
+impl Hold {
+    fn covers(&self, other: &Hold) -> bool {
+        self.at <= other.at && self.until >= other.until
+    }
+}
+
+/// Oldest first, and none covers another.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holds(Vec<Hold>);
+
+impl Holds {
+    pub fn add(&mut self, hold: Hold) {
+        if !self.0.iter().any(|known| known.covers(&hold)) {
+            self.0.retain(|known| !hold.covers(known));
+            self.0.insert(self.0.partition_point(|known| known.at < hold.at), hold);
+            self.0.truncate(MOST);
+        }
+    }
+
+    pub fn hear(&mut self, theirs: Holds) {
+        theirs.0.into_iter().for_each(|hold| self.add(hold));
+    }
+
+    pub fn prolong(&mut self, by: Duration) {
+        for hold in &mut self.0 {
+            hold.until = hold.until + by;
+        }
+    }
+
+    pub fn in_force(&mut self, now: Timestamp) -> &Self {
+        self.0.retain(|hold| hold.until > now);
+        self
+    }
+
+    pub fn oldest(&self) -> Timestamp {
+        self.0.first().map_or(Timestamp::MAX, |hold| hold.at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_hold_does_not_prolong_an_earlier_one() {
+        let mut holds = Holds::default();
+        for (at, until) in [(5, 30), (1, 10), (1, 20), (2, 15)] {
+            holds.add(Hold { at: Timestamp(at), until: Timestamp(until) });
+        }
+        let oldest = [19, 20, 30].map(|now| holds.in_force(Timestamp(now)).oldest());
+        assert_eq!(oldest, [Timestamp(1), Timestamp(5), Timestamp::MAX]);
+    }
+}

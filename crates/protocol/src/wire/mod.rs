@@ -1,0 +1,36 @@
+//! Every type that travels in a packet, apart from the logic that sends or answers it.
+
+mod call;
+mod gossip;
+mod heartbeat;
+mod holds;
+mod load;
+mod message;
+mod page;
+mod read;
+mod row;
+mod transfer;
+mod txn;
+mod txn_state;
+mod view;
+
+pub(crate) use call::{Ballot, CallId, Caller, TaskId};
+pub(crate) use gossip::{Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, RingPlace, Shed};
+pub(crate) use heartbeat::{Heartbeat, Watermarks};
+pub(crate) use holds::{Hold, Holds};
+pub(crate) use load::{Load, Terms};
+pub use message::Packet;
+pub(crate) use message::{Message, Reply, Request};
+pub(crate) use page::{PackedPage, Packer};
+pub(crate) use read::{Account, FenceId, FenceToken, Newest, Query, ReadMode, Readout, Slice};
+pub(crate) use row::{Row, Version, size_of_row};
+pub(crate) use transfer::{
+    Chunk, Invitation, MAX_SCALE, PullCursor, PullPosition, Reason, SourceStatus, TxnStateCursor,
+    TxnStatePage, ViewPromise,
+};
+pub(crate) use txn::{
+    ChainedVotes, Decision, Heat, KeyMeta, Observation, Prepare, Prepared, Proposal, Stamper, TxnId, TxnPart,
+    Vote, Votes, Write,
+};
+pub(crate) use txn_state::{AcceptorState, Intent, IntentKey, Retained, TxnRecord, TxnRecordRow};
+pub(crate) use view::{Epoch, Member, Merging, Origin, SegmentRef, View};

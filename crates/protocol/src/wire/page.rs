@@ -1,0 +1,84 @@
+//! A run of rows, packed for the way from a replica to a reader.
+//!
+//! Packing takes no allocation for each row, and replicas that agree have equal bytes.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use super::row::{Row, Version};
+use crate::types::{Key, Timestamp, Value};
+
+/// Room is made for this many rows at most before they have been seen.
+const EXPECTED_ROWS: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PackedPage {
+    /// For each row the lengths of its key and its value, its version and its key.
+    heads: Bytes,
+    /// Empty if another replica sends them.
+    values: Bytes,
+    /// The page says nothing of keys beyond this one.
+    pub cut: Option<Key>,
+    /// No tombstone that it leaves out is later. Another replica may still hold what they delete.
+    pub omitted: Timestamp,
+}
+
+impl PackedPage {
+    pub fn weight(&self) -> usize {
+        self.heads.len() + self.values.len()
+    }
+
+    pub fn agrees_with(&self, other: &PackedPage) -> bool {
+        self.heads == other.heads && self.cut == other.cut
+    }
+
+    /// The rows share the page's memory. Gives nothing if it is malformed.
+    pub fn unpack(&self, with_values: bool) -> Option<Vec<Row>> {
+        let (mut heads, mut values) = (&self.heads[..], &self.values[..]);
+        let mut rows = Vec::with_capacity(heads.len() / (2 * Version::BYTES));
+        while !heads.is_empty() {
+            let (key_bytes, value_bytes) = (heads.try_get_u32_le().ok()?, heads.try_get_u32_le().ok()?);
+            let version = Version::from_bytes(heads.split_off(..Version::BYTES)?.first_chunk()?);
+            let key = self.heads.slice_ref(heads.split_off(..key_bytes as usize)?);
+            let value = match with_values {
+                true => self.values.slice_ref(values.split_off(..value_bytes as usize)?),
+                false => Value::new(),
+            };
+            rows.push(Row { key, version, value });
+        }
+        Some(rows)
+    }
+}
+
+pub(crate) struct Packer {
+    heads: Vec<u8>,
+    values: Vec<u8>,
+    expected_rows: usize,
+    with_values: bool,
+}
+
+impl Packer {
+    pub fn new(limit: usize, with_values: bool) -> Self {
+        Self { heads: Vec::new(), values: Vec::new(), expected_rows: limit.min(EXPECTED_ROWS), with_values }
+    }
+
+    /// `room` is how many bytes the page may still grow by.
+    pub fn push(&mut self, key: &[u8], version: Version, value: &[u8], room: usize) {
+        if self.heads.is_empty() {
+            let like_the_first = |bytes: usize| room.min(self.expected_rows * (bytes + bytes / 4));
+            self.heads.reserve(like_the_first(key.len() + Version::BYTES));
+            self.values.reserve(if self.with_values { like_the_first(value.len()) } else { 0 });
+        }
+        self.heads.put_u32_le(key.len() as u32);
+        self.heads.put_u32_le(value.len() as u32);
+        self.heads.extend_from_slice(&version.to_bytes());
+        self.heads.extend_from_slice(key);
+        if self.with_values {
+            self.values.extend_from_slice(value);
+        }
+    }
+
+    pub fn finish(self, cut: Option<Key>, omitted: Timestamp) -> PackedPage {
+        PackedPage { heads: self.heads.into(), values: self.values.into(), cut, omitted }
+    }
+}

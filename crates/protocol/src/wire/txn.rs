@@ -1,0 +1,219 @@
+//! A transaction on its way through Paxos Commit: what it does in each segment, the votes, and the decision.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::call::Ballot;
+use super::row::{Row, Version, size_of_row};
+use super::view::{SegmentRef, View};
+use crate::types::{Key, KeyRange, Timestamp, Value};
+
+/// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TxnId {
+    pub at: Timestamp,
+    pub nonce: u64,
+}
+
+impl fmt::Debug for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "txn:{}/{:04x}", self.at.0, self.nonce >> 48)
+    }
+}
+
+/// A range that a transaction read, with the versions that it found there, in key order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Observation {
+    pub range: KeyRange,
+    pub rows: Vec<Row>,
+}
+
+/// A new value for a key, or with none its deletion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub key: Key,
+    pub value: Option<Value>,
+}
+
+impl Write {
+    pub fn weigh(writes: &[Write]) -> usize {
+        writes.iter().map(|write| size_of_row(&write.key, write.value.as_deref().unwrap_or_default())).sum()
+    }
+}
+
+/// What a transaction reads and writes within `scope`. The writes are in key order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TxnPart {
+    pub scope: KeyRange,
+    pub reads: Vec<Observation>,
+    pub writes: Vec<Write>,
+}
+
+impl TxnPart {
+    pub fn weight(&self) -> usize {
+        let read = |read: &Observation| 2 * read.range.start.len() + Row::weigh(&read.rows);
+        Write::weigh(&self.writes) + self.reads.iter().map(read).sum::<usize>()
+    }
+
+    pub fn within(&self, range: &KeyRange) -> TxnPart {
+        let rows = |rows: &[Row]| rows.iter().filter(|row| range.contains(&row.key)).cloned().collect();
+        let clip =
+            |read: &Observation| Observation { range: read.range.intersect(range), rows: rows(&read.rows) };
+        TxnPart {
+            scope: self.scope.intersect(range),
+            reads: self.reads.iter().filter(|read| read.range.overlaps(range)).map(clip).collect(),
+            writes: self.writes.iter().filter(|write| range.contains(&write.key)).cloned().collect(),
+        }
+    }
+
+    /// For a share that was not read beforehand: every key that it locks.
+    pub fn blind_keys(&self) -> impl Iterator<Item = &Key> {
+        self.writes.iter().map(|write| &write.key).chain(self.reads.iter().map(|read| &read.range.start))
+    }
+
+    pub fn conflicts_with(&self, other: &TxnPart) -> bool {
+        let overwrites = |writer: &TxnPart, victim: &TxnPart| {
+            writer.writes.iter().any(|Write { key, .. }| {
+                victim.writes.binary_search_by(|write| write.key.cmp(key)).is_ok()
+                    || victim.reads.iter().any(|read| read.range.contains(key))
+            })
+        };
+        self.scope.overlaps(&other.scope) && (overwrites(self, other) || overwrites(other, self))
+    }
+
+    pub fn writes_in(&self, ranges: &[KeyRange]) -> bool {
+        ranges.iter().any(|range| {
+            range.overlaps(&self.scope) && self.writes.iter().any(|row| range.contains(&row.key))
+        })
+    }
+}
+
+/// The view that stamps a transaction, named by the start of its range. Unstamped ones have none.
+pub(crate) type Stamper = Option<SegmentRef>;
+
+/// A transaction takes its stamp from the hottest segment that it writes. Those who write one busy
+/// range should all choose the same, and the one that most of them touch is the best bet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Heat(pub u32);
+
+impl Heat {
+    pub fn rivals(self, hottest: Heat) -> bool {
+        self.0 >= hottest.0 / 2
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub id: TxnId,
+    /// The same in every attempt, so that a transaction gains on its rivals each time that it loses.
+    pub first_tried: Timestamp,
+    pub anchor: Key,
+    pub part: TxnPart,
+    /// Nothing was read beforehand, so the reply is to say what is there.
+    pub is_blind: bool,
+    /// A promise to ask this view for a stamp once every lock is held.
+    pub stamper: Stamper,
+    /// Whether another of its segments would have made nearly as good a stamper.
+    pub had_choice: bool,
+}
+
+impl Prepare {
+    /// The lower, the more senior.
+    pub fn seniority(&self) -> (Timestamp, TxnId) {
+        (self.first_tried, self.id)
+    }
+
+    pub fn stamps_in(&self, view: &View) -> bool {
+        self.stamper.as_ref().is_some_and(|stamper| *stamper == view.name())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    /// The commit timestamp must not be lower.
+    pub at: Timestamp,
+    /// For a blind share, the newest version here of each of its keys.
+    pub found: Vec<Option<Version>>,
+    pub tombstone_gc_ts: Timestamp,
+    pub heat: Option<Heat>,
+}
+
+/// What a written key inherits from its previous version. A key without one is being created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyMeta {
+    pub key: Key,
+    pub created: Timestamp,
+    pub generation: u64,
+}
+
+/// The value Prepared, in one participant's instance.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub scope: KeyRange,
+    /// Above every timestamp at which a majority of the segment had been read or written.
+    pub at: Timestamp,
+    /// In key order.
+    pub key_metas: Vec<KeyMeta>,
+}
+
+/// The values of all of a transaction's instances, in key order. The coordinator proposes them
+/// together, so either all are Prepared or, with no votes at all, every one is Aborted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Votes(pub Vec<Vote>);
+
+impl Votes {
+    pub fn timestamp(&self) -> Option<Timestamp> {
+        self.0.iter().map(|vote| vote.at).max()
+    }
+
+    pub fn decision(&self) -> Decision {
+        self.timestamp().map_or(Decision::Abort, |at| self.commit_at(at))
+    }
+
+    pub fn commit_at(&self, at: Timestamp) -> Decision {
+        Decision::Commit { at, key_metas: self.0.iter().flat_map(|vote| &vote.key_metas).cloned().collect() }
+    }
+}
+
+pub(crate) type Proposal = (Ballot, Arc<Votes>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Decision {
+    Commit { at: Timestamp, key_metas: Vec<KeyMeta> },
+    Abort,
+}
+
+impl Decision {
+    /// As much of the decision as `range` needs.
+    pub fn within(&self, range: &KeyRange) -> Decision {
+        let Decision::Commit { at, key_metas } = self else { return Decision::Abort };
+        let key_metas = key_metas.iter().filter(|key_meta| range.contains(&key_meta.key)).cloned().collect();
+        Decision::Commit { at: *at, key_metas }
+    }
+
+    /// The version that a write becomes, if it commits.
+    pub fn row(&self, Write { key, value }: &Write) -> Option<Row> {
+        let Decision::Commit { at, key_metas } = self else { return None };
+        let version = match (value, key_metas.binary_search_by(|key_meta| key_meta.key.cmp(key))) {
+            (None, _) => Version::tombstone(*at),
+            (Some(_), Ok(index)) => Version {
+                at: *at,
+                created: key_metas[index].created,
+                generation: key_metas[index].generation,
+            },
+            (Some(_), Err(_)) => Version { at: *at, created: *at, generation: 1 },
+        };
+        Some(Row { key: key.clone(), version, value: value.clone().unwrap_or_default() })
+    }
+}
+
+/// The votes, on their way from one named replica to the next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ChainedVotes {
+    pub id: TxnId,
+    pub votes: Votes,
+    /// The arcs of those who have yet to stamp, the next one last. They never change for this id.
+    pub onward: Vec<u8>,
+}

@@ -1,0 +1,186 @@
+//! Who replicates a segment, and the arithmetic of its quorums.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Timestamp};
+
+/// Of two views that share a key, the later has the higher epoch. The first view's is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Epoch(pub u64);
+
+impl Epoch {
+    pub fn next(self) -> Self {
+        Epoch(self.0.saturating_add(1))
+    }
+}
+
+/// Names a view: the one that held `key` in `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SegmentRef {
+    pub key: Key,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub range: KeyRange,
+    pub epoch: Epoch,
+    /// Member `i` holds the replica on arc `i`. No node is there twice.
+    pub members: Vec<Member>,
+    pub merging: Merging,
+}
+
+/// Two neighbours with the same members become one in three views: the left offers, the right
+/// pledges itself, and the left chooses the joined view. Both serve all along.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Merging {
+    No,
+    Absorbing,
+    /// This segment chooses nothing until it knows what followed its left neighbour's view of this epoch.
+    Pledged(Epoch),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub peer: Peer,
+    pub location: Location,
+    /// Only this run of the node may vote. A later one needs a new view.
+    pub incarnation: Incarnation,
+    pub replica_id: ReplicaId,
+    pub origin: Origin,
+}
+
+/// A former holder of a seat, as the last view that seated it had it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    pub peer: Peer,
+    pub incarnation: Incarnation,
+    pub replica_id: ReplicaId,
+}
+
+/// Where a member's share of the segment's past is to be found until it has caught up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// It has been there from the first view, in one run, so there is no past to catch up on.
+    Founder,
+    /// It took over from the first of `predecessors`, who may not have caught up with the next, and
+    /// so on. They all keep their data until this member has caught up.
+    Relieves {
+        predecessors: Vec<Predecessor>,
+        evicted: bool,
+        /// Whether the seat may have voted since the first of them held it.
+        has_gap: bool,
+        /// Whether an operator has given up on the seat's past, should none of them have it.
+        is_excused: bool,
+    },
+    /// It has caught up at least once.
+    Established,
+    /// Its seat's past was empty, or an operator has given it up.
+    Excused,
+    /// An operator has given up on this very node, and nobody was there to take its seat.
+    Lost { predecessors: Vec<Predecessor> },
+    /// Like a founder, in a range whose past up to `since` an operator has given up.
+    Refounder { since: Timestamp },
+}
+
+impl Origin {
+    /// For a member with no past to catch up on: when the range was empty.
+    pub fn founded_at(&self) -> Option<Timestamp> {
+        match *self {
+            Origin::Founder => Some(Timestamp::ZERO),
+            Origin::Refounder { since } => Some(since),
+            _ => None,
+        }
+    }
+
+    /// Giving a member up does not give up those whom it took over from: it may never have caught up.
+    pub fn excused(predecessors: Vec<Predecessor>) -> Self {
+        match predecessors.is_empty() {
+            true => Origin::Excused,
+            false => Origin::Relieves { predecessors, evicted: true, has_gap: true, is_excused: true },
+        }
+    }
+}
+
+impl Member {
+    pub fn as_predecessor(&self) -> Predecessor {
+        Predecessor { peer: self.peer, incarnation: self.incarnation, replica_id: self.replica_id }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self.origin, Origin::Lost { .. })
+    }
+
+    /// The latest first.
+    pub fn predecessors(&self) -> &[Predecessor] {
+        match &self.origin {
+            Origin::Relieves { predecessors, .. } | Origin::Lost { predecessors } => predecessors,
+            _ => &[],
+        }
+    }
+}
+
+impl View {
+    pub fn name(&self) -> SegmentRef {
+        SegmentRef { key: self.range.start.clone(), epoch: self.epoch }
+    }
+
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    /// How many members the segment can do without.
+    pub fn slack(&self) -> usize {
+        self.members.len() - self.majority()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Peer> + Clone {
+        self.members.iter().map(|member| member.peer)
+    }
+
+    /// The former members whose data may still be needed, each with the arc on which it sat.
+    pub fn relieved(&self) -> impl Iterator<Item = (u8, Peer)> {
+        let seats = (0..).zip(&self.members);
+        seats.flat_map(|(arc, member)| member.predecessors().iter().map(move |former| (arc, former.peer)))
+    }
+
+    pub fn arc_of(&self, node: NodeId) -> Option<usize> {
+        self.members.iter().position(|member| member.peer.id == node)
+    }
+
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.peer.id == node)
+    }
+
+    /// The arcs on which a member has taken over from `node`, and may still need its data.
+    pub fn relievers_of(&self, node: NodeId) -> impl Iterator<Item = usize> {
+        let relieves =
+            move |member: &Member| member.predecessors().iter().any(|former| former.peer.id == node);
+        (0..self.members.len()).filter(move |&arc| relieves(&self.members[arc]))
+    }
+
+    pub fn mentions(&self, node: NodeId) -> bool {
+        self.arc_of(node).is_some() || self.relievers_of(node).next().is_some()
+    }
+
+    /// Gathers the items that belong to the same view, keeping their order.
+    pub fn group<T>(mut items: Vec<(Arc<View>, T)>) -> impl Iterator<Item = (Arc<View>, Vec<T>)> {
+        items.sort_by(|(a, _), (b, _)| (&a.range.start, a.epoch).cmp(&(&b.range.start, b.epoch)));
+        let mut items = items.into_iter().peekable();
+        std::iter::from_fn(move || {
+            let (view, first) = items.next()?;
+            let rest = std::iter::from_fn(|| {
+                items.next_if(|(other, _)| other.epoch == view.epoch && other.range.start == view.range.start)
+            });
+            let group = [first].into_iter().chain(rest.map(|(_, item)| item)).collect();
+            Some((view, group))
+        })
+    }
+
+    pub fn is_well_formed(&self, replicas: u8) -> bool {
+        let distinct = self.peers().enumerate().all(|(arc, peer)| self.arc_of(peer.id) == Some(arc));
+        distinct && self.members.len() == usize::from(replicas) && !self.range.is_empty()
+    }
+}

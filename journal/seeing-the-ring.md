@@ -39,6 +39,9 @@ With the rest of 10 s that is under 1% of a core, and 2 Mbit/s. The browser gets
 A ring with data sends more; a made-up one of 1,000 nodes and 3,000 segments makes a picture of 800 KB. Shapes of one
 colour share an SVG path, and the list shows a page at a time, so the page has a few hundred elements at any size.
 
+With the list of nodes and the clients' history, a later run of 1,000 real nodes on one machine gave a picture of 335 KB in
+0.13 s, and Chromium started, drew it and saved a screenshot in 0.75 s. Only 66 of those nodes had had clients.
+
 ## What clients see
 
 The page used to add up the replicas' work and call it "OPS/S", so 600 client operations a second appeared as 10,000. It

@@ -32,6 +32,8 @@ const CALLS_AT_ONCE: usize = 128;
 pub struct Survey {
     /// The node at which it began.
     pub entrance: NodeId,
+    /// The address at which a command reached that node. It need not be the one that the node advertises.
+    pub endpoint: Option<String>,
     /// The nodes that answered, in order of client address.
     pub nodes: Vec<Report>,
     /// Those among them that answered only through the entrance, because their client port is out of reach.
@@ -103,8 +105,16 @@ impl Survey {
         silent.sort_by_key(|contact| (contact.client_address, contact.peer));
         let (segments, uncovered) = segments::piece_together(&nodes);
         let reports = nodes.len();
-        let mut survey =
-            Self { entrance, nodes, relayed: HashSet::new(), silent, segments, uncovered, reports };
+        let mut survey = Self {
+            entrance,
+            endpoint: None,
+            nodes,
+            relayed: HashSet::new(),
+            silent,
+            segments,
+            uncovered,
+            reports,
+        };
         survey.forget_departed();
         survey
     }
@@ -123,6 +133,18 @@ impl Survey {
         let down = contacts.map(|it| it.client_address).filter(is_silent);
         let up = self.nodes.iter().filter(|node| node.keeps_restarting).map(|node| node.client_address);
         up.chain(down).collect()
+    }
+
+    /// Where the command that took this survey can call a node, if it can at all.
+    pub fn client_port_of(&self, node: NodeId) -> Option<String> {
+        if node == self.entrance && self.endpoint.is_some() {
+            return self.endpoint.clone();
+        }
+        if self.relayed.contains(&node) {
+            return None;
+        }
+        let report = self.nodes.iter().find(|report| report.peer.id == node)?;
+        Some(report.client_address.to_string())
     }
 
     /// The index of the segment that holds `key`.

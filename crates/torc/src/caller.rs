@@ -66,6 +66,7 @@ impl Caller {
         };
         let mut survey =
             if only_once { Survey::glance(first, ask).await } else { Survey::take(first, ask).await };
+        survey.endpoint = Some(entrance.clone());
         survey.relayed.clone_from(&relayed.lock().expect("nothing panics with it"));
         Ok(survey)
     }
@@ -128,7 +129,7 @@ impl Caller {
         soon(self.0.post(node, &format!("/hold/{revision}"), "text/plain", Vec::new())).await.map(drop)
     }
 
-    pub async fn declare(&self, node: SocketAddr, loss: &Loss) -> Result<()> {
+    pub async fn declare(&self, node: &str, loss: &Loss) -> Result<()> {
         soon(self.0.post(node, "/recover", "application/json", serde_json::to_vec(loss)?)).await.map(drop)
     }
 }

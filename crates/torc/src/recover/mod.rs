@@ -6,7 +6,6 @@
 mod explanation;
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -94,7 +93,7 @@ async fn declare_until_served(
     let was_stuck = |range: &KeyRange| stuck.iter().any(|segment| segment.range.overlaps(range));
     let mut survivors = reachable_members(survey, stuck.iter().copied());
     loop {
-        for &survivor in &survivors {
+        for survivor in &survivors {
             for loss in losses {
                 if let Err(error) = caller.declare(survivor, loss).await {
                     eprintln!("could not tell {survivor}: {error}");
@@ -128,25 +127,19 @@ async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Res
         }
         ensure!(Instant::now() < deadline, "some ranges do not serve yet; does the ring have enough nodes?");
         // Two operators at once then turn to the same node, which acts only once.
-        let callable = survey.nodes.iter().filter(|node| !survey.relayed.contains(&node.peer.id));
-        let founder = callable.min_by_key(|node| node.peer.id).expect("the entrance has answered");
+        let callable = survey.nodes.iter().map(|node| node.peer.id).filter(|id| !survey.relayed.contains(id));
+        let founder =
+            callable.min().and_then(|id| survey.client_port_of(id)).expect("the entrance has answered");
         for range in empty {
             let survivors = survey.nodes.iter().map(|node| node.peer.id).collect();
-            caller
-                .declare(founder.client_address, &Loss::Abandoned { range: range.clone(), survivors })
-                .await?;
+            caller.declare(&founder, &Loss::Abandoned { range: range.clone(), survivors }).await?;
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-fn reachable_members<'a>(
-    survey: &Survey,
-    segments: impl Iterator<Item = &'a Segment>,
-) -> BTreeSet<SocketAddr> {
-    let members = segments.flat_map(|segment| &segment.members);
-    members
-        .filter(|member| !survey.relayed.contains(&member.peer.id))
-        .filter_map(|member| member.client)
-        .collect()
+fn reachable_members<'a>(survey: &Survey, segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<String> {
+    let members: BTreeSet<_> =
+        segments.flat_map(|segment| &segment.members).map(|member| member.peer.id).collect();
+    members.into_iter().filter_map(|member| survey.client_port_of(member)).collect()
 }

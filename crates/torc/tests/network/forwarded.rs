@@ -128,3 +128,14 @@ async fn with_tls_a_node_listens_on_all_addresses_and_gives_out_the_forwarded_on
     assert_eq!(await_node_at(&fleet, public).await["client_reachable"], false);
     assert_eq!(fleet.status()["silent"], serde_json::json!([]));
 }
+
+#[tokio::test]
+async fn recovery_works_at_one_survivor_although_no_client_port_is_forwarded() {
+    let mut fleet = Fleet::found_with(5, &[&format!("--advertise-client={}", public_address())]).await;
+    fleet.kill(2..5).await;
+    (0..3).for_each(|_| fleet.add());
+    let (succeeded, said) =
+        run(torc().args(["recover", "--yes", &format!("--endpoint={}", fleet.endpoint())]));
+    assert!(succeeded && said.contains("out of reach") && said.contains("serve again"), "{said}");
+    fleet.await_whole().await;
+}

@@ -34,6 +34,6 @@ pub(crate) struct Heartbeat {
     pub is_offering: bool,
     /// Its node holds all that the donor allows.
     pub is_full: bool,
-    /// Unless something happens, its next standing is [`QUIESCENT_TICKS`](crate::ring::REST) beats away.
+    /// Unless something happens, its next heartbeat is several ticks away.
     pub is_quiescent: bool,
 }

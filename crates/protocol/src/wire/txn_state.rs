@@ -18,7 +18,7 @@ pub(crate) struct Intent {
     pub epoch: Epoch,
     pub part: TxnPart,
     pub stamper: Stamper,
-    /// The original of [`Lock::earliest`], for the locks that are made anew when the intent is cut.
+    /// The lowest timestamp at which it can commit with this vote. Its locks carry a copy.
     #[serde(skip)]
     pub earliest: Timestamp,
     /// Zero when unknown, so that nobody waits for it.

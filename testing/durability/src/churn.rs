@@ -10,7 +10,7 @@ use crate::{MachineId, Seconds, SegmentId};
 /// Down times are log-normal: one in ten is under 9 s, and one in ten over 7 minutes.
 const MEDIAN_DOWN_TIME: f64 = 60.0;
 const DOWN_TIME_SIGMA: f64 = 1.5;
-/// A view change and a merge.
+/// A view change and a catch-up.
 const REJOIN: Seconds = 2;
 /// The bytes a second that a machine misses at peak load.
 const MISSED_WRITES: f64 = 250e3;
@@ -44,7 +44,7 @@ impl Fleet {
         self.light.insert(machine);
         self.finish_leave(machine);
         self.review_all(&touched);
-        self.schedule(self.scenario.patience(), Event::Review(touched));
+        self.schedule(self.scenario.repair_delay(), Event::Review(touched));
     }
 
     /// The machine keeps those seats that nobody has taken meanwhile.

@@ -103,7 +103,7 @@ impl Fleet {
         self.now += 1;
         let (moved, complete) = self.links.carry();
         self.outcome.bytes_copied += moved;
-        complete.into_iter().for_each(|segment| self.seat_heir(segment));
+        complete.into_iter().for_each(|segment| self.seat_candidate(segment));
         self.balance();
         for event in self.agenda.remove(&self.now).unwrap_or_default() {
             match event {

@@ -27,7 +27,7 @@ impl Reason {
 struct Copy {
     segment: SegmentId,
     source: MachineId,
-    heir: MachineId,
+    candidate: MachineId,
     rank: u8,
     bytes_left: f64,
     fastest: f64,
@@ -55,9 +55,10 @@ impl Links {
         }
     }
 
-    pub fn begin(&mut self, segment: SegmentId, Offer { source, heir, reason, .. }: Offer) {
-        let (bytes_left, fastest) = (self.scenario.segment_bytes(), self.scenario.fastest_copy(source, heir));
-        self.copies.push(Copy { segment, source, heir, rank: reason.rank(), bytes_left, fastest });
+    pub fn begin(&mut self, segment: SegmentId, Offer { source, candidate, reason, .. }: Offer) {
+        let (bytes_left, fastest) =
+            (self.scenario.segment_bytes(), self.scenario.fastest_copy(source, candidate));
+        self.copies.push(Copy { segment, source, candidate, rank: reason.rank(), bytes_left, fastest });
     }
 
     pub fn renew(&mut self, segment: SegmentId, reason: Reason) {
@@ -71,37 +72,37 @@ impl Links {
         self.copies.retain(|copy| copy.segment != segment);
     }
 
-    pub fn bound_for(&self, heir: MachineId) -> Vec<SegmentId> {
-        self.copies.iter().filter(|copy| copy.heir == heir).map(|copy| copy.segment).collect()
+    pub fn bound_for(&self, candidate: MachineId) -> Vec<SegmentId> {
+        self.copies.iter().filter(|copy| copy.candidate == candidate).map(|copy| copy.segment).collect()
     }
 
     /// Whether the machine was copying anything in the last second, apart from what it finished.
-    pub fn is_receiving(&self, heir: MachineId) -> bool {
-        self.receiving[heir] > 0
+    pub fn is_receiving(&self, candidate: MachineId) -> bool {
+        self.receiving[candidate] > 0
     }
 
-    /// Lets a second pass. Balances the bytes moved, and the segments whose copy is complete.
+    /// Lets a second pass. Returns the bytes moved, and the segments whose copy is complete.
     pub fn carry(&mut self) -> (f64, Vec<SegmentId>) {
         self.most_urgent.fill(u8::MAX);
         self.sending.fill(0);
         self.receiving.fill(0);
         for copy in &self.copies {
-            self.most_urgent[copy.heir] = self.most_urgent[copy.heir].min(copy.rank);
+            self.most_urgent[copy.candidate] = self.most_urgent[copy.candidate].min(copy.rank);
         }
-        let is_running = |copy: &Copy| copy.rank == self.most_urgent[copy.heir];
+        let is_running = |copy: &Copy| copy.rank == self.most_urgent[copy.candidate];
         for copy in self.copies.iter().filter(|copy| is_running(copy)) {
             self.sending[copy.source] += 1;
-            self.receiving[copy.heir] += 1;
+            self.receiving[copy.candidate] += 1;
         }
         let (link, mut moved) = (self.scenario.link(), 0.0);
         for copy in self.copies.iter_mut().filter(|copy| is_running(copy)) {
-            let rivals = self.sending[copy.source].max(self.receiving[copy.heir]);
+            let rivals = self.sending[copy.source].max(self.receiving[copy.candidate]);
             let bytes = (link / f64::from(rivals)).min(copy.fastest).min(copy.bytes_left);
             copy.bytes_left -= bytes;
             moved += bytes;
         }
         let complete = self.copies.extract_if(.., |copy| copy.bytes_left <= 0.0);
-        let complete = complete.inspect(|copy| self.receiving[copy.heir] -= 1);
+        let complete = complete.inspect(|copy| self.receiving[copy.candidate] -= 1);
         (moved, complete.map(|copy| copy.segment).collect())
     }
 }
@@ -114,8 +115,8 @@ mod tests {
     fn finishes(copies: &[(MachineId, MachineId, Reason)]) -> Vec<f64> {
         let scenario = Scenario { link_mbit: 10, ..Scenario::default() };
         let (mut links, mut ends) = (Links::new(scenario), vec![0.0; copies.len()]);
-        for (segment, &(source, heir, reason)) in copies.iter().enumerate() {
-            links.begin(segment, Offer { arc: 0, heir, source, reason, steward: source });
+        for (segment, &(source, candidate, reason)) in copies.iter().enumerate() {
+            links.begin(segment, Offer { arc: 0, candidate, source, reason, steward: source });
         }
         for second in 1..2000 {
             for segment in links.carry().1 {

@@ -13,7 +13,7 @@ const ROUND_TRIPS: [[f64; SITES]; SITES] = [[0.002, 0.02, 0.04], [0.02, 0.002, 0
 const ROW_BYTES: usize = 750;
 /// Four probes go unanswered before a peer is suspected.
 const DETECTION: Seconds = 2;
-/// The offer, the view change and the merge, all counted before the copy.
+/// The offer, the view change and the catch-up, all counted before the copy.
 const HANDOVER: Seconds = 1;
 
 /// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.
@@ -98,14 +98,14 @@ impl Scenario {
     }
 
     /// The bytes a second of a copy that has both links to itself: it asks for one chunk at a time.
-    pub(crate) fn fastest_copy(&self, source: MachineId, heir: MachineId) -> f64 {
-        let round_trip = ROUND_TRIPS[self.site(source)][self.site(heir)];
+    pub(crate) fn fastest_copy(&self, source: MachineId, candidate: MachineId) -> f64 {
+        let round_trip = ROUND_TRIPS[self.site(source)][self.site(candidate)];
         let chunk =
             self.chunk_kib.map_or_else(|| self.scaled_chunk(round_trip), |kib| f64::from(kib) * 1024.0);
         chunk / (round_trip + chunk / self.link())
     }
 
-    /// As in the protocol's `upkeep/pull/mod.rs`, on a node whose copy bandwidth is set to its link.
+    /// As in the protocol's `maintenance/transfer/pull.rs`, on a node whose copy bandwidth is set to its link.
     fn scaled_chunk(&self, round_trip: f64) -> f64 {
         let Tuning { chunk_bytes, chunk_rows, .. } = Tuning::default();
         let in_flight = (1.5 * round_trip + 0.008) * self.link();
@@ -114,7 +114,7 @@ impl Scenario {
     }
 
     /// How long after a machine stops others begin to copy for its seats.
-    pub(crate) fn patience(&self) -> Seconds {
+    pub(crate) fn repair_delay(&self) -> Seconds {
         DETECTION + self.repair_after + HANDOVER
     }
 

@@ -10,7 +10,7 @@ pub(crate) enum Presence {
     Down {
         since: Seconds,
     },
-    /// Running again, but no voter until it has merged.
+    /// Running again, but no voter until it has caught up.
     Restarted {
         caught_up_at: Seconds,
     },
@@ -51,7 +51,7 @@ impl Seat {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Offer {
     pub arc: usize,
-    pub heir: MachineId,
+    pub candidate: MachineId,
     pub source: MachineId,
     /// Why it was first made.
     pub reason: Reason,
@@ -80,7 +80,7 @@ impl Segment {
         self.seats.iter().filter(|seat| seat.is_lost()).count()
     }
 
-    /// Restarted members merge from a majority of voters, or else from a roll call of everyone.
+    /// Restarted members catch up from a majority of voters, or else from a roll call of everyone.
     pub fn readmit(&mut self, now: Seconds) {
         let is_ready = |seat: &Seat| matches!(seat.presence, Presence::Restarted { caught_up_at } if caught_up_at <= now);
         let all_answer = self.seats.iter().all(|seat| seat.is_voting() || is_ready(seat));

@@ -1,4 +1,4 @@
-//! Who gets which seat, and when: the protocol's upkeep, without its messages.
+//! Who gets which seat, and when: the protocol's maintenance, without its messages.
 //!
 //! Only a majority of voters can replace anyone. A segment without one waits for all its members, and
 //! needs an operator if one of them is gone for good.
@@ -11,7 +11,7 @@ use crate::links::Reason;
 use crate::segment::{Offer, Presence, Seat, Segment};
 use crate::{MachineId, SegmentId};
 
-/// In shares of the seats: a machine below the first is given more, and one above the second is seldom an heir.
+/// In shares of the seats: a machine below the first is given more, and one above the second is seldom a candidate.
 const SMALL: f64 = 0.7;
 const BUSY: f64 = 1.05;
 /// How many others a machine knows of.
@@ -28,10 +28,11 @@ impl Fleet {
         let (voters, majority) = (segment.voters().count(), segment.majority());
         self.incident.lost_majority |= voters < majority && !segment.is_stalled;
         segment.is_stalled = voters < majority;
-        match voters == majority {
-            true => self.on_the_brink.insert(id),
-            false => self.on_the_brink.remove(&id),
-        };
+        if voters == majority {
+            self.on_the_brink.insert(id);
+        } else {
+            self.on_the_brink.remove(&id);
+        }
         if voters >= majority {
             return self.update_offer(id);
         }
@@ -49,16 +50,16 @@ impl Fleet {
                 && segment.voters().any(|voter| voter == offer.source);
             match vacancy {
                 Some((arc, reason)) if is_intact && arc == offer.arc => return self.links.renew(id, reason),
-                None if offer.reason == Reason::Balance && self.may_move(id, offer.arc, offer.heir) => {
+                None if offer.reason == Reason::Balance && self.may_move(id, offer.arc, offer.candidate) => {
                     return self.links.renew(id, Reason::Balance);
                 }
                 _ => self.withdraw_offer(id),
             }
         }
         if let Some((arc, reason)) = vacancy
-            && let Some(heir) = self.heir(id, arc)
+            && let Some(candidate) = self.candidate(id, arc)
         {
-            self.offer(id, arc, heir, reason);
+            self.offer(id, arc, candidate, reason);
         }
     }
 
@@ -66,7 +67,7 @@ impl Fleet {
         let segment = &self.segments[id];
         let absences =
             segment.seats.iter().enumerate().filter_map(|(arc, seat)| Some((seat.absent_since()?, arc)));
-        let empty = absences.filter(|(since, _)| self.now - since >= self.scenario.patience()).min();
+        let empty = absences.filter(|(since, _)| self.now - since >= self.scenario.repair_delay()).min();
         let is_leaving =
             |seat: &Seat| !seat.is_lost() && self.machines[seat.machine].status == Status::Leaving;
         let repair = empty.map(|(_, arc)| (arc, Reason::Repair { voters: segment.voters().count() as u8 }));
@@ -74,7 +75,7 @@ impl Fleet {
     }
 
     /// If nobody is found, the segment is looked at again later.
-    fn heir(&mut self, id: SegmentId, arc: usize) -> Option<MachineId> {
+    fn candidate(&mut self, id: SegmentId, arc: usize) -> Option<MachineId> {
         for step in 0..self.machines.len() {
             let candidate = self.rng.random_range(0..self.machines.len());
             let is_spared = step < CONTACTS && self.fullness(candidate) > BUSY;
@@ -82,7 +83,7 @@ impl Fleet {
                 return Some(candidate);
             }
         }
-        self.schedule(self.scenario.patience(), Event::Review(vec![id]));
+        self.schedule(self.scenario.repair_delay(), Event::Review(vec![id]));
         None
     }
 
@@ -132,11 +133,11 @@ impl Fleet {
         }
     }
 
-    fn offer(&mut self, id: SegmentId, arc: usize, heir: MachineId, reason: Reason) {
+    fn offer(&mut self, id: SegmentId, arc: usize, candidate: MachineId, reason: Reason) {
         let segment = &mut self.segments[id];
         let source = segment.voters().choose(&mut self.rng);
         let (source, steward) = source.zip(segment.voters().next()).expect("only a majority makes offers");
-        self.links.begin(id, *segment.offer.insert(Offer { arc, heir, source, reason, steward }));
+        self.links.begin(id, *segment.offer.insert(Offer { arc, candidate, source, reason, steward }));
     }
 
     pub fn withdraw_offer(&mut self, id: SegmentId) {
@@ -145,23 +146,23 @@ impl Fleet {
         }
     }
 
-    pub fn seat_heir(&mut self, id: SegmentId) {
-        let Offer { arc, heir, .. } = self.segments[id].offer.take().expect("every copy has its offer");
+    pub fn seat_candidate(&mut self, id: SegmentId) {
+        let Offer { arc, candidate, .. } = self.segments[id].offer.take().expect("every copy has its offer");
         if let Some(since) = self.segments[id].seats[arc].absent_since() {
             self.outcome.repair_seconds += u64::from(self.now - since);
         }
-        self.reseat(id, arc, heir);
+        self.reseat(id, arc, candidate);
         self.review(id);
     }
 
-    fn reseat(&mut self, id: SegmentId, arc: usize, heir: MachineId) {
+    fn reseat(&mut self, id: SegmentId, arc: usize, candidate: MachineId) {
         let seat = &mut self.segments[id].seats[arc];
-        let before = std::mem::replace(seat, Seat { machine: heir, presence: Presence::Voting });
+        let before = std::mem::replace(seat, Seat { machine: candidate, presence: Presence::Voting });
         if !before.is_lost() {
             self.machines[before.machine].holds.retain(|&held| held != id);
             self.finish_leave(before.machine);
         }
-        self.machines[heir].holds.push(id);
+        self.machines[candidate].holds.push(id);
         self.light.insert(before.machine);
     }
 
@@ -171,9 +172,9 @@ impl Fleet {
         self.incident.data_at_risk |= self.segments[id].lost_disks() >= self.segments[id].majority();
         for arc in 0..self.scenario.replicas {
             if !self.segments[id].seats[arc].is_voting()
-                && let Some(heir) = self.heir(id, arc)
+                && let Some(candidate) = self.candidate(id, arc)
             {
-                self.reseat(id, arc, heir);
+                self.reseat(id, arc, candidate);
             }
         }
         self.schedule(1, Event::Review(vec![id]));

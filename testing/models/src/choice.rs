@@ -1,7 +1,7 @@
-//! The Paxos instance that chooses one view's successor, as in the protocol's `upkeep/change.rs`.
+//! The Paxos instance that chooses one view's successor, as in the protocol's `maintenance/views/change.rs`.
 //!
-//! A quorum is a majority of members that have not restarted, or a roll call of them all.
-//! Proposer `p` has ballot `p + 1`, and wishes for a view of its own, which is also called `p`.
+//! A quorum is a majority of members that have not restarted, or a roll call, in which every member answers.
+//! Proposer `p` has ballot `p + 1`, and proposes a view of its own, which is also called `p`.
 
 use stateright::{Model, Property};
 

@@ -26,8 +26,8 @@ fn a_view_has_one_successor() {
 fn a_write_survives_two_view_changes_and_two_restarts() {
     use handover::Flaw::*;
     let flaws = [
-        MergeWithoutSeal,
-        MergeFromOne,
+        CatchUpWithoutSeal,
+        CatchUpFromOne,
         TrustOldDisk,
         RestartedPredecessorCounts,
         PredecessorCountsAcrossGap,
@@ -37,7 +37,7 @@ fn a_write_survives_two_view_changes_and_two_restarts() {
 }
 
 #[test]
-fn a_write_survives_a_seat_that_passes_from_heir_to_heir() {
+fn a_write_survives_a_seat_that_passes_from_successor_to_successor() {
     let flaws = [handover::Flaw::OnlyLatestPredecessor];
     check(&flaws, |flaw| exhaust(Handover { members: 3, spares: 2, changes: 2, restarts: 1, flaw }));
 }

@@ -1,15 +1,15 @@
 //! One transaction with relayed votes, from the moment it is locked until its managers have forgotten it.
 //!
-//! The home has three replicas, which are the managers. One intent stands for the other segment's
+//! The anchor segment has three replicas, which are the managers. One intent stands for the other segment's
 //! majority. The coordinator relays the votes in either view, or gives up before it has begun to.
 //! Stamped votes are proposed by the last named replica instead, or by the coordinator when it takes over.
 
-mod docket;
 mod retention;
 mod steps;
+mod txn_record;
 
-use docket::{Accepted, Docket};
 use stateright::{Model, Property};
+use txn_record::{Accepted, TxnRecord};
 
 use crate::set::Set;
 
@@ -31,7 +31,7 @@ pub struct Commit {
     /// Whether a manager may be replaced.
     #[arg(long)]
     pub handoff: bool,
-    /// Whether dockets may be closed and forgotten.
+    /// Whether transaction records may be closed and forgotten.
     #[arg(long)]
     pub forgetting: bool,
     /// Whether a commit may be retained, and then forgotten before the other segment has applied it.
@@ -69,12 +69,12 @@ pub enum Decision {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Manager {
-    docket: Docket,
+    record: TxnRecord,
     /// 1 once it has sealed the first view.
     epoch: u8,
     has_raised_floor: bool,
-    /// Whether it has said in its present epoch that its floor is raised and no docket open.
-    is_settled: bool,
+    /// Whether it has said in its present epoch that its floor is raised and no transaction record open.
+    is_resolved: bool,
     retains: bool,
 }
 
@@ -116,7 +116,7 @@ pub enum Action {
     Inherit { source: u8 },
     TellRemote(Decision),
     Close { manager: u8, decision: Decision },
-    Settle { manager: u8 },
+    Resolve { manager: u8 },
     Forget { manager: u8 },
     Retain { manager: u8 },
     Release { manager: u8 },
@@ -156,7 +156,7 @@ impl Model for Commit {
             }
             if self.forgetting {
                 actions.extend(self.finished(state).map(|decision| Action::Close { manager, decision }));
-                actions.extend([Action::Settle { manager }, Action::Forget { manager }]);
+                actions.extend([Action::Resolve { manager }, Action::Forget { manager }]);
             }
             if self.retention {
                 actions.extend([
@@ -185,14 +185,14 @@ impl Model for Commit {
                 outcomes.all(|other| Some(other) == first)
             }),
             Property::sometimes(
-                "a recovery commits, and the docket goes all the way",
+                "a recovery commits, and the transaction record goes all the way",
                 |model: &Self, state: &State| {
-                    let docket = state.manager(if model.handoff { NEWCOMER } else { 0 }).docket;
+                    let record = state.manager(if model.handoff { NEWCOMER } else { 0 }).record;
                     matches!(state.recoveries.last(), Some(Recovery::Decided(Decision::Commit { .. })))
                         && if model.forgetting {
-                            docket == Docket::Forgotten
+                            record == TxnRecord::Forgotten
                         } else {
-                            docket != Docket::Absent
+                            record != TxnRecord::Absent
                         }
                 },
             ),

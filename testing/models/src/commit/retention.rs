@@ -2,7 +2,7 @@
 //! It then takes a majority to say that it is forgotten.
 
 use super::steps::demand;
-use super::{Commit, Decision, Docket, Flaw, MAJORITY, State};
+use super::{Commit, Decision, Flaw, MAJORITY, State, TxnRecord};
 
 impl Commit {
     pub(super) fn retain(&self, state: &mut State, manager: u8) -> Option<()> {
@@ -21,7 +21,7 @@ impl Commit {
 
     pub(super) fn say_forgotten(&self, state: &mut State, manager: u8) -> Option<()> {
         let own = *state.manager(manager);
-        demand(self.serves(state, manager, own.epoch) && own.docket == Docket::Forgotten && !own.retains)?;
+        demand(self.serves(state, manager, own.epoch) && own.record == TxnRecord::Forgotten && !own.retains)?;
         state.forgetful[usize::from(own.epoch)].add(manager);
         Some(())
     }

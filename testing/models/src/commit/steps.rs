@@ -1,8 +1,8 @@
-//! What each action does, as in the protocol's `commit` module and `upkeep/sweep.rs`.
+//! What each action does, as in the protocol's `txn` module and `replica/watermarks.rs`.
 
 use super::{
-    Action, Commit, Decision, Docket, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, PROPOSER,
-    Recovery, State,
+    Action, Commit, Decision, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, PROPOSER, Recovery, State,
+    TxnRecord,
 };
 use crate::set::Set;
 
@@ -33,22 +33,23 @@ impl Commit {
         self.stamped && recovery == 0
     }
 
-    fn has_merged(&self, state: &State) -> bool {
+    fn has_caught_up(&self, state: &State) -> bool {
         state.inherited_from.count() >= if self.has(Flaw::InheritFromOne) { 1 } else { MAJORITY }
     }
 
     pub(super) fn serves(&self, state: &State, manager: u8, epoch: u8) -> bool {
         state.manager(manager).epoch == epoch
             && members(epoch).has(manager)
-            && (manager != NEWCOMER || self.has_merged(state))
+            && (manager != NEWCOMER || self.has_caught_up(state))
     }
 
     /// What the coordinator and the recoveries have learned.
     pub(super) fn verdicts(&self, state: &State) -> impl Iterator<Item = Decision> {
         let [first, second] = state.relayed;
-        let accepts = match self.has(Flaw::CountAcrossViews) {
-            true => first.union(second).count(),
-            false => first.count().max(second.count()),
+        let accepts = if self.has(Flaw::CountAcrossViews) {
+            first.union(second).count()
+        } else {
+            first.count().max(second.count())
         };
         let learned = (accepts >= MAJORITY).then_some(Decision::Commit { at: state.proposals });
         let own = state.has_given_up.then_some(Decision::Abort);
@@ -69,7 +70,7 @@ impl Commit {
             Action::Relay { manager, epoch } => self.relay(state, manager, epoch)?,
             Action::Propose => {
                 let is_first =
-                    !matches!(state.manager(PROPOSER).docket, Docket::Open { accepted: Some(_), .. });
+                    !matches!(state.manager(PROPOSER).record, TxnRecord::Open { accepted: Some(_), .. });
                 demand(is_first || self.has(Flaw::ProposeTwice) && state.proposals == 1)?;
                 state.proposals += 1;
                 state.relayed = Default::default();
@@ -91,41 +92,43 @@ impl Commit {
             Action::Seal { manager } => {
                 let manager = state.manager_mut(manager);
                 demand(manager.epoch == 0)?;
-                (manager.epoch, manager.is_settled) = (1, false);
+                manager.epoch = 1;
+                manager.is_resolved = false;
             }
             Action::Inherit { source } => {
-                let Manager { docket, epoch, has_raised_floor, retains, .. } = *state.manager(source);
-                demand(epoch == 1 && !self.has_merged(state))?;
+                let Manager { record, epoch, has_raised_floor, retains, .. } = *state.manager(source);
+                demand(epoch == 1 && !self.has_caught_up(state))?;
                 state.inherited_from.add(source);
                 let newcomer = state.manager_mut(NEWCOMER);
-                newcomer.docket.inherit(docket);
+                newcomer.record.inherit(record);
                 newcomer.has_raised_floor |= has_raised_floor;
                 newcomer.retains |= retains;
             }
             Action::TellRemote(decision) => _ = state.remote.get_or_insert(decision),
             Action::Close { manager, decision } => {
-                state.manager_mut(manager).docket.inherit(Docket::Closed(decision))
+                state.manager_mut(manager).record.inherit(TxnRecord::Closed(decision))
             }
-            Action::Settle { manager } => {
+            Action::Resolve { manager } => {
                 demand(self.serves(state, manager, state.manager(manager).epoch))?;
                 let manager = state.manager_mut(manager);
-                demand(!matches!(manager.docket, Docket::Open { .. }))?;
-                (manager.has_raised_floor, manager.is_settled) = (!self.has(Flaw::ForgetWithoutFloor), true);
+                demand(!matches!(manager.record, TxnRecord::Open { .. }))?;
+                manager.has_raised_floor = !self.has(Flaw::ForgetWithoutFloor);
+                manager.is_resolved = true;
             }
             Action::Forget { manager } => {
                 let epoch = state.manager(manager).epoch;
-                let agrees = |member| self.serves(state, member, epoch) && state.manager(member).is_settled;
+                let agrees = |member| self.serves(state, member, epoch) && state.manager(member).is_resolved;
                 let is_agreed = members(epoch).iter().all(agrees);
                 // Or it hears from one who has.
-                demand(is_agreed || state.managers.iter().any(|other| other.docket == Docket::Forgotten))?;
-                state.manager_mut(manager).docket = Docket::Forgotten;
+                demand(is_agreed || state.managers.iter().any(|other| other.record == TxnRecord::Forgotten))?;
+                state.manager_mut(manager).record = TxnRecord::Forgotten;
             }
             Action::Retain { manager } => self.retain(state, manager)?,
             Action::Release { manager } => state.release(manager)?,
             Action::SayForgotten { manager } => self.say_forgotten(state, manager)?,
             Action::Expire => {
                 demand(!self.retention || self.seems_forgotten(state))?;
-                demand(state.managers.iter().any(|manager| manager.docket == Docket::Forgotten))?;
+                demand(state.managers.iter().any(|manager| manager.record == TxnRecord::Forgotten))?;
                 state.remote.get_or_insert(Decision::Abort);
             }
         }
@@ -140,7 +143,7 @@ impl Commit {
         let votes = Decision::Commit { at: state.proposals };
         state.relayed[usize::from(epoch)].add(manager);
         let manager = state.manager_mut(manager);
-        let (promised, accepted) = manager.docket.open()?;
+        let (promised, accepted) = manager.record.open()?;
         demand(!manager.has_raised_floor && (*promised == 0 || self.has(Flaw::VoteAfterPromise)))?;
         *accepted = Some((0, votes));
         Some(())
@@ -162,16 +165,16 @@ impl Commit {
         };
         demand(self.serves(state, manager, *epoch) && !heard.has(manager))?;
         heard.add(manager);
-        match (&mut state.manager_mut(manager).docket, &mut recovery) {
-            (Docket::Closed(decision), _) => return Some(Recovery::Decided(*decision)),
-            (Docket::Forgotten, _) if self.has(Flaw::ForgottenMeansAborted) => {
+        match (&mut state.manager_mut(manager).record, &mut recovery) {
+            (TxnRecord::Closed(decision), _) => return Some(Recovery::Decided(*decision)),
+            (TxnRecord::Forgotten, _) if self.has(Flaw::ForgottenMeansAborted) => {
                 return Some(Recovery::Decided(Decision::Abort));
             }
-            (docket, Recovery::Accept { value, .. }) => *docket.promise(ballot)? = Some((ballot, *value)),
-            (docket, _) if is_takeover && self.has(Flaw::TakeoverIgnoresChain) => {
-                _ = docket.promise(ballot)?
+            (record, Recovery::Accept { value, .. }) => *record.promise(ballot)? = Some((ballot, *value)),
+            (record, _) if is_takeover && self.has(Flaw::TakeoverIgnoresChain) => {
+                _ = record.promise(ballot)?
             }
-            (docket, Recovery::Promise { found, .. }) => *found = (*found).max(*docket.promise(ballot)?),
+            (record, Recovery::Promise { found, .. }) => *found = (*found).max(*record.promise(ballot)?),
             _ => return None,
         }
         Some(recovery)

@@ -1,7 +1,7 @@
-//! One write on its way through a segment's views: seals, merges, restarts and rolled-back disks.
+//! One write on its way through a segment's views: seals, catch-ups, restarts and rolled-back disks.
 //!
 //! That each view has one successor is left to [`choice`](crate::choice), so here a quorum chooses in
-//! one step. A merge is one step too, from any set of sources that the rules allow.
+//! one step. A catch-up is one step too, from any set of sources that the rules allow.
 
 mod rules;
 
@@ -30,8 +30,8 @@ pub struct Handover {
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Flaw {
-    MergeWithoutSeal,
-    MergeFromOne,
+    CatchUpWithoutSeal,
+    CatchUpFromOne,
     TrustOldDisk,
     RestartedPredecessorCounts,
     /// The predecessor stands for a seat that has voted since, in a run that was rolled back.
@@ -42,16 +42,16 @@ pub enum Flaw {
 
 /// A view's place in the order of views.
 type Epoch = u8;
-/// The epoch in which a stay in a seat began.
-type Tenure = Epoch;
+/// Names one stay in a seat, by the epoch in which it began.
+type ReplicaId = Epoch;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Seat {
     node: u8,
     run: u8,
-    tenure: Tenure,
+    replica_id: ReplicaId,
     /// The latest first. None are left once the member is known to have caught up.
-    predecessors: Vec<(u8, Tenure)>,
+    predecessors: Vec<(u8, ReplicaId)>,
     has_gap: bool,
 }
 
@@ -60,7 +60,7 @@ type View = Vec<Seat>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Node {
     epoch: Epoch,
-    tenure: Option<Tenure>,
+    replica_id: Option<ReplicaId>,
     has_write: bool,
     run: u8,
     /// Whether it caught up during this run.
@@ -100,7 +100,7 @@ pub enum Action {
         node: u8,
         epoch: Epoch,
     },
-    Merge {
+    CatchUp {
         node: u8,
         sources: Set,
     },
@@ -113,7 +113,7 @@ pub enum Action {
     /// The worst of old disks: it lacks the write, though it may claim to have caught up.
     RollBack {
         node: u8,
-        keeps_tenure: bool,
+        keeps_replica_id: bool,
     },
 }
 
@@ -143,7 +143,7 @@ impl Handover {
 
     /// Arcs and newcomers. Nodes are alike until one is moved, so the first move may as well be this one.
     fn replacements(&self, state: &State) -> impl Iterator<Item = (usize, u8)> {
-        let has_moved = state.views.iter().flatten().any(|seat| seat.tenure > 0);
+        let has_moved = state.views.iter().flatten().any(|seat| seat.replica_id > 0);
         let (arcs, newcomers) = if has_moved {
             (self.members, state.ids())
         } else {
@@ -156,7 +156,8 @@ impl Handover {
         let runs: u8 = state.nodes.iter().map(|node| node.run).sum();
         let rolled_back = state.nodes.iter().filter(|node| node.rolled_back).count();
         let node = state.node_mut(node);
-        (node.run, node.fresh) = (node.run + 1, false);
+        node.run += 1;
+        node.fresh = false;
         (runs < self.restarts && rolled_back <= minority(self.members).into()).then_some(())
     }
 }
@@ -166,8 +167,9 @@ impl Model for Handover {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let seat = |node| Seat { node, run: 0, tenure: 0, predecessors: Vec::new(), has_gap: false };
-        let mut nodes = vec![Node { tenure: Some(0), fresh: true, ..Node::default() }; self.members.into()];
+        let seat = |node| Seat { node, run: 0, replica_id: 0, predecessors: Vec::new(), has_gap: false };
+        let mut nodes =
+            vec![Node { replica_id: Some(0), fresh: true, ..Node::default() }; self.members.into()];
         nodes.extend(vec![Node::default(); self.spares.into()]);
         vec![State {
             views: Arc::new(vec![(0..self.members).map(seat).collect()]),
@@ -180,10 +182,10 @@ impl Model for Handover {
         let (latest, sets) = (state.views.len() as Epoch - 1, || Set::all_within(self.members + self.spares));
         for node in state.ids() {
             actions.extend([Action::Write { node }, Action::LetGo { node }, Action::Restart { node }]);
-            actions.extend([false, true].map(|keeps_tenure| Action::RollBack { node, keeps_tenure }));
+            actions.extend([false, true].map(|keeps_replica_id| Action::RollBack { node, keeps_replica_id }));
             actions.extend((state.node(node).epoch + 1..=latest).map(|epoch| Action::Adopt { node, epoch }));
-            let merges = sets().filter(|&sources| self.may_merge(state, node, sources));
-            actions.extend(merges.map(|sources| Action::Merge { node, sources }));
+            let catch_ups = sets().filter(|&sources| self.may_catch_up(state, node, sources));
+            actions.extend(catch_ups.map(|sources| Action::CatchUp { node, sources }));
         }
         for quorum in sets().filter(|&quorum| latest < self.changes && self.is_quorum(state, quorum)) {
             actions.push(Action::Reseat { quorum });
@@ -201,22 +203,22 @@ impl Model for Handover {
                 next.choose(self.replaced(state, quorum, arc, newcomer)?)
             }
             Action::Adopt { node, epoch } => next.node_mut(node).epoch = epoch,
-            Action::Merge { node, sources } => {
-                let tenure = state.seat_of(node).map(|seat| seat.tenure);
+            Action::CatchUp { node, sources } => {
+                let replica_id = state.seat_of(node).map(|seat| seat.replica_id);
                 let found = sources.iter().any(|source| state.node(source).has_write);
                 let node = next.node_mut(node);
-                *node = Node { tenure, fresh: true, has_write: node.has_write || found, ..*node };
+                *node = Node { replica_id, fresh: true, has_write: node.has_write || found, ..*node };
             }
             Action::LetGo { node } => {
                 state.is_unneeded(node).then_some(())?;
                 let node = next.node_mut(node);
-                *node = Node { tenure: None, fresh: false, has_write: false, ..*node };
+                *node = Node { replica_id: None, fresh: false, has_write: false, ..*node };
             }
             Action::Restart { node } => self.restart(&mut next, node)?,
-            Action::RollBack { node, keeps_tenure } => {
+            Action::RollBack { node, keeps_replica_id } => {
                 let disk = next.node_mut(node);
-                let tenure = disk.tenure.filter(|_| keeps_tenure);
-                *disk = Node { epoch: 0, tenure, has_write: false, rolled_back: true, ..*disk };
+                let replica_id = disk.replica_id.filter(|_| keeps_replica_id);
+                *disk = Node { epoch: 0, replica_id, has_write: false, rolled_back: true, ..*disk };
                 self.restart(&mut next, node)?
             }
         }

@@ -1,5 +1,5 @@
 //! Who votes, which views may be drafted, and which sources suffice: the protocol's
-//! `segment/holding.rs`, `upkeep/change.rs` and `upkeep/merge.rs`.
+//! `replica/state.rs`, `maintenance/views/change.rs` and `replica/transfer/sources.rs`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,7 +38,7 @@ impl State {
     }
 
     fn is_complete(&self, seat: &Seat) -> bool {
-        self.node(seat.node).tenure == Some(seat.tenure)
+        self.node(seat.node).replica_id == Some(seat.replica_id)
     }
 
     /// Whether the node has no seat, and all who relieve it have caught up.
@@ -73,7 +73,8 @@ impl Handover {
     fn draft(&self, state: &State, quorum: Set) -> View {
         let mut view = state.latest().1.clone();
         for seat in view.iter_mut().filter(|seat| quorum.has(seat.node) && self.is_voter(state, seat.node)) {
-            (seat.predecessors, seat.has_gap) = (Vec::new(), false);
+            seat.predecessors.clear();
+            seat.has_gap = false;
         }
         view
     }
@@ -98,32 +99,32 @@ impl Handover {
         let staying = quorum.iter().filter(|&node| node != incumbent.node);
         let is_outside = view.iter().all(|seat| seat.node != newcomer);
         (is_outside && self.are_majority_of_voters(state, staying)).then_some(())?;
-        let mut predecessors = vec![(incumbent.node, incumbent.tenure)];
+        let mut predecessors = vec![(incumbent.node, incumbent.replica_id)];
         if !self.has(Flaw::OnlyLatestPredecessor) {
             predecessors.extend(&incumbent.predecessors);
         }
-        let (run, tenure) = (state.node(newcomer).run, state.latest().0 + 1);
-        view[arc] = Seat { node: newcomer, run, tenure, predecessors, has_gap: false };
+        let (run, replica_id) = (state.node(newcomer).run, state.latest().0 + 1);
+        view[arc] = Seat { node: newcomer, run, replica_id, predecessors, has_gap: false };
         Some(view)
     }
 
-    pub(super) fn may_merge(&self, state: &State, node: u8, sources: Set) -> bool {
+    pub(super) fn may_catch_up(&self, state: &State, node: u8, sources: Set) -> bool {
         let is_due = |seat: &&Seat| seat.run == state.node(node).run && !self.is_voter(state, node);
         let Some(seat) = state.seat_of(node).filter(is_due) else { return false };
         let has_sealed = |source| state.node(source).epoch == state.node(node).epoch;
-        (sources.iter().all(has_sealed) || self.has(Flaw::MergeWithoutSeal))
+        (sources.iter().all(has_sealed) || self.has(Flaw::CatchUpWithoutSeal))
             && (self.are_voting_sources(state, seat, sources)
                 || self.are_roll_call(state, state.view_of(node), sources))
     }
 
     fn are_voting_sources(&self, state: &State, seat: &Seat, sources: Set) -> bool {
         let stands_for_seat = |source| {
-            let Node { fresh, tenure, .. } = *state.node(source);
-            tenure.is_some_and(|tenure| seat.predecessors.first() == Some(&(source, tenure)))
+            let Node { fresh, replica_id, .. } = *state.node(source);
+            replica_id.is_some_and(|replica_id| seat.predecessors.first() == Some(&(source, replica_id)))
                 && (fresh || self.has(Flaw::RestartedPredecessorCounts))
                 && (!seat.has_gap || self.has(Flaw::PredecessorCountsAcrossGap))
         };
-        let needed = if self.has(Flaw::MergeFromOne) { 1 } else { majority(self.members) };
+        let needed = if self.has(Flaw::CatchUpFromOne) { 1 } else { majority(self.members) };
         sources.count() == needed
             && sources.iter().all(|source| self.is_voter(state, source) || stands_for_seat(source))
     }
@@ -131,10 +132,11 @@ impl Handover {
     fn are_roll_call(&self, state: &State, view: &View, sources: Set) -> bool {
         let (mut accounted_for, mut unknown) = (0, 0);
         for seat in view {
-            let mut holders = [(seat.node, seat.tenure)].into_iter().chain(seat.predecessors.iter().copied());
-            match holders
-                .find(|&(node, tenure)| !sources.has(node) || state.node(node).tenure == Some(tenure))
-            {
+            let mut holders =
+                [(seat.node, seat.replica_id)].into_iter().chain(seat.predecessors.iter().copied());
+            match holders.find(|&(node, replica_id)| {
+                !sources.has(node) || state.node(node).replica_id == Some(replica_id)
+            }) {
                 Some((node, _)) if sources.has(node) => accounted_for += 1,
                 Some(_) => unknown += 1,
                 None => {}

@@ -1,4 +1,4 @@
-//! One manager's state for the transaction, as in the protocol's `commit/manager.rs`.
+//! One manager's state for the transaction, as in the protocol's `replica/txn_manager.rs`.
 
 use super::Decision;
 
@@ -6,7 +6,7 @@ use super::Decision;
 pub(super) type Accepted = Option<(u8, Decision)>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) enum Docket {
+pub(super) enum TxnRecord {
     #[default]
     Absent,
     Open {
@@ -17,14 +17,14 @@ pub(super) enum Docket {
     Forgotten,
 }
 
-impl Docket {
-    /// The promised ballot and what was accepted, unless the docket is closed or forgotten.
+impl TxnRecord {
+    /// The promised ballot and what was accepted, unless the transaction record is closed or forgotten.
     pub fn open(&mut self) -> Option<(&mut u8, &mut Accepted)> {
-        if *self == Docket::Absent {
-            *self = Docket::Open { promised: 0, accepted: None };
+        if *self == TxnRecord::Absent {
+            *self = TxnRecord::Open { promised: 0, accepted: None };
         }
         match self {
-            Docket::Open { promised, accepted } => Some((promised, accepted)),
+            TxnRecord::Open { promised, accepted } => Some((promised, accepted)),
             _ => None,
         }
     }
@@ -36,15 +36,15 @@ impl Docket {
         Some(accepted)
     }
 
-    pub fn inherit(&mut self, source: Docket) {
+    pub fn inherit(&mut self, source: TxnRecord) {
         match source {
-            Docket::Open { promised, accepted } => {
+            TxnRecord::Open { promised, accepted } => {
                 if let Some((our_promise, ours)) = self.open() {
                     *our_promise = promised.max(*our_promise);
                     *ours = accepted.max(*ours);
                 }
             }
-            Docket::Closed(_) | Docket::Forgotten if *self != Docket::Forgotten => *self = source,
+            TxnRecord::Closed(_) | TxnRecord::Forgotten if *self != TxnRecord::Forgotten => *self = source,
             _ => {}
         }
     }

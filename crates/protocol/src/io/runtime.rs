@@ -10,7 +10,7 @@ use super::clock::{HybridClock, WallClock};
 use super::disk::Disk;
 use super::outbox::{Haste, Outbox};
 use crate::types::{Bug, Event, Events, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning};
-use crate::wire::{Ballot, CallId, Caller, Holds, Message, Reply, TaskId};
+use crate::wire::{Ballot, CallId, Caller, Hold, Holds, Message, Reply, TaskId};
 
 /// In probe intervals. A running node reads its clock at least once in each.
 const LONGEST_GAP: u32 = 4;
@@ -82,9 +82,11 @@ impl Io {
     }
 
     /// After an outage, a node that comes back late may have witnessed more time than the rest. The ring's time then
-    /// jumps, and holds must not run out for that.
+    /// jumps, and neither history nor holds may run out for that.
     pub fn hear_clock(&mut self, theirs: Timestamp) {
         if let Some(jump) = self.clock.jump_to(self.now, theirs) {
+            let before = self.timestamp();
+            self.holds.add(Hold { at: before - self.tuning.history, until: before + self.tuning.history });
             self.holds.prolong(jump);
         }
         self.clock.hear(self.now, theirs);

@@ -207,7 +207,8 @@ impl Node {
     /// Asks the whole ring to keep `at` readable for another [`HOLD_LASTS`].
     pub fn hold(&mut self, now: Instant, at: Timestamp) {
         self.cx.io.now = now;
-        let until = self.cx.io.timestamp() + HOLD_LASTS;
+        // This node's clock may still be behind, after a start or a pause.
+        let until = self.cx.io.timestamp().max(at) + HOLD_LASTS;
         self.cx.io.holds.add(Hold { at, until });
     }
 

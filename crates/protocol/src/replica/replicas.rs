@@ -155,7 +155,7 @@ impl Replicas {
                 tombstone_gc_ts: since,
                 ..replica.watermarks
             };
-            io.clock.hear(io.now, since);
+            io.hear_clock(since);
             (replica.contents, replica.replica_id, replica.fresh) =
                 (Contents::Whole, Some(seat.replica_id), true);
             #[cfg(feature = "invariants")]

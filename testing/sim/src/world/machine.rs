@@ -141,7 +141,9 @@ impl World {
     /// Does nothing if the machine runs already, or is gone.
     pub fn start(&mut self, id: MachineId) {
         let skew = self.blueprint.clock_skew.mul_f64(self.dice.between(0.0, 1.0));
-        self.start_ahead(id, skew);
+        // The others begin behind the ring's time, as real nodes do.
+        let forces_clock = !skew.is_zero() && self.dice.chance(0.7);
+        self.start_with(id, skew, forces_clock);
     }
 
     /// The same, but the node's own clock is forced `skew` ahead of the true time, which no real input does.

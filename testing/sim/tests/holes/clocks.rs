@@ -85,9 +85,9 @@ fn a_node_asks_the_time_before_it_serves_after_a_pause_or_a_start() {
     assert!(calls.iter().all(|&call| matches!(ring.outcome(call), Some(Outcome::Answered(_)))));
 }
 
-/// The ring's time stands still in the outage, and jumps when the spare is heard again.
-#[test]
-fn a_hold_lasts_although_a_spare_has_witnessed_an_outage() {
+/// The ring's time stands still in the outage, and jumps when the spare is heard again. Gives the ring just before
+/// that, the spare, and a fresh revision.
+fn ring_after_an_outage_that_a_spare_witnessed() -> (Scenario, MachineId, i64) {
     let (mut ring, _) = ring_with_a_revision();
     let members = ring.settle().group_of("k").machines();
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("there are six nodes");
@@ -100,8 +100,33 @@ fn a_hold_lasts_although_a_spare_has_witnessed_an_outage() {
         ring.start(member);
     }
     ring.run_for(PROMISE);
-    let held = page(&mut ring, members[0], None).expect("the ring is back");
-    ring.hold(members[0], held);
+    let revision = page(&mut ring, members[0], None).expect("the ring is back");
+    (ring, spare, revision)
+}
+
+#[test]
+fn history_lasts_although_a_spare_has_witnessed_an_outage() {
+    let (mut ring, spare, revision) = ring_after_an_outage_that_a_spare_witnessed();
+    heal(&mut ring);
+    for round in 0..28 {
+        write(&mut ring, spare, |attempt| Request::of([put("k", format!("{round} {attempt}"))]));
+        ring.run_for(PROMISE);
+        assert!(page(&mut ring, spare, Some(revision)).is_some());
+    }
+    ring.run_for(60 * SECOND);
+    assert!(page(&mut ring, spare, Some(revision)).is_none(), "history should still run out");
+}
+
+#[test]
+fn a_hold_lasts_although_a_spare_has_witnessed_an_outage() {
+    let (mut ring, spare, held) = ring_after_an_outage_that_a_spare_witnessed();
+    let member = ring.running().into_iter().find(|&node| node != spare).expect("there are six nodes");
+    // By then only the hold keeps it.
+    for _ in 0..7 {
+        ring.hold(member, held);
+        ring.run_for(100 * SECOND);
+    }
+    ring.hold(member, held);
     ring.run_for(SECOND);
 
     heal(&mut ring);

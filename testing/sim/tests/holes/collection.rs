@@ -28,7 +28,8 @@ fn ranges_can_be_read_after_a_clock_from_the_future_and_a_power_cut() {
     ring.crash(visitor);
     write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
     ring.start_ahead(visitor, 86_400 * SECOND);
-    ring.run_for(PROMISE);
+    // History outlasts the jump, and only then do all the floors follow it.
+    ring.run_for(Tuning::default().history + PROMISE);
     ring.destroy(visitor);
     let members = ring.running();
     members.iter().for_each(|&node| ring.crash(node));

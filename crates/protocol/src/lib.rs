@@ -47,5 +47,5 @@ mod checks;
 
 pub use io::{Output, RequestId, Stop, SyncTicket};
 pub use node::Node;
-pub use types::{api, config, events, formats, identity, keys, refusals, report, store, time};
+pub use types::{api, config, events, formats, identity, keys, refusals, report, store, time, transitions};
 pub use wire::Packet;

@@ -7,6 +7,7 @@ mod disk;
 mod enquiries;
 mod handle;
 mod timer;
+mod transition_log;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -31,6 +32,7 @@ use enquiries::Enquiries;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
 use timer::Timer;
+use transition_log::TransitionLog;
 
 const WAITING_COMMANDS: usize = 8192;
 
@@ -47,6 +49,7 @@ pub struct Driver {
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,
     enquiries: Enquiries,
+    transition_log: TransitionLog,
     /// Set once requests are refused, to say when none is left.
     winding_down: Option<watch::Sender<bool>>,
     identity: Arc<OnceLock<Identity>>,
@@ -82,6 +85,7 @@ impl Driver {
             replies,
             requests_made,
             enquiries,
+            transition_log: TransitionLog::default(),
             winding_down: None,
             identity,
             is_parting,
@@ -100,7 +104,9 @@ impl Driver {
     pub async fn run(mut self) -> (Stop, Report) {
         let mut outputs = Vec::new();
         loop {
-            self.node.take_outputs(self.timer.now(), &mut outputs);
+            let now = self.timer.now();
+            self.node.take_outputs(now, &mut outputs);
+            self.transition_log.end_periods(now);
             self.publish_identity();
             if self.node.is_parting() {
                 self.is_parting.send_if_modified(|was| !mem::replace(was, true));
@@ -179,6 +185,7 @@ impl Driver {
                 }
                 Output::Sync(ticket) => self.disk.request(ticket),
                 Output::Report(report) => self.enquiries.deliver(*report),
+                Output::Transition(transition) => self.transition_log.log(self.timer.now(), &transition),
                 Output::Stop(why) => stop = Some(why),
             }
         }

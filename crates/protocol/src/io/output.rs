@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::disk::SyncTicket;
+use crate::types::transitions::Transition;
 use crate::types::{Answer, Refusal, Report};
 use crate::wire::Packet;
 
@@ -27,6 +28,8 @@ pub enum Output {
     Sync(SyncTicket),
     /// A peer's answer to [`Node::enquire`](crate::Node::enquire).
     Report(Box<Report>),
+    /// Something that the node has decided. The driver may log it, and need do nothing else.
+    Transition(Transition),
     Stop(Stop),
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::clock::{HybridClock, WallClock};
 use super::disk::Disk;
 use super::outbox::{Haste, Outbox};
+use crate::types::transitions::Transition;
 use crate::types::{Bug, Event, Events, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning};
 use crate::wire::{Ballot, CallId, Caller, Hold, Holds, Message, Reply, TaskId};
 
@@ -35,6 +36,8 @@ pub(crate) struct Io {
     pub disk: Disk,
     pub outbox: Outbox,
     pub events: Events,
+    /// Those of the present turn, which the driver has not taken yet.
+    pub transitions: Vec<Transition>,
     #[cfg(feature = "invariants")]
     pub facts: super::facts::Facts,
     pub turn: RunningTask,
@@ -63,6 +66,7 @@ impl Io {
             holds: Default::default(),
             outbox: Outbox::new(me.peer.id),
             events: Events::default(),
+            transitions: Vec::new(),
             #[cfg(feature = "invariants")]
             facts: Default::default(),
             turn: RunningTask { task, delivery: None, wake: Instant::NEVER },
@@ -94,6 +98,10 @@ impl Io {
 
     pub fn count(&mut self, event: Event) {
         self.events.add(event, 1);
+    }
+
+    pub fn log(&mut self, transition: Transition) {
+        self.transitions.push(transition);
     }
 
     pub fn count_refusal(&mut self, reason: RefusalReason) {

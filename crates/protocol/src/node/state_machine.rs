@@ -273,6 +273,7 @@ impl Node {
             });
             outputs.push(Output::Answer { request, result });
         }
+        outputs.extend(cx.io.transitions.drain(..).map(Output::Transition));
         outputs.append(&mut self.notices);
     }
 

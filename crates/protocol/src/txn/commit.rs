@@ -15,6 +15,7 @@ use super::recovery::{Recovered, Recovery};
 use super::stamping::Stamping;
 use crate::io::Io;
 use crate::quorum::{Call, Context};
+use crate::types::transitions::RecoveryCause;
 use crate::types::{Bug, Event, Key, Timestamp};
 use crate::wire::{Ballot, Decision, KeyMeta, Prepare, Reply, Request, TxnId, Vote, Votes};
 
@@ -104,7 +105,7 @@ impl Commit {
             self.locked.abort(io);
             return None;
         }
-        Some(Finisher::of_undecided(self.id, self.anchor.clone()))
+        Some(Finisher::of_undecided(self.id, self.anchor.clone(), RecoveryCause::TimedOut))
     }
 
     fn has_relayed(&self) -> bool {

@@ -9,12 +9,13 @@ use super::recovery::{Recovered, Recovery};
 use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::replica::Server;
+use crate::types::transitions::{RecoveryCause, Transition, TxnName, TxnOutcome};
 use crate::types::{Bug, Event, Instant, Key, KeyRange};
-use crate::wire::{Decision, Message, Proposal, Request, TxnId};
+use crate::wire::{Decision, Message, Proposal, Request, Retained, TxnId};
 
 #[derive(Debug)]
 enum Stage {
-    Deciding(Box<Recovery>),
+    Deciding(Box<Recovery>, RecoveryCause),
     Learning(Box<Recovery>),
     Announcing(Announcement, Retention),
     Closing(Decision),
@@ -35,8 +36,12 @@ pub(crate) struct Finisher {
 }
 
 impl Finisher {
-    pub fn of_undecided(id: TxnId, anchor: Key) -> Self {
-        Self { id, anchor: anchor.clone(), stage: Stage::Deciding(Box::new(Recovery::new(id, anchor))) }
+    pub fn of_undecided(id: TxnId, anchor: Key, cause: RecoveryCause) -> Self {
+        Self {
+            id,
+            anchor: anchor.clone(),
+            stage: Stage::Deciding(Box::new(Recovery::new(id, anchor)), cause),
+        }
     }
 
     /// Only for this node's sake: the coordinator is expected back, and will tell the others.
@@ -62,8 +67,14 @@ impl Finisher {
         let id = self.id;
         loop {
             self.stage = match &mut self.stage {
-                Stage::Deciding(recovery) => {
+                Stage::Deciding(recovery, cause) => {
                     let recovered = ready!(recovery.advance(cx));
+                    let txn = name_of(id, &self.anchor);
+                    let outcome = outcome_of(&recovered);
+                    cx.io.log(match recovered {
+                        Recovered::Closed(_) => Transition::OutcomeLearned { txn, outcome, cause: *cause },
+                        _ => Transition::CommitRecovered { txn, outcome, cause: *cause },
+                    });
                     let Some((decision, parts)) = apply(&mut cx.io, server, id, recovered) else {
                         return Poll::Ready(());
                     };
@@ -71,6 +82,8 @@ impl Finisher {
                 }
                 Stage::Learning(recovery) => {
                     let recovered = ready!(recovery.advance(cx));
+                    let txn = name_of(id, &self.anchor);
+                    cx.io.log(Transition::CommitSeconded { txn, outcome: outcome_of(&recovered) });
                     apply(&mut cx.io, server, id, recovered);
                     return Poll::Ready(());
                 }
@@ -119,6 +132,8 @@ impl Retention {
                 Self::Asked(call) => match ready!(call.poll_majority(cx)) {
                     Ok(()) => {
                         cx.io.count(Event::CommitRetained);
+                        let Retained { id, unconfirmed, .. } = announcement.to_retain(anchor);
+                        cx.io.log(Transition::CommitRetained { txn: name_of(id, anchor), unconfirmed });
                         return Poll::Ready(());
                     }
                     Err(_) => Self::NotBefore(cx.io.now),
@@ -149,4 +164,20 @@ fn apply(
     };
     server.participant.resolve(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
     Some((decision, votes.0.iter().map(|vote| Unconfirmed::without_writes(&vote.scope)).collect()))
+}
+
+fn name_of(id: TxnId, anchor: &Key) -> TxnName {
+    TxnName { id: format!("{id:?}"), anchor: anchor.clone() }
+}
+
+fn outcome_of(recovered: &Recovered) -> TxnOutcome {
+    let decision = match recovered {
+        Recovered::Decided(votes) => &votes.decision(),
+        Recovered::Closed(decision) => decision,
+        Recovered::Forgotten => return TxnOutcome::Forgotten,
+    };
+    match *decision {
+        Decision::Commit { at, .. } => TxnOutcome::Committed(at),
+        Decision::Abort => TxnOutcome::Aborted,
+    }
 }

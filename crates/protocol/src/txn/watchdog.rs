@@ -12,6 +12,7 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::Server;
 use crate::ring::Ring;
+use crate::types::transitions::RecoveryCause;
 use crate::types::{Instant, Key, Peer, Timestamp};
 use crate::wire::{Intent, Message, TxnId};
 
@@ -129,7 +130,21 @@ impl Watchdog {
             .chain(txn_records.map(|(id, txn_record)| (id, &txn_record.anchor)));
         let unattended = overdue.filter(|(id, _)| !finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
         let by_id: BTreeMap<_, _> = unattended.map(|(id, anchor)| (id, anchor.clone())).collect();
-        by_id.into_iter().map(|(id, anchor)| Finisher::of_undecided(id, anchor)).collect()
+        by_id
+            .into_iter()
+            .map(|(id, anchor)| Finisher::of_undecided(id, anchor, self.cause(server, id)))
+            .collect()
+    }
+
+    /// Why an overdue transaction is being recovered, for the log.
+    fn cause(&self, server: &Server, id: TxnId) -> RecoveryCause {
+        let Some(intent) = server.participant.intents.of(id).next() else { return RecoveryCause::OpenRecord };
+        match intent.coordinator {
+            None => RecoveryCause::Inherited,
+            Some(_) if self.orphans.contains_key(&id) => RecoveryCause::OutcomeLost,
+            Some(coordinator) if self.silent.contains_key(&coordinator) => RecoveryCause::SilentCoordinator,
+            Some(_) => RecoveryCause::Overdue,
+        }
     }
 
     /// Every reader of a hot range waits for every writer there, so among hundreds of coordinators some hiccup

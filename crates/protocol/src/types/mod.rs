@@ -13,6 +13,7 @@ pub mod refusals;
 pub mod report;
 pub mod store;
 pub mod time;
+pub mod transitions;
 
 pub(crate) use api::{
     Answer, Condition, Detail, Effect, Entry, HOLD_LASTS, MAX_ANSWER_BYTES, Operand, Operation, Outcome,

@@ -270,6 +270,7 @@ impl World {
                 Output::Answer { request, result } => self.end_call(CallId(request.0), Some(result)),
                 Output::Sync(ticket) => self.begin_sync(id, ticket),
                 Output::Report(_) => unreachable!("no simulated node draws the ring"),
+                Output::Transition(transition) => self.note(format_args!("{id:?} reports: {transition}")),
                 Output::Stop(reason) => stop = Some(reason),
             }
         }

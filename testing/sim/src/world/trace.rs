@@ -14,7 +14,7 @@ use super::{Envelope, MachineId, World};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trace {
     Silent,
-    /// Faults, client calls, and each change of a node's position or seats.
+    /// Faults, client calls, the transitions that nodes report, and each change of a node's position or seats.
     Story,
     /// Every turn, packet and counted event as well.
     Packets,

@@ -1,0 +1,237 @@
+//! What a node has decided about a segment or a stalled commit, and why, for its driver to log.
+//!
+//! These reports never leave the node in a packet, and nothing in the protocol depends on them.
+
+use std::fmt;
+
+use strum::{Display, IntoStaticStr};
+
+use super::identity::Peer;
+use super::keys::{Key, KeyRange};
+use super::time::Timestamp;
+
+#[derive(Clone, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Transition {
+    /// This node has invited `candidate` to copy the segment and then take `member`'s seat.
+    SeatOffered { view: ViewName, member: Peer, candidate: Peer, cause: OfferCause },
+    /// An offer of this node's has ended in an eviction. Only this node knows what was wrong with the member.
+    MemberEvicted { view: ViewName, member: Peer, successor: Peer, absence: Absence },
+    /// A quorum has accepted a view that this node proposed. A split is reported once for each half.
+    ViewChosen { view: ViewName, cause: ViewCause, changes: Vec<SeatChange> },
+    /// This node has moved on to a view. The changes are since the last view that it knew, if it knew one.
+    ViewAdopted { view: ViewName, changes: Vec<SeatChange> },
+    /// This node was a voter, and has learned that it was replaced without having given its seat away.
+    EvictedAlive { view: ViewName },
+    /// This node was a learner, and may now vote.
+    CaughtUp { view: ViewName, sources: Vec<Peer>, by_roll_call: bool },
+    /// This node has settled a stalled transaction with a higher ballot.
+    CommitRecovered { txn: TxnName, outcome: TxnOutcome, cause: RecoveryCause },
+    /// This node set out to do so, and found that somebody else had finished the transaction.
+    OutcomeLearned { txn: TxnName, outcome: TxnOutcome, cause: RecoveryCause },
+    /// Readers were waiting for a silent coordinator, so this node repeated its proposal to learn the outcome.
+    CommitSeconded { txn: TxnName, outcome: TxnOutcome },
+    /// These ranges did not confirm a commit in good time, so its managers will go on announcing it.
+    CommitRetained { txn: TxnName, unconfirmed: Vec<KeyRange> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ViewName {
+    pub range: KeyRange,
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TxnName {
+    /// As packet traces show it.
+    pub id: String,
+    /// The replicas of this key are the transaction's managers.
+    pub anchor: Key,
+}
+
+/// How one seat differs between two views.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SeatChange {
+    Moved {
+        from: Peer,
+        to: Peer,
+    },
+    Evicted {
+        from: Peer,
+        to: Peer,
+    },
+    Restarted(Peer),
+    /// An operator has given the member up, and there was no node to take its seat.
+    GivenUp(Peer),
+}
+
+/// Why a member is to be evicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
+pub enum Absence {
+    #[strum(to_string = "the failure detector suspects it")]
+    Suspected,
+    #[strum(to_string = "it sends no heartbeats")]
+    Silent,
+    #[strum(to_string = "it keeps restarting")]
+    Restarting,
+    #[strum(to_string = "an operator has given it up")]
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
+pub enum OfferCause {
+    #[strum(to_string = "{0}")]
+    Repair(Absence),
+    #[strum(to_string = "it is leaving")]
+    Leave,
+    #[strum(to_string = "the group should be spread over more sites or hosts")]
+    Placement,
+    #[strum(to_string = "it has more than its share of the load")]
+    Balance,
+    #[strum(to_string = "the segment needs its neighbour's members in order to merge with it")]
+    Alignment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum ViewCause {
+    Founding,
+    Repair,
+    Leave,
+    Placement,
+    Balance,
+    #[strum(to_string = "a member's restart")]
+    Restart,
+    Split,
+    #[strum(to_string = "a step towards a merge")]
+    MergePrepared,
+    #[strum(to_string = "a merge that was called off")]
+    MergeAbandoned,
+    Merge,
+    #[strum(to_string = "an operator's recovery")]
+    OperatorRecovery,
+    /// Paxos obliges a proposer to finish what some member has already accepted, in place of its own proposal.
+    #[strum(to_string = "an earlier proposal that was left unfinished")]
+    EarlierProposal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
+pub enum RecoveryCause {
+    #[strum(to_string = "its coordinator is silent")]
+    SilentCoordinator,
+    #[strum(to_string = "its coordinator is done with it, but no outcome arrived")]
+    OutcomeLost,
+    #[strum(to_string = "it is overdue, although its coordinator is still heard")]
+    Overdue,
+    #[strum(to_string = "its intent was inherited from another replica or an earlier run")]
+    Inherited,
+    #[strum(to_string = "its transaction record was left open")]
+    OpenRecord,
+    #[strum(to_string = "this node coordinates it, and its request timed out before the outcome was known")]
+    TimedOut,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TxnOutcome {
+    Committed(Timestamp),
+    Aborted,
+    /// The managers no longer remember it. It either never committed, or was applied long ago.
+    Forgotten,
+}
+
+impl Transition {
+    /// Whether it also happens in a ring in which nothing fails, or only repeats what another node reports.
+    pub fn is_routine(&self) -> bool {
+        match self {
+            Self::ViewChosen { cause, changes, .. } => {
+                *cause != ViewCause::OperatorRecovery
+                    && !changes.iter().any(|change| matches!(change, SeatChange::Evicted { .. }))
+            }
+            Self::SeatOffered { .. }
+            | Self::ViewAdopted { .. }
+            | Self::CaughtUp { .. }
+            | Self::OutcomeLearned { .. }
+            | Self::CommitSeconded { .. } => true,
+            Self::MemberEvicted { .. }
+            | Self::EvictedAlive { .. }
+            | Self::CommitRecovered { .. }
+            | Self::CommitRetained { .. } => false,
+        }
+    }
+}
+
+impl fmt::Display for Transition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::SeatOffered { view, member, candidate, cause } => {
+                write!(f, "offered {}'s seat in {view} to {}: {cause}", member.address, candidate.address)
+            }
+            Self::MemberEvicted { view, member, successor, absence } => {
+                write!(
+                    f,
+                    "evicted {} in favour of {} in {view}: {absence}",
+                    member.address, successor.address
+                )
+            }
+            Self::ViewChosen { view, cause, changes } => {
+                write!(f, "chose {view} because of {cause}")?;
+                changes.iter().try_for_each(|change| write!(f, "; {change}"))
+            }
+            Self::ViewAdopted { view, changes } => {
+                write!(f, "adopted {view}")?;
+                changes.iter().try_for_each(|change| write!(f, "; {change}"))
+            }
+            Self::EvictedAlive { view } => write!(f, "this node was running, but {view} has evicted it"),
+            Self::CaughtUp { view, sources, by_roll_call } => {
+                let quorum = if *by_roll_call { "a roll call" } else { "a majority" };
+                let addresses: Vec<_> = sources.iter().map(|source| source.address).collect();
+                write!(f, "caught up in {view} from {quorum}: {addresses:?}")
+            }
+            Self::CommitRecovered { txn, outcome, cause } => {
+                write!(f, "recovered {txn} as {outcome}: {cause}")
+            }
+            Self::OutcomeLearned { txn, outcome, cause } => {
+                write!(f, "found {txn} already {outcome}, on asking because {cause}")
+            }
+            Self::CommitSeconded { txn, outcome } => {
+                write!(f, "seconded {txn} as {outcome}: readers are waiting for its silent coordinator")
+            }
+            Self::CommitRetained { txn, unconfirmed } => {
+                write!(f, "left {txn} with its managers: {unconfirmed:?} did not confirm the commit in time")
+            }
+        }
+    }
+}
+
+impl fmt::Display for ViewName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "epoch {} of {:?}", self.epoch, self.range)
+    }
+}
+
+impl fmt::Display for TxnName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} (anchored at \"{}\")", self.id, self.anchor.escape_ascii())
+    }
+}
+
+impl fmt::Display for SeatChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Moved { from, to } => write!(f, "{} takes over from {}", to.address, from.address),
+            Self::Evicted { from, to } => write!(f, "{} replaces the evicted {}", to.address, from.address),
+            Self::Restarted(member) => write!(f, "{} has restarted", member.address),
+            Self::GivenUp(member) => write!(f, "{} is given up", member.address),
+        }
+    }
+}
+
+impl fmt::Display for TxnOutcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Committed(at) => write!(f, "committed at revision {}", at.0),
+            Self::Aborted => f.write_str("aborted"),
+            Self::Forgotten => f.write_str("forgotten"),
+        }
+    }
+}

@@ -28,11 +28,11 @@ impl State {
     fn of(io: &Io, replica: &Replica) -> Self {
         Self {
             epoch: replica.view.epoch,
-            promised: replica.promised,
-            accepted: replica.accepted.as_ref().map(|(ballot, _)| *ballot),
+            promised: replica.promised(),
+            accepted: replica.accepted_ballot(),
             watermarks: replica.watermarks,
             is_whole: replica.contents == Contents::Whole,
-            has_replica_id: replica.replica_id.is_some(),
+            has_replica_id: replica.has_replica_id(),
             is_voter: replica.is_voter(io.me),
         }
     }

@@ -14,7 +14,7 @@ pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
 #[cfg(feature = "invariants")]
 pub(crate) use facts::Fact;
-pub(crate) use outbox::Haste;
+pub(crate) use outbox::Urgency;
 pub use output::{Output, RequestId, Stop};
 pub(crate) use runtime::{Io, RunningTask};
 pub(crate) use throttle::Throttle;

@@ -19,14 +19,14 @@ const UNHURRIED_WAIT: Duration = Duration::from_millis(50);
 const IDLE_WAIT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Haste {
+pub(crate) enum Urgency {
     Now,
     Unhurried,
     /// It only lets somebody forget.
     Idle,
 }
 
-impl Haste {
+impl Urgency {
     /// How long the message may wait for a sync that is wanted anyway, or a packet that is going anyway.
     pub(super) fn leeway(self) -> Duration {
         match self {
@@ -90,7 +90,7 @@ impl Outbox {
     }
 
     /// Sends to whichever node is at `address`.
-    pub fn knock(&mut self, address: SocketAddr, message: Message) {
+    pub fn send_to_address(&mut self, address: SocketAddr, message: Message) {
         self.ready.entry(Lane { address, node: None, bulk: false }).or_default().push(message);
     }
 

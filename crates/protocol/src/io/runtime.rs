@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::clock::{HybridClock, WallClock};
 use super::disk::Disk;
-use super::outbox::{Haste, Outbox};
+use super::outbox::{Outbox, Urgency};
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Event, Events, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning};
 use crate::wire::{Ballot, CallId, Caller, Hold, Holds, Message, Reply, TaskId};
@@ -40,7 +40,7 @@ pub(crate) struct Io {
     pub transitions: Vec<Transition>,
     #[cfg(feature = "invariants")]
     pub facts: super::facts::Facts,
-    pub turn: RunningTask,
+    pub running: RunningTask,
     /// Counts up, for whatever must be unique within this run.
     pub serial: u64,
 }
@@ -69,7 +69,7 @@ impl Io {
             transitions: Vec::new(),
             #[cfg(feature = "invariants")]
             facts: Default::default(),
-            turn: RunningTask { task, delivery: None, wake: Instant::NEVER },
+            running: RunningTask { task, delivery: None, wake: Instant::NEVER },
             serial: 0,
             disk,
         }
@@ -137,23 +137,23 @@ impl Io {
     }
 
     pub fn send_unhurried(&mut self, to: Peer, message: Message) {
-        self.outbox.push(self.now, self.now + Haste::Unhurried.leeway(), to, message);
+        self.outbox.push(self.now, self.now + Urgency::Unhurried.leeway(), to, message);
     }
 
     /// Sends once everything written so far is on disk. Every promise leaves this way.
     pub fn send_synced(&mut self, to: Peer, message: Message) {
         self.disk.sync_by(self.now);
-        self.send_behind_disk(Haste::Now, to, message);
+        self.send_behind_disk(Urgency::Now, to, message);
     }
 
     /// The same, but nobody is waiting, so it can ride on a sync and a packet that others need.
-    pub fn send_synced_soon(&mut self, haste: Haste, to: Peer, message: Message) {
-        self.disk.sync_by(self.now + haste.leeway() * 3 / 4);
-        self.send_behind_disk(haste, to, message);
+    pub fn send_synced_soon(&mut self, urgency: Urgency, to: Peer, message: Message) {
+        self.disk.sync_by(self.now + urgency.leeway() * 3 / 4);
+        self.send_behind_disk(urgency, to, message);
     }
 
-    fn send_behind_disk(&mut self, haste: Haste, to: Peer, message: Message) {
-        let due = self.now + haste.leeway();
+    fn send_behind_disk(&mut self, urgency: Urgency, to: Peer, message: Message) {
+        let due = self.now + urgency.leeway();
         match self.disk.unsynced() {
             Some(ticket) if !self.planted(Bug::ReplyBeforeSync) => self.outbox.hold(ticket, due, to, message),
             _ => self.outbox.push(self.now, due, to, message),
@@ -170,18 +170,18 @@ impl Io {
 
     /// An address for replies to the running task.
     pub fn new_call_id(&mut self) -> CallId {
-        CallId { task: self.turn.task, serial: self.next_serial() as u32 }
+        CallId { task: self.running.task, serial: self.next_serial() as u32 }
     }
 
     pub fn take_reply(&mut self, call: CallId) -> Option<(Sender, Reply)> {
-        let (_, from, reply) = self.turn.delivery.take_if(|(id, ..)| *id == call)?;
+        let (_, from, reply) = self.running.delivery.take_if(|(id, ..)| *id == call)?;
         Some((from, reply))
     }
 
     /// Has the running task run again by `at`, if that is still to come. It must ask anew each time that it runs.
     pub fn wake_at(&mut self, at: Instant) {
         if at > self.now {
-            self.turn.wake = self.turn.wake.min(at);
+            self.running.wake = self.running.wake.min(at);
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::state::Maintenance;
-use crate::io::{Haste, Io};
+use crate::io::{Io, Urgency};
 use crate::quorum::Context;
 use crate::replica::{Contents, GroupStatus, Replicas, Server};
 use crate::ring::{Partner, QUIESCENT_TICKS, Ring};
@@ -69,7 +69,7 @@ impl Maintenance {
         }
         for (peer, heartbeats) in by_peer {
             let peer = cx.peers.detector.locate(cx.io.now, peer);
-            cx.io.send_synced_soon(Haste::Unhurried, peer, Message::Heartbeats(heartbeats));
+            cx.io.send_synced_soon(Urgency::Unhurried, peer, Message::Heartbeats(heartbeats));
         }
     }
 
@@ -94,7 +94,7 @@ impl Maintenance {
         {
             let heartbeats = server.replicas.get(&key).map(|replica| server.heartbeat(io, replica));
             io.send_synced_soon(
-                Haste::Unhurried,
+                Urgency::Unhurried,
                 from.peer,
                 Message::Heartbeats(heartbeats.into_iter().collect()),
             );
@@ -122,7 +122,7 @@ impl Maintenance {
         if view.arc_of(me).is_none() {
             let mut relievers = view.relievers_of(me).map(|arc| view.members[arc].peer.id).peekable();
             let is_unneeded = match relievers.peek() {
-                Some(_) if replica.replica_id.is_some() => {
+                Some(_) if replica.has_replica_id() => {
                     relievers.all(|reliever| reconciler.is_complete(reliever))
                 }
                 _ => cx.io.now - reconciler.last_busy > cx.io.tuning.probe_interval * KEEP_UNNEEDED,

@@ -26,7 +26,7 @@ impl Maintenance {
     pub fn departure(&self, cx: &Context, server: &Server, ring: &Ring) -> Option<Stop> {
         let is_needed = |replica: &&Replica| {
             let is_seated = replica.view.arc_of(cx.io.me.peer.id).is_some();
-            is_seated || replica.replica_id.is_some() && replica.view.mentions(cx.io.me.peer.id)
+            is_seated || replica.has_replica_id() && replica.view.mentions(cx.io.me.peer.id)
         };
         let needed: Vec<&Replica> = server.replicas.iter().filter(is_needed).collect();
         let live = ring.contacts.live(cx);

@@ -84,7 +84,7 @@ impl Maintenance {
                 && reconciler.offer.is_none()
                 && (reconciler.all_healthy(cx, &replica.view)
                     || replica.view.merging != Merging::No
-                    || replica.bytes > cx.io.tuning.max_segment_bytes)
+                    || replica.stats.bytes > cx.io.tuning.max_segment_bytes)
                 && let Some(proposal) =
                     scale.reshaping(cx, &server.replicas, replica, |key| self.reconcilers.get(key))
             {
@@ -139,8 +139,9 @@ impl Maintenance {
         if offer.run != run {
             return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
         }
-        let slowest_copy =
-            Duration::from_secs(MAX_HANDOFFS as u64 * replica.bytes / cx.io.tuning.copy_bandwidth.max(1));
+        let slowest_copy = Duration::from_secs(
+            MAX_HANDOFFS as u64 * replica.stats.bytes / cx.io.tuning.copy_bandwidth.max(1),
+        );
         if cx.io.now - offer.since > cx.io.tuning.probe_interval * OFFER_TIMEOUT + slowest_copy {
             return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
         }

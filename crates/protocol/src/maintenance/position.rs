@@ -16,7 +16,7 @@ impl Maintenance {
     /// A node keeps its position for as long as it can, since pointers count on it.
     pub(super) fn update_descriptor(&self, io: &mut Io, replicas: &Replicas, ring: &mut Ring) {
         let kept = ring.descriptor.position.as_ref().and_then(|position| replicas.seat_at(io, &position.key));
-        let home = kept.or_else(|| replicas.seats(io).max_by_key(|(seat, _)| seat.bytes));
+        let home = kept.or_else(|| replicas.seats(io).max_by_key(|(seat, _)| seat.stats.bytes));
         let (position, load) = (home.map(position_of), replicas.load_of_seats(io));
         ring.update_descriptor(io, |descriptor| (descriptor.position, descriptor.load) = (position, load));
     }

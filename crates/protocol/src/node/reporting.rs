@@ -12,7 +12,7 @@ impl Node {
     /// Asks the node at `address` for its report, once. It may come as an [`Output::Report`](crate::Output).
     pub fn enquire(&mut self, now: Instant, address: SocketAddr) {
         self.cx.io.now = now;
-        self.cx.io.outbox.knock(address, Message::Enquiry);
+        self.cx.io.outbox.send_to_address(address, Message::Enquiry);
     }
 
     pub fn set_vitals(&mut self, vitals: Vitals) {
@@ -42,12 +42,12 @@ impl Node {
                 .map(|member| (member.peer, member.location.clone()))
                 .collect(),
             relieved: replica.view.relieved().collect(),
-            voting: replica.is_serving(cx.io.me) && cx.io.disk.is_synced(replica.caught_up),
-            complete: replica.is_complete(cx.io.me) && cx.io.disk.is_synced(replica.caught_up),
+            voting: replica.is_serving(cx.io.me) && replica.is_catch_up_durable(&cx.io),
+            complete: replica.is_complete(cx.io.me) && replica.is_catch_up_durable(&cx.io),
             healthy: maintenance.healthy_members(cx, replica),
             silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
             outdated: maintenance.misses_past(replica),
-            bytes: replica.bytes,
+            bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,
         });
         Report {

@@ -39,7 +39,7 @@ impl Node {
             return;
         }
         for address in self.addresses_of_other_runs() {
-            self.cx.io.outbox.knock(address, Message::AreYouRunning { asked_at: self.cx.io.now });
+            self.cx.io.outbox.send_to_address(address, Message::AreYouRunning { asked_at: self.cx.io.now });
         }
     }
 
@@ -54,7 +54,7 @@ impl Node {
                 Message::AreYouRunning { asked_at } if other.incarnation != me.incarnation => {
                     self.rivalry.answered_at = self.cx.io.now;
                     let answer = Message::StillRunning { asker: other.incarnation, asked_at };
-                    self.cx.io.outbox.knock(other.peer.address, answer);
+                    self.cx.io.outbox.send_to_address(other.peer.address, answer);
                 }
                 Message::StillRunning { asker, asked_at }
                     if is_asking_there && asker == me.incarnation && asked_at > self.rivalry.answered_at =>

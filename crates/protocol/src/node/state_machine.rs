@@ -317,7 +317,7 @@ impl Node {
         // Uneven beats keep the nodes of a ring that started together from acting in step.
         self.next_tick =
             cx.io.now + cx.io.tuning.probe_interval * 7 / 8 + cx.io.jitter(cx.io.tuning.probe_interval / 4);
-        cx.io.turn.task = self.maintenance_task;
+        cx.io.running.task = self.maintenance_task;
         maintenance.tick(cx, server, ring);
         ring.tick(cx);
         ring.knock_while_new(cx, &self.unconfirmed_seeds);
@@ -360,7 +360,7 @@ impl Node {
     pub(super) fn run(&mut self, id: TaskId, delivery: Option<(CallId, Sender, Reply)>) {
         let Self { cx, server, .. } = self;
         let Some(task) = self.tasks.get_mut(id) else { return };
-        cx.io.turn = RunningTask { task: id, delivery, wake: Instant::NEVER };
+        cx.io.running = RunningTask { task: id, delivery, wake: Instant::NEVER };
         let mut finishers = Vec::new();
         let polled = match task {
             Task::Fetch(fetch) => fetch.advance(cx, |request, result| self.answers.push((request, result))),
@@ -385,7 +385,7 @@ impl Node {
                 self.tasks.end(id);
                 self.cx.peers.views.waiting.remove(&id);
             }
-            Poll::Pending => self.tasks.sleep_until(id, self.cx.io.turn.wake),
+            Poll::Pending => self.tasks.sleep_until(id, self.cx.io.running.wake),
         }
         finishers.into_iter().for_each(|finisher| self.spawn_finisher(finisher));
     }

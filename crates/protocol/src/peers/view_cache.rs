@@ -121,7 +121,7 @@ impl ViewCache {
         for gap in gaps {
             self.look_up(io.now, &gap.start);
         }
-        self.waiting.insert(io.turn.task);
+        self.waiting.insert(io.running.task);
         io.wake_at(io.now + LOOKUP_INTERVAL);
         Poll::Pending
     }

@@ -251,7 +251,7 @@ impl Call {
             self.nudge(cx);
         }
         if self.doubts_view {
-            cx.peers.views.waiting.insert(cx.io.turn.task);
+            cx.peers.views.waiting.insert(cx.io.running.task);
         }
         Ok(())
     }

@@ -2,11 +2,11 @@
 
 use crate::io::Io;
 use crate::types::{Bug, Event, Key, Timestamp};
-use crate::wire::{Account, PackedPage, Readout, Row, Slice, Version};
+use crate::wire::{PackedPage, Readout, Row, Slice, SliceAnswer, Version};
 
 /// A replica's reply, from which one slice after another is taken.
 pub(super) struct Witness {
-    accounts: std::vec::IntoIter<Account>,
+    accounts: std::vec::IntoIter<SliceAnswer>,
     with_values: bool,
     tombstone_gc_ts: Timestamp,
     resolved_ts: Timestamp,
@@ -76,7 +76,7 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, witnesses: &mut [Witness]
     let mut needed_resolved_ts = Timestamp::ZERO;
     for Witness { accounts, with_values, tombstone_gc_ts, resolved_ts: theirs } in witnesses.iter_mut() {
         match accounts.next() {
-            Some(Account::Page(page)) => {
+            Some(SliceAnswer::Page(page)) => {
                 resolved_ts = resolved_ts.max(Some(*theirs));
                 testimonies.push(Testimony {
                     page,
@@ -85,7 +85,7 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, witnesses: &mut [Witness]
                     resolved_ts: *theirs,
                 });
             }
-            Some(Account::NothingAbove(written)) => needed_resolved_ts = needed_resolved_ts.max(written),
+            Some(SliceAnswer::NothingAbove(written)) => needed_resolved_ts = needed_resolved_ts.max(written),
             None => return Combined::NotReached,
         }
     }
@@ -103,13 +103,13 @@ fn combine(io: &mut Io, slice: &Slice, mut testimonies: Vec<Testimony>) -> Optio
     if first.with_values && others.iter().all(|other| other.page.agrees_with(&first.page)) {
         return Some(Rows {
             rows: unpack(first)?,
-            end: first.page.cut.clone().map_or(Ending::Whole, Ending::After),
+            end: first.page.last_key.clone().map_or(Ending::Whole, Ending::After),
         });
     }
 
     let pages: Vec<Vec<Row>> = testimonies.iter().map(unpack).collect::<Option<_>>()?;
     let order = |a: &Key, b: &Key| slice.direction.order(a, b);
-    let cuts = testimonies.iter().filter_map(|testimony| testimony.page.cut.clone());
+    let cuts = testimonies.iter().filter_map(|testimony| testimony.page.last_key.clone());
     let cut = if io.planted(Bug::PageWithoutCut) { cuts.max_by(order) } else { cuts.min_by(order) };
     let mut newest: Vec<(&Row, bool)> = (pages.iter().zip(&testimonies))
         .flat_map(|(rows, testimony)| rows.iter().map(|row| (row, testimony.with_values)))

@@ -34,7 +34,7 @@ pub(crate) use replicas::Replicas;
 pub(crate) use serve::PassedOn;
 pub(crate) use server::Server;
 pub(crate) use state::{Contents, Replica};
-pub(crate) use stats::traffic::Spot;
+pub(crate) use stats::traffic::HotSpot;
 pub(crate) use transfer::chunks::next_chunk;
 pub(crate) use transfer::failed::Failed;
 pub(crate) use transfer::ingest::Ingest;

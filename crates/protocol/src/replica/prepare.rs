@@ -55,9 +55,12 @@ impl Participant {
         let found = part.blind_keys().filter(|_| is_blind).map(|key| newest(io, key)).collect();
         io.clock.hear(io.now, id.at);
         let at = io.timestamp();
-        part.writes.iter().for_each(|write| replica.traffic.note_write(&write.key));
-        part.writes.first().filter(|_| stamps_here).inspect(|write| replica.traffic.note_stamp(&write.key));
-        replica.latest = replica.latest.max(at);
+        part.writes.iter().for_each(|write| replica.stats.traffic.note_write(&write.key));
+        part.writes
+            .first()
+            .filter(|_| stamps_here)
+            .inspect(|write| replica.stats.traffic.note_stamp(&write.key));
+        replica.last_activity_ts = replica.last_activity_ts.max(at);
         let intent = Intent {
             id,
             anchor,
@@ -74,7 +77,7 @@ impl Participant {
         self.intents.insert(io, intent);
         let (tombstone_gc_ts, heat) = (
             replica.watermarks.tombstone_gc_ts,
-            replica.contention.note_writer(io.now, stamps_here, had_choice),
+            replica.stats.contention.note_writer(io.now, stamps_here, had_choice),
         );
         io.reply_synced(caller, Reply::Prepared(Prepared { at, found, tombstone_gc_ts, heat }));
     }

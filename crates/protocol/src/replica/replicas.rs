@@ -30,7 +30,7 @@ impl Replicas {
                     && let Some(arc) = replica.view.arc_of(io.me.peer.id)
                 {
                     Arc::make_mut(&mut replica.view).members[arc].incarnation = io.me.incarnation;
-                    replica.fresh = true;
+                    replica.vote.caught_up_this_run = true;
                 }
                 replicas.0.insert(replica);
                 ControlFlow::Continue(())
@@ -77,14 +77,14 @@ impl Replicas {
     /// Takes in the work of the tick that has just ended, if this node serves the segment.
     pub fn measure_traffic(&mut self, io: &Io, key: &Key, elapsed: Duration) {
         if let Some(replica) = self.get_mut(key).filter(|replica| replica.is_serving(io.me)) {
-            replica.traffic.tick(elapsed);
+            replica.stats.traffic.tick(elapsed);
         }
     }
 
     /// Starts a segment's statistics from another replica's.
     pub fn expect_traffic(&mut self, key: &Key, work: u64) {
         if let Some(replica) = self.get_mut(key) {
-            replica.traffic.expect(work);
+            replica.stats.traffic.expect(work);
         }
     }
 
@@ -137,7 +137,7 @@ impl Replicas {
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
             }
             [left, right] if left.continues_into(right) && left.range.hull(&right.range) == range => {
-                replica.join(left, right);
+                replica.merge(left, right);
             }
             _ if pieces.iter().any(|old| old.contents != Contents::Nothing) => {
                 replica.contents = Contents::Fragments
@@ -156,7 +156,7 @@ impl Replicas {
                 ..replica.watermarks
             };
             io.hear_clock(since);
-            (replica.contents, replica.replica_id, replica.fresh) =
+            (replica.contents, replica.replica_id, replica.vote.caught_up_this_run) =
                 (Contents::Whole, Some(seat.replica_id), true);
             #[cfg(feature = "invariants")]
             io.facts.caught_up(&replica.range, view.epoch);
@@ -165,7 +165,7 @@ impl Replicas {
             && !io.planted(Bug::VoteAfterAnotherRun)
         {
             // Another run of this disk holds the seat, and may vote for what this one never hears of.
-            replica.fresh = false;
+            replica.vote.caught_up_this_run = false;
         }
         #[cfg(feature = "invariants")]
         io.facts.adopted(view);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::server::Server;
 use super::state::{Contents, Replica};
 use super::view_acceptor::on_view_ballot;
-use crate::io::{Haste, Io};
+use crate::io::{Io, Urgency};
 use crate::replica::transfer::txn_state::txn_state_page;
 use crate::replica::transfer::vote::source_status;
 use crate::types::{Key, KeyRange, Read, RefusalReason};
@@ -173,10 +173,10 @@ impl Server {
 /// Says whether a commit's writes are here. `has_applied` is whether they have only just been stored.
 fn confirm(io: &mut Io, replica: &mut Replica, caller: Caller, decision: &Decision, has_applied: bool) {
     let Decision::Commit { at, .. } = *decision else { return };
-    replica.latest = replica.latest.max(at);
+    replica.last_activity_ts = replica.last_activity_ts.max(at);
     if has_applied || at <= replica.watermarks.resolved_ts {
         io.send_synced_soon(
-            Haste::Idle,
+            Urgency::Idle,
             caller.peer,
             Message::Reply { call: caller.call, reply: Reply::Applied },
         );

@@ -40,7 +40,7 @@ impl Server {
 
     /// Estimates the size of the holdings in `range` whose borders are new. That reads all of their sample.
     fn measure(&mut self, io: &Io, range: &KeyRange) {
-        let is_due = |replica: &&Replica| !replica.is_measured && replica.contents != Contents::Nothing;
+        let is_due = |replica: &&Replica| !replica.stats.is_measured && replica.contents != Contents::Nothing;
         for key in self
             .replicas
             .overlapping(range)
@@ -49,8 +49,8 @@ impl Server {
             .collect::<Vec<_>>()
         {
             if let Some(replica) = self.replicas.get_mut(&key) {
-                replica.bytes = versions::estimate_bytes(io.disk.store(), &replica.range);
-                replica.is_measured = true;
+                replica.stats.bytes = versions::estimate_bytes(io.disk.store(), &replica.range);
+                replica.stats.is_measured = true;
             }
         }
     }

@@ -1,67 +1,70 @@
 //! This node's part in one segment: what its copy is good for, and whether it may vote.
 //!
-//! A holding outlives its data, so that a node which has left can never be talked back into an old view.
+//! A replica's record outlives its data, so that a node which has left can never be talked back into an old view.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::io::{Io, SyncTicket};
-use crate::replica::stats::contention::Contention;
-use crate::replica::stats::traffic::Traffic;
+use crate::replica::stats::Stats;
 use crate::types::{Change, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
 use crate::wire::{Ballot, Load, Member, SegmentRef, View, Watermarks};
 
 pub(super) const PREFIX: &[u8] = b"segment/";
 pub(super) const PREFIX_END: &[u8] = b"segment0";
 
+/// How much of the segment's data is on this node's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Contents {
     #[default]
     Nothing,
     /// Part of a copy, which is of no use to anyone.
     Fragments,
-    /// Everything that its [`Watermarks`] claims.
+    /// Everything that the replica's [`Watermarks`] claim.
     Whole,
 }
 
+/// The part of the right to vote that a restart takes away, since the disk may be an old copy.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct VotingRight {
+    /// Whether the replica caught up during this run, and no other run has held the seat since. Only then is it
+    /// sure to have forgotten nothing.
+    pub caught_up_this_run: bool,
+    /// The write that recorded the end of the catch-up.
+    pub catch_up_write: SyncTicket,
+}
+
+/// This node's copy of one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Replica {
-    /// Less than the view's range if a later view is known for the rest; then it serves nothing.
+    // Durable state. The order of these fields is the format on disk.
+    /// Less than the view's range if a later view is known for the rest; then the replica serves nothing.
     pub range: KeyRange,
+    /// The newest view that this node knows for the range.
     pub view: Arc<View>,
     pub contents: Contents,
     pub watermarks: Watermarks,
-    /// The tenure for which this disk has caught up. It may have been rolled back since.
-    pub replica_id: Option<ReplicaId>,
-    /// Acceptor state for the choice of the next view.
-    pub promised: Ballot,
-    pub accepted: Option<(Ballot, Vec<Arc<View>>)>,
+    /// The replica id under which this disk has caught up. The disk may have been rolled back since.
+    pub(super) replica_id: Option<ReplicaId>,
+    /// With `accepted`, the acceptor's state in the Paxos instance that chooses the next view.
+    pub(super) promised: Ballot,
+    pub(super) accepted: Option<(Ballot, Vec<Arc<View>>)>,
 
-    /// Whether it caught up during this run, and no other run has held the seat since. Only then has it forgotten nothing.
+    // State of this run.
     #[serde(skip)]
-    pub fresh: bool,
-    /// The write that made it so.
+    pub(super) vote: VotingRight,
+    /// The newest write or transaction that the group has seen. Once the watermarks pass it they can stop rising.
     #[serde(skip)]
-    pub caught_up: SyncTicket,
-    /// The newest timestamp that levelling, sweeping and forgetting still have to reach.
+    pub last_activity_ts: Timestamp,
+    /// A resolved timestamp that the other members have most likely reached too.
     #[serde(skip)]
-    pub latest: Timestamp,
-    /// A level that the other members have most likely reached too.
+    pub(super) common_resolved_ts: Timestamp,
+    /// Some member is full, so nothing but deletions may be written.
     #[serde(skip)]
-    pub common_resolved_ts: Timestamp,
+    pub(super) lacks_room: bool,
     #[serde(skip)]
-    pub bytes: u64,
-    /// Whether `bytes` has been counted for this range. From then on every write keeps it up to date.
-    #[serde(skip)]
-    pub is_measured: bool,
-    /// Some member is full, so nothing but deletes may be written.
-    #[serde(skip)]
-    pub lacks_room: bool,
-    #[serde(skip)]
-    pub traffic: Traffic,
-    #[serde(skip)]
-    pub contention: Contention,
+    pub stats: Stats,
 }
 
 impl Replica {
@@ -74,25 +77,24 @@ impl Replica {
             replica_id: None,
             promised: Ballot::default(),
             accepted: None,
-            fresh: false,
-            caught_up: SyncTicket::default(),
-            latest: Timestamp::ZERO,
+            vote: VotingRight::default(),
+            last_activity_ts: Timestamp::ZERO,
             common_resolved_ts: Timestamp::ZERO,
-            bytes: 0,
-            is_measured: false,
             lacks_room: false,
-            traffic: Traffic::default(),
-            contention: Contention::default(),
+            stats: Stats::default(),
         }
     }
 
+    /// Whether both copies are whole, and `right` begins where this one ends.
     pub(super) fn continues_into(&self, right: &Replica) -> bool {
         self.range.end.key() == Some(&right.range.start)
-            && [self.contents, right.contents] == [Contents::Whole; 2]
+            && self.contents == Contents::Whole
+            && right.contents == Contents::Whole
     }
 
-    /// Each half may take the other's floors: the join was proposed only after that had been checked.
-    pub(super) fn join(&mut self, left: &Replica, right: &Replica) {
+    /// Becomes the merge of two neighbours. Each half may take the other's GC timestamps, since the merge was
+    /// proposed only after that had been checked.
+    pub(super) fn merge(&mut self, left: &Replica, right: &Replica) {
         let (ours, theirs) = (left.watermarks, right.watermarks);
         self.watermarks = Watermarks {
             resolved_ts: ours.resolved_ts.min(theirs.resolved_ts),
@@ -102,14 +104,15 @@ impl Replica {
         };
         self.replica_id =
             left.replica_id.zip(right.replica_id).map(|(left, right)| ReplicaId::merged(left, right));
-        (self.contents, self.fresh, self.latest) =
-            (Contents::Whole, left.fresh && right.fresh, left.latest.max(right.latest));
-        self.traffic.expect(left.load().work + right.load().work);
+        self.contents = Contents::Whole;
+        self.vote.caught_up_this_run = left.vote.caught_up_this_run && right.vote.caught_up_this_run;
+        self.last_activity_ts = left.last_activity_ts.max(right.last_activity_ts);
+        self.stats.traffic.expect(left.load().work + right.load().work);
     }
 
-    /// Its tenure once it has adopted `later`. One that missed a join, and the split after it, finds its seat under a
-    /// new name, or finds that it has been relieved under that name. A join waits until every member votes in both
-    /// halves, so only an old copy of a disk can have missed two.
+    /// Its replica id once it has adopted `later`. A replica that missed a merge, and the split after it, finds
+    /// its seat under a new id, or finds that it has been replaced under that id. A merge waits until every member
+    /// votes in both halves, so only an old copy of a disk can have missed two.
     pub(super) fn replica_id_in(&self, later: &View, me: Sender) -> Option<ReplicaId> {
         let seats = later.members.iter().map(Member::as_predecessor);
         let former = later.members.iter().flat_map(Member::predecessors).copied();
@@ -118,14 +121,34 @@ impl Replica {
         self.replica_id.map(|held| mine.find(|replica_id| replica_id.is_merged_from(held)).unwrap_or(held))
     }
 
+    /// Whether the disk has caught up with some seat of this segment, and has not given that copy up.
+    pub fn has_replica_id(&self) -> bool {
+        self.replica_id.is_some()
+    }
+
+    /// The highest ballot that it has promised for the choice of the next view.
+    pub fn promised(&self) -> Ballot {
+        self.promised
+    }
+
+    #[cfg(feature = "invariants")]
+    pub fn accepted_ballot(&self) -> Option<Ballot> {
+        self.accepted.as_ref().map(|(ballot, _)| *ballot)
+    }
+
+    pub fn is_catch_up_durable(&self, io: &Io) -> bool {
+        io.disk.is_synced(self.vote.catch_up_write)
+    }
+
     pub fn load(&self) -> Load {
-        Load { bytes: self.bytes, work: self.traffic.rate() as u64 }
+        Load { bytes: self.stats.bytes, work: self.stats.traffic.rate() as u64 }
     }
 
     pub fn segment(&self) -> SegmentRef {
         SegmentRef { key: self.range.start.clone(), epoch: self.view.epoch }
     }
 
+    /// Whether no later view has taken a part of its view's range.
     pub fn is_intact(&self) -> bool {
         self.range == self.view.range
     }
@@ -143,7 +166,7 @@ impl Replica {
     /// Whether this node is sure to remember all that it has said or inherited as a member.
     pub fn is_voter(&self, me: Sender) -> bool {
         let seat = self.view.member(me.peer.id);
-        self.fresh
+        self.vote.caught_up_this_run
             && seat.is_some_and(|seat| {
                 seat.incarnation == me.incarnation && Some(seat.replica_id) == self.replica_id
             })
@@ -154,19 +177,22 @@ impl Replica {
     }
 
     /// Gives up every claim about the data.
-    pub fn disown(&mut self, contents: Contents) {
-        (self.contents, self.replica_id, self.fresh, self.bytes) = (contents, None, false, 0);
+    pub(super) fn disown(&mut self, contents: Contents) {
+        self.contents = contents;
+        self.replica_id = None;
+        self.vote.caught_up_this_run = false;
+        self.stats.bytes = 0;
         self.watermarks = Watermarks { txn_gc_ts: self.watermarks.txn_gc_ts, ..Watermarks::default() };
     }
 
-    pub fn raise_resolved_ts(&mut self, io: &mut Io, resolved_ts: Timestamp) {
+    pub(super) fn raise_resolved_ts(&mut self, io: &mut Io, resolved_ts: Timestamp) {
         if resolved_ts > self.watermarks.resolved_ts {
             self.watermarks.resolved_ts = resolved_ts;
             self.save(io);
         }
     }
 
-    pub fn record(&self) -> Change {
+    pub(super) fn record(&self) -> Change {
         Change::put(Table::Meta, [PREFIX, &self.range.start].concat(), self)
     }
 
@@ -174,7 +200,7 @@ impl Replica {
         Change::Delete { table: Table::Meta, key: [PREFIX, &self.range.start].concat() }
     }
 
-    pub fn save(&self, io: &mut Io) {
+    pub(super) fn save(&self, io: &mut Io) {
         io.disk.write(vec![self.record()]);
     }
 }
@@ -186,8 +212,8 @@ impl Ranged for Replica {
 
     fn set_range(&mut self, range: KeyRange) {
         if range != self.range {
-            self.traffic.narrow(&range);
-            self.is_measured = false;
+            self.stats.traffic.narrow(&range);
+            self.stats.is_measured = false;
         }
         self.range = range;
     }

@@ -185,7 +185,7 @@ impl TxnManager {
         io.facts.decided(id, &decision);
         self.open.remove(&id);
         if id.at > replica.watermarks.txn_gc_ts {
-            replica.latest = replica.latest.max(id.at);
+            replica.last_activity_ts = replica.last_activity_ts.max(id.at);
             save(io, id, anchor, TxnRecord::Closed(decision));
         }
     }
@@ -241,7 +241,7 @@ impl TxnManager {
         {
             return Err(Reply::Closed(decision));
         }
-        replica.latest = replica.latest.max(id.at);
+        replica.last_activity_ts = replica.last_activity_ts.max(id.at);
         let blank =
             || OpenTxnRecord { anchor: anchor.clone(), opened: io.now, acceptor: AcceptorState::default() };
         Ok(self.open.entry(id).or_insert_with(blank))

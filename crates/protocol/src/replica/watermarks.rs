@@ -27,7 +27,7 @@ impl Server {
             watermarks: replica.watermarks,
             closed_ts: self.participant.closed_ts(io, &replica.range),
             txn_resolved_ts: self.manager.txn_resolved_ts(&replica.range),
-            latest: replica.latest,
+            last_activity_ts: replica.last_activity_ts,
             is_offering: false,
             is_full: false,
             is_quiescent: false,
@@ -38,7 +38,7 @@ impl Server {
     pub fn note_heartbeat(&mut self, io: &mut Io, heartbeat: &Heartbeat) {
         let key = &heartbeat.segment.key;
         if let Some(replica) = self.replicas.get_mut(key) {
-            replica.latest = replica.latest.max(heartbeat.latest);
+            replica.last_activity_ts = replica.last_activity_ts.max(heartbeat.last_activity_ts);
             self.raise_txn_gc_ts(io, key, heartbeat.watermarks.txn_gc_ts);
         }
     }
@@ -47,7 +47,7 @@ impl Server {
     pub fn advance_watermarks(&mut self, io: &mut Io, key: &Key, group: GroupStatus) {
         let Some(replica) = self.replicas.get_mut(key) else { return };
         if replica.view.merging != Merging::No {
-            replica.latest = replica.latest.max(io.timestamp());
+            replica.last_activity_ts = replica.last_activity_ts.max(io.timestamp());
         }
         let watermarks = replica.watermarks;
         let theirs = group.healthy.iter().map(|heartbeat| heartbeat.watermarks.resolved_ts);
@@ -55,10 +55,10 @@ impl Server {
         replica.lacks_room = group.healthy.iter().any(|heartbeat| heartbeat.is_full);
 
         let now = io.timestamp();
-        if replica.latest > watermarks.resolved_ts {
+        if replica.last_activity_ts > watermarks.resolved_ts {
             self.participant.mark(io, now);
         }
-        if replica.latest > watermarks.txn_gc_ts {
+        if replica.last_activity_ts > watermarks.txn_gc_ts {
             self.manager.raise_floor(io, whole_buckets(now - io.tuning.max_lateness));
         }
         let history_gc_ts = if group.keeps_history { watermarks.history_gc_ts } else { io.oldest_kept() };
@@ -91,7 +91,7 @@ fn raise_floors(
 ) -> Timestamp {
     let before = replica.watermarks;
     let raise = |floor: Timestamp, to: Timestamp| {
-        if floor < replica.latest { floor.max(whole_buckets(to)) } else { floor }
+        if floor < replica.last_activity_ts { floor.max(whole_buckets(to)) } else { floor }
     };
     let (mut tombstone_gc_ts, mut txn_gc_ts) = (before.tombstone_gc_ts, before.txn_gc_ts);
     // Segments that are about to join hold still, so that each can be checked against the other's floors.

@@ -326,7 +326,7 @@ impl Ring {
 
     fn knock(&self, cx: &mut Context, seed: SocketAddr) {
         let probe = self.probe(cx, Some(0));
-        cx.io.outbox.knock(seed, probe);
+        cx.io.outbox.send_to_address(seed, probe);
     }
 
     fn remember_contacts(&mut self, cx: &mut Context) {

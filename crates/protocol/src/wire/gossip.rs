@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::load::{Load, Terms};
+use super::load::{BalanceHints, Load};
 use super::view::Epoch;
 use crate::types::{Incarnation, Instant, Key, Location, NodeId, Peer, Timestamp};
 
@@ -29,7 +29,7 @@ pub(crate) struct NodeDescriptor {
     /// Where its stretch begins. The stretch ends where its successor's begins.
     pub position: Option<Position>,
     pub load: Load,
-    pub terms: Terms,
+    pub terms: BalanceHints,
     pub leaving: bool,
     /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so
     /// nobody may count on it.

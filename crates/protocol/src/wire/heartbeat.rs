@@ -29,7 +29,7 @@ pub(crate) struct Heartbeat {
     pub closed_ts: Timestamp,
     /// It has no open docket at or below this, and ballot 0 will open none.
     pub txn_resolved_ts: Timestamp,
-    pub latest: Timestamp,
+    pub last_activity_ts: Timestamp,
     /// It is giving its seat away, and a split would make the copy start again.
     pub is_offering: bool,
     /// Its node holds all that the donor allows.

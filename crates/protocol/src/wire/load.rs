@@ -32,7 +32,7 @@ impl Sum for Load {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Terms {
+pub(crate) struct BalanceHints {
     /// Its load once the moves under way are over.
     pub prospect: Load,
     /// The most of its work that falls on one spot, and so cannot be shared out.

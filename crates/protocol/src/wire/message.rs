@@ -12,7 +12,7 @@ use super::call::{Ballot, CallId, Caller};
 use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply};
 use super::heartbeat::Heartbeat;
 use super::holds::Holds;
-use super::read::{Account, FenceId, FenceToken, Newest, Query, Readout};
+use super::read::{FenceId, FenceToken, Newest, Query, Readout, SliceAnswer};
 use super::row::Row;
 use super::transfer::{
     Chunk, Invitation, PullCursor, SourceStatus, TxnStateCursor, TxnStatePage, ViewPromise,
@@ -346,8 +346,8 @@ impl Message {
             }
             Message::Reply { reply: Reply::Newest(newest), .. } => newest.value.len(),
             Message::Reply { reply: Reply::Readout(readout), .. } => {
-                let weigh = |account: &Account| {
-                    if let Account::Page(page) = account { page.weight() } else { 0 }
+                let weigh = |account: &SliceAnswer| {
+                    if let SliceAnswer::Page(page) = account { page.weight() } else { 0 }
                 };
                 readout.pages.iter().map(weigh).sum()
             }

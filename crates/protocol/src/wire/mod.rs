@@ -18,11 +18,11 @@ pub(crate) use call::{Ballot, CallId, Caller, TaskId};
 pub(crate) use gossip::{Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, RingPlace, Shed};
 pub(crate) use heartbeat::{Heartbeat, Watermarks};
 pub(crate) use holds::{Hold, Holds};
-pub(crate) use load::{Load, Terms};
+pub(crate) use load::{BalanceHints, Load};
 pub use message::Packet;
 pub(crate) use message::{Message, Reply, Request};
 pub(crate) use page::{PackedPage, Packer};
-pub(crate) use read::{Account, FenceId, FenceToken, Newest, Query, ReadMode, Readout, Slice};
+pub(crate) use read::{FenceId, FenceToken, Newest, Query, ReadMode, Readout, Slice, SliceAnswer};
 pub(crate) use row::{Row, Version, size_of_row};
 pub(crate) use transfer::{
     Chunk, Invitation, MAX_SCALE, PullCursor, PullPosition, Reason, SourceStatus, TxnStateCursor,

@@ -18,7 +18,7 @@ pub(crate) struct PackedPage {
     /// Empty if another replica sends them.
     values: Bytes,
     /// The page says nothing of keys beyond this one.
-    pub cut: Option<Key>,
+    pub last_key: Option<Key>,
     /// No tombstone that it leaves out is later. Another replica may still hold what they delete.
     pub omitted: Timestamp,
 }
@@ -29,7 +29,7 @@ impl PackedPage {
     }
 
     pub fn agrees_with(&self, other: &PackedPage) -> bool {
-        self.heads == other.heads && self.cut == other.cut
+        self.heads == other.heads && self.last_key == other.last_key
     }
 
     /// The rows share the page's memory. Gives nothing if it is malformed.
@@ -78,7 +78,7 @@ impl Packer {
         }
     }
 
-    pub fn finish(self, cut: Option<Key>, omitted: Timestamp) -> PackedPage {
-        PackedPage { heads: self.heads.into(), values: self.values.into(), cut, omitted }
+    pub fn finish(self, last_key: Option<Key>, omitted: Timestamp) -> PackedPage {
+        PackedPage { heads: self.heads.into(), values: self.values.into(), last_key, omitted }
     }
 }

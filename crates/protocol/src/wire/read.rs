@@ -39,7 +39,7 @@ pub(crate) struct Slice {
 /// One page for each slice with a limit, as far as the reply had room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Readout {
-    pub pages: Vec<Account>,
+    pub pages: Vec<SliceAnswer>,
     pub with_values: bool,
     /// A key that is missing here, and was written at or below this, has been deleted.
     pub tombstone_gc_ts: Timestamp,
@@ -48,7 +48,7 @@ pub(crate) struct Readout {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Account {
+pub(crate) enum SliceAnswer {
     Page(PackedPage),
     /// Nothing here was written above this, so a replica with that level has it all. Most keys are
     /// not written lately, and this way only the replica that sends their values has to look them up.

@@ -47,7 +47,7 @@ pub(crate) enum Reason {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SourceStatus {
     pub voter: bool,
-    pub fresh: bool,
+    pub caught_up_this_run: bool,
     pub replica_id: Option<ReplicaId>,
     pub whole: bool,
     pub watermarks: Watermarks,
@@ -103,5 +103,5 @@ pub(crate) struct Chunk {
     /// Above the timestamp of every transaction whose locks the source has let go.
     pub clock: Timestamp,
     /// How long to leave the source alone, for the sake of its own bandwidth.
-    pub rest: Duration,
+    pub pause: Duration,
 }

@@ -18,7 +18,7 @@ use crate::maintenance::transfer::handoff::{INVITATION_LIFETIME, SeatOffer};
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::{Instant, Key, KeyRange, NodeId, Peer};
-use crate::wire::{Load, NodeDescriptor, Reason, Shed, Terms};
+use crate::wire::{BalanceHints, Load, NodeDescriptor, Reason, Shed};
 
 /// So many seats may be on their way from one node at once: the more only while a few seconds copy them all.
 const GIFTS: RangeInclusive<usize> = 3..=16;
@@ -56,7 +56,7 @@ pub(crate) struct Balancer {
 
 impl Balancer {
     /// Once a beat: takes note of what has come and gone, and says what others need to know of this node.
-    pub fn terms(&mut self, cx: &Context, replicas: &Replicas, candidates: &Candidates) -> Terms {
+    pub fn terms(&mut self, cx: &Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
         if cx.flow.load_shedder.shed() > Shed(0) {
             self.strained_until = cx.io.now + cx.io.tuning.probe_interval * CONVALESCENCE;
         }
@@ -71,7 +71,7 @@ impl Balancer {
                 && cx.io.now - gift.last_offer < cx.io.tuning.probe_interval * GIFT_TIMEOUT
         });
         self.intakes.retain(|_, (_, at)| cx.io.now - *at < cx.io.tuning.probe_interval * INVITATION_LIFETIME);
-        Terms {
+        BalanceHints {
             prospect: self.prospect(&cx.io, replicas),
             spot_work: spot_work(&cx.io, replicas),
             room: self.room(&cx.io, replicas),
@@ -105,7 +105,7 @@ impl Balancer {
                 self.next_gift(cx, replicas, reconcilers, scale, (me, &takers))
         {
             if motive == Motive::Work {
-                self.overwork -= price(&cx.io, scale, seat.bytes);
+                self.overwork -= price(&cx.io, scale, seat.stats.bytes);
             }
             let (range, load) = (seat.range.clone(), seat.load());
             self.gifts.push(Gift { range, taker: taker.peer, load, ceiling, last_offer: cx.io.now });
@@ -182,7 +182,8 @@ impl Balancer {
             .filter(|(_, is_felt)| *is_felt)
             .find_map(|(motive, _)| giver.choose(motive, &takers))
             .filter(|choice| {
-                choice.motive != Motive::Work || self.overwork >= price(&cx.io, scale, choice.seat.bytes)
+                choice.motive != Motive::Work
+                    || self.overwork >= price(&cx.io, scale, choice.seat.stats.bytes)
             })
     }
 
@@ -235,7 +236,7 @@ impl Balancer {
 }
 
 fn spot_work(io: &Io, replicas: &Replicas) -> u64 {
-    let spots = replicas.seats(io).filter_map(|(seat, _)| seat.traffic.spot());
+    let spots = replicas.seats(io).filter_map(|(seat, _)| seat.stats.traffic.spot());
     spots.map(|(_, work)| work as u64).max().unwrap_or(0)
 }
 

@@ -60,7 +60,7 @@ impl<'a> Giver<'a> {
             let offers = takers.iter().filter_map(|&(taker, load)| {
                 let after = self.scale.weigh(load + seat.load());
                 let ceiling = self.ceiling(motive, self.scale.weigh(load), after)?;
-                let is_possible = seat.bytes < taker.terms.room && fits(seat, arc, taker);
+                let is_possible = seat.stats.bytes < taker.terms.room && fits(seat, arc, taker);
                 let fullness = after.work.powi(2) + after.bytes.powi(2) / 2.0;
                 is_possible
                     .then(|| (fullness, Choice { motive, seat, taker, ceiling: self.scale.load_of(ceiling) }))

@@ -6,7 +6,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use crate::io::Io;
-use crate::replica::{Replica, Spot, scan_sample};
+use crate::replica::{HotSpot, Replica, scan_sample};
 use crate::types::Key;
 
 /// In bytes.
@@ -32,7 +32,7 @@ impl Profile {
     }
 
     pub fn of_work(replica: &Replica) -> Self {
-        let busy = replica.traffic.keys().filter(|(key, _)| replica.range.contains(key));
+        let busy = replica.stats.traffic.keys().filter(|(key, _)| replica.range.contains(key));
         let mut points: Vec<_> = busy.map(|(key, work)| (key.clone(), work)).collect();
         points.sort_by(|a, b| a.0.cmp(&b.0));
         Self(points)
@@ -62,7 +62,7 @@ impl Profile {
     }
 
     /// A border between a tail's own listing and other keys, which have far less in common with it.
-    pub fn border_of_listing(&self, tail: &Spot) -> Option<Key> {
+    pub fn border_of_listing(&self, tail: &HotSpot) -> Option<Key> {
         let own = common_prefix(&tail.first, &tail.last);
         let keys = self.0.iter().map(|(key, _)| (common_prefix(key, &tail.first), key));
         let (common, stranger) = keys.filter(|(common, _)| common + FAR_SHORTER <= own).max()?;
@@ -70,7 +70,7 @@ impl Profile {
     }
 
     /// A border that parts a spot from most of what lies on its heavier side, if that weighs `enough`.
-    pub fn border_beside(&self, spot: &Spot, enough: f64) -> Option<Key> {
+    pub fn border_beside(&self, spot: &HotSpot, enough: f64) -> Option<Key> {
         let flank = |side| {
             let (edge, beyond) = match side {
                 Side::Below => (&spot.first, &self.0[..self.0.partition_point(|(key, _)| *key < spot.first)]),

@@ -1,6 +1,6 @@
 //! A node's fair share of the bytes and of the work, from the cards of the nodes that this one knows.
 
-use crate::replica::{Replica, Spot};
+use crate::replica::{HotSpot, Replica};
 use crate::types::Tuning;
 use crate::wire::{Load, NodeDescriptor};
 
@@ -94,8 +94,13 @@ impl Scale {
     }
 
     /// The segment's spot, if it is busy enough to deserve a segment of its own.
-    pub(super) fn hot_spot<'a>(&self, replica: &'a Replica) -> Option<&'a Spot> {
-        replica.traffic.spot().filter(|(_, work)| 2.0 * work > self.segment.work as f64).map(|(spot, _)| spot)
+    pub(super) fn hot_spot<'a>(&self, replica: &'a Replica) -> Option<&'a HotSpot> {
+        replica
+            .stats
+            .traffic
+            .spot()
+            .filter(|(_, work)| 2.0 * work > self.segment.work as f64)
+            .map(|(spot, _)| spot)
     }
 
     pub(super) fn has_tail(&self, replica: &Replica) -> bool {
@@ -104,6 +109,6 @@ impl Scale {
 
     /// Whether a hot spot in the segment would have been noticed by now.
     pub(super) fn is_known(&self, replica: &Replica) -> bool {
-        replica.traffic.is_charted() || replica.load().work <= self.segment.work
+        replica.stats.traffic.is_charted() || replica.load().work <= self.segment.work
     }
 }

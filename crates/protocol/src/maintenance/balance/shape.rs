@@ -47,9 +47,10 @@ impl Scale {
     /// a whole share. Then the past is cut off in one piece.
     fn border(&self, io: &Io, replica: &Replica) -> Option<Key> {
         let (load, by_bytes) = (replica.load(), || Profile::of_bytes(io, replica));
-        let spares_pages = |border: &Key| !replica.traffic.is_read_across(border);
-        let spares_listing =
-            |border: &Key| replica.traffic.listing.range().is_none_or(|range| !range.is_divided_by(border));
+        let spares_pages = |border: &Key| !replica.stats.traffic.is_read_across(border);
+        let spares_listing = |border: &Key| {
+            replica.stats.traffic.listing.range().is_none_or(|range| !range.is_divided_by(border))
+        };
         match self.hot_spot(replica) {
             Some(spot) if load.bytes > self.share.bytes.min(io.tuning.max_segment_bytes) => {
                 let profile = by_bytes();
@@ -58,9 +59,9 @@ impl Scale {
             }
             Some(spot) => {
                 let profile = Profile::of_work(replica);
-                let beside = profile.border_beside(spot, replica.traffic.rate() / 5.0);
+                let beside = profile.border_beside(spot, replica.stats.traffic.rate() / 5.0);
                 (profile.border_of_listing(spot).filter(|_| self.has_tail(replica)))
-                    .or(beside.filter(|border| replica.traffic.straddles(border)).filter(spares_pages))
+                    .or(beside.filter(|border| replica.stats.traffic.straddles(border)).filter(spares_pages))
                     .filter(spares_listing)
             }
             None if load.bytes > io.tuning.max_segment_bytes => by_bytes().middle(),
@@ -78,8 +79,9 @@ impl Scale {
     pub(crate) fn border_before_copying(&self, io: &Io, replica: &Replica) -> Option<Key> {
         let quickly_copied =
             (io.tuning.copy_bandwidth / QUICK_COPIES_PER_SECOND).max(io.tuning.min_segment_bytes);
-        let is_due =
-            self.has_tail(replica) && replica.bytes > quickly_copied && replica.view.merging == Merging::No;
+        let is_due = self.has_tail(replica)
+            && replica.stats.bytes > quickly_copied
+            && replica.view.merging == Merging::No;
         let tail = self.hot_spot(replica).filter(|_| is_due)?;
         Profile::of_bytes(io, replica).border_beside(tail, quickly_copied as f64 / 2.0)
     }
@@ -190,7 +192,9 @@ pub(crate) fn gathering<'a>(
     let strays: Vec<_> =
         strays.into_iter().map(|(arc, descriptor)| Some((arc, descriptor?))).collect::<Option<_>>()?;
     if strays.iter().any(|(_, descriptor)| {
-        scale.is_pinned(descriptor) || descriptor.keeps_restarting || descriptor.terms.room <= replica.bytes
+        scale.is_pinned(descriptor)
+            || descriptor.keeps_restarting
+            || descriptor.terms.room <= replica.stats.bytes
     }) {
         return None;
     }

@@ -47,7 +47,7 @@ impl<'a> Candidates<'a> {
     /// the nodes with the least load, who can copy them all at once, and keep them.
     pub fn heir(&self, io: &Io, replica: &Replica, arc: usize) -> Option<&'a Arc<NodeDescriptor>> {
         let view = &replica.view;
-        let is_small = replica.bytes <= io.tuning.copy_bandwidth;
+        let is_small = replica.stats.bytes <= io.tuning.copy_bandwidth;
         self.outside(view).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), self.scale.is_busy(descriptor));
             let lot =
@@ -55,7 +55,7 @@ impl<'a> Candidates<'a> {
             (
                 descriptor.keeps_restarting,
                 Shortfall::with(view, arc, &descriptor.location),
-                replica.bytes >= descriptor.terms.room,
+                replica.stats.bytes >= descriptor.terms.room,
                 need,
                 lot,
             )

@@ -87,7 +87,7 @@ impl Pull {
                     let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
                     throttle.spend(&cx.io, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
                     // The way there and back is part of the source's rest.
-                    self.not_before = asked_at + chunk.rest.min(GIVE_UP_AFTER);
+                    self.not_before = asked_at + chunk.pause.min(GIVE_UP_AFTER);
                     if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
                         return Poll::Ready(Ok(()));
                     }

@@ -70,7 +70,7 @@ impl ViewChange {
         {
             return None;
         }
-        let ballot = cx.io.ballot_above(rival.max(replica.promised));
+        let ballot = cx.io.ballot_above(rival.max(replica.promised()));
         let call = Call::everyone(cx, view, &key, Request::PromiseView { ballot });
         Some(Self {
             range: replica.range.clone(),

@@ -105,7 +105,7 @@ pub(crate) fn store(
         let value = Value::from_static(if version.is_live() { b"" } else { INDEXED_DELETION });
         batch.push(Change::Put { table: Table::ChangeIndex, key: timeline_key(key, version.at), value });
     }
-    replica.latest = replica.latest.max(version.at);
+    replica.last_activity_ts = replica.last_activity_ts.max(version.at);
 }
 
 /// Deletes the tombstone at `at` if it is still the key's last word. Returns whether it was.
@@ -161,7 +161,7 @@ fn resample(
     };
     let (old, new) = (stands_for(old), stands_for(new));
     if old != new {
-        replica.bytes = (replica.bytes + new.unwrap_or(0)).saturating_sub(old.unwrap_or(0));
+        replica.stats.bytes = (replica.stats.bytes + new.unwrap_or(0)).saturating_sub(old.unwrap_or(0));
         batch.push(match new {
             Some(bytes) => Change::put(Table::Sample, key, &bytes),
             None => Change::Delete { table: Table::Sample, key: key.to_vec() },

@@ -30,7 +30,7 @@ impl Participant {
     }
 
     pub fn fetch(&self, io: &Io, replica: &mut Replica, key: &Key, with_value: bool) -> Reply {
-        replica.traffic.note_read(key, 0);
+        replica.stats.traffic.note_read(key, 0);
         let (common, tombstone_gc_ts) = (replica.common_resolved_ts, replica.watermarks.tombstone_gc_ts);
         if with_value {
             let record = io.disk.store().get(Table::Current, key);
@@ -42,7 +42,7 @@ impl Participant {
                 tombstone_gc_ts,
                 resolved_ts: replica.watermarks.resolved_ts,
             })
-        } else if replica.latest <= common || !self.recent_writes.may_have_written(key, common) {
+        } else if replica.last_activity_ts <= common || !self.recent_writes.may_have_written(key, common) {
             Reply::NothingAbove(common)
         } else {
             Reply::NothingAbove(newest(io, key).map_or(tombstone_gc_ts, |version| version.at))

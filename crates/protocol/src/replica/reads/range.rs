@@ -11,7 +11,7 @@ use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
 use crate::types::{Instant, RefusalReason, Timestamp};
-use crate::wire::{Account, Caller, Intent, PackedPage, Query, ReadMode, Readout, Reply, TxnId};
+use crate::wire::{Caller, Intent, PackedPage, Query, ReadMode, Readout, Reply, SliceAnswer, TxnId};
 
 const MAX_PARKED: usize = 4096;
 /// By then the reader has asked again or given up.
@@ -172,8 +172,8 @@ impl Participant {
     fn in_doubt(&self, query: &Query, readout: &Readout) -> Vec<TxnId> {
         let slices = query.slices.iter().filter(|slice| slice.limit > 0 && query.mode != ReadMode::Latest);
         let writers = slices.zip(&readout.pages).flat_map(|(slice, account)| match account {
-            Account::Page(PackedPage { cut: Some(cut), .. }) => {
-                self.intents.writers_in(&slice.range.split_after(cut, slice.direction).0)
+            SliceAnswer::Page(PackedPage { last_key: Some(last_key), .. }) => {
+                self.intents.writers_in(&slice.range.split_after(last_key, slice.direction).0)
             }
             _ => self.intents.writers_in(&slice.range),
         });
@@ -182,8 +182,8 @@ impl Participant {
 }
 
 fn note_meeting(io: &Io, replica: &mut Replica, query: &Query, is_stamped_elsewhere: bool) {
-    replica.contention.note_meeting(io.now);
+    replica.stats.contention.note_meeting(io.now);
     for slice in query.slices.iter().filter(|slice| slice.limit > 0 && slice.range.only_key().is_none()) {
-        replica.traffic.listing.note_meeting(&slice.range, is_stamped_elsewhere);
+        replica.stats.traffic.listing.note_meeting(&slice.range, is_stamped_elsewhere);
     }
 }

@@ -10,7 +10,7 @@ use crate::replica::mvcc::versions::scan_current;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
 use crate::types::{Bug, Key, KeyRange, Timestamp};
-use crate::wire::{Account, PackedPage, Packer, Query, ReadMode, Readout, Slice, size_of_row};
+use crate::wire::{PackedPage, Packer, Query, ReadMode, Readout, Slice, SliceAnswer, size_of_row};
 
 impl Participant {
     pub(super) fn read_out(
@@ -29,14 +29,14 @@ impl Participant {
             }
             let common = replica.common_resolved_ts;
             if !with_values
-                && (replica.latest <= common
+                && (replica.last_activity_ts <= common
                     || self.recent_writes.stampers_after(&slice.range, common).next().is_none())
             {
-                replica.traffic.note_read(&slice.range.start, 0);
-                pages.push(Account::NothingAbove(common));
+                replica.stats.traffic.note_read(&slice.range.start, 0);
+                pages.push(SliceAnswer::NothingAbove(common));
                 continue;
             }
-            pages.push(Account::Page(read_page(
+            pages.push(SliceAnswer::Page(read_page(
                 io,
                 replica,
                 &mut self.tombstone_runs,
@@ -85,7 +85,7 @@ fn read_page(
     let (store, is_one_key) = (io.disk.store(), slice.range.only_key().is_some());
     let lists_tombstones = (slice.tombstones || is_one_key) && !io.planted(Bug::PageWithoutTombstones);
     let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, with_values);
-    let (mut first, mut cut, mut rows, mut live) = (None, None, 0, 0);
+    let (mut first, mut last_key, mut rows, mut live) = (None, None, 0, 0);
     let mut past = history::PastVersions::new(store, &slice.range, at);
     let mut omitted = Timestamp::ZERO;
     let visit = |key: &[u8], newest: &[u8]| {
@@ -108,7 +108,7 @@ fn read_page(
         if (live < slice.limit && !room.is_used_up()) || is_one_key {
             return ControlFlow::Continue(());
         }
-        cut = Some(Key::copy_from_slice(key));
+        last_key = Some(Key::copy_from_slice(key));
         ControlFlow::Break(())
     };
     if lists_tombstones {
@@ -117,10 +117,11 @@ fn read_page(
         let hopped = tombstone_runs.scan(store, &slice.range, slice.direction, at, visit);
         omitted = if io.planted(Bug::PageWithoutTombstones) { Timestamp::ZERO } else { omitted.max(hopped) };
     }
-    replica.traffic.note_read(first.as_ref().unwrap_or(&slice.range.start), rows);
+    replica.stats.traffic.note_read(first.as_ref().unwrap_or(&slice.range.start), rows);
     if let Some(first) = first.filter(|_| rows > 1) {
-        let last = cut.as_ref().map_or_else(|| slice.range.clone(), |cut| KeyRange::single(cut));
-        replica.traffic.note_page(KeyRange { start: first, end: last.end });
+        let last =
+            last_key.as_ref().map_or_else(|| slice.range.clone(), |last_key| KeyRange::single(last_key));
+        replica.stats.traffic.note_page(KeyRange { start: first, end: last.end });
     }
-    packer.finish(cut, omitted)
+    packer.finish(last_key, omitted)
 }

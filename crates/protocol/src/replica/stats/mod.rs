@@ -1,5 +1,16 @@
-//! What a replica has seen of its traffic. All of it is hints.
+//! What a replica has measured of its size and its traffic. These are hints: no answer depends on them.
 
 pub(super) mod contention;
 pub(super) mod listing;
 pub(super) mod traffic;
+
+/// The statistics of one replica. They are kept in memory only.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Stats {
+    /// An estimate of the size of each key's newest version, in total.
+    pub bytes: u64,
+    /// Whether `bytes` has been counted for the present range. From then on every write keeps it up to date.
+    pub(super) is_measured: bool,
+    pub traffic: traffic::Traffic,
+    pub(super) contention: contention::Contention,
+}

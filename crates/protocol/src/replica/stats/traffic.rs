@@ -32,7 +32,7 @@ const PAGES_CROSSED: usize = 2;
 /// Work that no border could divide: it falls on one key, or on a place that moves on all the time,
 /// as the end of a log does, or all over a [`Listing`], as it does at the end of a log whose writers are seconds late.
 #[derive(Clone, Debug)]
-pub(crate) struct Spot {
+pub(crate) struct HotSpot {
     pub first: Key,
     pub last: Key,
     share: f64,
@@ -47,7 +47,7 @@ pub(crate) struct Traffic {
     samples: VecDeque<Vec<Key>>,
     /// Whether the samples have ever sufficed to look for a spot.
     is_surveyed: bool,
-    spot: Option<Spot>,
+    spot: Option<HotSpot>,
     /// What the latest reads of several rows have covered.
     pages: VecDeque<KeyRange>,
     pub listing: Listing,
@@ -142,7 +142,7 @@ impl Traffic {
     }
 
     /// The spot, if there is one, and its work a second.
-    pub fn spot(&self) -> Option<(&Spot, f64)> {
+    pub fn spot(&self) -> Option<(&HotSpot, f64)> {
         self.spot.as_ref().map(|spot| (spot, spot.share * self.rate))
     }
 
@@ -184,22 +184,26 @@ impl Traffic {
 }
 
 /// Steady traffic spreads a new sample evenly over the gaps of an old one. A spot fills one gap.
-fn find_spot(old: &[Key], new: &[Key]) -> Option<Spot> {
+fn find_spot(old: &[Key], new: &[Key]) -> Option<HotSpot> {
     let gap = |key: &Key| old.partition_point(|other| other < key);
     let crowd = new.chunk_by(|a, b| gap(a) == gap(b)).max_by_key(|crowd| crowd.len())?;
     spot_of(crowd, new)
 }
 
-fn spot_in(listing: &KeyRange, sample: &[Key]) -> Option<Spot> {
+fn spot_in(listing: &KeyRange, sample: &[Key]) -> Option<HotSpot> {
     let onward = &sample[sample.partition_point(|key| *key < listing.start)..];
     spot_of(&onward[..onward.partition_point(|key| listing.contains(key))], sample)
 }
 
-fn spot_of(crowd: &[Key], sample: &[Key]) -> Option<Spot> {
+fn spot_of(crowd: &[Key], sample: &[Key]) -> Option<HotSpot> {
     // The fringes of the crowd may be other keys that happen to lie beside it.
     let (fringe, share) = (crowd.len() / 8, crowd.len() as f64 / sample.len() as f64);
     let edge = |index: usize| crowd[index].clone();
-    (share >= SPOT_SHARE).then(|| Spot { first: edge(fringe), last: edge(crowd.len() - 1 - fringe), share })
+    (share >= SPOT_SHARE).then(|| HotSpot {
+        first: edge(fringe),
+        last: edge(crowd.len() - 1 - fringe),
+        share,
+    })
 }
 
 #[cfg(test)]

@@ -39,8 +39,8 @@ pub(crate) fn next_chunk(
     };
     let leisure = if cursor.is_leisurely { LEISURE_PER_ROW_SENT * rows.len() as u64 } else { 0 };
     uplink.spend(io, io.now, Row::weigh(&rows) as u64 + leisure);
-    let rest = uplink.next_at - io.now;
-    Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), rest }))
+    let pause = uplink.next_at - io.now;
+    Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
 }
 
 fn missing_from_change_index(

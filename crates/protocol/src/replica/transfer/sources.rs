@@ -48,7 +48,7 @@ pub(crate) fn choose_sources(
         // Another run of the same disk may be fresh too, but of an earlier time.
         let was_the_holder = |(from, status): &&(Sender, SourceStatus)| {
             from.incarnation == former.incarnation
-                && status.fresh
+                && status.caught_up_this_run
                 && status.replica_id == Some(former.replica_id)
         };
         sources.extend(status_of(former.peer.id).filter(was_the_holder));

@@ -16,10 +16,11 @@ pub(crate) fn source_status(
     participant: &Participant,
     manager: &TxnManager,
 ) -> Reply {
-    let earlier_runs = if replica.fresh { Timestamp::ZERO } else { participant.ceiling_at_start };
+    let earlier_runs =
+        if replica.vote.caught_up_this_run { Timestamp::ZERO } else { participant.ceiling_at_start };
     Reply::SourceStatus(SourceStatus {
         voter: replica.is_serving(io.me),
-        fresh: replica.fresh,
+        caught_up_this_run: replica.vote.caught_up_this_run,
         replica_id: replica.replica_id,
         whole: replica.contents == Contents::Whole,
         watermarks: replica.watermarks,
@@ -46,9 +47,9 @@ impl Server {
         }
         self.participant.assume_busy(io, &replica.range);
         replica.replica_id = replica.view.member(io.me.peer.id).map(|seat| seat.replica_id);
-        replica.fresh = true;
-        replica.latest = replica.latest.max(io.timestamp());
-        replica.caught_up = io.disk.write(vec![replica.record()]);
+        replica.vote.caught_up_this_run = true;
+        replica.last_activity_ts = replica.last_activity_ts.max(io.timestamp());
+        replica.vote.catch_up_write = io.disk.write(vec![replica.record()]);
         #[cfg(feature = "invariants")]
         io.facts.caught_up(&replica.range, replica.view.epoch);
         io.count(if sources.is_roll_call() {

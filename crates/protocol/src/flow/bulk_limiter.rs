@@ -1,10 +1,11 @@
-//! Lets bulk writes in a few at a time, the oldest first, before their values have left their coordinators.
+//! Admits bulk writes a few at a time, the oldest first, before their values have left their coordinators.
 //!
-//! However large a ring is, an import may aim all its writes at one group, from coordinators that have only one
-//! each and see no overload. So the queue is kept by the members. It only paces: a write without a pass is served too.
+//! However large a ring is, an import may aim all its writes at one segment. Each coordinator has only one of them
+//! and sees no overload, so the queue is kept by the segment's members. It only paces: a write without a permit is
+//! served too.
 //!
-//! Once the import has spread, a few at every member may still be too many for what the members share, such as a disk
-//! or a link. So a sluice widens only while its passes come back soon, and after a late one it rests.
+//! Once the import has spread, a few writes at every member may still be too many for what the members share, such
+//! as a disk or a link. So the limit widens only while permits come back in time, and a late one causes a pause.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,14 +15,14 @@ use crate::io::Io;
 use crate::types::{Instant, RefusalReason};
 use crate::wire::{Caller, Reply, Shed, TxnId};
 
-/// A waiter is sent away by the next beat after this, so that it asks again in the view of the day.
+/// A write that has waited this long is turned away at the next tick, so that it asks again in the current view.
 pub(crate) const LONGEST_STAY: Duration = Duration::from_millis(500);
-/// Costs and widths count the smallest bulk writes. No write takes up more than half of this.
+/// Costs and widths are in units of the smallest bulk write. No write takes up more than half of the widest limit.
 const WIDEST: usize = 16;
-const DEAREST: usize = 256;
-/// A pass is due back within a commit's patience, and this for each unit of its cost.
+const HIGHEST_COST: usize = 256;
+/// A permit is due back within the commit timeout, plus this for each unit of its cost.
 const TIME_FOR_BYTES: Duration = Duration::from_millis(15);
-/// One that is overdue by this much may be lost, and takes up no more room.
+/// A permit that is overdue by this much may be lost, and no longer counts against the limit.
 const GRACE: Duration = Duration::from_millis(400);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const MOST_WAITING: usize = 1 << 14;
@@ -30,7 +31,7 @@ const MOST_WAITING: usize = 1 << 14;
 struct Claim {
     caller: Caller,
     cost: usize,
-    /// When a waiter's stay is over, or a pass is due back.
+    /// When a waiting write is to be turned away, or when a granted permit is due back.
     until: Instant,
 }
 
@@ -38,7 +39,7 @@ struct Claim {
 pub(crate) struct BulkLimiter {
     waiting: BTreeMap<TxnId, Claim>,
     granted: BTreeMap<TxnId, Claim>,
-    /// However narrow, it lets one pass out.
+    /// The limit on the total cost of the granted permits. One permit may be out however low it is.
     width: usize,
     paused_until: Instant,
 }
@@ -53,7 +54,7 @@ impl BulkLimiter {
         bytes: usize,
         stay: Duration,
     ) {
-        let cost = (bytes / io.tuning.bulk_write_bytes.max(1)).clamp(1, DEAREST);
+        let cost = (bytes / io.tuning.bulk_write_bytes.max(1)).clamp(1, HIGHEST_COST);
         self.granted.remove(&id);
         self.waiting.insert(id, Claim { caller, cost, until: io.now + stay.min(LONGEST_STAY) });
         self.issue_permits(io, load_shedder);
@@ -80,7 +81,7 @@ impl BulkLimiter {
         self.issue_permits(io, load_shedder);
     }
 
-    /// Once a beat.
+    /// Forgets lost permits, and turns away the writes that have waited too long.
     pub fn tick(&mut self, io: &mut Io, load_shedder: &LoadShedder) {
         let now = io.now;
         self.granted.retain(|_, claim| now < claim.until + LONGEST_PAUSE);
@@ -104,9 +105,9 @@ impl BulkLimiter {
         }
     }
 
-    fn has_room(&self, now: Instant, is_strained: bool) -> bool {
+    fn has_room(&self, now: Instant, is_overloaded: bool) -> bool {
         let out = self.granted.values().filter(|claim| now < claim.until + GRACE);
         let taken: usize = out.map(|claim| claim.cost.min(WIDEST / 2)).sum();
-        now >= self.paused_until && (taken == 0 || taken < self.width && !is_strained)
+        now >= self.paused_until && (taken == 0 || taken < self.width && !is_overloaded)
     }
 }

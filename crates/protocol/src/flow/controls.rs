@@ -1,4 +1,4 @@
-//! A node's overload controls, side by side.
+//! The state of a node's admission control.
 
 use super::bulk_limiter::BulkLimiter;
 use super::concurrency_limit::ConcurrencyLimit;

@@ -1,8 +1,8 @@
-//! Tells when a node is offered more than it can do, and what share of new work would have to go.
+//! Detects that this node is offered more than it can do, and works out what share of new work should be refused.
 //!
-//! A turn takes in all the input that is waiting, so its length is the time that input has to queue.
-//! The share travels in every packet, and coordinators refuse requests at the door, before any
-//! replica has spent anything on them.
+//! A turn of the driver takes in all the input that is waiting, so its length is the time for which input has to
+//! queue. The share travels in every packet. Coordinators then refuse requests as they arrive, before any replica
+//! has spent anything on them.
 
 use std::time::Duration;
 
@@ -10,9 +10,9 @@ use crate::types::Instant;
 use crate::wire::Shed;
 
 const TOLERABLE_TURN: f32 = 0.015;
-/// A node that is this far behind turns work away itself, and leaves it to the rest of its group.
-const HOPELESS_TURN: Duration = Duration::from_millis(150);
-/// How much strain builds up before anything is refused, so that one hiccup is simply sat out.
+/// A node whose turns take this long declines new work as a replica too, and leaves it to the other members.
+const FAR_BEHIND_TURN: Duration = Duration::from_millis(150);
+/// How much overload builds up before anything is refused, so that a single long turn has no effect.
 const ALLOWANCE: f32 = 0.3;
 const MOST_SHED: f32 = 0.95;
 
@@ -20,7 +20,8 @@ const MOST_SHED: f32 = 0.95;
 pub(crate) struct LoadShedder {
     turn_began: Option<Instant>,
     last_turn: (Instant, Duration),
-    strain: f32,
+    /// Rises while turns are longer than tolerable, and falls while they are shorter.
+    overload: f32,
 }
 
 impl LoadShedder {
@@ -32,23 +33,23 @@ impl LoadShedder {
         let length = self.turn_began.take().map_or(Duration::ZERO, |began| now - began);
         let excess = (length.as_secs_f32() / TOLERABLE_TURN - 1.0).min(2.0);
         // A process that was idle, or stopped, has not been overloaded all that while.
-        let busy = if excess > 0.0 { HOPELESS_TURN.min(3 * length) } else { Duration::MAX };
+        let busy = if excess > 0.0 { FAR_BEHIND_TURN.min(3 * length) } else { Duration::MAX };
         let elapsed = (now - self.last_turn.0).min(busy);
-        self.strain = (self.strain + excess * elapsed.as_secs_f32()).clamp(0.0, ALLOWANCE + MOST_SHED);
+        self.overload = (self.overload + excess * elapsed.as_secs_f32()).clamp(0.0, ALLOWANCE + MOST_SHED);
         self.last_turn = (now, length);
     }
 
     pub fn shed(&self) -> Shed {
-        if self.strain <= ALLOWANCE {
+        if self.overload <= ALLOWANCE {
             return Shed(0);
         }
-        // Answering to the queue as well as to its history keeps the share from swinging.
+        // The present queue counts as well as its history, which keeps the share from swinging.
         let queue = (self.last_turn.1.as_secs_f32() / TOLERABLE_TURN - 1.0) / 8.0;
-        Shed(((self.strain - ALLOWANCE + queue).min(MOST_SHED) * 256.0) as u8)
+        Shed(((self.overload - ALLOWANCE + queue).min(MOST_SHED) * 256.0) as u8)
     }
 
     pub fn is_hopeless(&self) -> bool {
-        self.strain > ALLOWANCE && self.last_turn.1 > HOPELESS_TURN
+        self.overload > ALLOWANCE && self.last_turn.1 > FAR_BEHIND_TURN
     }
 }
 
@@ -67,7 +68,8 @@ mod tests {
 
     #[test]
     fn sits_out_a_hiccup_sheds_under_overload_and_recovers() {
-        let (load_shedder, now) = (&mut LoadShedder::default(), &mut Instant(0));
+        let load_shedder = &mut LoadShedder::default();
+        let now = &mut Instant(0);
         assert_eq!(turns(load_shedder, now, 1, 30_000), Shed(0));
         assert_eq!(turns(load_shedder, now, 500, 1), Shed(0));
         assert!(turns(load_shedder, now, 20, 50) > Shed(200));

@@ -1,8 +1,9 @@
-//! Keeps a segment that has lost its majority from taking the rest of the ring with it.
+//! A circuit breaker that keeps a segment which has lost its majority from taking the rest of the ring with it.
 //!
-//! Its requests wait until their deadlines. Under load that would be tens of thousands, which would crowd out all
-//! others at the door, and fall on the segment together when it is back. So they are counted apart, and once a
-//! node has a few, it refuses more. Those few also find out when the segment serves again.
+//! The segment's requests wait until their deadlines. Under load there would be tens of thousands, which would
+//! leave no room for any others, and would all fall on the segment together when it is back. So stuck requests are
+//! counted apart, and once a node has a few, it refuses more for that segment. Those few find out when it serves
+//! again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,7 +27,7 @@ pub(crate) struct StallBreaker {
     stuck: usize,
     /// The size of each bulk write. These wait where others are refused, so their memory needs a bound of its own.
     bulk: FxHashMap<RequestId, usize>,
-    /// When a call last missed a majority of each.
+    /// The segments in which a call has lately failed to reach a majority, and when.
     stalled: BTreeMap<SegmentRef, Instant>,
 }
 
@@ -52,6 +53,7 @@ impl StallBreaker {
         has_room
     }
 
+    /// The number of requests that have been submitted and not yet answered.
     pub fn len(&self) -> usize {
         self.moving.len() + self.stuck
     }

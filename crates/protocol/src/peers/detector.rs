@@ -1,5 +1,7 @@
-//! What this node has noticed about its peers: who seems dead, who is near, who is slow.
-//! All of that may be wrong. Only [`Detector::clock_of`] has a part in whether an answer is right.
+//! The failure detector, and this node's measurements of its peers: which seem dead, which are near, and which are
+//! slow.
+//!
+//! All of that is a hint and may be wrong. Only [`Detector::clock_of`] has a part in whether an answer is right.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,33 +13,35 @@ use rustc_hash::FxHashMap;
 use crate::types::{Incarnation, Instant, NodeId, Peer, Sender, Timestamp};
 use crate::wire::{Health, Member, Shed};
 
-/// Counted in probes, not in time, so that a node which was paused does not blame everyone else.
+/// Silence is counted in probes and not in time, so that a node which was paused does not suspect everyone else.
 const MISSED_PROBES: u32 = 3;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(8);
 /// Peers whose round trips differ by less than this are equally near, and share the load.
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
-/// A round trip that is no longer within one site.
+/// A peer whose shortest round trip is this long is taken to be at another site.
 const FAR: Duration = Duration::from_millis(12);
+/// How long a peer is avoided after a reply was overdue, and how long what it says of its health is believed.
 const LATE_FOR: Duration = Duration::from_secs(1);
 /// Nobody asks a peer that seems far away, so after this long it is taken to be as near as its site.
 const REMEASURE_AFTER: Duration = Duration::from_secs(30);
-/// The same for one that has been much nearer, and was probably just busy.
+/// A peer that has been much nearer before was probably just busy, so it is measured again sooner.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(600);
-/// A node has moved once it has been heard at one address alone for this long, which two runs of one disk are not.
+/// A node has moved once it has been heard at one address alone for this long. Two processes that run on copies of
+/// one disk would keep alternating.
 const MOVED_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 struct Observations {
     last_contact: Instant,
     heard_at: Option<Instant>,
-    /// Where its packets come from, and since when none has come from elsewhere.
+    /// The address that its packets come from, and since when none has come from another.
     address: Option<(SocketAddr, Instant)>,
-    /// What was asked before this had to wait for a connection, and says nothing of the distance.
+    /// A request sent before this had to wait for a connection, so its round trip says nothing of the distance.
     connected_at: Instant,
     clock: (Incarnation, Timestamp),
     round_trip: Option<RoundTrip>,
-    /// Unlike the floor of the round trip, this does not rise on a machine that stays busy.
+    /// The shortest round trip ever measured to the peer.
     shortest_trip: Option<Duration>,
     unanswered: u32,
     suspected_since: Option<Instant>,
@@ -57,18 +61,19 @@ struct RoundTrip {
 
 impl RoundTrip {
     fn is_stale(&self, now: Instant) -> bool {
-        let has_receded = self.floor > self.shortest + 2 * NEARNESS_STEP;
-        now - self.measured_at > if has_receded { RECHECK_AFTER } else { REMEASURE_AFTER }
+        let has_slowed = self.floor > self.shortest + 2 * NEARNESS_STEP;
+        now - self.measured_at > if has_slowed { RECHECK_AFTER } else { REMEASURE_AFTER }
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Detector {
     peers: FxHashMap<NodeId, Observations>,
-    /// How far each site is, by the ring's probes. Timing every peer would take more packets than a large ring has.
+    /// The round trip to each site, as the ring's probes have measured it. Timing every peer of a large ring would
+    /// take too many packets.
     sites: BTreeMap<Arc<str>, Duration>,
     slow_round_trip: Duration,
-    /// Until when word of somebody's overload is fresh.
+    /// Until then, some peer has recently reported that it is overloaded.
     overloads_until: Instant,
 }
 
@@ -78,7 +83,9 @@ impl Detector {
         if peer.heard_at.is_none_or(|heard_at| now - heard_at > REMEASURE_AFTER) {
             peer.connected_at = now;
         }
-        (peer.last_contact, peer.heard_at, peer.late_until) = (now, Some(now), now);
+        peer.last_contact = now;
+        peer.heard_at = Some(now);
+        peer.late_until = now;
         if peer.address.is_none_or(|(address, _)| address != from.peer.address) {
             peer.address = Some((from.peer.address, now));
         }
@@ -103,10 +110,12 @@ impl Detector {
     pub fn note_probe_reply(&mut self, node: NodeId, believed: bool) {
         let peer = self.peers.entry(node).or_default();
         peer.unanswered = 0;
-        peer.suspected_since.take_if(|_| believed);
+        if believed {
+            peer.suspected_since = None;
+        }
     }
 
-    /// Returns whether that is news.
+    /// Returns whether the peer was not a suspect already.
     pub fn declare_dead(&mut self, now: Instant, node: NodeId) -> bool {
         let since = &mut self.peers.entry(node).or_default().suspected_since;
         let news = since.is_none();
@@ -118,8 +127,10 @@ impl Detector {
         let sample = now - asked_at;
         let follow_peak =
             |peak: Duration| if sample > peak { (peak * 3 + sample) / 4 } else { (peak * 31 + sample) / 32 };
-        let is_telling = |peer: &&mut Observations| sample < LATE_FOR && asked_at >= peer.connected_at;
-        if let Some(peer) = self.peers.get_mut(&node).filter(is_telling) {
+        if let Some(peer) = self.peers.get_mut(&node)
+            && sample < LATE_FOR
+            && asked_at >= peer.connected_at
+        {
             let (floor, peak) = peer.round_trip.map_or((sample, sample), |trip| (trip.floor, trip.peak));
             let floor = sample.min((floor * 63 + sample) / 64);
             let shortest = peer.round_trip.map_or(sample, |trip| trip.shortest.min(sample));
@@ -129,7 +140,7 @@ impl Detector {
         }
     }
 
-    /// A peer at `site` has just been timed.
+    /// Updates the distance of `site` from the round trips of `node`, which is at that site.
     pub fn note_site(&mut self, node: NodeId, site: &Arc<str>) {
         if let Some(RoundTrip { shortest, .. }) = self.round_trip(node) {
             let distance = self.sites.entry(site.clone()).or_insert(shortest);
@@ -137,7 +148,7 @@ impl Detector {
         }
     }
 
-    /// A request made at `asked_at` is overdue. If the peer has been silent since, others go first.
+    /// A request made at `asked_at` is overdue. If the peer has been silent since then, others are asked before it.
     pub fn note_waiting(&mut self, now: Instant, node: NodeId, asked_at: Instant) {
         let peer = self.peers.entry(node).or_default();
         peer.last_contact = now;
@@ -146,8 +157,10 @@ impl Detector {
         }
     }
 
-    /// Where to reach a peer that a view names. A node that has moved may be unable to ask for a view with its new
-    /// address: it may be a predecessor, or on an old disk, or need a roll call with another that has moved.
+    /// The address at which to reach a peer that a view names.
+    ///
+    /// A node that has moved may be unable to get its new address into the view. It may be only a former member, or
+    /// run on an old disk, or need the votes of all members while another has moved too.
     pub fn locate(&self, now: Instant, named: Peer) -> Peer {
         match self.peers.get(&named.id).and_then(|peer| peer.address) {
             Some((address, since))
@@ -167,6 +180,7 @@ impl Detector {
         self.suspected_since(node).is_some()
     }
 
+    /// Whether the peer is a suspect, or has lately left a request unanswered.
     pub fn is_doubtful(&self, now: Instant, node: NodeId) -> bool {
         let doubtful = |peer: &Observations| peer.suspected_since.is_some() || peer.late_until > now;
         self.peers.get(&node).is_some_and(doubtful)
@@ -195,7 +209,7 @@ impl Detector {
         self.peers.get(&node).filter(is_fresh).map(|peer| peer.health).unwrap_or_default()
     }
 
-    /// A reading that this member's clock is known to have passed already.
+    /// A reading that the member's clock is known to have passed already. It may be too old, but is never too new.
     pub fn clock_of(&self, member: &Member) -> Timestamp {
         let clock = self.peers.get(&member.peer.id).map(|peer| peer.clock);
         clock.filter(|(run, _)| *run == member.incarnation).map_or(Timestamp::ZERO, |(_, reading)| reading)
@@ -210,7 +224,7 @@ impl Detector {
         self.peers.get(&node).is_some_and(|peer| peer.shortest_trip >= Some(FAR))
     }
 
-    /// A round trip that few take longer than.
+    /// A high estimate of the round trip to any peer. Few take longer.
     pub fn slow_round_trip(&self) -> Duration {
         self.slow_round_trip
     }
@@ -222,21 +236,25 @@ impl Detector {
         (peak * 3 / 2 + LEAST_TIMEOUT) * if self.knows_of_overload(now) { 3 } else { 1 }
     }
 
-    /// What is left of that for queues, after the distance.
-    pub fn leeway(&self, now: Instant, node: NodeId) -> Duration {
+    /// The part of the peer's timeout that allows for queueing, as opposed to distance.
+    pub fn queueing_allowance(&self, now: Instant, node: NodeId) -> Duration {
         self.timeout(now, node).saturating_sub(self.distance(node) * 5 / 4)
     }
 
     #[expect(clippy::disallowed_methods, reason = "each peer is kept or dropped by itself")]
-    pub fn forget_strangers(&mut self, now: Instant) {
+    pub fn forget_idle_peers(&mut self, now: Instant) {
         self.peers.retain(|_, peer| now - peer.last_contact < FORGET_AFTER);
     }
 
-    /// In steps. One that has never been timed may need a connection first, so it comes after others as near.
+    /// The member's distance in units of `NEARNESS_STEP`. A peer that has never been timed may need a connection
+    /// first, so it counts as one step further than its site.
     pub fn nearness(&self, now: Instant, member: &Member, is_at_this_site: bool) -> u128 {
-        let site = || match is_at_this_site {
-            true => Duration::ZERO,
-            false => self.sites.get(&member.location.site).copied().unwrap_or(LATE_FOR),
+        let site = || {
+            if is_at_this_site {
+                Duration::ZERO
+            } else {
+                self.sites.get(&member.location.site).copied().unwrap_or(LATE_FOR)
+            }
         };
         let distance = match self.round_trip(member.peer.id) {
             Some(trip) if trip.is_stale(now) => trip.shortest.min(site()),

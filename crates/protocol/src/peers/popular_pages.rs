@@ -1,4 +1,4 @@
-//! Which pages are worth leaving to one of their replicas.
+//! Remembers which pages are worth reading through one of their replicas, which shares one read among many callers.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ const MAX_POPULAR: usize = 8;
 #[derive(Debug, Default)]
 pub(crate) struct PopularPages {
     pages: Vec<(Read, Instant)>,
-    /// Follows the slower of the errands for them.
+    /// A high estimate of how long a replica takes to answer a call for such a page.
     pub usual_wait: Option<Duration>,
 }
 

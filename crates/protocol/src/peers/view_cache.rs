@@ -1,5 +1,6 @@
-//! A cache of views, so that a warm request goes straight to its replicas.
-//! An entry may be stale; the members it names then say so.
+//! A cache of views, so that a request can go straight to its replicas without a lookup in the ring.
+//!
+//! An entry may be stale. The members that it names then answer with a newer view.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,10 +14,11 @@ use crate::wire::{Epoch, Heat, TaskId, View};
 const CAPACITY: usize = 1 << 15;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
 
-/// How long word of a hot segment is believed.
+/// How long a report that a segment is hot is believed.
 const HEAT_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_HOT_SPOTS: usize = 64;
 
+/// A segment whose readers keep meeting writers, and which therefore wants its writers to take stamps.
 #[derive(Debug)]
 struct HotSpot {
     range: KeyRange,
@@ -37,8 +39,8 @@ pub(crate) struct ViewCache {
 }
 
 impl ViewCache {
-    /// Returns whether the view was news. One that is partly out of date still says whom to ask about
-    /// the rest of its range, and may be all that a former member there can tell.
+    /// Returns whether the view changed the cache. A view that is partly out of date is kept for the rest of its
+    /// range: it still says whom to ask there, and may be all that a former member can tell.
     pub fn learn(&mut self, view: &Arc<View>) -> bool {
         if self.tiles.len() >= CAPACITY {
             self.tiles = RangeMap::default();
@@ -95,12 +97,15 @@ impl ViewCache {
         }
     }
 
-    /// A view that is narrower than the cached one shows the rest of that to be stale too. One lookup brings
-    /// many views, where each request would have to be turned away to bring one.
+    /// A new view that is narrower than the cached one shows that the rest of the cached one is stale too, so this
+    /// looks up the rest. One lookup brings many views, whereas a request that is turned away brings only one.
     pub fn look_up_beside(&mut self, now: Instant, view: &View) {
-        let stale = self.tiles.get(&view.range.start).filter(|tile| tile.view.epoch < view.epoch);
-        for rest in stale.map(|tile| tile.range.clone()).iter().flat_map(|range| range.without(&view.range)) {
-            self.look_up(now, &rest.start);
+        let Some(cached) = self.tiles.get(&view.range.start) else { return };
+        if cached.view.epoch < view.epoch {
+            let stale = cached.range.clone();
+            for rest in stale.without(&view.range) {
+                self.look_up(now, &rest.start);
+            }
         }
     }
 
@@ -108,7 +113,8 @@ impl ViewCache {
         self.tiles.overlapping(range).map(|tile| &*tile.view)
     }
 
-    /// Cuts `range` along the borders of the cached views. If there are gaps, it looks them up, and wakes the running task later.
+    /// Divides `range` along the borders of the cached views. If the cache has gaps there, this starts lookups for
+    /// them, and the running task is woken when a view arrives.
     pub fn tile(&mut self, io: &mut Io, range: &KeyRange) -> Poll<Vec<Tile>> {
         if let Some(tile) = self.tiles.get(&range.start).filter(|tile| tile.range.covers(range)) {
             return Poll::Ready(vec![Tile { range: range.clone(), view: tile.view.clone() }]);
@@ -134,17 +140,23 @@ impl ViewCache {
         let mut gaps = Vec::new();
         let mut covered_to = Some(&range.start);
         for tile in self.tiles.overlapping(range) {
-            let gap = covered_to.filter(|&start| *start < tile.range.start);
-            gaps.extend(gap.map(|start| KeyRange::new(start.clone(), tile.range.start.clone())));
+            if let Some(start) = covered_to
+                && *start < tile.range.start
+            {
+                gaps.push(KeyRange::new(start.clone(), tile.range.start.clone()));
+            }
             covered_to = tile.range.end.key();
         }
-        let last = covered_to.filter(|start| range.end.is_above(start));
-        gaps.extend(last.map(|start| KeyRange { start: start.clone(), end: range.end.clone() }));
+        if let Some(start) = covered_to
+            && range.end.is_above(start)
+        {
+            gaps.push(KeyRange { start: start.clone(), end: range.end.clone() });
+        }
         gaps
     }
 }
 
-/// Part of a view's range.
+/// A range of keys, and the view that covers all of it.
 #[derive(Clone, Debug)]
 pub(crate) struct Tile {
     pub range: KeyRange,
@@ -170,7 +182,8 @@ mod tests {
     fn each_key_keeps_the_latest_view_that_covers_it() {
         let mut views = ViewCache::default();
         let mut learn = |start: &'static str, end: &'static str, epoch| {
-            let (range, epoch) = (KeyRange::new(start, end), Epoch(epoch));
+            let range = KeyRange::new(start, end);
+            let epoch = Epoch(epoch);
             views.learn(&Arc::new(View { range, epoch, members: Vec::new(), merging: Merging::No }))
         };
         assert!(learn("a", "z", 1) && learn("a", "m", 3) && learn("a", "z", 2) && !learn("a", "z", 2));

@@ -1,8 +1,8 @@
-//! One question put to the members of one view.
+//! One request to the members of one view, and their replies.
 //!
-//! Members serve a request only in the epoch that it names, so the replies to one call can be
-//! counted together, and replies to different calls never are. A call hedges, repeats what may have
-//! been lost and brings lagging members up to date. Its owner must poll it on every advance.
+//! Members serve a request only in the epoch that it names. So the replies to one call can be counted together, and
+//! replies to different calls never are. A call hedges when a member is slow, repeats what may have been lost, and
+//! sends the view to members that lag. Its owner must poll it every time that its task runs.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -16,7 +16,7 @@ use crate::wire::{CallId, Message, Reply, Request, SegmentRef, Shed, View};
 const FIRST_REPEAT: Duration = Duration::from_millis(250);
 const SLOWEST_REPEAT: Duration = Duration::from_secs(1);
 
-/// The view is no longer the newest known; start again with the directory's.
+/// The call's view is no longer the newest that is known. Its owner should start again with the cached one.
 #[derive(Debug)]
 pub(crate) struct Superseded;
 
@@ -28,6 +28,7 @@ pub(crate) struct Answered {
 
 #[derive(Debug)]
 enum State {
+    /// It is asked only if the others decline or are slow.
     InReserve,
     Asked,
     Declined,
@@ -48,14 +49,16 @@ pub(crate) struct Call {
     key: Key,
     targets: Vec<Target>,
     began: Instant,
-    next_nudge: Instant,
+    /// When to ask the reserves or, if none is left, to repeat the request.
+    next_resend: Instant,
     repeat_after: Duration,
     /// How much longer than its distance a member may take, before the reserves are asked.
-    leeway: Duration,
+    allowance: Duration,
     /// Whether reply times still say something about the network.
-    timed: bool,
-    /// Whether the time to its majority has yet to be reported, as a measure of the queues.
-    gauges_queues: bool,
+    measures_round_trips: bool,
+    /// Whether the time that its majority takes has yet to be reported to the concurrency limit.
+    measures_queues: bool,
+    /// Whether it has started a lookup, because the members may all have been replaced.
     doubts_view: bool,
     is_superseded: bool,
 }
@@ -95,24 +98,27 @@ impl Call {
         count: usize,
     ) -> Self {
         let mut call = Self::unsent(&mut cx.io, view, key, targets);
-        call.timed = true;
-        call.gauges_queues = true;
+        call.measures_round_trips = true;
+        call.measures_queues = true;
         let first = call.targets.iter().take(count).map(|target| target.peer.id);
-        call.leeway = first.map(|node| cx.peers.detector.leeway(cx.io.now, node)).max().unwrap_or_default();
+        call.allowance =
+            first.map(|node| cx.peers.detector.queueing_allowance(cx.io.now, node)).max().unwrap_or_default();
         for _ in 0..count {
             call.ask_reserve(cx);
         }
-        call.expect_the_nearest(cx);
+        call.schedule_hedge(cx);
         call
     }
 
-    /// A silent neighbour is missed long before a distant member's answer is due, and a reserve can still be in time.
-    fn expect_the_nearest(&mut self, cx: &Context) {
-        self.next_nudge = self.awaited().map(|peer| self.due_from(cx, peer)).min().unwrap_or(self.next_nudge);
+    /// Times the hedge by the nearest member that has yet to reply. Its silence shows long before a distant
+    /// member's reply is due, so a reserve can still be in time.
+    fn schedule_hedge(&mut self, cx: &Context) {
+        self.next_resend =
+            self.awaited().map(|peer| self.due_from(cx, peer)).min().unwrap_or(self.next_resend);
     }
 
     fn due_from(&self, cx: &Context, peer: Peer) -> Instant {
-        self.began + cx.peers.detector.distance(peer.id) + self.leeway
+        self.began + cx.peers.detector.distance(peer.id) + self.allowance
     }
 
     fn awaited(&self) -> impl Iterator<Item = Peer> {
@@ -121,15 +127,16 @@ impl Call {
 
     /// For requests that are slow or large by nature: waits this long before hedging or repeating.
     pub fn with_timeout(mut self, timeout: Duration) -> Self {
-        self.next_nudge = self.began + timeout;
+        self.next_resend = self.began + timeout;
         self.repeat_after = self.repeat_after.max(timeout);
-        self.timed = false;
-        self.gauges_queues = false;
+        self.measures_round_trips = false;
+        self.measures_queues = false;
         self
     }
 
+    /// For requests that may have to wait at the replicas: hedges after twice the usual time.
     pub fn with_double_timeout(self, cx: &Context) -> Self {
-        let last_due = self.awaited().map(|peer| self.due_from(cx, peer)).max().unwrap_or(self.next_nudge);
+        let last_due = self.awaited().map(|peer| self.due_from(cx, peer)).max().unwrap_or(self.next_resend);
         let timeout = 2 * (last_due - self.began);
         self.with_timeout(timeout)
     }
@@ -147,11 +154,11 @@ impl Call {
             key: key.clone(),
             targets: targets.into_iter().map(target).collect(),
             began: io.now,
-            next_nudge: io.now + FIRST_REPEAT,
+            next_resend: io.now + FIRST_REPEAT,
             repeat_after: FIRST_REPEAT,
-            leeway: Duration::ZERO,
-            timed: false,
-            gauges_queues: false,
+            allowance: Duration::ZERO,
+            measures_round_trips: false,
+            measures_queues: false,
             doubts_view: false,
             is_superseded: false,
         }
@@ -179,31 +186,32 @@ impl Call {
         })
     }
 
-    /// Those who have answered or declined.
+    /// The members that have answered or declined.
     pub fn heard_from(&self) -> impl Iterator<Item = Peer> + Clone {
         let heard = |target: &&Target| matches!(target.state, State::Declined | State::Answered(_));
         self.targets.iter().filter(heard).map(|target| target.peer)
     }
 
-    /// Discards the answers that `unfit` picks, and asks those members for `request` instead.
+    /// Discards the unusable answers, and sends those members `request` instead.
     pub fn ask_again(
         &mut self,
         cx: &mut Context,
-        unfit: impl Fn(&Reply) -> bool,
+        is_unusable: impl Fn(&Reply) -> bool,
         request: impl Fn() -> Request,
     ) {
         for index in 0..self.targets.len() {
-            if matches!(&self.targets[index].state, State::Answered(answered) if unfit(&answered.reply)) {
+            if matches!(&self.targets[index].state, State::Answered(answered) if is_unusable(&answered.reply))
+            {
                 self.targets[index].request = request();
                 self.ask(cx, index);
             }
         }
     }
 
-    /// Counts the answers that `unfit` picks as declined, so that they are asked again in a while.
-    pub fn ask_later(&mut self, unfit: impl Fn(&Reply) -> bool) {
+    /// Counts the unusable answers as declined, so that those members are asked again at the next repeat.
+    pub fn ask_later(&mut self, is_unusable: impl Fn(&Reply) -> bool) {
         for target in &mut self.targets {
-            if matches!(&target.state, State::Answered(answered) if unfit(&answered.reply)) {
+            if matches!(&target.state, State::Answered(answered) if is_unusable(&answered.reply)) {
                 target.state = State::Declined;
             }
         }
@@ -223,32 +231,34 @@ impl Call {
         if count >= self.view.majority() {
             cx.flow.stall_breaker.note_majority(&self.view);
         }
-        if std::mem::take(&mut self.gauges_queues) {
+        if std::mem::take(&mut self.measures_queues) {
             let distances = self.answers().map(|answered| cx.peers.detector.distance(answered.from.peer.id));
             let distance = distances.max().unwrap_or_default();
-            let is_strained = cx.knows_of_strain();
-            cx.flow.concurrency_limit.note_round(self.began, distance, cx.io.now, is_strained);
+            let is_overloaded = cx.knows_of_overload();
+            cx.flow.concurrency_limit.note_round(self.began, distance, cx.io.now, is_overloaded);
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Takes in a reply if one has come, and nudges the silent if it is time.
+    /// Takes in a reply if one has come, and hedges or repeats the request if it is time.
     pub fn poll(&mut self, cx: &mut Context) -> Result<(), Superseded> {
-        self.is_superseded = self.is_superseded || self.listen(cx).is_err();
+        if !self.is_superseded {
+            self.is_superseded = self.check(cx).is_err();
+        }
         if self.is_superseded { Err(Superseded) } else { Ok(()) }
     }
 
-    fn listen(&mut self, cx: &mut Context) -> Result<(), Superseded> {
+    fn check(&mut self, cx: &mut Context) -> Result<(), Superseded> {
         if let Some((from, reply)) = cx.io.take_reply(self.id) {
-            self.absorb(cx, from, reply)?;
+            self.take_in(cx, from, reply)?;
         }
-        cx.io.wake_at(self.next_nudge);
-        let is_due = cx.io.now >= self.next_nudge;
+        cx.io.wake_at(self.next_resend);
+        let is_due = cx.io.now >= self.next_resend;
         if (is_due || self.doubts_view) && cx.peers.views.epoch_at(&self.key) > self.view.epoch {
             return Err(Superseded);
         }
         if is_due {
-            self.nudge(cx);
+            self.resend(cx);
         }
         if self.doubts_view {
             cx.peers.views.waiting.insert(cx.io.running.task);
@@ -256,7 +266,7 @@ impl Call {
         Ok(())
     }
 
-    fn absorb(&mut self, cx: &mut Context, from: Sender, reply: Reply) -> Result<(), Superseded> {
+    fn take_in(&mut self, cx: &mut Context, from: Sender, reply: Reply) -> Result<(), Superseded> {
         let unanswered = |target: &Target| matches!(target.state, State::Asked | State::Declined);
         let Some(index) =
             self.targets.iter().position(|target| target.peer.id == from.peer.id && unanswered(target))
@@ -280,19 +290,43 @@ impl Call {
             }
             reply => {
                 self.targets[index].state = State::Answered(Answered { from, reply });
-                if self.timed {
+                if self.measures_round_trips {
                     cx.peers.detector.note_round_trip(cx.io.now, from.peer.id, self.began);
-                    self.expect_the_nearest(cx);
+                    self.schedule_hedge(cx);
                 }
             }
         }
         Ok(())
     }
 
-    fn nudge(&mut self, cx: &mut Context) {
-        self.timed = false;
+    /// Asks all the reserves or, if there are none, repeats the request.
+    fn resend(&mut self, cx: &mut Context) {
+        self.measures_round_trips = false;
+        self.report_silent_members(cx);
+        let are_all_silent = self.targets.iter().all(|target| {
+            cx.peers.detector.is_doubtful(cx.io.now, target.peer.id)
+                || matches!(target.state, State::InReserve)
+        });
+        let is_hedge = self.ask_reserve(cx);
+        if are_all_silent || !is_hedge {
+            // The members may be gone, with nobody left among them to say so.
+            cx.peers.views.look_up(cx.io.now, &self.key);
+            self.doubts_view = true;
+        }
+        if is_hedge {
+            cx.io.count(Event::Hedged);
+            while self.ask_reserve(cx) {}
+        } else {
+            self.repeat(cx);
+        }
+        self.next_resend = cx.io.now + self.repeat_after;
+        cx.io.wake_at(self.next_resend);
+    }
+
+    /// Tells the failure detector who is overdue, and the stall breaker if that leaves no majority.
+    fn report_silent_members(&self, cx: &mut Context) {
         for peer in self.awaited() {
-            // This node's own reply waits for a writer, and the node is no less near for that.
+            // If this node's own reply is late, it is waiting for a writer. That is no reason to avoid this node.
             if peer != cx.io.me.peer && self.due_from(cx, peer) <= cx.io.now {
                 cx.peers.detector.note_waiting(cx.io.now, peer.id, self.began);
             }
@@ -305,36 +339,22 @@ impl Call {
         if self.targets.iter().filter(is_missing).count() > self.view.slack() {
             cx.flow.stall_breaker.note_stall(cx.io.now, &self.view);
         }
-        let is_deserted = self.targets.iter().all(|target| {
-            cx.peers.detector.is_doubtful(cx.io.now, target.peer.id)
-                || matches!(target.state, State::InReserve)
-        });
-        let is_hedge = self.ask_reserve(cx);
-        if is_deserted || !is_hedge {
-            // The members may be gone, with nobody left among them to say so.
-            cx.peers.views.look_up(cx.io.now, &self.key);
-            self.doubts_view = true;
-        }
-        if is_hedge {
-            cx.io.count(Event::Hedged);
-            while self.ask_reserve(cx) {}
-        } else {
-            for index in 0..self.targets.len() {
-                let Target { peer, state, .. } = &self.targets[index];
-                // One that says it is behind has most likely just not got to it, and a repeat would add to that.
-                let is_due = match state {
-                    State::Answered(_) => false,
-                    State::Asked if cx.health_of(peer.id).shed > Shed(0) => cx.io.rng.u8(..4) == 0,
-                    _ => true,
-                };
-                if is_due {
-                    self.ask(cx, index);
-                }
+    }
+
+    fn repeat(&mut self, cx: &mut Context) {
+        for index in 0..self.targets.len() {
+            let Target { peer, state, .. } = &self.targets[index];
+            // An overloaded member has most likely just not got to the request, and repeats would add to its queue.
+            let is_due = match state {
+                State::Answered(_) => false,
+                State::Asked if cx.health_of(peer.id).shed > Shed(0) => cx.io.rng.u8(..4) == 0,
+                _ => true,
+            };
+            if is_due {
+                self.ask(cx, index);
             }
-            self.repeat_after = (2 * self.repeat_after).min(SLOWEST_REPEAT).max(self.repeat_after);
         }
-        self.next_nudge = cx.io.now + self.repeat_after;
-        cx.io.wake_at(self.next_nudge);
+        self.repeat_after = (2 * self.repeat_after).min(SLOWEST_REPEAT).max(self.repeat_after);
     }
 
     fn ask_reserve(&mut self, cx: &mut Context) -> bool {

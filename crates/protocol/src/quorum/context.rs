@@ -1,4 +1,5 @@
-//! All that a node works with when it asks other nodes: its own means, what it has heard, and how busy it is.
+//! What a task needs in order to ask other nodes: this node's I/O, what it knows of its peers, and admission
+//! control.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -28,8 +29,8 @@ impl Context {
         }
     }
 
-    /// Whether this node, or one that it has heard lately, has more work than it can do.
-    pub fn knows_of_strain(&self) -> bool {
+    /// Whether this node, or one that it has lately heard from, has more work than it can do.
+    pub fn knows_of_overload(&self) -> bool {
         self.flow.load_shedder.shed() > Shed(0) || self.peers.detector.knows_of_overload(self.io.now)
     }
 
@@ -41,10 +42,11 @@ impl Context {
         }
     }
 
-    /// The members in the order in which to ask them. `turn` rotates among those equally near.
-    pub fn nearest_first<'a>(&self, view: &'a View, turn: usize) -> Vec<&'a Member> {
+    /// The members in the order in which to ask them: responsive and healthy ones first, and among those the
+    /// nearest. `rotation` spreads the load among members that are equally near.
+    pub fn nearest_first<'a>(&self, view: &'a View, rotation: usize) -> Vec<&'a Member> {
         let size = view.members.len();
-        let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + turn) % size]).collect();
+        let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + rotation) % size]).collect();
         members.sort_by_cached_key(|member| {
             let node = member.peer.id;
             let is_other = node != self.io.me.peer.id;
@@ -58,7 +60,7 @@ impl Context {
         members
     }
 
-    /// Cuts `range` along the borders of the cached views, once lookups have filled every gap.
+    /// Divides `range` along the borders of the cached views, once lookups have filled every gap.
     pub fn tile(&mut self, range: &KeyRange) -> Poll<Vec<Tile>> {
         self.peers.views.tile(&mut self.io, range)
     }
@@ -70,10 +72,10 @@ impl Context {
         }
     }
 
-    /// Whether to refuse a new request for these ranges. A segment is overloaded only as far as its
-    /// least loaded majority is.
+    /// Draws whether load shedding refuses a new request for these ranges. A segment counts as overloaded only as
+    /// far as its least loaded majority is.
     pub fn sheds(&mut self, ranges: impl Iterator<Item = KeyRange>) -> bool {
-        if !self.knows_of_strain() {
+        if !self.knows_of_overload() {
             return false;
         }
         let shed_of = |view: &View| {
@@ -86,8 +88,8 @@ impl Context {
         Shed(self.io.rng.u8(..)) < worst
     }
 
-    /// Whether a new request for these ranges would only join enough others in waiting.
-    pub fn is_backed_up(&self, mut ranges: impl Iterator<Item = KeyRange>) -> bool {
+    /// Whether the stall breaker refuses a new request for these ranges, because enough others are stuck already.
+    pub fn waits_for_stalled_segment(&self, mut ranges: impl Iterator<Item = KeyRange>) -> bool {
         let stall_breaker = &self.flow.stall_breaker;
         stall_breaker.has_too_many_stuck()
             && ranges

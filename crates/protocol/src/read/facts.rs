@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::types::{Detail, Direction, KeyRange, Timestamp};
 use crate::wire::{Observation, Row};
 
-/// Something that must be read: the first `limit` live keys of a range, now or in the past.
+/// Something that must be read: the first `limit` live keys of a range, now or at the timestamp `at`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Need {
     pub at: Option<Timestamp>,
@@ -30,6 +30,7 @@ impl Need {
     }
 }
 
+/// What was found in reading a `Need`.
 #[derive(Debug)]
 pub(crate) struct Seen {
     /// As much of the range as was read before the limit was reached.

@@ -1,8 +1,8 @@
-//! The newest version of one key: the commonest request, so it has a short way of its own.
+//! Reads the newest version of one key. This is the commonest request, so it has a short path of its own.
 //!
-//! The nearest replica sends the value. The rest of a majority only say how late the key may have been
-//! written, and whoever knows of something later is asked for the value too. Readers of one key who
-//! arrive in the same turn share all this, which begins after the last of them has come.
+//! The nearest replica sends the value. The rest of a majority only say how late the key may have been written, and
+//! one that knows of a later write is asked for the value too. Readers of one key that arrive in the same turn
+//! share one such read, which begins after the last of them has come.
 
 use std::task::{Poll, ready};
 
@@ -18,15 +18,15 @@ use crate::wire::{Newest, Reply, Request};
 
 #[derive(Debug)]
 pub(crate) struct Fetch {
-    /// Each with its deadline, the earliest last.
+    /// The requests and their deadlines, with the earliest deadline last.
     readers: SmallVec<[(Instant, RequestId); 1]>,
     key: Key,
-    /// With the timestamp that it marks.
+    /// The call, and the timestamp that it marks at the replicas.
     call: Option<(Call, Timestamp)>,
 }
 
 impl Fetch {
-    /// Gives nothing if the transaction does more than read one key's present value.
+    /// Returns nothing if the transaction does more than read one key's present value.
     pub fn of(request: RequestId, transaction: &Transaction, deadline: Instant) -> Option<Self> {
         let read = transaction.only_read()?;
         let Read { range, detail: Detail::Values, at: None, limit: None | Some(1..), .. } = read else {
@@ -35,7 +35,7 @@ impl Fetch {
         Some(Self { readers: smallvec![(deadline, request)], key: range.only_key()?.clone(), call: None })
     }
 
-    /// None of them may have begun.
+    /// Combines the fetches of each key into one. None of them may have begun.
     pub fn coalesce(io: &mut Io, fetches: &mut Vec<Fetch>) {
         let arrived = fetches.len();
         fetches.sort_unstable_by(|a, b| (&b.key, &b.readers).cmp(&(&a.key, &a.readers)));
@@ -129,7 +129,8 @@ fn answer_from(
     }));
     let page = Page { count: entries.len() as u64, entries, more: false };
     Answer {
-        // A key that is missing may have been deleted as late as `tombstone_gc_ts`, after the read's mark.
+        // A missing key may have been deleted as late as `tombstone_gc_ts`, which can be above the marked
+        // timestamp.
         timestamp: marked.max(version.map_or(*tombstone_gc_ts, |version| version.at)),
         outcome: Outcome { conditions_held: true, effects: vec![Effect::Read(page)] },
     }

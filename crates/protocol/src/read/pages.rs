@@ -1,18 +1,21 @@
-//! Merges a majority's pages of one slice into what is true of it.
+//! Combines the pages that a majority has sent for one slice into the slice's true rows.
+//!
+//! Pages leave out tombstones. So when one replica shows a live key that another lacks, the reader must work out
+//! whether the second has missed the write or has seen a later deletion.
 
 use crate::io::Io;
 use crate::types::{Bug, Event, Key, Timestamp};
 use crate::wire::{PackedPage, Readout, Row, Slice, SliceAnswer, Version};
 
 /// A replica's reply, from which one slice after another is taken.
-pub(super) struct Witness {
-    accounts: std::vec::IntoIter<SliceAnswer>,
+pub(super) struct ReplicaReply {
+    answers: std::vec::IntoIter<SliceAnswer>,
     with_values: bool,
     tombstone_gc_ts: Timestamp,
     resolved_ts: Timestamp,
 }
 
-/// What is true of a slice, as far as it is known.
+/// The true rows of a slice, as far as the replies show them.
 pub(super) struct Rows {
     pub rows: Vec<Row>,
     pub end: Ending,
@@ -26,37 +29,41 @@ pub(super) enum Ending {
     InDoubtOf(Key),
 }
 
-struct Testimony {
+/// One replica's page of one slice.
+struct ReplicaPage {
     page: PackedPage,
     with_values: bool,
     tombstone_gc_ts: Timestamp,
     resolved_ts: Timestamp,
 }
 
+/// What a key's absence from a page may mean.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Silence {
+enum Absence {
     Doubtful,
     Deleted,
 }
 
-impl Testimony {
-    /// What it means if the page lacks a key that another shows at `version`. Gives nothing if this
-    /// replica can only have missed that write.
-    fn meaning_of_silence(&self, version: Version) -> Option<Silence> {
-        // One reply may come from before a deletion reached that replica, and another from after the
-        // tombstone was swept.
+impl ReplicaPage {
+    /// What it means that this page lacks a key which another shows at `version`. Returns nothing if this replica
+    /// can only have missed that write.
+    fn meaning_of_absence(&self, version: Version) -> Option<Absence> {
+        // One reply may date from before a deletion reached its replica, and another from after the tombstone was
+        // collected.
         let may_have_tombstone = version.at <= self.tombstone_gc_ts || version.at < self.page.omitted;
         let has_had_it = version.at <= self.tombstone_gc_ts.max(self.resolved_ts);
-        (version.is_live() && may_have_tombstone).then_some(if has_had_it {
-            Silence::Deleted
+        if !version.is_live() || !may_have_tombstone {
+            None
+        } else if has_had_it {
+            Some(Absence::Deleted)
         } else {
-            Silence::Doubtful
-        })
+            Some(Absence::Doubtful)
+        }
     }
 }
 
 pub(super) enum Combined {
-    /// With the highest timestamp up to which any of the replicas has swept.
+    /// The rows, and the highest tombstone GC timestamp among the replicas.
     Page(Rows, Timestamp),
     /// The replica that sent the values lags behind another.
     ValuesMissing,
@@ -64,21 +71,21 @@ pub(super) enum Combined {
     NotReached,
 }
 
-impl From<Readout> for Witness {
+impl From<Readout> for ReplicaReply {
     fn from(Readout { pages, with_values, tombstone_gc_ts, resolved_ts, .. }: Readout) -> Self {
-        Self { accounts: pages.into_iter(), with_values, tombstone_gc_ts, resolved_ts }
+        Self { answers: pages.into_iter(), with_values, tombstone_gc_ts, resolved_ts }
     }
 }
 
-pub(super) fn combine_next(io: &mut Io, slice: &Slice, witnesses: &mut [Witness]) -> Combined {
-    let mut testimonies = Vec::new();
+pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaReply]) -> Combined {
+    let mut sources = Vec::new();
     let mut resolved_ts = None;
     let mut needed_resolved_ts = Timestamp::ZERO;
-    for Witness { accounts, with_values, tombstone_gc_ts, resolved_ts: theirs } in witnesses.iter_mut() {
-        match accounts.next() {
+    for ReplicaReply { answers, with_values, tombstone_gc_ts, resolved_ts: theirs } in replies.iter_mut() {
+        match answers.next() {
             Some(SliceAnswer::Page(page)) => {
                 resolved_ts = resolved_ts.max(Some(*theirs));
-                testimonies.push(Testimony {
+                sources.push(ReplicaPage {
                     page,
                     with_values: *with_values,
                     tombstone_gc_ts: *tombstone_gc_ts,
@@ -89,17 +96,20 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, witnesses: &mut [Witness]
             None => return Combined::NotReached,
         }
     }
-    let tombstone_gc_ts = witnesses.iter().map(|witness| witness.tombstone_gc_ts).max().unwrap_or_default();
-    let page = (resolved_ts >= Some(needed_resolved_ts)).then(|| combine(io, slice, testimonies)).flatten();
-    page.map_or(Combined::ValuesMissing, |page| Combined::Page(page, tombstone_gc_ts))
+    let tombstone_gc_ts = replies.iter().map(|reply| reply.tombstone_gc_ts).max().unwrap_or_default();
+    // A replica that sent no page may have a write that none of the pages is sure to include.
+    if resolved_ts < Some(needed_resolved_ts) {
+        return Combined::ValuesMissing;
+    }
+    combine(io, slice, sources).map_or(Combined::ValuesMissing, |page| Combined::Page(page, tombstone_gc_ts))
 }
 
 /// The newest version of each key, as far as every page is complete.
-/// Gives nothing if a value is wanted and its newest version came without it.
-fn combine(io: &mut Io, slice: &Slice, mut testimonies: Vec<Testimony>) -> Option<Rows> {
-    testimonies.sort_by_key(|testimony| !testimony.with_values);
-    let unpack = |testimony: &Testimony| testimony.page.unpack(testimony.with_values);
-    let (first, others) = testimonies.split_first()?;
+/// Returns nothing if a value is wanted and its newest version came without it.
+fn combine(io: &mut Io, slice: &Slice, mut sources: Vec<ReplicaPage>) -> Option<Rows> {
+    sources.sort_by_key(|source| !source.with_values);
+    let unpack = |source: &ReplicaPage| source.page.unpack(source.with_values);
+    let (first, others) = sources.split_first()?;
     if first.with_values && others.iter().all(|other| other.page.agrees_with(&first.page)) {
         return Some(Rows {
             rows: unpack(first)?,
@@ -107,13 +117,13 @@ fn combine(io: &mut Io, slice: &Slice, mut testimonies: Vec<Testimony>) -> Optio
         });
     }
 
-    let pages: Vec<Vec<Row>> = testimonies.iter().map(unpack).collect::<Option<_>>()?;
+    let pages: Vec<Vec<Row>> = sources.iter().map(unpack).collect::<Option<_>>()?;
     let order = |a: &Key, b: &Key| slice.direction.order(a, b);
-    let cuts = testimonies.iter().filter_map(|testimony| testimony.page.last_key.clone());
-    let cut = if io.planted(Bug::PageWithoutCut) { cuts.max_by(order) } else { cuts.min_by(order) };
-    let mut newest: Vec<(&Row, bool)> = (pages.iter().zip(&testimonies))
-        .flat_map(|(rows, testimony)| rows.iter().map(|row| (row, testimony.with_values)))
-        .filter(|(row, _)| cut.as_ref().is_none_or(|cut| order(&row.key, cut).is_le()))
+    let ends = sources.iter().filter_map(|source| source.page.last_key.clone());
+    let last_key = if io.planted(Bug::PageWithoutCut) { ends.max_by(order) } else { ends.min_by(order) };
+    let mut newest: Vec<(&Row, bool)> = (pages.iter().zip(&sources))
+        .flat_map(|(rows, source)| rows.iter().map(|row| (row, source.with_values)))
+        .filter(|(row, _)| last_key.as_ref().is_none_or(|last| order(&row.key, last).is_le()))
         .collect();
     newest.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
     newest.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
@@ -121,16 +131,21 @@ fn combine(io: &mut Io, slice: &Slice, mut testimonies: Vec<Testimony>) -> Optio
     let mut rows = Vec::with_capacity(newest.len());
     for (row, with_value) in newest {
         let lacks_it = |rows: &[Row]| rows.binary_search_by(|other| order(&other.key, &row.key)).is_err();
-        let verdicts = pages.iter().zip(&testimonies).filter_map(|(rows, testimony)| {
-            testimony.meaning_of_silence(row.version).filter(|_| lacks_it(rows))
-        });
-        match verdicts
-            .max()
-            .filter(|verdict| *verdict == Silence::Deleted || !io.planted(Bug::DoubtMeansAlive))
-        {
-            Some(Silence::Deleted) => {}
-            Some(Silence::Doubtful) if io.planted(Bug::DoubtMeansDeleted) => {}
-            Some(Silence::Doubtful) => {
+        let mut verdict = None;
+        for (rows, source) in pages.iter().zip(&sources) {
+            if let Some(meaning) = source.meaning_of_absence(row.version)
+                && lacks_it(rows)
+            {
+                verdict = verdict.max(Some(meaning));
+            }
+        }
+        if verdict == Some(Absence::Doubtful) && io.planted(Bug::DoubtMeansAlive) {
+            verdict = None;
+        }
+        match verdict {
+            Some(Absence::Deleted) => {}
+            Some(Absence::Doubtful) if io.planted(Bug::DoubtMeansDeleted) => {}
+            Some(Absence::Doubtful) => {
                 io.count(Event::PageInDoubt);
                 return Some(Rows { rows, end: Ending::InDoubtOf(row.key.clone()) });
             }
@@ -138,5 +153,5 @@ fn combine(io: &mut Io, slice: &Slice, mut testimonies: Vec<Testimony>) -> Optio
             None => return None,
         }
     }
-    Some(Rows { rows, end: cut.map_or(Ending::Whole, Ending::After) })
+    Some(Rows { rows, end: last_key.map_or(Ending::Whole, Ending::After) })
 }

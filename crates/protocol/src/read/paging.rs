@@ -2,7 +2,7 @@
 
 use std::task::{Poll, ready};
 
-use super::pages::{Combined, Witness, combine_next};
+use super::pages::{Combined, ReplicaReply, combine_next};
 use super::round::{Extent, Round, RoundStatus, Routing, Slices, ViewQuery, refusal_for};
 use super::scan::Scan;
 use crate::io::Io;
@@ -15,7 +15,7 @@ pub(super) struct Paging {
     pub at: Timestamp,
     mode: ReadMode,
     routing: Routing,
-    /// For a snapshot: when its reading began.
+    /// When the reading began, if it is of a snapshot.
     snapshot_began: Option<Instant>,
     round: Option<Round>,
     /// The size of all the rows so far.
@@ -41,7 +41,7 @@ impl Paging {
                 continue;
             };
             match round.poll(cx) {
-                // A doomed round is waited for too, so that one round finds every view that has moved on.
+                // A round that must be repeated is waited for too, so that one round finds every superseded view.
                 RoundStatus::Waiting | RoundStatus::WaitingToRepeat => return Poll::Pending,
                 RoundStatus::Superseded => {}
                 RoundStatus::Complete => {
@@ -64,9 +64,9 @@ impl Paging {
                 Reply::Readout(readout) => Some(readout.into()),
                 _ => None,
             });
-            let mut witnesses: Vec<Witness> = readouts.collect();
+            let mut replies: Vec<ReplicaReply> = readouts.collect();
             for (slice, position) in query.slices.iter().zip(positions).filter(|(slice, _)| slice.limit > 0) {
-                match combine_next(io, slice, &mut witnesses) {
+                match combine_next(io, slice, &mut replies) {
                     Combined::Page(page, tombstone_gc_ts) => {
                         pages.push((position, slice.clone(), page, tombstone_gc_ts))
                     }
@@ -85,7 +85,8 @@ impl Paging {
         if self.bytes > MAX_ANSWER_BYTES { Err(Refusal::TooLarge) } else { Ok(()) }
     }
 
-    /// A snapshot that takes longer to read than history is kept would otherwise begin anew for ever.
+    /// Puts off garbage collection. A snapshot that takes longer to read than history is kept would otherwise start
+    /// again for ever.
     fn hold_history_if_slow(&self, io: &mut Io) {
         let history = io.tuning.history;
         if self.snapshot_began.is_some_and(|began| io.now - began > history / 4) {

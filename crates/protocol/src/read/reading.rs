@@ -8,8 +8,8 @@ use super::facts::{Facts, Need};
 use super::paging::Paging;
 use super::round::Routing;
 use super::scan::Scan;
+use super::snapshot::TimestampChoice;
 use crate::quorum::Context;
-use crate::read::snapshot::choice::TimestampChoice;
 use crate::types::{Bug, Instant, Refusal, Timestamp};
 use crate::wire::ReadMode;
 
@@ -65,8 +65,8 @@ impl Reading {
         let is_shared = audience == Audience::Peers;
         let routing = Routing {
             rotation: cx.io.rng.usize(..1 << 16),
-            // The slowest members should not hold up a crowd. Under strain, though, nobody is given extra work.
-            asks_all: is_shared && !cx.knows_of_strain(),
+            // A slow member should not hold up many callers. Under overload, though, nobody is given extra work.
+            asks_all: is_shared && !cx.knows_of_overload(),
             values_from_all: false,
         };
         let step = match consistency {

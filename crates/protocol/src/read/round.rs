@@ -10,7 +10,7 @@ use crate::quorum::{Call, Context};
 use crate::types::{Direction, Peer, Refusal, Timestamp};
 use crate::wire::{Member, Query, ReadMode, Reply, Request, SegmentRef, Slice, View};
 
-/// How long a reader waits for one view, or for one who reads on its behalf, before it tries another way.
+/// How long a reader waits for one view, or for a node that reads on its behalf, before it tries another way.
 pub(crate) fn timeout(cx: &Context) -> Duration {
     cx.io.tuning.commit_timeout + 4 * cx.peers.detector.slow_round_trip()
 }
@@ -110,7 +110,7 @@ impl ViewQuery {
 
     pub fn send(&self, cx: &mut Context, routing: Routing) -> Call {
         let majority = self.view.majority();
-        // Only those who gave a stamp wait for its writer, so a stamper's pages often differ.
+        // Only the members that gave a stamp wait for its writer, so a stamper's pages often differ.
         let is_stamper = self.stamper().is_some_and(|stamper| *stamper == self.view.name());
         // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
         let request = |(rank, &(peer, since)): (usize, &(Peer, Timestamp))| {

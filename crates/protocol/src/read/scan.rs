@@ -6,7 +6,7 @@ use crate::types::{Detail, Direction, KeyRange, Timestamp};
 use crate::wire::Slice;
 
 const WIDEST: usize = 32;
-/// In rows.
+/// A scan that needs no more rows than this guesses from each page how many more segments it will take.
 const SHORT_PAGE: usize = 256;
 
 #[derive(Debug)]
@@ -38,7 +38,7 @@ impl Scan {
         Slice { range, direction: self.need.direction, limit, values, tombstones }
     }
 
-    /// Takes in a slice's page, if that is what comes next. Returns the bytes that it now holds in addition.
+    /// Adds a slice's page to the scan, if that is what comes next. Returns how many bytes that added.
     pub fn extend(
         &mut self,
         slice: &Slice,
@@ -57,16 +57,16 @@ impl Scan {
         let likely = if missing <= SHORT_PAGE { 2 * missing / (rows.len() + 1) } else { 0 };
         self.width = if end != Ending::Whole { 1 } else { WIDEST.min(likely.max(self.width + 2)) };
         let seen = &mut self.seen;
-        // A key that is missing may have been deleted as late as this, after the read's mark.
+        // A missing key may have been deleted as late as this, which can be above the read's timestamp.
         seen.newest = seen.newest.max(tombstone_gc_ts);
-        let last_wanted = rows.iter().position(|row| {
+        for (index, row) in rows.iter().enumerate() {
             seen.live += usize::from(row.version.is_live());
             seen.newest = seen.newest.max(row.version.at);
-            seen.live >= self.need.limit
-        });
-        if let Some(last) = last_wanted {
-            rows.truncate(last + 1);
-            end = Ending::After(rows[last].key.clone());
+            if seen.live >= self.need.limit {
+                end = Ending::After(row.key.clone());
+                rows.truncate(index + 1);
+                break;
+            }
         }
         self.is_in_doubt = matches!(end, Ending::InDoubtOf(_));
         self.unread = match end {

@@ -1,10 +1,10 @@
-//! One reading for all who want the same page of a range that is being written all the time.
+//! Shares one read among all who want the same page of a range that is being written all the time.
 //!
-//! Such a page takes three rounds of its replicas, who are the ring's busiest nodes already. So a node that
-//! has read one asks a replica at its own site the next time. That replica lets callers gather for a moment
-//! and reads once, beginning after the last of them has come, which makes the answer right for each.
+//! Such a page takes three rounds of its replicas, which are the ring's busiest nodes already. So a node that has
+//! read one asks a replica at its own site the next time. That replica collects callers for a moment and then reads
+//! once. It begins after the last caller has come, which makes the answer right for each.
 //!
-//! This file is the caller's side. The replica's is `SharedPage`.
+//! This file is the caller's side. The replica's is `request/shared_page.rs`.
 
 use std::task::Poll;
 use std::time::Duration;
@@ -14,11 +14,12 @@ use crate::quorum::{Call, Context};
 use crate::types::{Answer, Direction, Effect, Instant, NodeId, Outcome, Page, Read, Transaction};
 use crate::wire::{Reply, Request};
 
-/// Between these, callers gather for a third of a round trip: the longer the reading, the less they feel it.
+/// A replica collects callers for a third of a round trip, within these bounds. A longer read can afford a longer
+/// wait.
 pub(crate) const SHORTEST_GATHERING: Duration = Duration::from_millis(8);
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(14);
 
-/// All that the transaction does, if that is to read one page as it is now.
+/// The transaction's read, if all that it does is to read one page as it is now.
 pub(crate) fn only_page(transaction: &Transaction) -> Option<&Read> {
     transaction.only_read().filter(|read| read.at.is_none() && read.limit.is_some())
 }
@@ -27,41 +28,41 @@ pub(crate) fn only_page(transaction: &Transaction) -> Option<&Read> {
 #[derive(Debug)]
 pub(crate) struct SharedPageCall {
     read: Read,
-    sharer: NodeId,
+    replica: NodeId,
     call: Call,
     began: Instant,
     gives_up_at: Instant,
 }
 
 impl SharedPageCall {
-    /// Gives nothing unless the page is popular.
+    /// Returns nothing unless the page is popular.
     pub fn begin(cx: &mut Context, transaction: &Transaction) -> Option<Self> {
         let read = only_page(transaction).filter(|read| cx.peers.popular_pages.contains(cx.io.now, read))?;
         Self::ask(cx, read.clone(), cx.io.now + timeout(cx))
     }
 
-    /// All at one site ask the same replica. Even a distant one is better than each reading for itself.
+    /// All nodes at one site ask the same replica. Even a distant one is better than each node reading for itself.
     fn ask(cx: &mut Context, read: Read, gives_up_at: Instant) -> Option<Self> {
         let Poll::Ready(tiles) = cx.tile(&read.range) else { return None };
         let tile = if read.direction == Direction::Ascending { tiles.first() } else { tiles.last() }?;
         let nearest = cx.nearest_first(&tile.view, 0);
-        let server = tile.view.members.iter().filter(|member| member.location.site == cx.io.location.site);
-        let sharer = server
+        let local = tile.view.members.iter().filter(|member| member.location.site == cx.io.location.site);
+        let replica = local
             .chain(nearest)
             .find(|member| !cx.peers.detector.is_doubtful(cx.io.now, member.peer.id))?
             .peer;
         let call =
-            Call::each(cx, &tile.view, &tile.range.start, [(sharer, Request::SharePage(read.clone()))]);
+            Call::each(cx, &tile.view, &tile.range.start, [(replica, Request::SharePage(read.clone()))]);
         Some(Self {
             read,
-            sharer: sharer.id,
+            replica: replica.id,
             call: call.with_timeout(timeout(cx)),
             began: cx.io.now,
             gives_up_at,
         })
     }
 
-    /// Gives nothing if the caller has to read for itself after all.
+    /// Returns nothing if the caller has to read for itself after all.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Answer>> {
         if cx.io.sleep_until(self.gives_up_at).is_ready() || self.call.poll(cx).is_err() {
             return Poll::Ready(None);
@@ -77,7 +78,7 @@ impl SharedPageCall {
         if self.call.heard_from().next().is_some() {
             return Poll::Ready(None);
         }
-        if !self.is_deserted(cx) {
+        if !self.has_gone_silent(cx) {
             return Poll::Pending;
         }
         match Self::ask(cx, self.read.clone(), self.gives_up_at) {
@@ -87,15 +88,15 @@ impl SharedPageCall {
         self.advance(cx)
     }
 
-    /// Whether the sharer is overdue, and has been silent for a while. One that is merely slow keeps its callers.
-    fn is_deserted(&self, cx: &mut Context) -> bool {
+    /// Whether the replica is overdue, and has been silent for a while. One that is merely slow keeps its callers.
+    fn has_gone_silent(&self, cx: &mut Context) -> bool {
         let Some(wait) = cx.peers.popular_pages.usual_wait.map(|usual| usual + SHORTEST_GATHERING) else {
             return false;
         };
-        let is_overdue = cx.io.sleep_until(self.began + wait).is_ready() && self.sharer != cx.io.me.peer.id;
+        let is_overdue = cx.io.sleep_until(self.began + wait).is_ready() && self.replica != cx.io.me.peer.id;
         if is_overdue {
-            cx.peers.detector.note_waiting(cx.io.now, self.sharer, self.began + wait / 4);
+            cx.peers.detector.note_waiting(cx.io.now, self.replica, self.began + wait / 4);
         }
-        is_overdue && cx.peers.detector.is_doubtful(cx.io.now, self.sharer)
+        is_overdue && cx.peers.detector.is_doubtful(cx.io.now, self.replica)
     }
 }

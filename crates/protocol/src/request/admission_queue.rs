@@ -1,7 +1,8 @@
-//! Lets clients' requests in, has them wait a moment, or refuses them before anything is spent on them.
+//! Admits clients' requests, has them wait a moment, or refuses them before anything is spent on them.
 //!
-//! Waiting serves a burst, and a client that keeps a fixed number of requests open. But once it has been in
-//! vain, the ring is offered more than it will ever catch up on, and waiting would only make every answer late.
+//! Waiting helps with a burst, and with a client that keeps a fixed number of requests open. But once a request has
+//! waited in vain, the ring is offered more than it will ever catch up on, and waiting would only make every answer
+//! late.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use crate::read::Fetch;
 use crate::types::{Answer, Instant, Refusal, RefusalReason, Transaction};
 
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
-/// For this long after a wait in vain, whoever finds no room is refused at once.
+/// For this long after a request has waited in vain, any that finds no room is refused at once.
 const FLOOD_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
@@ -65,10 +66,11 @@ impl AdmissionQueue {
         self.waiting.push_back(Arrival { request, transaction, deadline, waits_until });
     }
 
-    /// Lets in those for whom there is room, and refuses those who cannot wait for it.
+    /// Admits the requests for which there is room, and refuses those that cannot wait for it.
     pub fn admit(&mut self, cx: &mut Context, is_stopping: bool, answers: &mut Answers) -> Admitted {
         let mut admitted = Admitted::default();
-        // A read would be given a revision from long ago, and a commit would come too late for its managers.
+        // With a clock that is behind, a read would get an old revision, and the managers would refuse a commit as
+        // too late.
         if cx.io.clock.may_be_behind(cx.io.now) {
             self.refuse_expired(&mut cx.io, answers);
             return admitted;
@@ -116,7 +118,7 @@ impl Admitted {
     /// Decides on a request for which the concurrency limit has room.
     fn add(&mut self, cx: &mut Context, arrival: Arrival, is_alone: bool) -> Result<(), RefusalReason> {
         let Arrival { request, transaction, deadline, .. } = arrival;
-        if cx.is_backed_up(transaction.ranges()) {
+        if cx.waits_for_stalled_segment(transaction.ranges()) {
             return Err(RefusalReason::StalledSegment);
         }
         match Fetch::of(request, &transaction, deadline) {

@@ -1,8 +1,8 @@
 //! Takes a client's transaction through its stages, and tries again after a conflict until its deadline.
 //!
-//! A transaction reads what it needs, works out its effects, and commits them on condition that the
-//! reads still hold. If its writes do not depend on what is there, it takes its locks first and
-//! learns what is there on the way.
+//! A transaction reads what it needs, works out its effects, and commits them on condition that the reads still
+//! hold. If its writes do not depend on what is stored, the attempt is *blind*: it takes its locks first, and
+//! learns what is stored from the replies.
 
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -75,8 +75,8 @@ impl ClientRequest {
         {
             return Err(RefusalReason::BulkMemory);
         }
-        // Under overload, a node's only request waits where others are refused: its client is no flood.
-        // So does a bulk write, which is dear to send again.
+        // Under overload, a node's only request waits where others are refused, since its client is not the cause.
+        // So does a bulk write, which is costly to send again.
         let stage = Stage::Admitting(ShedGate::new(is_alone || permit.is_some()));
         Ok(Self { permit, ..Self::new(request, transaction, Audience::OneClient, deadline, stage) })
     }
@@ -116,7 +116,7 @@ impl ClientRequest {
         }
     }
 
-    /// What is left to do about each commit attempt goes to `finishers`.
+    /// Whatever remains to be done about a commit attempt is added to `finishers`.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -124,7 +124,8 @@ impl ClientRequest {
     ) -> Poll<Result<Answer, Refusal>> {
         let polled = self.run(cx, finishers);
         if let Some(permit) = &mut self.permit {
-            // It must not keep others waiting while it waits for another segment.
+            // The permit is returned early, so that it keeps nobody waiting while the write waits for another
+            // segment.
             let is_needed = match &self.stage {
                 Stage::Evaluating => true,
                 Stage::Locking(locking, _) => !locking.has_locked(&permit.key),
@@ -208,15 +209,15 @@ impl ClientRequest {
         })
     }
 
-    /// Pending only while it cannot begin to lock: for want of a bulk write's pass, or of a view.
+    /// Pending only while it cannot begin to lock, because it lacks a bulk write's permit or a view.
     fn evaluate(&mut self, cx: &mut Context) -> Poll<Transition> {
-        let planned_share;
+        let planned_part;
         let (part, effects) = match &self.blind_part {
             Some(part) => (part, None),
             None => match self.planner.plan(&mut cx.io, &self.transaction) {
                 Plan::Commit(part, effects) => {
-                    planned_share = part;
-                    (&planned_share, Some(effects))
+                    planned_part = part;
+                    (&planned_part, Some(effects))
                 }
                 Plan::SyncClock(need) => {
                     let reading = Reading::new(cx, Consistency::Latest, [need], Audience::OneClient);
@@ -288,7 +289,7 @@ impl ClientRequest {
             return Transition::To(Stage::Evaluating);
         }
         // Reading first finds a lost race, or waits for an absent segment, without holding anyone up.
-        if failure == LockFailure::Silence || !self.transaction.conditions.is_empty() {
+        if failure == LockFailure::NoMajority || !self.transaction.conditions.is_empty() {
             self.blind_part = None;
         }
         self.conflicts += 1;

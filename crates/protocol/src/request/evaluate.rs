@@ -1,5 +1,6 @@
-//! What a transaction means, as a pure function of what has been read.
-//! Where a fact is missing it carries on regardless, so that one round can fetch most of them.
+//! Works out what a transaction does, as a pure function of what has been read.
+//!
+//! Where a fact is missing, the evaluation notes that and carries on, so that one round can fetch most of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,8 +52,8 @@ pub(super) fn evaluate<'a>(transaction: &Transaction, facts: &'a Facts) -> Evalu
         created: version.created,
         generation: version.generation,
     };
-    let is_heir = |row: &&Row| row.version.is_live() && row.version.created != AT_COMMIT;
-    let key_metas = writes.values().filter(is_heir).map(key_meta).collect();
+    let existed_before = |row: &&Row| row.version.is_live() && row.version.created != AT_COMMIT;
+    let key_metas = writes.values().filter(existed_before).map(key_meta).collect();
     let write = |Row { key, version, value }| Write { key, value: version.is_live().then_some(value) };
     let writes: Vec<Write> = writes.into_values().map(write).collect();
     let read_bytes =
@@ -119,7 +120,7 @@ impl Transaction {
 struct Run<'a> {
     facts: &'a Facts,
     may_write: bool,
-    /// Inside a branch that may not be the one to run. Only cheap reads are risked for it.
+    /// Set inside a branch whose conditions are not known yet. Only cheap reads are made for such a branch.
     guessing: bool,
     missing: Vec<Need>,
     used: BTreeMap<&'a Need, &'a Seen>,
@@ -216,8 +217,9 @@ impl<'a> Run<'a> {
             };
             return Page { count: count as u64, ..Page::default() };
         }
-        let need = match limit.filter(|_| range.only_key().is_none()) {
-            // One more tells whether there is more, and each of our own deletions uses one up.
+        let need = match limit {
+            _ if range.only_key().is_some() => Need { at, ..Need::all(range, detail) },
+            // One extra row tells whether there are more, and each of the transaction's own deletions may hide one.
             Some(limit) => {
                 let deleted = self
                     .writes
@@ -232,7 +234,6 @@ impl<'a> Run<'a> {
                     detail,
                 }
             }
-            None if range.only_key().is_some() => Need { at, ..Need::all(range, detail) },
             None => Need { at, direction, ..Need::all(range, detail) },
         };
         let mut rows = self.live_rows(need);

@@ -1,5 +1,6 @@
-//! A bulk write's wait for its turn. It asks one member's `BulkLimiter` for a pass, and hands that back once it has its
-//! locks there. Its place in the queue is its age, so it keeps that from member to member and from view to view.
+//! A bulk write's wait for a permit. It asks one member's `BulkLimiter` for one, and returns it once it has its
+//! locks in that segment. Its place in the queue is its age, so it keeps its place when it moves to another member
+//! or view.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -11,40 +12,35 @@ use crate::quorum::{Call, Context};
 use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
 use crate::wire::{Message, Reply, Request, TxnId, View};
 
-/// So many puts are a bulk write however small they are.
+/// This many puts are a bulk write however small they are.
 const BULK_PUTS: usize = 64;
-/// A write leaves the queue this long before its deadline, or half way there. Otherwise a long queue would serve only
-/// those who have no time left.
+/// A write leaves the queue this long before its deadline, or half way there. Otherwise a long queue would serve
+/// only writes that have no time left.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Permit {
     id: TxnId,
-    /// The middle of the puts, by their cost.
+    /// The median key of the puts, weighted by their cost. Its segment is the one that is asked.
     pub key: Key,
     pub cost: usize,
-    /// Whose members may have it in their books.
+    /// The view whose members may have granted the permit, or queued the request.
     asked_in: Option<Arc<View>>,
     call: Option<Call>,
     is_held: bool,
-    /// Once it has been told to wait: when the member that it waits at counts as silent.
+    /// Once the write is queued at a member, this is when that member counts as silent.
     queued_until: Option<Instant>,
     waits_until: Instant,
 }
 
 impl Permit {
-    /// Gives nothing if the transaction is too light to need one.
+    /// Returns nothing if the transaction is too light to need one.
     pub fn for_bulk(io: &mut Io, transaction: &Transaction, deadline: Instant) -> Option<Self> {
         let cost: usize = puts(io, transaction).map(|(_, cost)| cost).sum();
         if cost < io.tuning.bulk_write_bytes {
             return None;
         }
-        let mut below = 0;
-        let (key, _) = puts(io, transaction).find(|(_, own)| {
-            below += own;
-            2 * below >= cost
-        })?;
-        let key = key.clone();
+        let key = median_key(io, transaction, cost)?.clone();
         let id = TxnId { at: io.timestamp(), nonce: io.rng.u64(..) };
         let timeout = deadline - io.now;
         let waits_until = io.now + (timeout - TIME_TO_COMMIT.min(timeout / 2));
@@ -60,7 +56,7 @@ impl Permit {
         })
     }
 
-    /// Ready once the write may go ahead. One that is thinly spread over many segments may at once.
+    /// Ready once the write may go ahead. A write that is thinly spread over many segments needs no permit.
     pub fn obtain(&mut self, cx: &mut Context, transaction: &Transaction) -> Poll<Result<(), RefusalReason>> {
         while !self.is_held {
             let Some(call) = &mut self.call else {
@@ -88,7 +84,7 @@ impl Permit {
                 self.queued_until = None;
                 break;
             }
-            // A hedge may have been granted one.
+            // A member that was asked as a hedge may have granted a permit meanwhile.
             self.hand_back(&mut cx.io);
             self.queued_until = is_answered.then(|| cx.io.now + queue_timeout(cx));
             if is_answered && cx.io.now >= self.waits_until {
@@ -98,10 +94,11 @@ impl Permit {
         Poll::Ready(Ok(()))
     }
 
-    /// The first question is answered at once, so that a dead member costs no more than it does a read.
+    /// The first request is answered at once and not queued, so that a dead member costs no more than it does a
+    /// read.
     fn ask(&self, cx: &mut Context, view: &Arc<View>, cost: usize) -> Call {
-        let turn = cx.io.rng.usize(..view.members.len());
-        let mut members = cx.nearest_first(view, turn);
+        let rotation = cx.io.rng.usize(..view.members.len());
+        let mut members = cx.nearest_first(view, rotation);
         let request = |stay| Request::Permit { id: self.id, cost, stay };
         if !self.is_queued() {
             let targets = members.iter().map(|member| (member.peer, request(Duration::ZERO)));
@@ -119,7 +116,7 @@ impl Permit {
         self.queued_until.is_some()
     }
 
-    /// Also withdraws the question.
+    /// Returns the permit, or withdraws the request for it.
     pub fn hand_back(&mut self, io: &mut Io) {
         self.call = None;
         self.is_held = false;
@@ -131,11 +128,22 @@ impl Permit {
     }
 }
 
+fn median_key<'a>(io: &Io, transaction: &'a Transaction, total_cost: usize) -> Option<&'a Key> {
+    let mut cost_so_far = 0;
+    for (key, cost) in puts(io, transaction) {
+        cost_so_far += cost;
+        if 2 * cost_so_far >= total_cost {
+            return Some(key);
+        }
+    }
+    None
+}
+
 fn queue_timeout(cx: &Context) -> Duration {
     LONGEST_STAY + cx.io.tuning.probe_interval * 5 / 4 + 2 * cx.peers.detector.slow_round_trip()
 }
 
-/// With what each costs a replica, in bytes.
+/// The keys that the transaction puts, each with what it costs a replica, in bytes.
 fn puts<'a>(io: &Io, transaction: &'a Transaction) -> impl Iterator<Item = (&'a Key, usize)> + use<'a> {
     let overhead = io.tuning.bulk_write_bytes / BULK_PUTS;
     transaction.then.iter().filter_map(move |operation| match operation {

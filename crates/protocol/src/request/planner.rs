@@ -15,10 +15,10 @@ use crate::wire::{KeyMeta, TxnPart};
 
 /// A timestamp further ahead than this cannot have been handed out.
 const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
-/// From this far ahead on, it may be this node's clock that is wrong.
+/// If a client names a timestamp that is this far ahead, it may be this node's clock that is behind.
 const DOUBTFULLY_AHEAD: Duration = Duration::from_millis(100);
 
-/// What a transaction will answer, and what its keys inherit, if it commits.
+/// What a transaction will answer if it commits, and the metadata that its keys then keep.
 #[derive(Debug)]
 pub(super) struct Effects {
     pub outcome: Outcome,
@@ -26,7 +26,7 @@ pub(super) struct Effects {
 }
 
 pub(super) enum Plan {
-    /// Read this, only to hear a majority's clocks, which a node that has just started has not.
+    /// Read this, only to hear a majority's clocks. A node that has just started has not heard them yet.
     SyncClock(Need),
     /// Plan again then, when the timestamp that the transaction names has come.
     WaitUntil(Instant),

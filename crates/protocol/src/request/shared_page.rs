@@ -1,6 +1,6 @@
-//! A replica's side of sharing a popular page: it lets callers gather for a moment, and then reads once for them all.
+//! A replica's side of sharing a popular page: it collects callers for a moment, and then reads once for them all.
 //!
-//! The reading begins after the last of them has come, which makes its answer right for each.
+//! The read begins after the last of them has come, which makes its answer right for each.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -16,15 +16,15 @@ use crate::wire::{Caller, Reply};
 pub(crate) struct SharedPage {
     callers: Vec<Caller>,
     begins_at: Instant,
-    operation: ClientRequest,
+    request: ClientRequest,
 }
 
 impl SharedPage {
     pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
-        let operation = ClientRequest::for_peers(api::Operation::Read(read).into(), cx.io.now + timeout(cx));
+        let request = ClientRequest::for_peers(api::Operation::Read(read).into(), cx.io.now + timeout(cx));
         let gathering =
             (cx.peers.detector.slow_round_trip() / 3).clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
-        Self { callers: vec![caller], begins_at: cx.io.now + gathering, operation }
+        Self { callers: vec![caller], begins_at: cx.io.now + gathering, request }
     }
 
     pub fn is_gathering(&self, now: Instant) -> bool {
@@ -33,7 +33,7 @@ impl SharedPage {
 
     /// Returns whether the caller will be answered from this reading.
     pub fn admit(&mut self, now: Instant, read: &Read, caller: Caller) -> bool {
-        let is_welcome = self.is_gathering(now) && only_page(&self.operation.transaction) == Some(read);
+        let is_welcome = self.is_gathering(now) && only_page(&self.request.transaction) == Some(read);
         if is_welcome {
             self.callers.push(caller);
         }
@@ -42,7 +42,7 @@ impl SharedPage {
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         ready!(cx.io.sleep_until(self.begins_at));
-        let answer = ready!(self.operation.advance(cx, &mut Vec::new()));
+        let answer = ready!(self.request.advance(cx, &mut Vec::new()));
         let reply = match answer.map(|mut answer| (answer.timestamp, answer.outcome.effects.pop())) {
             Ok((at, Some(Effect::Read(page)))) if page.weight() <= cx.io.tuning.chunk_bytes => {
                 cx.io.events.add(Event::PageShared, self.callers.len() as u64 - 1);

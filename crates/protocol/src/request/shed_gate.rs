@@ -10,7 +10,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(super) struct ShedGate {
-    /// Whether to try again after being shed, in place of refusing.
+    /// Whether an attempt that has been shed waits and tries again, instead of being refused.
     may_wait: bool,
     retries_at: Option<Instant>,
 }

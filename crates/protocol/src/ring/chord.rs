@@ -9,7 +9,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::contacts::{Contacts, clockwise};
-
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::types::{Change, Event, Instant, NodeId, Peer, Table};
@@ -18,16 +17,17 @@ use crate::wire::{Message, NodeDescriptor, Probe, ProbeReply};
 /// Stale pointers can form loops.
 pub(super) const MAX_HOPS: u8 = 24;
 const GOSSIP: usize = 4;
-/// So many partners are probed at each beat although they have been heard from.
-const PARTNERS_IN_TURN: usize = 4;
-/// In probe intervals: how often the members of a resting segment speak.
+/// This many partners are probed at each tick even though they have been heard from.
+const PARTNERS_PER_TICK: usize = 4;
+/// In probe intervals: how often the members of a quiescent segment send heartbeats.
 pub(crate) const QUIESCENT_TICKS: u32 = 4;
-/// In probe intervals: how often to knock at a seed, and to write down whom to try after a restart.
+/// In probe intervals: how often to probe a seed, and to save the addresses to try after a restart.
 const SLOW_TICK: u64 = 20;
 const REMEMBERED_KEY: &[u8] = b"contacts";
 const REMEMBERED: usize = 8;
 
-/// One who shares a segment with this node, and so speaks to it anyway: at every beat, unless it rests in all.
+/// A node that shares a segment with this one, and so sends it heartbeats anyway. It does so at every tick, unless
+/// all the segments that they share are quiescent.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Partner {
     pub peer: Peer,
@@ -45,13 +45,13 @@ pub(crate) struct Ring {
     /// The addresses given at the start, then those remembered from the last run.
     seeds: Vec<SocketAddr>,
     remembered: Vec<SocketAddr>,
-    /// Peers to probe at the next beat besides the ring's own choice.
+    /// Peers to probe at the next tick besides the ring's own choice.
     watched: BTreeMap<NodeId, Peer>,
     pub partners: BTreeMap<NodeId, Partner>,
     last_partner: NodeId,
     last_sampled: NodeId,
     last_rank: usize,
-    /// The beat at which a pointer last changed.
+    /// The tick at which a pointer last changed.
     last_shift: u64,
     ticks: u64,
     /// The lookups that this node has answered.
@@ -125,8 +125,7 @@ impl Ring {
         self.watched.insert(peer.id, peer);
     }
 
-    /// Probes the successor, one pointer, one other contact, some partners, and everyone who is being watched.
-    /// While most of its partners rest, it asks only one of them, and one of the first three unless pointers are shifting.
+    /// Drops stale contacts, probes some peers, and keeps in touch with the seeds.
     pub fn tick(&mut self, cx: &mut Context) {
         self.ticks += 1;
         self.find_neighbours(cx);
@@ -137,34 +136,7 @@ impl Ring {
                 || pinned.iter().any(|ids| ids.contains(&node))
         });
 
-        let is_quiescent =
-            2 * self.partners.values().filter(|it| it.is_quiescent).count() > self.partners.len();
-        let is_shifting = self.ticks - self.last_shift <= self.pointers.len() as u64;
-        let is_due = |turn| !is_quiescent || self.ticks % 3 == turn || turn > 0 && is_shifting;
-        let [samples, asks_successor, asks_pointer] = [0, 1, 2].map(is_due);
-        self.watch_faded_neighbours();
-        self.watch_some_partners(cx, if is_quiescent { 1 } else { PARTNERS_IN_TURN });
-        let mut probes: BTreeMap<NodeId, (Peer, Option<u8>)> = BTreeMap::new();
-        let in_doubt = self
-            .contacts
-            .all()
-            .filter(|descriptor| self.is_in_doubt(cx, descriptor))
-            .map(|descriptor| descriptor.peer);
-        probes.extend(self.watched.values().copied().chain(in_doubt).map(|peer| (peer.id, (peer, None))));
-        self.watched.clear();
-        if let Some(descriptor) = self.contacts.next_after(self.last_sampled).filter(|_| samples) {
-            self.last_sampled = descriptor.peer.id;
-            probes.insert(descriptor.peer.id, (descriptor.peer, Some(0)));
-        }
-        self.last_rank = (self.last_rank + usize::from(asks_pointer)) % self.pointers.len().max(1);
-        for rank in asks_successor.then_some(0).into_iter().chain(asks_pointer.then_some(self.last_rank)) {
-            let descriptor = self.pointers.get(rank).and_then(|&node| self.contacts.get(node));
-            probes.extend(
-                descriptor.map(|descriptor| (descriptor.peer.id, (descriptor.peer, Some(rank as u8)))),
-            );
-        }
-        probes.remove(&cx.io.me.peer.id);
-        for (peer, rank) in probes.into_values() {
+        for (peer, rank) in self.choose_probes(cx).into_values() {
             if cx.peers.detector.note_probe(cx.io.now, peer.id) {
                 cx.io.count(Event::Suspected);
             }
@@ -173,37 +145,81 @@ impl Ring {
         }
 
         if self.successors.is_empty() {
-            self.seeds.iter().for_each(|&seed| self.knock(cx, seed));
+            for &seed in &self.seeds {
+                self.probe_seed(cx, seed);
+            }
         } else if self.ticks.is_multiple_of(SLOW_TICK) || self.remembered.is_empty() {
             self.remember_contacts(cx);
             if let Some(&seed) = cx.io.rng.choice(&self.seeds) {
-                self.knock(cx, seed);
+                self.probe_seed(cx, seed);
             }
-            cx.peers.detector.forget_strangers(cx.io.now);
+            cx.peers.detector.forget_idle_peers(cx.io.now);
         }
     }
 
-    /// They may have moved, and nobody else would tell.
-    fn watch_faded_neighbours(&mut self) {
-        let descriptors =
-            self.successors.iter().chain(&self.predecessors).filter_map(|&id| self.contacts.get(id));
-        let faded = descriptors.filter(|descriptor| !self.contacts.is_recent(descriptor));
-        self.watched.extend(faded.map(|descriptor| (descriptor.peer.id, descriptor.peer)));
+    /// Whom to probe at this tick, each with the rank of the pointer to ask it for, if any.
+    ///
+    /// These are everyone who is watched or in doubt, some partners, one other contact, the successor and one
+    /// pointer. While most partners are quiescent, one partner is enough, and the last three take turns. The
+    /// successor and the pointer are still asked at every tick while pointers are changing.
+    fn choose_probes(&mut self, cx: &Context) -> BTreeMap<NodeId, (Peer, Option<u8>)> {
+        let is_quiescent =
+            2 * self.partners.values().filter(|it| it.is_quiescent).count() > self.partners.len();
+        let is_shifting = self.ticks - self.last_shift <= self.pointers.len() as u64;
+        let asks_contact = !is_quiescent || self.ticks.is_multiple_of(3);
+        let asks_successor = !is_quiescent || is_shifting || self.ticks % 3 == 1;
+        let asks_pointer = !is_quiescent || is_shifting || self.ticks % 3 == 2;
+        self.watch_stale_neighbours();
+        self.watch_some_partners(cx, if is_quiescent { 1 } else { PARTNERS_PER_TICK });
+
+        let mut probes = BTreeMap::new();
+        for peer in std::mem::take(&mut self.watched).into_values() {
+            probes.insert(peer.id, (peer, None));
+        }
+        for descriptor in self.contacts.all().filter(|descriptor| self.is_in_doubt(cx, descriptor)) {
+            probes.insert(descriptor.peer.id, (descriptor.peer, None));
+        }
+        if asks_contact && let Some(descriptor) = self.contacts.next_after(self.last_sampled) {
+            self.last_sampled = descriptor.peer.id;
+            probes.insert(descriptor.peer.id, (descriptor.peer, Some(0)));
+        }
+        self.last_rank = (self.last_rank + usize::from(asks_pointer)) % self.pointers.len().max(1);
+        if asks_successor && let Some(successor) = self.pointer(0) {
+            probes.insert(successor.peer.id, (successor.peer, Some(0)));
+        }
+        if asks_pointer && let Some(pointee) = self.pointer(self.last_rank) {
+            probes.insert(pointee.peer.id, (pointee.peer, Some(self.last_rank as u8)));
+        }
+        probes.remove(&cx.io.me.peer.id);
+        probes
     }
 
-    /// All who have fallen silent or are strangers, and a few others in turn. A node that is leaving tells all.
-    fn watch_some_partners(&mut self, cx: &Context, in_turn: usize) {
+    fn pointer(&self, rank: usize) -> Option<&Arc<NodeDescriptor>> {
+        self.contacts.get(*self.pointers.get(rank)?)
+    }
+
+    /// A neighbour whose descriptor is no longer recent may have moved, and nobody else would report that.
+    fn watch_stale_neighbours(&mut self) {
+        let descriptors =
+            self.successors.iter().chain(&self.predecessors).filter_map(|&id| self.contacts.get(id));
+        let stale = descriptors.filter(|descriptor| !self.contacts.is_recent(descriptor));
+        self.watched.extend(stale.map(|descriptor| (descriptor.peer.id, descriptor.peer)));
+    }
+
+    /// Watches the partners that have fallen silent or are not yet contacts, and `per_tick` others in rotation. A
+    /// node that is leaving probes them all, so that they hear of it.
+    fn watch_some_partners(&mut self, cx: &Context, per_tick: usize) {
         let mut partners: Vec<Partner> = self.partners.values().copied().collect();
         let next = partners.partition_point(|partner| partner.peer.id <= self.last_partner);
         partners.rotate_left(next);
-        for (turn, Partner { peer, is_quiescent }) in partners.into_iter().enumerate() {
+        for (index, Partner { peer, is_quiescent }) in partners.into_iter().enumerate() {
             let pause = cx.io.tuning.probe_interval * if is_quiescent { QUIESCENT_TICKS } else { 1 };
             let is_familiar = self.contacts.get(peer.id).is_some()
                 && cx.peers.detector.heard_within(cx.io.now, peer.id, pause * 5 / 4);
-            if turn < in_turn {
+            if index < per_tick {
                 self.last_partner = peer.id;
             }
-            if turn < in_turn || !is_familiar || self.descriptor.leaving {
+            if index < per_tick || !is_familiar || self.descriptor.leaving {
                 self.watch(peer);
             }
         }
@@ -215,7 +231,7 @@ impl Ring {
         if let Some(known) = self.contacts.get(prober.peer.id)
             && known.peer.address != prober.peer.address
         {
-            // Either it has moved, or it runs twice. Only the prober can find out which.
+            // Either the prober has moved, or a copy of its disk is running elsewhere. Only it can find out which.
             gossip.push(known.clone());
         }
         self.learn(cx, probe.gossip.into_iter().chain([probe.descriptor]));
@@ -225,8 +241,7 @@ impl Ring {
             gossip.extend(self.contacts.around(cx, prober.place(), &[]).into_iter().flatten().cloned());
             gossip.extend(self.contacts.gossip(cx, GOSSIP));
         }
-        let descriptor_at = |rank: u8| self.contacts.get(*self.pointers.get(usize::from(rank))?).cloned();
-        let pointer = probe.rank.map(|rank| (rank, descriptor_at(rank)));
+        let pointer = probe.rank.map(|rank| (rank, self.pointer(rank.into()).cloned()));
         let reply = ProbeReply { descriptor: self.descriptor.clone(), sent: probe.sent, pointer, gossip };
         cx.io.send(prober.peer, Message::ProbeReply(reply));
     }
@@ -235,7 +250,7 @@ impl Ring {
         let node = reply.descriptor.peer.id;
         if cx.io.clock.may_be_behind(cx.io.now) {
             cx.io.clock.note_answer(reply.sent);
-            // Nobody keeps a card that seems to have been issued long ago.
+            // The clock has caught up. Issue the descriptor again, since nobody keeps one that seems old.
             self.update_descriptor(&mut cx.io, |_| {});
         }
         let believed = cx.io.rng.f64() >= cx.io.tuning.suspect_rate;
@@ -249,8 +264,8 @@ impl Ring {
             self.contacts.get(node).is_some_and(|known| known.position == reply.descriptor.position);
         let their_pointer = reply.pointer.iter().flat_map(|(_, descriptor)| descriptor.clone());
         self.learn(cx, reply.gossip.into_iter().chain(their_pointer).chain([reply.descriptor.clone()]));
-        // One that has moved points into another part of the ring, and would spoil every longer pointer.
-        if let Some((rank, descriptor)) = reply.pointer.filter(|_| has_stayed) {
+        // A node that has moved points into another part of the ring, which would spoil every longer pointer.
+        if has_stayed && let Some((rank, descriptor)) = reply.pointer {
             self.double_pointer(usize::from(rank), &reply.descriptor, descriptor.as_deref());
         }
     }
@@ -267,7 +282,7 @@ impl Ring {
         }
     }
 
-    /// Our pointer after `rank` is that node's own pointer of the same rank, unless it laps us.
+    /// Pointer `rank + 1` is the pointee's own pointer `rank`, unless that leads all the way round past this node.
     fn double_pointer(&mut self, rank: usize, pointee: &NodeDescriptor, beyond: Option<&NodeDescriptor>) {
         if self.pointers.get(rank) != Some(&pointee.peer.id) {
             return;
@@ -292,9 +307,9 @@ impl Ring {
 
     fn find_neighbours(&mut self, cx: &Context) {
         let present = [&self.successors[..], &self.predecessors].concat();
-        let around = self.contacts.around(cx, self.descriptor.place(), &present);
-        [self.successors, self.predecessors] =
-            around.map(|descriptors| descriptors.iter().map(|descriptor| descriptor.peer.id).collect());
+        let [successors, predecessors] = self.contacts.around(cx, self.descriptor.place(), &present);
+        self.successors = successors.iter().map(|descriptor| descriptor.peer.id).collect();
+        self.predecessors = predecessors.iter().map(|descriptor| descriptor.peer.id).collect();
         match (self.successors.first(), self.pointers.first_mut()) {
             (Some(&successor), Some(first)) => *first = successor,
             (successor, _) => self.pointers = successor.into_iter().copied().collect(),
@@ -317,14 +332,15 @@ impl Ring {
         Message::Probe(Probe { descriptor: self.descriptor.clone(), sent: cx.io.now, rank, gossip })
     }
 
-    /// A node that is back with its old ring has no need of its seeds, but must find out at once if they are of another.
+    /// A restarted node that has found its old ring does not need its seeds. It still probes them at first, to find
+    /// out at once if they belong to another ring.
     pub fn knock_while_new(&self, cx: &mut Context, seeds: &[SocketAddr]) {
         if self.ticks <= SLOW_TICK && !self.successors.is_empty() {
-            seeds.iter().filter(|seed| self.seeds.contains(seed)).for_each(|&seed| self.knock(cx, seed));
+            seeds.iter().filter(|seed| self.seeds.contains(seed)).for_each(|&seed| self.probe_seed(cx, seed));
         }
     }
 
-    fn knock(&self, cx: &mut Context, seed: SocketAddr) {
+    fn probe_seed(&self, cx: &mut Context, seed: SocketAddr) {
         let probe = self.probe(cx, Some(0));
         cx.io.outbox.send_to_address(seed, probe);
     }

@@ -12,9 +12,9 @@ use crate::wire::{NodeDescriptor, RingPlace};
 const CAPACITY: usize = 72;
 /// Some suspects are kept and probed now and then: they are the way back after a partition.
 const MAX_SUSPECTS: usize = 16;
-/// In probe intervals. Older cards are not passed on, so those of dead nodes die out.
+/// In probe intervals. Older descriptors are not passed on, so those of dead nodes die out.
 const DESCRIPTOR_LIFETIME: u32 = 120;
-/// In probe intervals. The node of an older card may well have moved or died since.
+/// In probe intervals. A node whose descriptor is older than this may well have moved or died since.
 const RECENT: u32 = 12;
 /// How many successors a node keeps track of, and how many predecessors.
 const NEIGHBOURS: usize = 3;
@@ -27,7 +27,7 @@ pub(crate) fn clockwise<'a>(origin: RingPlace<'_>, place: RingPlace<'a>) -> (boo
 #[derive(Debug, Default)]
 pub(crate) struct Contacts {
     descriptors: BTreeMap<NodeId, Arc<NodeDescriptor>>,
-    /// Cards issued before this are stale.
+    /// Descriptors issued before this are stale.
     cutoff: Timestamp,
     recent_from: Timestamp,
 }
@@ -67,8 +67,9 @@ impl Contacts {
         self.live(cx).into_iter().cloned().collect()
     }
 
-    /// The live contacts just after `origin`, in ring order, and any others just before it. An old card counts
-    /// only for the `trusted`: those of nodes that have moved would be handed round their former neighbours.
+    /// The nearest live successors of `origin` and its nearest live predecessors, both in ring order. An old
+    /// descriptor counts only for the `trusted` nodes. Otherwise that of a node which has moved would circulate
+    /// among its former neighbours.
     pub fn around<'a>(
         &'a self,
         cx: &Context,
@@ -93,12 +94,12 @@ impl Contacts {
         [descriptors.by_ref().take(NEIGHBOURS).collect(), descriptors.collect()]
     }
 
-    /// The contact after `node` by id, so that all get their turn.
+    /// The contact after `node` by id, for visiting all of them in rotation.
     pub fn next_after(&self, node: NodeId) -> Option<&Arc<NodeDescriptor>> {
         self.all().find(|descriptor| descriptor.peer.id > node).or_else(|| self.all().next())
     }
 
-    /// A few live contacts at random. One is a spare if there is any: those are what others look for.
+    /// A few live contacts at random, and a spare as well if one is known, since repairs look for spares.
     pub fn gossip(&self, cx: &mut Context, count: usize) -> Vec<Arc<NodeDescriptor>> {
         let mut descriptors = self.live(cx);
         cx.io.rng.shuffle(&mut descriptors);
@@ -106,10 +107,12 @@ impl Contacts {
         descriptors.iter().take(count).chain(spare).map(|&descriptor| descriptor.clone()).collect()
     }
 
+    /// Drops the oldest descriptors that exceed the capacity, except those of `pinned` nodes.
     pub fn trim(&mut self, cx: &mut Context, pinned: impl Fn(NodeId) -> bool) {
         let lifetime: Duration = cx.io.tuning.probe_interval * DESCRIPTOR_LIFETIME;
         let now = cx.io.timestamp();
-        (self.cutoff, self.recent_from) = (now - lifetime, now - cx.io.tuning.probe_interval * RECENT);
+        self.cutoff = now - lifetime;
+        self.recent_from = now - cx.io.tuning.probe_interval * RECENT;
         let mut loose: Vec<&Arc<NodeDescriptor>> =
             self.all().filter(|descriptor| !pinned(descriptor.peer.id)).collect();
         loose.sort_by_key(|descriptor| std::cmp::Reverse(descriptor.issued));

@@ -1,4 +1,4 @@
-//! Chord# routing and gossip. All of it is hints.
+//! Chord# routing and gossip. All of it is a hint: it decides whom to ask, and no answer rests on it.
 
 mod chord;
 mod contacts;

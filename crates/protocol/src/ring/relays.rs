@@ -1,9 +1,9 @@
 //! Lets a node that the whole ring is talking to do so through a few neighbours.
 //!
-//! A replica of a hot range hears a few dozen messages a second from each of hundreds of nodes. No two share a
-//! packet, and a packet costs far more than the message in it. So such a crowded node sends by way of funnels at
-//! its own site, and its peers answer the way that they were reached. A funnel passes on all of a turn's packets
-//! in one. A way that has fallen silent is dropped at both ends, and like all routes it is only a hint.
+//! A replica of a hot range hears a few dozen messages a second from each of hundreds of nodes. No two messages
+//! share a packet, and a packet costs far more than the message in it. So such a crowded node sends through relays
+//! at its own site, and its peers answer by the route that reached them. A relay forwards all the packets of one
+//! turn as one. Like every route this is only a hint, and both ends drop it once it has fallen silent.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::types::{Event, Instant, NodeId, Peer, WIRE};
 use crate::wire::{Message, Packet};
 
 const RELAYS: usize = 8;
-/// With more packets a second than this from each, the peers' own turns do the gathering.
+/// A peer that sends more packets a second than this already puts several messages in each.
 const SPARSE: u64 = 100;
 const SILENT_AFTER: Duration = Duration::from_millis(200);
 /// Larger packets cost by their bytes, so a detour would gain nothing.
@@ -26,10 +26,10 @@ const HEAVIEST: usize = 32 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct Relays {
-    /// Empty unless this node is crowded.
+    /// The relays through which this node sends. It has none unless it is crowded.
     own: Vec<Peer>,
     /// When each crowded peer was last heard, and through whom.
-    ways: FxHashMap<NodeId, (Instant, Option<Peer>)>,
+    routes: FxHashMap<NodeId, (Instant, Option<Peer>)>,
     packets: u64,
     counted_since: Instant,
 }
@@ -42,7 +42,7 @@ impl Relays {
     pub fn note_packet(&mut self, now: Instant, packet: &Packet, through: Option<Peer>) {
         self.packets += 1;
         if packet.is_crowded {
-            self.ways.insert(packet.from.peer.id, (now, through));
+            self.routes.insert(packet.from.peer.id, (now, through));
         }
     }
 
@@ -50,14 +50,14 @@ impl Relays {
         let span = cx.io.now - std::mem::replace(&mut self.counted_since, cx.io.now);
         let rate = std::mem::take(&mut self.packets) * 1000 / (span.as_millis() as u64).max(1);
         #[expect(clippy::disallowed_methods, reason = "each entry is kept or dropped by itself")]
-        self.ways.retain(|_, (heard_at, _)| cx.io.now - *heard_at < SILENT_AFTER);
+        self.routes.retain(|_, (heard_at, _)| cx.io.now - *heard_at < SILENT_AFTER);
         let enough = cx.io.tuning.crowded_packets / if self.is_crowded() { 4 } else { 3 } * 3;
         if rate < enough || cx.peers.detector.count_heard_within(cx.io.now, span) < enough / SPARSE {
             return self.own.clear();
         }
         let here = &ring.descriptor.location;
         let is_fit = |peer: Peer| {
-            !self.ways.contains_key(&peer.id)
+            !self.routes.contains_key(&peer.id)
                 && cx.peers.detector.heard_within(cx.io.now, peer.id, SILENT_AFTER)
         };
         self.own.retain(|&peer| is_fit(peer));
@@ -70,14 +70,15 @@ impl Relays {
         self.own.extend(more);
     }
 
-    /// Takes the packet back into the outbox, addressed to a funnel, if that is its way. Returns whether it did.
+    /// If the packet should go through a relay, puts it back into the outbox addressed to that. Returns whether it
+    /// did.
     pub fn divert(&self, cx: &mut Context, output: &Output) -> bool {
         let &Output::Send { to: address, packet: ref packet @ Packet { to: Some(id), .. }, bulk: false } =
             output
         else {
             return false;
         };
-        let Some(relay) = self.way_to(cx, id) else { return false };
+        let Some(relay) = self.relay_for(cx, id) else { return false };
         let is_relayed = |message| matches!(message, &Message::Relay { .. } | &Message::Relayed(_));
         if packet.messages.iter().any(is_relayed)
             || packet.messages.iter().map(Message::weight).sum::<usize>() > HEAVIEST
@@ -95,12 +96,16 @@ impl Relays {
     /// The two ends have agreed on no wire version, so the first byte names it.
     pub fn unwrap(bytes: &Bytes) -> Option<Packet> {
         let (&version, packet) = bytes.split_first()?;
-        (WIRE.oldest..=WIRE.newest).contains(&version).then(|| Packet::decode(version, packet))?
+        if !(WIRE.oldest..=WIRE.newest).contains(&version) {
+            return None;
+        }
+        Packet::decode(version, packet)
     }
 
-    fn way_to(&self, cx: &Context, node: NodeId) -> Option<Peer> {
-        match self.ways.get(&node).filter(|(heard_at, _)| cx.io.now - *heard_at < SILENT_AFTER) {
-            Some(&(_, through)) => through.filter(|_| !self.is_crowded()),
+    fn relay_for(&self, cx: &Context, node: NodeId) -> Option<Peer> {
+        match self.routes.get(&node).filter(|(heard_at, _)| cx.io.now - *heard_at < SILENT_AFTER) {
+            Some(_) if self.is_crowded() => None,
+            Some(&(_, through)) => through,
             None if self.own.iter().any(|relay| relay.id == node) => None,
             None => {
                 let relay = self.own[(node.0 as usize).checked_rem(self.own.len())?];

@@ -12,8 +12,9 @@ use crate::wire::{Epoch, Lookup, Message, NodeDescriptor, Position, View};
 const VIEWS_PER_ANSWER: usize = 24;
 
 impl Ring {
-    /// Every arc leads to the same view, so repeated lookups get round dead nodes by chance. With no view at all, a
-    /// request is waiting and has nobody else to ask, so the lookup takes two routes at once.
+    /// Starts a lookup on a random arc. Every arc leads to the same view, so repeated lookups get round dead nodes
+    /// by chance. If no view of the key is cached, a request is waiting with nobody to ask, so two arcs are tried
+    /// at once.
     pub fn look_up(&self, cx: &mut Context, key: Key, arcs: u8) {
         let known = cx.peers.views.epoch_at(&key);
         let first_arc = cx.io.rng.u8(..arcs);
@@ -21,7 +22,7 @@ impl Ring {
         for route in 0..routes {
             // Arcs that lie far apart seldom share a hop.
             let target = Position { arc: (first_arc + route * (arcs / 2)) % arcs, key: key.clone() };
-            // If the position is our own, we are the owner who does not know, and anyone may know better.
+            // If this node owns the position and still lacks the view, any other node may know better.
             let next = self.next_hop(cx, &target).or_else(|| cx.io.rng.choice(self.contacts.live(cx)));
             if let Some(next) = next {
                 cx.io.count(Event::LookupBegun);
@@ -31,14 +32,15 @@ impl Ring {
         }
     }
 
-    /// `is_member`: whether this node serves the key on any arc, and so need not pass the lookup on.
+    /// `is_member` says whether this node serves the key on any arc, and so need not pass the lookup on.
     pub fn on_lookup(&mut self, cx: &mut Context, mut lookup: Lookup, is_member: bool) {
         self.learn(cx, lookup.passed_by.take());
         let knows_better = cx.peers.views.epoch_at(&lookup.target.key) > lookup.known;
-        let next = self
-            .next_hop(cx, &lookup.target)
-            .filter(|_| lookup.hops < MAX_HOPS)
-            .map(|descriptor| descriptor.peer);
+        let next = if lookup.hops < MAX_HOPS {
+            self.next_hop(cx, &lookup.target).map(|descriptor| descriptor.peer)
+        } else {
+            None
+        };
         if knows_better && (is_member || next.is_none()) {
             if let Some(count) = self.lookups_by_hops.get_mut(usize::from(lookup.hops)) {
                 *count += 1;
@@ -58,13 +60,16 @@ impl Ring {
     /// Passes a view on towards the ring owner of its seat on `arc`. Everyone on the way caches it.
     pub fn announce(&self, cx: &mut Context, view: Arc<View>, arc: u8, hops: u8) {
         let target = Position { arc, key: view.range.start.clone() };
-        if let Some(next) = self.next_hop(cx, &target).filter(|_| hops < MAX_HOPS) {
+        if hops < MAX_HOPS
+            && let Some(next) = self.next_hop(cx, &target)
+        {
             cx.io.send(next.peer, Message::Announce { view, arc, hops: hops + 1 });
         }
     }
 
-    /// The pointer that gets furthest without passing `target`; none if this node owns it. Any recent contact
-    /// will do as well. They stand in for the long pointers, which one move among thousands of nodes upsets.
+    /// The known node that is furthest round the ring without passing `target`, or nothing if this node owns it.
+    /// Recent contacts count as well as pointers. They stand in for the long pointers, which are upset whenever one
+    /// node among thousands moves.
     fn next_hop(&self, cx: &Context, target: &Position) -> Option<&Arc<NodeDescriptor>> {
         let here = self.descriptor.place();
         let goal = clockwise(here, (Some(target), NodeId(u64::MAX)));

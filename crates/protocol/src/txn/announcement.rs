@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::locking::Held;
+use super::locking::LockedPart;
 use crate::quorum::{Call, Context};
 use crate::replica::TxnManager;
 use crate::types::{Key, KeyRange};
@@ -13,7 +13,8 @@ use crate::wire::{Decision, Prepare, Reply, Request, Retained, TxnId, View};
 #[derive(Debug)]
 pub(crate) struct Unconfirmed {
     scope: KeyRange,
-    /// Only the coordinator has the writes, for replicas that did not prepare, and the view that did.
+    /// The writes, for replicas that did not prepare, and the view that locked them. Only the coordinator has
+    /// these.
     prepare: Option<(Arc<Prepare>, Arc<View>)>,
     call: Option<Call>,
 }
@@ -23,15 +24,16 @@ impl Unconfirmed {
         Self { scope: scope.clone(), prepare: None, call: None }
     }
 
-    pub(super) fn of(held: &Held) -> Self {
+    pub(super) fn of(locked: &LockedPart) -> Self {
         Self {
-            scope: held.prepare.part.scope.clone(),
-            prepare: Some((held.prepare.clone(), held.view.clone())),
+            scope: locked.prepare.part.scope.clone(),
+            prepare: Some((locked.prepare.clone(), locked.view.clone())),
             call: None,
         }
     }
 
-    /// Whether a seat has passed to another node since it was locked. A split, a join or a restart is no handoff.
+    /// Whether a seat has passed to another node since the part was locked. Splits, merges and restarts do not
+    /// count.
     fn was_handed_off(&self) -> bool {
         let (Some((_, locked)), Some(call)) = (&self.prepare, &self.call) else { return false };
         locked.epoch < call.view().epoch && call.view().peers().any(|peer| locked.arc_of(peer.id).is_none())
@@ -65,7 +67,7 @@ impl Announcement {
         Retained { id: self.id, anchor: anchor.clone(), decision: self.decision.clone(), unconfirmed }
     }
 
-    /// A manager goes on for as long as it retains the commit, and lets go of that once every segment has confirmed.
+    /// A manager announces a commit for as long as it retains it, and releases it once every segment has confirmed.
     pub fn advance_retained(&mut self, cx: &mut Context, manager: &mut TxnManager) -> Poll<()> {
         if manager.retains(self.id) {
             ready!(self.advance(cx));
@@ -74,7 +76,7 @@ impl Announcement {
         Poll::Ready(())
     }
 
-    /// Nothing is owed for an abort: whoever misses it will ask.
+    /// Ready once every segment has confirmed. An abort is only sent once, since a replica that misses it will ask.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         let Self { id, decision, parts, straddled } = self;
         let decide = |scope: &KeyRange, writes| Request::Decide {
@@ -94,11 +96,9 @@ impl Announcement {
                 for tile in tiles {
                     let call = Call::everyone(cx, &tile.view, &tile.range.start, decide(&tile.range, None));
                     let call = Some(call.with_timeout(2 * cx.io.tuning.commit_timeout));
-                    parts.extend((*decision != Decision::Abort).then(|| Unconfirmed {
-                        scope: tile.range,
-                        prepare: prepare.clone(),
-                        call,
-                    }));
+                    if *decision != Decision::Abort {
+                        parts.push(Unconfirmed { scope: tile.range, prepare: prepare.clone(), call });
+                    }
                 }
                 continue;
             };

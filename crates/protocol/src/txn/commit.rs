@@ -1,8 +1,8 @@
-//! The second half of a commit: the coordinator relays the votes to the managers.
+//! The second half of a commit: the coordinator proposes the segments' votes to the managers.
 //!
-//! If the home is hot, they take a stamp there first. Since every lock is held by then, the stamp is
-//! above the timestamp of every stamped transaction that could have come before this one. That lets
-//! the home's readers cut its writes by timestamp alone, without holding any writer back.
+//! If the anchor is hot, the votes take a stamp there first. Every lock is held by then, so the stamp is above the
+//! timestamp of every stamped transaction that could have come before this one. That lets the anchor's readers
+//! divide its writes by timestamp alone, without holding any writer back.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -10,7 +10,7 @@ use std::task::{Poll, ready};
 use super::announcement::Unconfirmed;
 use super::chain::{Chain, ChainEnd};
 use super::finisher::Finisher;
-use super::locking::{Held, Locked};
+use super::locking::{Locked, LockedPart};
 use super::recovery::{Recovered, Recovery};
 use super::stamping::Stamping;
 use crate::io::Io;
@@ -23,16 +23,16 @@ use crate::wire::{Ballot, Decision, KeyMeta, Prepare, Reply, Request, TxnId, Vot
 pub(crate) enum Failure {
     /// Nothing was changed.
     Aborted,
-    /// The managers no longer know.
+    /// The managers have collected the transaction's record, so its outcome is unknown.
     Forgotten,
 }
 
 #[derive(Debug)]
 enum Stage {
-    /// With the index of the home's share.
+    /// Holds the index of the anchor's part.
     Chaining(Chain, usize),
     Stamping(Stamping),
-    Relaying(Ballot, Option<Call>),
+    Proposing(Ballot, Option<Call>),
     Recovering(Box<Recovery>),
 }
 
@@ -52,21 +52,21 @@ impl Commit {
         let Prepare { id, anchor, .. } = &*parts[0].prepare;
         let id = *id;
         let anchor = anchor.clone();
-        let vote = |held: &Held| {
-            let scope = held.prepare.part.scope.clone();
+        let vote = |part: &LockedPart| {
+            let scope = part.prepare.part.scope.clone();
             let key_metas =
                 key_metas.iter().filter(|key_meta| scope.contains(&key_meta.key)).cloned().collect();
-            Vote { scope, at: held.proposal(), key_metas }
+            Vote { scope, at: part.proposal(), key_metas }
         };
         let votes = Arc::new(Votes(parts.iter().map(vote).collect()));
         let is_stamper =
-            |held: &Held| held.prepare.stamps_in(&held.view) && held.view.range.contains(&anchor);
+            |part: &LockedPart| part.prepare.stamps_in(&part.view) && part.view.range.contains(&anchor);
         let stage = match parts.iter().position(is_stamper) {
             Some(hot) => match Chain::begin(cx, id, &anchor, &parts[hot], &votes) {
                 Some(chain) => Stage::Chaining(chain, hot),
                 None => Stage::Stamping(Stamping::begin(cx, id, &anchor, &parts[hot], &votes, false)),
             },
-            None => Stage::Relaying(Ballot::default(), None),
+            None => Stage::Proposing(Ballot::default(), None),
         };
         Self { id, anchor, locked, votes, stage }
     }
@@ -93,25 +93,27 @@ impl Commit {
         } else {
             Vec::new()
         };
-        let finisher = self
-            .has_relayed()
-            .then(|| Finisher::of_decided(&cx.io, self.id, self.anchor.clone(), decision, parts));
-        Poll::Ready((outcome, finisher))
+        if !self.has_proposed() {
+            return Poll::Ready((outcome, None));
+        }
+        let finisher = Finisher::of_decided(&cx.io, self.id, self.anchor.clone(), decision, parts);
+        Poll::Ready((outcome, Some(finisher)))
     }
 
-    /// For a coordinator whose client has stopped waiting. Gives a finisher if it may yet commit.
+    /// Gives up because the client has stopped waiting. Returns a finisher if the transaction may still commit.
     pub fn abandon(&self, io: &mut Io) -> Option<Finisher> {
-        if !self.has_relayed() {
+        if !self.has_proposed() {
             self.locked.abort(io);
             return None;
         }
         Some(Finisher::of_undecided(self.id, self.anchor.clone(), RecoveryCause::TimedOut))
     }
 
-    fn has_relayed(&self) -> bool {
+    fn has_proposed(&self) -> bool {
         !matches!(&self.stage, Stage::Stamping(stamping) if stamping.ballot == Ballot::default())
     }
 
+    /// Returns nothing if the managers have forgotten the outcome.
     fn decide(&mut self, cx: &mut Context) -> Poll<Option<Decision>> {
         let recover = || Stage::Recovering(Box::new(Recovery::new(self.id, self.anchor.clone())));
         loop {
@@ -124,8 +126,8 @@ impl Commit {
                     }
                     ChainEnd::Broken => {
                         cx.io.count(Event::ChainTakenOver);
-                        let held = &self.locked.parts[*hot];
-                        Stage::Stamping(Stamping::begin(cx, self.id, &self.anchor, held, &self.votes, true))
+                        let part = &self.locked.parts[*hot];
+                        Stage::Stamping(Stamping::begin(cx, self.id, &self.anchor, part, &self.votes, true))
                     }
                     ChainEnd::Superseded => recover(),
                 },
@@ -133,25 +135,25 @@ impl Commit {
                     Some(votes) => {
                         cx.io.count(Event::CommitStamped);
                         self.votes = votes;
-                        Stage::Relaying(stamping.ballot, None)
+                        Stage::Proposing(stamping.ballot, None)
                     }
                     None if stamping.ballot == Ballot::TAKEOVER => recover(),
                     None => return Poll::Ready(Some(Decision::Abort)),
                 },
-                &mut Stage::Relaying(ballot, None) => {
+                &mut Stage::Proposing(ballot, None) => {
                     let view = ready!(cx.view_of(&self.anchor));
                     let request = Request::AcceptVotes { id: self.id, ballot, votes: self.votes.clone() };
                     let call = Call::everyone(cx, &view, &self.anchor, request);
-                    Stage::Relaying(ballot, Some(call.with_timeout(cx.io.tuning.commit_timeout)))
+                    Stage::Proposing(ballot, Some(call.with_timeout(cx.io.tuning.commit_timeout)))
                 }
-                Stage::Relaying(ballot, Some(call)) => {
+                Stage::Proposing(ballot, Some(call)) => {
                     let polled = call.poll_majority(cx);
                     if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes { .. })) {
                         recover()
                     } else {
                         match ready!(polled) {
                             Ok(()) => return Poll::Ready(Some(self.votes.decision())),
-                            Err(_) => Stage::Relaying(*ballot, None),
+                            Err(_) => Stage::Proposing(*ballot, None),
                         }
                     }
                 }

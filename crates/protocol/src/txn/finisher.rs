@@ -1,5 +1,6 @@
-//! Sees a transaction through: decides it if need be, tells the segments, and closes the dockets.
-//! The coordinator does so after every commit, and anyone else whom the transaction has kept waiting.
+//! Completes a transaction: decides it if necessary, tells the segments, and has the managers close its record.
+//!
+//! The coordinator does this after every commit. So does any other node that the transaction has kept waiting.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -21,7 +22,8 @@ enum Stage {
     Closing(Decision),
 }
 
-/// If some segment does not confirm a commit in good time, the managers are asked to see to it.
+/// If some segment does not confirm a commit in time, the managers are asked to retain it and announce it
+/// themselves.
 #[derive(Debug)]
 enum Retention {
     NotBefore(Instant),
@@ -44,7 +46,7 @@ impl Finisher {
         }
     }
 
-    /// Only for this node's sake: the coordinator is expected back, and will tell the others.
+    /// Learns the outcome for this node alone. The coordinator is expected back, and will tell the others.
     pub fn of_proposed(id: TxnId, anchor: Key, proposal: Proposal) -> Self {
         Self {
             id,

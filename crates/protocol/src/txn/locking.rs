@@ -1,5 +1,6 @@
-//! The first half of a commit: a majority of every touched segment locks and logs its share.
-//! Until the coordinator relays their votes, it may still give up by itself.
+//! The first half of a commit: a majority of every touched segment locks and logs its part of the transaction.
+//!
+//! Until the coordinator proposes their votes, it may still abort without asking anyone.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -11,35 +12,35 @@ use crate::quorum::{Call, Context};
 use crate::types::{Bug, Instant, Key, KeyRange, Peer, Timestamp};
 use crate::wire::{Decision, Member, Prepare, Prepared, Reply, Request, TxnId, TxnPart, Version, View};
 
-/// Extra patience for large transactions, as if they crawled at this many bytes a second.
+/// A large transaction gets a longer timeout, as if it travelled at this many bytes a second.
 const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LockFailure {
-    /// What it read has changed, or a more senior transaction holds a lock.
+    /// What it read has changed, or an older transaction holds a lock.
     Conflict,
     NoRoom,
-    /// The view that was to stamp it is over.
+    /// The view that was to stamp it has been superseded.
     Superseded,
     /// A segment has no majority within reach.
-    Silence,
+    NoMajority,
 }
 
 #[derive(Debug)]
 pub(crate) struct Locking {
     pub id: TxnId,
     parts: Vec<(Arc<Prepare>, Call)>,
-    /// Shares whose views have moved on, until the new ones are known.
+    /// Parts whose views have been superseded. They wait here until the new views are known.
     displaced: Vec<Arc<Prepare>>,
     timeout: Duration,
     gives_up_at: Instant,
-    /// The same, once some replica has objected and the rest may never make up for it.
+    /// An earlier deadline, which applies once some replica has objected and the rest may never make up a majority.
     gives_up_contested_at: Instant,
 }
 
-/// One segment's share, locked at a majority.
+/// One segment's part of the transaction, locked at a majority.
 #[derive(Debug)]
-pub(super) struct Held {
+pub(super) struct LockedPart {
     pub prepare: Arc<Prepare>,
     pub view: Arc<View>,
     pub holders: Vec<(Peer, Prepared)>,
@@ -47,7 +48,7 @@ pub(super) struct Held {
 
 #[derive(Debug)]
 pub(crate) struct Locked {
-    pub(super) parts: Vec<Held>,
+    pub(super) parts: Vec<LockedPart>,
 }
 
 impl Locking {
@@ -62,7 +63,8 @@ impl Locking {
         let id = TxnId { at: cx.io.timestamp(), nonce: cx.io.rng.u64(..) };
         let first_tried = *first_tried.get_or_insert(id.at);
         let parts: Vec<TxnPart> = tiles.iter().map(|tile| whole.within(&tile.range)).collect();
-        // Stamps only work at the home. Failing a hot segment any will do, and taking turns spreads the work.
+        // Only the anchor can stamp, so the hottest written segment becomes the anchor. If none is hot, a random
+        // choice spreads the work.
         let written = parts.iter().enumerate().filter(|(_, part)| !part.writes.is_empty());
         let heats = written
             .filter_map(|(index, part)| Some((cx.peers.views.heat_at(cx.io.now, &part.scope.start)?, index)));
@@ -73,23 +75,16 @@ impl Locking {
         let timeout = cx.io.tuning.commit_timeout
             + Duration::from_secs(whole.weight() as u64) / SLOWEST_BYTES_PER_SECOND;
 
+        let anchor_tile = &tiles[anchor];
         let begin = |(tile, part): (&Tile, TxnPart)| {
-            let stamper = hottest
-                .map(|_| if cx.io.planted(Bug::StampEverywhere) { tile } else { &tiles[anchor] }.view.name());
-            ask(
-                cx,
-                tile,
-                Prepare {
-                    id,
-                    first_tried,
-                    anchor: tiles[anchor].range.start.clone(),
-                    part,
-                    is_blind,
-                    stamper,
-                    had_choice,
-                },
-                timeout,
-            )
+            let stamper = match hottest {
+                None => None,
+                Some(_) if cx.io.planted(Bug::StampEverywhere) => Some(tile.view.name()),
+                Some(_) => Some(anchor_tile.view.name()),
+            };
+            let anchor = anchor_tile.range.start.clone();
+            let prepare = Prepare { id, first_tried, anchor, part, is_blind, stamper, had_choice };
+            ask(cx, tile, prepare, timeout)
         };
         let parts = tiles.iter().zip(parts).map(begin).collect();
         let contested_timeout = timeout / 8 + 2 * cx.peers.detector.slow_round_trip();
@@ -126,27 +121,28 @@ impl Locking {
         }
         if !is_locked {
             ready!(cx.io.sleep_until(self.gives_up_at));
-            return Poll::Ready(Err(LockFailure::Silence));
+            return Poll::Ready(Err(LockFailure::NoMajority));
         }
-        let hold = |(prepare, call): (Arc<Prepare>, Call)| {
+        let into_locked = |(prepare, call): (Arc<Prepare>, Call)| {
             let view = call.view().clone();
             let holders = call.into_answers().filter_map(|answered| match answered.reply {
                 Reply::Prepared(prepared) => Some((answered.from.peer, prepared)),
                 _ => None,
             });
             let holders: Vec<_> = holders.collect();
-            // Readers ask only some of the replicas, and a newcomer has seen few writers yet.
+            // The median is taken because readers ask only some replicas, and a new member has seen few writers
+            // yet.
             let mut heats: Vec<_> = holders.iter().filter_map(|(_, prepared)| prepared.heat).collect();
             heats.sort();
             let heat = heats.get(heats.len() / 2).copied();
             cx.peers.views.note_heat(cx.io.now, &view.range, heat);
-            Held { prepare, view, holders }
+            LockedPart { prepare, view, holders }
         };
-        Poll::Ready(Ok(Locked { parts: self.parts.drain(..).map(hold).collect() }))
+        Poll::Ready(Ok(Locked { parts: self.parts.drain(..).map(into_locked).collect() }))
     }
 
-    /// Takes in replies. A share whose view has moved on is prepared again in the new one, so that a wide
-    /// transaction does not need all its segments to stand still at once.
+    /// Takes in replies. A part whose view has been superseded is prepared again in the new one, so that a wide
+    /// transaction does not need all its segments to stay unchanged at once.
     fn follow_view_changes(&mut self, cx: &mut Context) -> Result<(), LockFailure> {
         let is_superseded =
             |(_, call): &mut (_, Call)| prepared(call) < call.view().majority() && call.poll(cx).is_err();
@@ -175,7 +171,7 @@ impl Locking {
         Ok(())
     }
 
-    /// Whether the share that includes `key` needs nothing more.
+    /// Whether a majority has locked the part that includes `key`.
     pub fn has_locked(&self, key: &Key) -> bool {
         let mut parts = self.parts.iter().filter(|(prepare, _)| prepare.part.scope.contains(key));
         parts.any(|(_, call)| prepared(call) >= call.view().majority())
@@ -193,14 +189,27 @@ impl Locking {
     }
 }
 
-impl Held {
-    /// The nearest first, but ahead of all those who have just granted their locks, and so are alive.
+impl LockedPart {
+    /// The members, nearest first. Those that have just granted their locks are known to be alive, and come before
+    /// the rest.
     pub fn holders_first(&self, cx: &mut Context) -> Vec<&Member> {
         let mut members = cx.nearest_first(&self.view, 0);
         members.sort_by_key(|member| self.holders.iter().all(|(holder, _)| *holder != member.peer));
         members
     }
 
+    /// The newest version that the holders found of the key at `index` among those that were locked without a read.
+    fn newest_version(&self, index: usize) -> Option<Version> {
+        let version_in = |prepared: &Prepared| prepared.found.get(index).copied().flatten();
+        let versions = self.holders.iter().filter_map(|(_, prepared)| version_in(prepared));
+        let newest = versions.max_by_key(|version| version.at)?;
+        // A replica that lacks the key, and has collected tombstones past that version, knows that it was deleted.
+        let knows_of_deletion =
+            |prepared: &Prepared| version_in(prepared).is_none() && newest.at <= prepared.tombstone_gc_ts;
+        if self.holders.iter().any(|(_, prepared)| knows_of_deletion(prepared)) { None } else { Some(newest) }
+    }
+
+    /// The lowest timestamp at which this part can commit.
     pub fn proposal(&self) -> Timestamp {
         self.holders.iter().map(|(_, prepared)| prepared.at).max().unwrap_or_default()
     }
@@ -209,30 +218,15 @@ impl Held {
 impl Locked {
     /// For a blind transaction: the newest version of each key that it has locked.
     pub fn found(&self) -> impl Iterator<Item = (&Key, Option<Version>)> {
-        self.parts.iter().flat_map(|held| {
-            held.prepare.part.blind_keys().enumerate().map(|(index, key)| {
-                let found = || {
-                    held.holders.iter().map(|(_, prepared)| {
-                        (prepared.found.get(index).copied().flatten(), prepared.tombstone_gc_ts)
-                    })
-                };
-                let newest = found().filter_map(|(version, _)| version).max_by_key(|version| version.at);
-                // A replica that has swept past a version and lacks the key knows that it was deleted.
-                (
-                    key,
-                    newest.filter(|newest| {
-                        !found().any(|(version, tombstone_gc_ts)| {
-                            version.is_none() && newest.at <= tombstone_gc_ts
-                        })
-                    }),
-                )
-            })
+        self.parts.iter().flat_map(|locked| {
+            let keys = locked.prepare.part.blind_keys().enumerate();
+            keys.map(|(index, key)| (key, locked.newest_version(index)))
         })
     }
 
     pub fn abort(&self, io: &mut Io) {
-        for held in &self.parts {
-            unlock(io, &held.prepare, &held.view);
+        for locked in &self.parts {
+            unlock(io, &locked.prepare, &locked.view);
         }
     }
 }
@@ -247,7 +241,8 @@ fn prepared(call: &Call) -> usize {
     call.replies().filter(|reply| matches!(reply, Reply::Prepared(_))).count()
 }
 
-/// Sent at once, so that it is ahead of a retry's prepares. Whoever misses it will ask the managers.
+/// The abort is sent at once, so that it arrives before a retry's prepares. A replica that misses it asks the
+/// managers.
 fn unlock(io: &mut Io, Prepare { id, part, .. }: &Prepare, view: &Arc<View>) {
     let request = Request::Decide {
         id: *id,

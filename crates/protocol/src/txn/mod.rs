@@ -1,9 +1,11 @@
-//! The coordinator's side of Paxos Commit (Gray and Lamport, 2006), with relayed votes.
+//! The coordinator's side of Paxos Commit (Gray and Lamport, 2006).
 //!
-//! Every touched segment is a participant. It votes Prepared when a majority of its replicas has locked and logged
-//! its part. The coordinator, who alone disposes of ballot 0, proposes all the votes together to the acceptors. Those
-//! are the managers: the replicas of one touched segment, the anchor. The outcome and the timestamp follow from the
-//! chosen value, so anyone can finish a transaction with a higher ballot.
+//! Every segment that a transaction touches is a participant. It votes Prepared when a majority of its replicas has
+//! locked and logged its part. The coordinator, which owns ballot 0, proposes all the votes together to the
+//! acceptors. Those are called managers, and are the replicas of one of the segments, the anchor. The outcome and
+//! the timestamp follow from the chosen value, so any node can finish a transaction with a higher ballot.
+//!
+//! A commit passes through `locking`, `commit` and `finisher`. The `watchdog` starts a `recovery` if it stalls.
 
 mod announcement;
 mod chain;

@@ -12,7 +12,7 @@ use crate::wire::{Ballot, Decision, Proposal, Reply, Request, TxnId, Votes};
 #[derive(Debug)]
 pub(super) enum Recovered {
     Decided(Arc<Votes>),
-    /// Someone else has already seen it through.
+    /// Another node has already finished the transaction.
     Closed(Decision),
     /// It either never committed, or was applied by a majority of every segment long ago.
     Forgotten,
@@ -46,7 +46,8 @@ impl Recovery {
         }
     }
 
-    /// Begins by repeating a proposal of the coordinator's, which takes one round and spoils nothing for it.
+    /// Begins by seconding the coordinator: its proposal is sent again in the same ballot. That takes one round,
+    /// and does not disturb the coordinator if it is still at work.
     pub fn seconding(id: TxnId, anchor: Key, proposal: Proposal) -> Self {
         Self { phase: Phase::Seconding(proposal), ..Self::new(id, anchor) }
     }
@@ -74,14 +75,18 @@ impl Recovery {
             };
             let polled = call.poll_majority(cx);
             let view = call.view().clone();
-            let (mut found, mut rival, mut forgetful) = (None, None, 0);
+            let mut found: Option<Proposal> = None;
+            let mut rival = None;
+            let mut forgetful = 0;
             for reply in call.replies() {
                 match reply {
                     Reply::Closed(decision) => return Poll::Ready(Recovered::Closed(decision.clone())),
                     Reply::Forgotten => forgetful += 1,
                     Reply::Outbid(ballot) => rival = rival.max(Some(*ballot)),
-                    Reply::Promised(accepted) => {
-                        found = found.into_iter().chain(accepted.clone()).max_by_key(|(ballot, _)| *ballot)
+                    Reply::Promised(Some(accepted))
+                        if found.as_ref().is_none_or(|(highest, _)| accepted.0 >= *highest) =>
+                    {
+                        found = Some(accepted.clone());
                     }
                     _ => {}
                 }
@@ -96,7 +101,7 @@ impl Recovery {
             }
             let superseded = ready!(polled).is_err();
             if forgetful > 0 {
-                // The others will soon have the same floor.
+                // The other managers will soon have collected the record too.
                 self.give_way(cx, Ballot::default());
                 continue;
             }

@@ -1,11 +1,11 @@
-//! The coordinator asks a majority of the hot home for stamps, and then proposes the votes itself.
+//! The coordinator asks a majority of a hot anchor for stamps, before it proposes the votes itself.
 //!
-//! If it has handed ballot 0 to a chain that broke, the same round is phase 1 of the takeover ballot.
+//! If it had handed ballot 0 to a chain that broke, the same round is also phase 1 of its takeover ballot.
 
 use std::sync::Arc;
 use std::task::Poll;
 
-use super::locking::Held;
+use super::locking::LockedPart;
 use crate::quorum::{Call, Context};
 use crate::types::{Instant, Key};
 use crate::wire::{Ballot, Reply, Request, TxnId, Votes};
@@ -22,23 +22,24 @@ impl Stamping {
         cx: &mut Context,
         id: TxnId,
         anchor: &Key,
-        held: &Held,
+        part: &LockedPart,
         votes: &Votes,
         takes_over: bool,
     ) -> Self {
-        let view = &held.view;
+        let view = &part.view;
         let request = Request::Stamp { id, keys: votes.keys_in(&view.range).cloned().collect(), takes_over };
         let (ballot, call) = if takes_over {
             // Nobody knows which of the named replicas has failed.
             (Ballot::TAKEOVER, Call::everyone(cx, view, anchor, request))
         } else {
-            let targets = held.holders_first(cx).into_iter().map(|member| (member.peer, request.clone()));
+            let targets = part.holders_first(cx).into_iter().map(|member| (member.peer, request.clone()));
             (Ballot::default(), Call::hedged(cx, view, anchor, targets, view.majority()))
         };
         Self { ballot, call, gives_up_at: cx.io.now + cx.io.tuning.commit_timeout * 4 }
     }
 
-    /// Gives the votes to propose, which are the chain's if those got anywhere, or nothing if it cannot tell.
+    /// Returns the votes to propose, or nothing if no majority has stamped. If a manager has already accepted the
+    /// chain's votes, those must be proposed again.
     pub fn advance(&mut self, cx: &mut Context, votes: &mut Arc<Votes>) -> Poll<Option<Arc<Votes>>> {
         let polled = self.call.poll_majority(cx);
         let mut found = None;

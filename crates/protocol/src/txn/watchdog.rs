@@ -1,8 +1,8 @@
-//! Notices transactions that have stayed undecided for too long, and sets out to finish them.
+//! Notices transactions that have stayed undecided at this replica for too long, and starts to finish them.
 //!
-//! If anybody is waiting behind an intent, a coordinator that has gone silent is probed early, and
-//! relieved if it stays so. One that is still talking may only be busy, and gets far longer, unless it says
-//! that it is done with the transaction.
+//! If anybody is waiting behind an intent, a coordinator that has gone silent is probed early, and its transaction
+//! is recovered if it stays silent. A coordinator that is still heard may only be busy. It gets far longer, unless
+//! it says that it is done with the transaction.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,9 +16,10 @@ use crate::types::transitions::RecoveryCause;
 use crate::types::{Instant, Key, Peer, Timestamp};
 use crate::wire::{Intent, Message, TxnId};
 
-/// In multiples of the commit patience.
-const LEEWAY_WHILE_HEARD: u32 = 8;
-const LEEWAY_WHILE_UNNOTICED: u32 = 3;
+/// How many commit timeouts a coordinator gets while it is still heard.
+const TIMEOUTS_WHILE_HEARD: u32 = 8;
+/// How many commit timeouts pass before the coordinator of an intent that blocks nobody is probed.
+const TIMEOUTS_WHILE_UNNOTICED: u32 = 3;
 const SECONDING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STARTED_AT_ONCE: usize = 128;
 
@@ -46,7 +47,7 @@ impl Default for Watchdog {
 }
 
 impl Watchdog {
-    /// Gives a finisher for each overdue transaction that is not among those that this node is `finishing`.
+    /// Returns a finisher for each overdue transaction, except those that this node is already `finishing`.
     pub fn watch_commits(
         &mut self,
         cx: &mut Context,
@@ -55,13 +56,12 @@ impl Watchdog {
         replica_count: u32,
         finishing: &BTreeSet<TxnId>,
     ) -> Vec<Finisher> {
-        let (now, me, timeout) = (cx.io.now, cx.io.me, cx.io.tuning.commit_timeout);
-        let silence =
-            (timeout / 8 + 2 * (cx.peers.detector.slow_round_trip() + cx.io.disk.last_wait)).min(timeout);
         if server.participant.intents.len() == 0 && server.manager.open_txn_records().len() == 0 {
             *self = Watchdog::default();
             return Vec::new();
         }
+        let now = cx.io.now;
+        let silence = tolerable_silence(cx);
         self.next_round = self.next_round.min(now + silence);
         if self.next_round > now {
             return Vec::new();
@@ -69,65 +69,17 @@ impl Watchdog {
         self.next_round = now + silence / 4 + cx.io.jitter(silence / 2);
         server.participant.waiters.refuse_stale(&mut cx.io, silence);
 
-        let waiting = || {
-            server
-                .participant
-                .intents
-                .iter()
-                .filter(|intent| !intent.expired && now - intent.arrived >= silence)
-        };
-        self.silent.retain(|peer, probed| !cx.peers.detector.heard_within(now, peer.id, now - *probed));
-        // Where commits are merely slow, a probe from each replica of each would be more packets than all the rest.
-        let is_urgent = |intent: &Intent| {
-            now - intent.arrived >= timeout * LEEWAY_WHILE_UNNOTICED
-                || server.participant.is_in_the_way(intent)
-        };
-        for intent in waiting() {
-            // The last test goes through all parked readers, of whom a hot replica has hundreds.
-            if let Some(coordinator) = intent.coordinator.filter(|&peer| peer != me.peer)
-                && !cx.peers.detector.heard_within(now, coordinator.id, silence)
-                && !self.silent.contains_key(&coordinator)
-                && is_urgent(intent)
-            {
-                self.silent.insert(coordinator, now);
-                ring.ping(cx, coordinator);
-            }
-        }
-        self.silent.retain(|&peer, _| waiting().any(|intent| intent.coordinator == Some(peer)));
-
+        self.probe_silent_coordinators(cx, server, ring, silence);
         self.orphans.retain(|&id, _| server.participant.intents.of(id).next().is_some());
-        // Under strain everything is late, and reminders would add to it.
-        if self.next_reminder <= now && !cx.knows_of_strain() {
-            self.next_reminder = now + timeout / 2;
-            let overdue = waiting().filter(|intent| now - intent.arrived >= timeout && is_urgent(intent));
-            for coordinator in overdue.filter_map(|intent| intent.coordinator).collect::<BTreeSet<_>>() {
-                cx.io.send(coordinator, Message::Overdue);
-            }
-        }
+        self.remind_coordinators(cx, server, silence);
 
-        // Managers go first, one after another: rivals only slow each other.
-
-        let turn_at = |anchor: &Key| {
-            let serving = server.replicas.get(anchor).filter(|replica| replica.is_serving(me));
-            serving.and_then(|replica| replica.view.arc_of(me.peer.id)).map(|arc| arc as u32)
-        };
-        let intents = waiting().filter(|intent| {
-            let due = match intent.coordinator.map(|peer| self.silent.get(&peer)) {
-                Some(Some(&probed)) => probed + silence,
-                Some(None) => intent.arrived + timeout * LEEWAY_WHILE_HEARD,
-                None => intent.arrived + timeout,
-            };
-            let due = self.orphans.get(&intent.id).map_or(due, |&told| told.min(due));
-            now >= due + silence / 2 * turn_at(&intent.anchor).unwrap_or(replica_count)
-        });
-        // A docket alone keeps nobody waiting.
-        let txn_records = server.manager.open_txn_records().filter(|(_, txn_record)| {
-            let due = txn_record.opened + timeout * LEEWAY_WHILE_HEARD;
-            now >= due && turn_at(&txn_record.anchor).is_some_and(|turn| now >= due + timeout / 2 * turn)
-        });
-        let overdue = intents
-            .map(|intent| (intent.id, &intent.anchor))
-            .chain(txn_records.map(|(id, txn_record)| (id, &txn_record.anchor)));
+        let intents = waiting_intents(server, now, silence)
+            .filter(|intent| {
+                let rank = manager_rank(&cx.io, server, &intent.anchor).unwrap_or(replica_count);
+                now >= self.recovery_due(&cx.io, intent, silence) + silence / 2 * rank
+            })
+            .map(|intent| (intent.id, &intent.anchor));
+        let overdue = intents.chain(overdue_txn_records(&cx.io, server));
         let unattended = overdue.filter(|(id, _)| !finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
         let by_id: BTreeMap<_, _> = unattended.map(|(id, anchor)| (id, anchor.clone())).collect();
         by_id
@@ -147,15 +99,75 @@ impl Watchdog {
         }
     }
 
-    /// Every reader of a hot range waits for every writer there, so among hundreds of coordinators some hiccup
-    /// would always be in the way. Once one has proposed, though, the managers can do without it.
+    fn probe_silent_coordinators(
+        &mut self,
+        cx: &mut Context,
+        server: &Server,
+        ring: &Ring,
+        silence: Duration,
+    ) {
+        let now = cx.io.now;
+        self.silent.retain(|peer, probed| !cx.peers.detector.heard_within(now, peer.id, now - *probed));
+        for intent in waiting_intents(server, now, silence) {
+            // Urgency is tested last, because that goes through all parked readers, and a hot replica has hundreds.
+            if let Some(coordinator) = intent.coordinator
+                && coordinator != cx.io.me.peer
+                && !cx.peers.detector.heard_within(now, coordinator.id, silence)
+                && !self.silent.contains_key(&coordinator)
+                && is_urgent(&cx.io, server, intent)
+            {
+                self.silent.insert(coordinator, now);
+                ring.ping(cx, coordinator);
+            }
+        }
+        self.silent.retain(|&peer, _| {
+            waiting_intents(server, now, silence).any(|intent| intent.coordinator == Some(peer))
+        });
+    }
+
+    /// Asks the coordinators of overdue intents whether they are done with them, in case an outcome was lost.
+    fn remind_coordinators(&mut self, cx: &mut Context, server: &Server, silence: Duration) {
+        let now = cx.io.now;
+        let timeout = cx.io.tuning.commit_timeout;
+        // Under overload everything is late, and reminders would add to it.
+        if self.next_reminder > now || cx.knows_of_overload() {
+            return;
+        }
+        self.next_reminder = now + timeout / 2;
+        let coordinators: BTreeSet<Peer> = waiting_intents(server, now, silence)
+            .filter(|intent| now - intent.arrived >= timeout && is_urgent(&cx.io, server, intent))
+            .filter_map(|intent| intent.coordinator)
+            .collect();
+        for coordinator in coordinators {
+            cx.io.send(coordinator, Message::Overdue);
+        }
+    }
+
+    /// When the first manager should recover the intent's transaction.
+    fn recovery_due(&self, io: &Io, intent: &Intent, silence: Duration) -> Instant {
+        let timeout = io.tuning.commit_timeout;
+        let due = match intent.coordinator {
+            None => intent.arrived + timeout,
+            Some(coordinator) => match self.silent.get(&coordinator) {
+                Some(&probed) => probed + silence,
+                None => intent.arrived + timeout * TIMEOUTS_WHILE_HEARD,
+            },
+        };
+        self.orphans.get(&intent.id).map_or(due, |&told| told.min(due))
+    }
+
+    /// Returns a finisher for each transaction that readers are waiting for, whose coordinator has proposed and
+    /// then fallen silent.
+    ///
+    /// Every reader of a hot range waits for every writer there, so among hundreds of coordinators some brief stall
+    /// would always be in the way. Once a coordinator has proposed, though, the managers can decide without it.
     pub fn second_silent_coordinators(
         &mut self,
         cx: &mut Context,
         server: &Server,
         finishing: &BTreeSet<TxnId>,
     ) -> Vec<Finisher> {
-        if cx.io.now < self.next_seconding || cx.knows_of_strain() {
+        if cx.io.now < self.next_seconding || cx.knows_of_overload() {
             return Vec::new();
         }
         self.next_seconding = cx.io.now + SECONDING_INTERVAL;
@@ -163,11 +175,11 @@ impl Watchdog {
             cx.peers.detector.slow_round_trip() * 3 / 2 + 2 * cx.io.disk.last_wait + SECONDING_INTERVAL;
         let is_silent =
             |peer: Peer| peer != cx.io.me.peer && !cx.peers.detector.heard_within(cx.io.now, peer.id, usual);
-        let deserted = server
+        let unattended = server
             .participant
             .awaited()
             .filter(|intent| intent.coordinator.is_some_and(is_silent) && !finishing.contains(&intent.id));
-        let proposed = deserted.filter_map(|intent| {
+        let proposed = unattended.filter_map(|intent| {
             Some((
                 intent.id,
                 (intent.anchor.clone(), server.manager.unopposed(intent.id, cx.io.now, usual)?.clone()),
@@ -180,12 +192,50 @@ impl Watchdog {
             .collect()
     }
 
+    /// The coordinator has decided or given up everything that it began below `at`, so its intents from then are
+    /// orphans.
     pub fn on_done_below(&mut self, io: &Io, server: &Server, coordinator: Peer, at: Timestamp) {
-        let (now, timeout) = (io.now, io.tuning.commit_timeout);
         for intent in server.participant.intents.iter().take_while(|intent| intent.id.at < at) {
-            if intent.coordinator == Some(coordinator) && now - intent.arrived >= timeout {
-                self.orphans.entry(intent.id).or_insert(now);
+            if intent.coordinator == Some(coordinator) && io.now - intent.arrived >= io.tuning.commit_timeout
+            {
+                self.orphans.entry(intent.id).or_insert(io.now);
             }
         }
     }
+}
+
+/// How long a healthy commit may leave a replica without news: two round trips and two syncs, and a margin.
+fn tolerable_silence(cx: &Context) -> Duration {
+    let timeout = cx.io.tuning.commit_timeout;
+    (timeout / 8 + 2 * (cx.peers.detector.slow_round_trip() + cx.io.disk.last_wait)).min(timeout)
+}
+
+/// The intents that have been undecided for at least `silence`.
+fn waiting_intents(server: &Server, now: Instant, silence: Duration) -> impl Iterator<Item = &Intent> {
+    server.participant.intents.iter().filter(move |intent| !intent.expired && now - intent.arrived >= silence)
+}
+
+/// Whether an intent is worth a packet. Where commits are merely slow, a probe from every replica of every one would
+/// outnumber all other packets.
+fn is_urgent(io: &Io, server: &Server, intent: &Intent) -> bool {
+    io.now - intent.arrived >= io.tuning.commit_timeout * TIMEOUTS_WHILE_UNNOTICED
+        || server.participant.is_in_the_way(intent)
+}
+
+/// This node's place among the managers at `anchor`, if it is one. They start their recoveries one after another, and
+/// before any other replica, because rival recoveries only slow each other.
+fn manager_rank(io: &Io, server: &Server, anchor: &Key) -> Option<u32> {
+    let replica = server.replicas.get(anchor).filter(|replica| replica.is_serving(io.me))?;
+    replica.view.arc_of(io.me.peer.id).map(|arc| arc as u32)
+}
+
+/// The open transaction records that this manager should now recover. A record blocks nobody, so there is no hurry.
+fn overdue_txn_records<'a>(io: &Io, server: &'a Server) -> impl Iterator<Item = (TxnId, &'a Key)> {
+    let timeout = io.tuning.commit_timeout;
+    let overdue = server.manager.open_txn_records().filter(move |(_, record)| {
+        let due = record.opened + timeout * TIMEOUTS_WHILE_HEARD;
+        io.now >= due
+            && manager_rank(io, server, &record.anchor).is_some_and(|rank| io.now >= due + timeout / 2 * rank)
+    });
+    overdue.map(|(id, record)| (id, &record.anchor))
 }

@@ -29,7 +29,7 @@ use crate::wire::{Query, ReadMode, Reply, SegmentRef};
 
 const UNFENCED_ATTEMPTS: u32 = 3;
 
-pub(crate) struct Chosen {
+pub(in crate::read) struct Chosen {
     pub at: Timestamp,
     /// The round that confirmed the timestamp, unless a fence did.
     pub first_pages: Option<Round>,
@@ -51,7 +51,7 @@ enum RoundOutcome {
     Disturbed,
     /// A replica sees so many of those that only a fence will help.
     Busy,
-    /// A view that was asked is over.
+    /// A view that was asked has been superseded.
     Superseded,
     Failed(Refusal),
 }
@@ -63,14 +63,14 @@ enum Stage {
     /// A first round that has gone only to the view that is expected to stamp.
     Probing(Vec<ViewQuery>, Call),
     Checking(Round),
-    /// With the queries to repeat at the cut.
+    /// Holds the queries to repeat once the cut is known.
     Cutting(Vec<ViewQuery>, Cut),
     NeedingFence,
     Fencing(FenceRequest),
 }
 
 #[derive(Debug)]
-pub(crate) struct TimestampChoice {
+pub(in crate::read) struct TimestampChoice {
     routing: Routing,
     /// Whether the segment in which the scan begins is likely to stamp its writers. The others then need no first round.
     expects_a_stamper: bool,
@@ -249,7 +249,7 @@ fn timestamp_of(round: &Round) -> Timestamp {
     round.calls[0].0.query.at
 }
 
-/// Gives nothing for a first round.
+/// The stamper that a second round names. A first round has none.
 fn stamper_of(round: &Round) -> Option<&SegmentRef> {
     round.calls[0].0.stamper()
 }

@@ -1,12 +1,13 @@
 //! Finds a timestamp at which to cut the transactions that one view stamps.
 //!
-//! The members' frontiers are a register, which is read at a majority and written back to one.
-//! Reading it covers every transaction and every other cut that had taken effect when the read began.
-//! Writing it back makes this cut take effect: all that it covers holds its locks by then, and no
-//! later reader can miss it, although it may not be decided yet.
+//! Each member's frontier is the highest timestamp that it has been asked to accept, or told of a cut. Together the
+//! frontiers are a register, which is read at a majority and written back to one. Reading it covers every
+//! transaction and every other cut that had taken effect when the read began. Writing it back makes this cut take
+//! effect: every transaction that it covers holds its locks by then, and no later reader can miss one, even if it
+//! is undecided.
 //!
-//! A member that has reported the highest frontier needs no telling. That is mostly the farthest, who was
-//! asked last, so the write-back seldom leaves the reader's site.
+//! A member that has reported the highest frontier need not be told. That is usually the farthest, which got the
+//! request last, so the write-back seldom leaves the reader's site.
 
 use std::task::{Poll, ready};
 
@@ -19,15 +20,15 @@ use crate::wire::{Reply, Request, SegmentRef};
 pub(super) struct Cut {
     pub stamper: SegmentRef,
     at: Timestamp,
-    /// Once a majority has been read: those whose frontiers are at `at` already.
-    abreast: Option<Vec<NodeId>>,
+    /// The members whose frontiers have reached `at`. It is unknown until a majority has been read.
+    up_to_date: Option<Vec<NodeId>>,
     call: Option<Call>,
     /// The ranges may be readable although their stamper is out of reach.
     gives_up_at: Instant,
 }
 
 impl Cut {
-    /// `calls` have their majorities. If one of them went to the stamper, that saves a round.
+    /// Each of `calls` must have its majority. If one of them went to the stamper, that saves a round.
     pub fn new<'a>(
         cx: &Context,
         stamper: SegmentRef,
@@ -36,22 +37,22 @@ impl Cut {
     ) -> Self {
         let gives_up_at = cx.io.now + timeout(cx);
         let first_round = calls.find(|call| call.view().name() == stamper);
-        let mut cut = Self { stamper, at, abreast: None, call: None, gives_up_at };
+        let mut cut = Self { stamper, at, up_to_date: None, call: None, gives_up_at };
         if let Some(call) = first_round {
             cut.cover(call);
         }
         cut
     }
 
-    /// Gives nothing if the view is over, or silent.
+    /// Returns nothing if the stamper's view has been superseded, or does not answer in time.
     pub fn advance(&mut self, cx: &mut Context, asks_all: bool) -> Poll<Option<Timestamp>> {
         while cx.io.sleep_until(self.gives_up_at).is_pending() {
             if let Some(call) = &mut self.call {
-                let needed = call.view().majority() - self.abreast.as_ref().map_or(0, Vec::len);
+                let needed = call.view().majority() - self.up_to_date.as_ref().map_or(0, Vec::len);
                 if ready!(call.poll_count(cx, needed)).is_err() || call.view().name() != self.stamper {
                     break;
                 }
-                if self.abreast.is_some() {
+                if self.up_to_date.is_some() {
                     return Poll::Ready(Some(self.at));
                 }
             }
@@ -59,20 +60,20 @@ impl Cut {
                 self.cover(&call);
             }
             let view = ready!(cx.view_of(&self.stamper.key));
-            let abreast = self.abreast.as_deref().unwrap_or_default();
+            let up_to_date = self.up_to_date.as_deref().unwrap_or_default();
             if view.epoch > self.stamper.epoch {
                 break;
-            } else if abreast.len() >= view.majority() {
+            } else if up_to_date.len() >= view.majority() {
                 return Poll::Ready(Some(self.at));
             }
             // If our view is older than the stamper's, the answers will bring the newer one.
             let members = cx.nearest_first(&view, self.at.0 as usize % view.members.len());
-            let behind = members.iter().filter(|member| !abreast.contains(&member.peer.id));
+            let behind = members.iter().filter(|member| !up_to_date.contains(&member.peer.id));
             let targets = behind.map(|member| (member.peer, Request::Mark { at: self.at }));
             self.call = Some(if asks_all {
                 Call::each(cx, &view, &self.stamper.key, targets)
             } else {
-                Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - abreast.len())
+                Call::hedged(cx, &view, &self.stamper.key, targets, view.majority() - up_to_date.len())
             });
         }
         Poll::Ready(None)
@@ -81,8 +82,8 @@ impl Cut {
     /// Rises to the frontiers of a majority of the stamper.
     fn cover(&mut self, call: &Call) {
         self.at = call.answers().map(frontier).fold(self.at, Timestamp::max);
-        let abreast = call.answers().filter(|answered| frontier(answered) == self.at);
-        self.abreast = Some(abreast.map(|answered| answered.from.peer.id).collect());
+        let up_to_date = call.answers().filter(|answered| frontier(answered) == self.at);
+        self.up_to_date = Some(up_to_date.map(|answered| answered.from.peer.id).collect());
     }
 }
 

@@ -35,7 +35,7 @@ impl FenceRequest {
         Poll::Ready(Self { call: call.with_timeout(timeout / 2), deadline: cx.io.now + timeout })
     }
 
-    /// Gives nothing if the member has declined, failed or stayed silent, or if its view is over.
+    /// Returns nothing if the member has declined, failed or stayed silent, or if its view has been superseded.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
         let is_superseded = self.call.poll(cx).is_err();
         if let Some(&Reply::Established(at)) = self.call.replies().next() {

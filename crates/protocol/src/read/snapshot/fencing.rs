@@ -36,18 +36,19 @@ enum Phase {
 
 /// One segment's part in an attempt.
 #[derive(Debug)]
-struct Post {
+struct SegmentFence {
     id: FenceId,
     key: Key,
     ranges: Vec<KeyRange>,
-    guards: Vec<(Peer, FenceToken)>,
+    /// The replicas that have set the fence.
+    holders: Vec<(Peer, FenceToken)>,
     call: Call,
 }
 
 #[derive(Debug)]
 struct Attempt {
     phase: Phase,
-    posts: Vec<Post>,
+    fences: Vec<SegmentFence>,
     /// First the start of the youngest pending writer, then the snapshot's timestamp.
     at: Timestamp,
     expires: Instant,
@@ -55,7 +56,7 @@ struct Attempt {
 
 #[derive(Debug, Default)]
 pub(crate) struct SharedSnapshots {
-    /// The first `served` are those whom the running attempt is for.
+    /// The running attempt is for the first `served` of these.
     readers: Vec<Reader>,
     served: usize,
     attempt: Option<Attempt>,
@@ -125,7 +126,7 @@ impl Attempt {
         for tiling in ranges.iter().map(|range| cx.tile(range)).collect::<Vec<_>>() {
             pieces.extend(ready!(tiling).into_iter().map(|tile| (tile.view, tile.range)));
         }
-        let post = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
+        let fence = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
             let id = FenceId(cx.io.rng.u64(..));
             let key = ranges[0].start.clone();
             let members = cx.nearest_first(&view, 0);
@@ -133,32 +134,24 @@ impl Attempt {
                 .iter()
                 .map(|member| (member.peer, Request::Fence { id, ranges: ranges.clone(), timeout }));
             let call = Call::hedged(cx, &view, &key, targets, view.majority());
-            Post { id, key, ranges, guards: Vec::new(), call }
+            SegmentFence { id, key, ranges, holders: Vec::new(), call }
         };
-        let posts = View::group(pieces).map(post).collect();
-        Poll::Ready(Self { phase: Phase::Fence, posts, at: Timestamp::ZERO, expires: cx.io.now + timeout })
+        let fences = View::group(pieces).map(fence).collect();
+        Poll::Ready(Self { phase: Phase::Fence, fences, at: Timestamp::ZERO, expires: cx.io.now + timeout })
     }
 
+    /// Returns the snapshot's timestamp, or nothing if the attempt has failed.
     fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
         loop {
             let mut complete = true;
-            for Post { call, guards, .. } in &mut self.posts {
-                let is_superseded = call.poll(cx).is_err();
-                let answer_of =
-                    |guard: &Peer| call.answers().find(|answered| answered.from.peer.id == guard.id);
-                let mut silent =
-                    guards.iter().map(|(guard, _)| guard).filter(|guard| answer_of(guard).is_none());
-                complete &=
-                    call.answers().count() >= call.view().majority() && silent.clone().next().is_none();
-                // After the fences have lapsed, wait on while the guards are alive. They are held up by
-                // an undecided writer, and new fences would only stop everyone else for as long.
-                let is_gone = |guard: &Peer| {
-                    cx.peers.detector.is_doubtful(cx.io.now, guard.id)
-                        || call.heard_from().any(|peer| peer == *guard)
-                };
-                let is_hopeless = self.phase != Phase::Settle || silent.any(is_gone);
+            for fence in &mut self.fences {
+                let is_superseded = fence.call.poll(cx).is_err();
+                complete &= fence.has_all_answers();
+                // Settling goes on after the fences have lapsed, as long as their holders are alive. Those are
+                // waiting for an undecided writer, and new fences would only stop everyone else for as long.
+                let cannot_finish = self.phase != Phase::Settle || fence.has_lost_a_holder(cx);
                 if is_superseded
-                    || (cx.io.sleep_until(self.expires).is_ready() && is_hopeless && !complete)
+                    || (cx.io.sleep_until(self.expires).is_ready() && cannot_finish && !complete)
                     || cx.io.sleep_until(self.expires + LONGEST_SETTLING).is_ready()
                 {
                     return Poll::Ready(None);
@@ -169,19 +162,19 @@ impl Attempt {
             }
             match self.phase {
                 Phase::Fence => {
-                    for post in &mut self.posts {
-                        for answered in post.call.answers() {
+                    for fence in &mut self.fences {
+                        for answered in fence.call.answers() {
                             let Reply::Fenced { token, youngest } = answered.reply else {
                                 return Poll::Ready(None);
                             };
-                            post.guards.push((answered.from.peer, token));
+                            fence.holders.push((answered.from.peer, token));
                             self.at = self.at.max(youngest);
                         }
                     }
                     self.next_phase(cx, Phase::Settle);
                 }
                 Phase::Settle => {
-                    for reply in self.posts.iter().flat_map(|post| post.call.replies()) {
+                    for reply in self.fences.iter().flat_map(|fence| fence.call.replies()) {
                         let Reply::Settled { clock } = *reply else { return Poll::Ready(None) };
                         self.at = self.at.max(clock);
                     }
@@ -190,31 +183,52 @@ impl Attempt {
                         return Poll::Ready(Some(self.at));
                     }
                 }
-                Phase::Release => return Poll::Ready(self.posts.iter().all(Post::held).then_some(self.at)),
+                Phase::Release => {
+                    return Poll::Ready(self.fences.iter().all(SegmentFence::held).then_some(self.at));
+                }
             }
         }
     }
 
     fn next_phase(&mut self, cx: &mut Context, phase: Phase) {
         self.phase = phase;
-        for Post { id, key, ranges, guards, call } in &mut self.posts {
+        for SegmentFence { id, key, ranges, holders, call } in &mut self.fences {
             let view = call.view().clone();
             *call = if phase == Phase::Settle {
                 let settle = Request::Settle { id: *id, ranges: ranges.clone(), up_to: self.at };
-                Call::each(cx, &view, key, guards.iter().map(|&(guard, _)| (guard, settle.clone())))
+                Call::each(cx, &view, key, holders.iter().map(|&(holder, _)| (holder, settle.clone())))
                     .with_timeout(cx.io.tuning.fence_timeout)
             } else {
-                // Everyone, since a hedge may have set fences that were not needed.
+                // All members are told, since a hedge may have set fences that were not needed.
                 Call::everyone(cx, &view, key, Request::Release { id: *id, at: self.at })
             };
         }
     }
 }
 
-impl Post {
+impl SegmentFence {
+    fn silent_holders(&self) -> impl Iterator<Item = Peer> {
+        let has_answered =
+            |holder: &Peer| self.call.answers().any(|answered| answered.from.peer.id == holder.id);
+        self.holders.iter().map(|&(holder, _)| holder).filter(move |holder| !has_answered(holder))
+    }
+
+    fn has_all_answers(&self) -> bool {
+        self.call.answers().count() >= self.call.view().majority() && self.silent_holders().next().is_none()
+    }
+
+    /// Whether a holder that has not answered seems dead, or has declined.
+    fn has_lost_a_holder(&self, cx: &Context) -> bool {
+        self.silent_holders().any(|holder| {
+            cx.peers.detector.is_doubtful(cx.io.now, holder.id)
+                || self.call.heard_from().any(|peer| peer == holder)
+        })
+    }
+
+    /// Whether every holder has confirmed that its fence stood until the release.
     fn held(&self) -> bool {
-        self.guards.iter().all(|&(guard, token)| {
-            let mut answers = self.call.answers().filter(|answered| answered.from.peer.id == guard.id);
+        self.holders.iter().all(|&(holder, token)| {
+            let mut answers = self.call.answers().filter(|answered| answered.from.peer.id == holder.id);
             answers.any(|answered| matches!(answered.reply, Reply::Released(Some(shown)) if shown == token))
         })
     }

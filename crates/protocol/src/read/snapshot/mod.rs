@@ -1,6 +1,9 @@
 //! Chooses a timestamp that divides the writes to some ranges as one instant would.
 
-pub(super) mod choice;
-pub(super) mod cut;
-pub(super) mod fence_request;
-pub(super) mod fencing;
+mod choice;
+mod cut;
+mod fence_request;
+mod fencing;
+
+pub(super) use choice::TimestampChoice;
+pub(crate) use fencing::SharedSnapshots;

@@ -1,6 +1,7 @@
 # The journal
 
-One file for each decision: the problem, what was tried, the numbers, and the wrong guesses.
+One file for each decision: the problem, what was tried, the numbers, and the wrong guesses. The older entries
+use some words that have since been replaced, which [the table at the end](#old-and-new-words) translates.
 
 **Being right**
 
@@ -57,3 +58,59 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [Seeing the ring](seeing-the-ring.md) | How one node draws a ring that none of them knows, and what watching costs |
 
 [Acceptance runs](acceptance.md) says what the present version has been seen to do.
+
+## Old and new words
+
+The entries keep the words that were in use when they were written, and so do their paths and identifiers. The code and the
+other documents have since gone over to the field's usual names. A few old ones also remain in metrics, in JSON, on disk and in the
+simulator's traces, where a change would break something.
+
+| in the journal | now |
+|---|---|
+| admission | concurrency limit |
+| backlog | stall breaker |
+| baton | chained votes |
+| beat | tick |
+| card | node descriptor |
+| charter | ring configuration |
+| chore | job |
+| closed | closed timestamp |
+| company | concurrent writers |
+| desk | reconciler |
+| directory | view cache |
+| docket | transaction record |
+| door; turnstile; lookout | connection gate; handshake limiter; health log |
+| errand | shared-page call |
+| fold | checkpoint |
+| forgotten (the watermark) | transaction GC timestamp |
+| funnel | relay |
+| gift (of a seat) | move |
+| heir | candidate, or successor |
+| holding | replica |
+| home (of a commit) | anchor |
+| horizon | history GC timestamp |
+| join (of segments) | merge |
+| journal (the table) | change index |
+| ledger | transaction state |
+| level; levelling | resolved timestamp; anti-entropy |
+| lineage | key metadata |
+| lobby | admission queue |
+| log | write-ahead log (WAL) |
+| merge (of a new or restarted member) | catch-up. A member that has not caught up yet is a learner. |
+| merge (of pages) | combine |
+| moment | read mode |
+| pass | permit |
+| patience | timeout |
+| pressure | load shedder |
+| quote | value reference |
+| rest (of a segment) | quiescence |
+| settled | resolved timestamp of transactions |
+| share (of a transaction) | part |
+| sluice | bulk limiter |
+| standing | heartbeat |
+| survey | source status; the crate of that name is now `topology` |
+| sweep; swept | garbage collection; tombstone GC timestamp |
+| tenure | replica id |
+| upkeep | maintenance |
+| void | tombstone run |
+| wish | view proposal |

@@ -108,7 +108,7 @@ simulator's traces, where a change would break something.
 | share (of a transaction) | part |
 | sluice | bulk limiter |
 | standing | heartbeat |
-| survey | source status; the crate of that name is now `topology` |
+| survey | source status |
 | sweep; swept | garbage collection; tombstone GC timestamp |
 | tenure | replica id |
 | upkeep | maintenance |

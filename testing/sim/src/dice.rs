@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use rand::distr::Distribution;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -43,6 +44,10 @@ impl Dice {
     /// A [`magnitude`](Self::magnitude) of time, in whole microseconds.
     pub fn millis(&mut self, low: f64, high: f64) -> Duration {
         Duration::from_micros((self.magnitude(low, high) * 1e3).ceil() as u64)
+    }
+
+    pub fn sample<T>(&mut self, distribution: impl Distribution<T>) -> T {
+        self.0.sample(distribution)
     }
 
     pub fn pick<T: Copy>(&mut self, items: &[T]) -> Option<T> {

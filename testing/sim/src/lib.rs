@@ -6,6 +6,7 @@
 mod balance;
 mod character;
 mod clients;
+pub mod days;
 mod dice;
 mod faults;
 mod healing;

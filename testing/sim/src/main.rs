@@ -10,7 +10,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
+use rayon::prelude::*;
+use torc_sim::days::{self, Day, Setup, Summary};
 use torc_sim::{Lookups, Options, Reading, Tally, Trace, Trial, Verdict, Workload, simulate};
 
 /// A large ring spends its time on misses of the caches, which huge pages make cheaper.
@@ -65,6 +67,16 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         newcomers: u64,
     },
+    /// Plays Tallgrass's ordinary day and its harder ones, and prints the share of operations that were on time
+    Days {
+        /// All of them, unless some are named
+        days: Vec<Day>,
+        /// Also prints each day second by second
+        #[arg(long)]
+        timeline: bool,
+        #[command(flatten)]
+        setup: Setup,
+    },
     /// Spreads skewed keys over a calm ring, and prints the hops of its lookups and its idle traffic
     Lookups {
         #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(5..))]
@@ -91,6 +103,7 @@ fn main() -> ExitCode {
             seconds,
             newcomers,
         ),
+        Command::Days { days, timeline, setup } => play_days(&days, timeline, &setup),
         Command::Lookups { nodes, seed, rounds } => {
             let mut rounds = Lookups::rounds(seed, nodes.into()).take(rounds);
             rounds.try_for_each(|round| writeln!(stdout(), "{round}")).map(|()| true)
@@ -122,6 +135,33 @@ fn balance(mut trial: Trial, rest: u64, seconds: u64, newcomers: u64) -> io::Res
         )?;
     }
     Ok(true)
+}
+
+/// Fails if a day had a wrong answer or a panic. A missed target is only reported.
+fn play_days(named: &[Day], prints_timeline: bool, setup: &Setup) -> io::Result<bool> {
+    let chosen = if named.is_empty() { Day::value_variants() } else { named };
+    let began = Instant::now();
+    let play = |&day: &Day| {
+        let result = days::play(day, setup);
+        eprintln!("{day} has ended after {:.0?}", began.elapsed());
+        (day, result)
+    };
+    let results: Vec<_> = chosen.par_iter().with_max_len(1).map(play).collect();
+
+    for summary in results.iter().filter_map(|(_, result)| result.as_ref().ok()) {
+        writeln!(stdout(), "{}", summary.details())?;
+        if prints_timeline {
+            writeln!(stdout(), "{}", summary.timeline())?;
+        }
+    }
+    writeln!(stdout(), "{}", Summary::HEADING)?;
+    for (day, result) in &results {
+        match result {
+            Ok(summary) => writeln!(stdout(), "{summary}")?,
+            Err(failure) => writeln!(stdout(), "{day} FAILED: {failure}")?,
+        }
+    }
+    Ok(results.iter().all(|(_, result)| result.is_ok()))
 }
 
 fn replay(seed: u64, options: &Options, trace: Trace) -> io::Result<bool> {

@@ -1,12 +1,12 @@
 //! The record of what clients sent and got back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::hash::Hash;
 use std::time::Duration;
 
 use torc_checker::{Operation, Outcome, Request};
-use torc_protocol::api::{Answer, Refusal};
+use torc_protocol::api::{Answer, Refusal, Transaction};
 
 use super::process::Input;
 use super::{MachineId, World};
@@ -27,6 +27,19 @@ pub(super) struct Calls {
     /// In the order in which they ended.
     ended: Vec<Operation>,
     place_in_ended: BTreeMap<CallId, usize>,
+    /// How many calls have bypassed the record, and those of them that have ended and not been collected.
+    unrecorded: u64,
+    endings: VecDeque<Ending>,
+}
+
+/// The ids of calls that bypass the record begin here.
+const FIRST_UNRECORDED: u64 = 1 << 40;
+
+/// The end of a call that bypassed the record.
+pub(crate) struct Ending {
+    pub call: CallId,
+    /// `None` if the node went down first.
+    pub result: Option<Result<Answer, Refusal>>,
 }
 
 impl Calls {
@@ -46,6 +59,24 @@ impl World {
         let operation = Operation { client, began, ended: began, request, outcome: Outcome::Unknown };
         self.calls.open.insert(call, operation);
         call
+    }
+
+    /// Like [`Self::submit`], for runs with more calls than the checker can judge. The caller checks the answers.
+    /// A node that is down never answers.
+    pub(crate) fn submit_unrecorded(
+        &mut self,
+        via: MachineId,
+        transaction: Transaction,
+        timeout: Duration,
+    ) -> CallId {
+        let call = CallId(FIRST_UNRECORDED + self.calls.unrecorded);
+        self.calls.unrecorded += 1;
+        self.feed(via, Input::Request { call, transaction, timeout });
+        call
+    }
+
+    pub(crate) fn next_ending(&mut self) -> Option<Ending> {
+        self.calls.endings.pop_front()
     }
 
     /// `None` while the call is open.
@@ -84,6 +115,10 @@ impl World {
 
     /// Without a `result`, the node went down first.
     pub(super) fn end_call(&mut self, call: CallId, result: Option<Result<Answer, Refusal>>) {
+        if call.0 >= FIRST_UNRECORDED {
+            self.calls.endings.push_back(Ending { call, result });
+            return;
+        }
         let mut operation = self.calls.open.remove(&call).expect("a node owes only open calls");
         let refusal = result.as_ref().and_then(|result| result.as_ref().err().copied());
         operation.ended = self.now.as_micros() as u64;

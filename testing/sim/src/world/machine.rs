@@ -21,6 +21,8 @@ use super::process::{Input, Process};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const SEEDS: usize = 3;
+/// A synced append writes its data, the file system's journal and that journal's commit block.
+const OPERATIONS_PER_SYNC: f64 = 3.0;
 
 /// Machine `n7` has the address 10.0.0.7. Numbers are never used twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,6 +64,8 @@ pub(super) struct Machine {
     pub disk: Option<Disk>,
     /// No sync that begins from now on ends before this.
     pub disk_busy_until: Duration,
+    /// On a disk whose operations are capped, syncs take this long each, one after another.
+    pub capped_sync: Option<Duration>,
     pub starts: u32,
     pub process: Option<Process>,
 }
@@ -132,6 +136,7 @@ impl World {
             seeds: Vec::new(),
             disk: Some(Disk::holding(image)),
             disk_busy_until: Duration::ZERO,
+            capped_sync: None,
             starts: 0,
             process: None,
         });
@@ -251,6 +256,12 @@ impl World {
         self.note(format_args!("{id:?} has its disk hang for {span:.3?}"));
         let busy_until = &mut self.machines[id.0].disk_busy_until;
         *busy_until = (self.now + span).max(*busy_until);
+    }
+
+    pub(crate) fn cap_disk(&mut self, id: MachineId, operations_per_second: f64) {
+        self.note(format_args!("{id:?} has its disk capped at {operations_per_second} operations a second"));
+        let sync = Duration::from_micros((1e6 * OPERATIONS_PER_SYNC / operations_per_second) as u64);
+        self.machines[id.0].capped_sync = Some(sync);
     }
 
     /// The disks that no longer exist, and since when.

@@ -12,6 +12,7 @@ mod machine;
 mod network;
 mod process;
 mod ring_time;
+mod tcp;
 mod trace;
 mod twins;
 mod wal;
@@ -30,6 +31,7 @@ use crate::invariants::Invariants;
 pub(crate) use agenda::Agenda;
 pub use calls::CallId;
 use calls::Calls;
+pub(crate) use calls::Ending;
 pub use disk::Image;
 use machine::Machine;
 pub use machine::MachineId;
@@ -44,6 +46,8 @@ use twins::Twins;
 
 /// More packets in flight than this, for each machine, is a storm that feeds itself.
 const MAX_BACKLOG: usize = 20_000;
+/// Under light load, a node that sends more than this in one second is asking the same thing over and over.
+const MAX_PACKETS_A_SECOND: usize = 20_000;
 
 /// What stays the same for the whole of a run.
 #[derive(Clone, Debug)]
@@ -88,6 +92,7 @@ enum Happening {
 pub struct World {
     pub(crate) blueprint: Blueprint,
     pub(crate) weather: Weather,
+    pub(crate) max_packets_a_second: usize,
     now: Duration,
     dice: Dice,
     agenda: Agenda<Happening>,
@@ -119,6 +124,7 @@ impl World {
         Self {
             blueprint,
             weather: Weather::default(),
+            max_packets_a_second: MAX_PACKETS_A_SECOND,
             now: Duration::ZERO,
             dice,
             agenda: Agenda::default(),

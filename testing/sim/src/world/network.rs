@@ -6,6 +6,7 @@ use std::time::Duration;
 use torc_protocol::Packet;
 
 use super::agenda::Slot;
+use super::tcp::Tcp;
 use super::{Happening, MachineId, Weather, World};
 use crate::dice::Dice;
 
@@ -90,6 +91,8 @@ pub(super) struct Network {
     straggling: BTreeMap<&'static str, Option<Duration>>,
     rule: Option<Rule>,
     held: Vec<Envelope>,
+    /// If set, it alone decides when packets arrive.
+    pub tcp: Option<Tcp>,
 }
 
 impl Network {
@@ -137,6 +140,9 @@ impl World {
 
     /// Returns when the packet, and any duplicate of it, will arrive.
     pub(super) fn send(&mut self, envelope: Envelope) -> impl Iterator<Item = Slot> + use<> {
+        if self.network.tcp.is_some() {
+            return [self.send_over_tcp(envelope), None].into_iter().flatten();
+        }
         let fate = self.network.rule.as_mut().map_or(Fate::Deliver, |rule| rule(&envelope));
         let is_cut = self.network.partition.as_ref().is_some_and(|it| it.cuts(envelope.from, envelope.to));
         let is_shunned =
@@ -164,11 +170,15 @@ impl World {
         self.agenda.plan(at, Happening::Arrival(envelope))
     }
 
-    fn delay(&mut self, &Envelope { from, to, bulk, ref packet }: &Envelope) -> Duration {
+    pub(super) fn least_delay(&self, from: MachineId, to: MachineId) -> Duration {
         let (here, there) = (self.site(from), self.site(to));
         // Sites 0, 1 and 2 lie one, two and three `site_latency` apart.
         let distance = if here == there { 0 } else { u32::from(here + there) };
-        let base = Duration::from_micros(100) + self.blueprint.site_latency * distance;
+        Duration::from_micros(100) + self.blueprint.site_latency * distance
+    }
+
+    fn delay(&mut self, &Envelope { from, to, bulk, ref packet }: &Envelope) -> Duration {
+        let base = self.least_delay(from, to);
         let mut delay = Duration::from_micros((base.as_micros() as f64 * self.dice.between(1.0, 1.5)) as u64);
         if bulk || self.dice.chance(self.weather.reordering) {
             delay += self.dice.millis(0.1, 30.0);

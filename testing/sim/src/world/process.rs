@@ -23,8 +23,6 @@ const PAUSED_INBOX: usize = 512;
 const ANSWER_SLACK: Duration = Duration::from_millis(100);
 /// A node that asks this often in a row to be woken at once would burn a core for ever.
 const MAX_RESTLESS_TURNS: u32 = 10_000;
-/// A node that sends more than this in one second is asking the same thing over and over.
-const MAX_PACKETS_A_SECOND: usize = 20_000;
 /// Encoding every packet would double the cost of a run.
 const ENCODE_ONE_IN: u64 = 16;
 
@@ -128,7 +126,6 @@ impl Process {
         let earlier = if self.sent.0 == time.as_secs() { self.sent.1 } else { 0 };
         let packets = outputs.iter().filter(|output| matches!(output, Output::Send { .. })).count();
         self.sent = (time.as_secs(), earlier + packets);
-        assert!(self.sent.1 <= MAX_PACKETS_A_SECOND, "the node sends as fast as the network answers");
         let wake = self.node.next_wake();
         self.restless_turns = if wake <= now { self.restless_turns + 1 } else { 0 };
         assert!(self.restless_turns < MAX_RESTLESS_TURNS, "the node always wants to be woken at once");
@@ -243,6 +240,7 @@ impl World {
         process.next_turn = None;
         self.acting = Some(id);
         let (outputs, wake) = process.run(self.now, wall);
+        assert!(process.sent.1 <= self.max_packets_a_second, "the node sends as fast as the network answers");
         if let Some(ring_time) = &mut self.ring_time {
             if let Some(ring) = process.node.ring_id() {
                 ring_time.note_ring(self.now, ring, wall);
@@ -320,7 +318,12 @@ impl World {
         let latency = if is_slow { self.dice.millis(10.0, 600.0) } else { self.dice.millis(0.1, 4.0) };
         let machine = &mut self.machines[id.0];
         let batches = machine.disk.as_ref().expect("a running machine has a disk").batches_written();
-        machine.disk_busy_until = machine.disk_busy_until.max(self.now + latency);
+        machine.disk_busy_until = match machine.capped_sync {
+            // One that has yet to begin covers this request too, as in the real disk thread.
+            Some(sync) if machine.disk_busy_until > self.now + sync => machine.disk_busy_until,
+            Some(sync) => machine.disk_busy_until.max(self.now) + sync,
+            None => machine.disk_busy_until.max(self.now + latency),
+        };
         let done = Happening::SyncDone { machine: id, start: machine.starts, ticket, batches };
         self.agenda.plan(machine.disk_busy_until, done);
     }

@@ -1,0 +1,171 @@
+//! Plays a day of Tallgrass, the site that torc is built for, and measures the share of its operations that are on time.
+//!
+//! Each day founds a ring at three sites, loads it, lets it rest, and warms it up with traffic. Then the day's trouble
+//! begins and the clock runs. At the end everything is read back, and every answer is checked.
+
+mod client;
+mod day;
+mod history;
+mod jobs;
+mod keys;
+mod requests;
+mod site;
+mod summary;
+mod traffic;
+mod trouble;
+mod visits;
+
+use std::time::Duration;
+
+pub use day::{Day, Setup};
+use jobs::Job;
+use keys::SiteKey;
+use site::Site;
+pub use summary::Summary;
+use torc_protocol::events::{Event, Events};
+use traffic::Traffic;
+use trouble::Churn;
+use visits::Kind;
+
+use crate::dice::Dice;
+use crate::panics;
+use crate::run::{add_machines, await_founding};
+use crate::scenario::{Layout, Scenario};
+use crate::survey::Survey;
+use crate::world::{MachineId, World};
+
+const REPLICAS: u8 = 5;
+const SECOND: Duration = Duration::from_secs(1);
+/// After the load, for the ring to spread the data.
+const REST: Duration = Duration::from_secs(60);
+const LONGEST_JOB: Duration = Duration::from_secs(3600);
+
+/// Fails on a wrong answer, on a panic, and if the data cannot be loaded or read back.
+pub fn play(day: Day, setup: &Setup) -> Result<Summary, String> {
+    panics::catch(setup.seed, false, || Play::found(day, setup)?.run())?
+}
+
+struct Play<'a> {
+    day: Day,
+    setup: &'a Setup,
+    ring: Scenario,
+    traffic: Traffic,
+    dice: Dice,
+    notes: Vec<String>,
+}
+
+impl<'a> Play<'a> {
+    fn found(day: Day, setup: &'a Setup) -> Result<Self, String> {
+        let mut layout = Layout::even(setup.nodes.into(), REPLICAS);
+        // Nodes are dealt to the sites in turn, and a host's name includes its site.
+        layout.nodes_per_host = usize::from(setup.nodes_per_machine) * layout.sites.len();
+        let mut ring = Scenario::deserted(setup.seed, layout, day::tuning(day));
+        ring.ignore_invariants();
+        ring.max_packets_a_second = usize::MAX;
+        ring.use_tcp();
+        add_machines(&mut ring);
+        await_founding(&mut ring)?;
+
+        let mut dice = Dice::new(setup.seed).fork();
+        let site = Site::new(setup.articles(), jobs::past_changes(day, setup), &mut dice);
+        let traffic = Traffic::new(&ring, day, site, dice.fork());
+        Ok(Self { day, setup, ring, traffic, dice, notes: Vec::new() })
+    }
+
+    fn run(mut self) -> Result<Summary, String> {
+        let load = Job::load(&self.traffic.site, self.day, self.setup, &mut self.dice);
+        self.complete(load, "the load")?;
+        self.traffic.run_for(&mut self.ring, REST)?;
+        self.traffic.open(&self.ring, self.setup.scale());
+        self.traffic.run_for(&mut self.ring, self.setup.warm_up * SECOND)?;
+
+        let began = self.ring.now();
+        let struck = self.live_the_day()?;
+        self.traffic.run_for(&mut self.ring, client::TIMEOUT + 2 * SECOND)?;
+        self.complete(Job::audit(), "the final read")?;
+        self.traffic.client.history.judge().map_err(|flaw| format!("wrong answer: {flaw}"))?;
+
+        let mut summary = Summary {
+            day: self.day,
+            counted: Vec::new(),
+            apart: Vec::new(),
+            bots: Vec::new(),
+            notes: self.notes,
+        };
+        for mut visit in self.traffic.visits.into_iter().filter(|visit| visit.due >= began) {
+            visit.due -= began;
+            if visit.kind == Kind::Bot {
+                summary.bots.push(visit);
+            } else if struck.contains(&visit.via) {
+                summary.apart.push(visit);
+            } else {
+                summary.counted.push(visit);
+            }
+        }
+        summary.counted.retain(|visit| visit.due < self.setup.length(self.day));
+        Ok(summary)
+    }
+
+    /// Returns the nodes that the day's fault struck.
+    fn live_the_day(&mut self) -> Result<Vec<MachineId>, String> {
+        let Self { day, setup, .. } = *self;
+        self.notes.push(describe_ring(&self.ring));
+        let events_before = self.ring.events();
+        let struck = trouble::strike(&mut self.ring, day, setup)?;
+        if day.sickness().is_some() {
+            self.notes.push(format!("The sick machine runs {struck:?}."));
+        }
+        self.traffic.start(&mut self.ring, Job::of(day, setup));
+
+        let mut churn = Churn::new(day, setup);
+        for elapsed in (0..setup.length(day).as_secs()).map(Duration::from_secs) {
+            if elapsed == setup.outage(day) {
+                trouble::revive(&mut self.ring, &struck);
+            }
+            if let Some(replacement) = churn.act(&mut self.ring, elapsed, &struck, &mut self.dice) {
+                self.traffic.client.add_endpoint(replacement.newcomer);
+                if let Some(leaver) = replacement.leaver {
+                    self.traffic.client.remove_endpoint(leaver);
+                }
+            }
+            self.traffic.run_for(&mut self.ring, SECOND)?;
+        }
+
+        let job = self.traffic.close();
+        if job.keys_done > 0 {
+            let rate = job.keys_done as u64 / setup.length(day).as_secs();
+            self.notes.push(format!("The bulk job did {rate} keys a second."));
+        }
+        self.notes.push(describe_changes(&events_before, &self.ring.events(), churn.departures));
+        Ok(struck)
+    }
+
+    fn complete(&mut self, job: Job, name: &str) -> Result<(), String> {
+        let deadline = self.ring.now() + LONGEST_JOB;
+        self.traffic.start(&mut self.ring, job);
+        while !self.traffic.job.is_done() {
+            if self.ring.now() > deadline {
+                return Err(format!("{name} does not end"));
+            }
+            self.traffic.run_for(&mut self.ring, SECOND)?;
+        }
+        Ok(())
+    }
+}
+
+fn describe_ring(world: &World) -> String {
+    let survey = Survey::of(world);
+    let recent = SiteKey::encode_range(&SiteKey::RECENT);
+    let in_recent = survey.groups.iter().filter(|group| group.range.overlaps(&recent)).count();
+    let seated = survey.reports.values().filter(|report| !report.seats.is_empty()).count();
+    format!(
+        "At the start {seated} nodes hold {} segments, and recent changes lies in {in_recent}.",
+        survey.groups.len()
+    )
+}
+
+fn describe_changes(before: &Events, after: &Events, departures: usize) -> String {
+    let moves = after.get(Event::SeatMoved) - before.get(Event::SeatMoved);
+    let kilobytes = (after.get(Event::BytesCopied) - before.get(Event::BytesCopied)) / 1000;
+    format!("Nodes replaced: {departures}. Seats moved: {moves}. Copied: {kilobytes} kB.")
+}

@@ -1,0 +1,174 @@
+//! What a day came to, as a row of the table, in detail, and second by second.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use strum::VariantArray;
+
+use super::day::Day;
+use super::visits::{Count, Kind, Outcome, Percentile, Visit};
+
+const TARGET_PERCENT: f64 = 99.9;
+/// The other sites must keep this share in every window, from the fifth second of a cut on.
+const LOST_SITE_PERCENT: f64 = 99.0;
+const LOST_SITE_GRACE_SECONDS: usize = 4;
+const WINDOW_SECONDS: usize = 10;
+const SITES: [(u8, char); 3] = [(0, 'a'), (1, 'b'), (2, 'c')];
+const CAUSES_SHOWN: usize = 12;
+
+/// The visits' times count from the beginning of the day, and they are in that order.
+pub struct Summary {
+    pub(super) day: Day,
+    /// Those that the target is about.
+    pub(super) counted: Vec<Visit>,
+    /// Those that were sent to the sick machine or to the lost site.
+    pub(super) apart: Vec<Visit>,
+    pub(super) bots: Vec<Visit>,
+    /// Sentences about the ring and what happened to it.
+    pub(super) notes: Vec<String>,
+}
+
+impl Summary {
+    pub const HEADING: &str = "                                                   worst    worst   p99 in ms\n\
+        day                on time  target          met   second     10 s   read   page recent   edit  conflicts";
+
+    pub fn percent_on_time(&self) -> f64 {
+        Count::of(&self.counted).percent_on_time()
+    }
+
+    pub fn meets_target(&self) -> bool {
+        if self.day.lost_site().is_some() {
+            self.worst_window(WINDOW_SECONDS) >= LOST_SITE_PERCENT
+        } else {
+            self.percent_on_time() >= TARGET_PERCENT
+        }
+    }
+
+    fn by_second(&self) -> impl Iterator<Item = &[Visit]> {
+        self.counted.chunk_by(|a, b| a.due.as_secs() == b.due.as_secs())
+    }
+
+    /// The lowest share of any `length` seconds in a row. The first seconds of a lost site are left out.
+    fn worst_window(&self, length: usize) -> f64 {
+        let grace = if self.day.lost_site().is_some() { LOST_SITE_GRACE_SECONDS } else { 0 };
+        let seconds: Vec<_> = self.by_second().skip(grace).map(Count::of).collect();
+        let share = |window: &[Count]| {
+            let offered = window.iter().map(|second| second.offered).sum();
+            let missed = window.iter().map(|second| second.missed).sum();
+            Count { offered, missed, conflicts: 0 }.percent_on_time()
+        };
+        seconds.windows(length.min(seconds.len())).map(share).fold(100.0, f64::min)
+    }
+
+    /// The share and the latency of each operation at each site, and the misses by cause.
+    pub fn details(&self) -> impl fmt::Display {
+        fmt::from_fn(|f| {
+            let Count { offered, missed, .. } = Count::of(&self.counted);
+            writeln!(f, "== {}: {missed} of {offered} operations missed", self.day)?;
+            for note in &self.notes {
+                writeln!(f, "{note}")?;
+            }
+            if !self.apart.is_empty() {
+                let apart = Count::of(&self.apart);
+                let all = Count::of(self.counted.iter().chain(&self.apart)).percent_on_time();
+                write!(f, "Counted apart: {} sent to those nodes, ", apart.offered)?;
+                writeln!(f, "{:.3}% on time. With them the day has {all:.3}%.", apart.percent_on_time())?;
+            }
+            self.write_sites(f)?;
+            self.write_causes(f)
+        })
+    }
+
+    fn write_sites(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:8}", "")?;
+        for (_, name) in SITES {
+            write!(f, "   on time at {name}   p50   p99")?;
+        }
+        writeln!(f)?;
+        for &kind in Kind::VARIANTS {
+            let visits = if kind == Kind::Bot { &self.bots } else { &self.counted };
+            if visits.is_empty() {
+                continue;
+            }
+            write!(f, "{kind:8}")?;
+            for (site, _) in SITES {
+                let here: Vec<_> =
+                    visits.iter().filter(|visit| visit.kind == kind && visit.site == site).collect();
+                if here.is_empty() {
+                    write!(f, "{:27}", "")?;
+                    continue;
+                }
+                let share = Count::of(here.iter().copied()).percent_on_time();
+                let [median, p99] = [50, 99].map(|percent| Percentile::of(percent, here.iter().copied()));
+                write!(f, "{share:14.3}% {median:>5} {p99:>5}")?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
+    fn write_causes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut causes = BTreeMap::<String, usize>::new();
+        for visit in self.counted.iter().filter(|visit| visit.is_missed()) {
+            let cause = match visit.outcome {
+                Outcome::Refused(refusal) => format!("refused as {refusal:?}"),
+                Outcome::Unanswered => "never answered".into(),
+                Outcome::Served(_) | Outcome::Conflict => "late".into(),
+            };
+            *causes.entry(format!("{} {cause}", visit.kind)).or_default() += 1;
+        }
+        let mut causes = Vec::from_iter(causes);
+        causes.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        for (cause, count) in causes.iter().take(CAUSES_SHOWN) {
+            writeln!(f, "{count:8} {cause}")?;
+        }
+        Ok(())
+    }
+
+    pub fn timeline(&self) -> impl fmt::Display {
+        fmt::from_fn(|f| {
+            writeln!(f, "second   on time   misses: read   page recent   edit    at a    at b    at c")?;
+            for visits in self.by_second() {
+                write!(
+                    f,
+                    "{:6} {:8.3}%{:8}",
+                    visits[0].due.as_secs(),
+                    Count::of(visits).percent_on_time(),
+                    ""
+                )?;
+                for kind in [Kind::Read, Kind::Page, Kind::Recent, Kind::Edit] {
+                    write!(f, "{:7}", Count::of(visits.iter().filter(|visit| visit.kind == kind)).missed)?;
+                }
+                for (site, _) in SITES {
+                    write!(f, "{:8}", Count::of(visits.iter().filter(|visit| visit.site == site)).missed)?;
+                }
+                writeln!(f)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// A row under [`Summary::HEADING`].
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let target = if self.day.lost_site().is_some() {
+            format!("{LOST_SITE_PERCENT}% in {WINDOW_SECONDS} s")
+        } else {
+            format!("{TARGET_PERCENT}%")
+        };
+        let met = if self.meets_target() { "yes" } else { "NO" };
+        write!(f, "{:17} {:7.3}%  {target:15} {met:3}", self.day, self.percent_on_time())?;
+        write!(f, " {:7.2}% {:7.2}%", self.worst_window(1), self.worst_window(WINDOW_SECONDS))?;
+        let of_kind = |kind| self.counted.iter().filter(move |visit| visit.kind == kind);
+        for kind in [Kind::Read, Kind::Page, Kind::Recent, Kind::Edit] {
+            write!(f, " {:>6}", Percentile::of(99, of_kind(kind)))?;
+        }
+        let edits = Count::of(of_kind(Kind::Edit));
+        write!(
+            f,
+            " {:9.2}%",
+            100.0 * edits.conflicts as f64 / (edits.offered + edits.conflicts).max(1) as f64
+        )
+    }
+}

@@ -1,0 +1,267 @@
+//! The site's visitors, its bots and a bulk job, all sending through one client.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand_distr::Exp1;
+
+use super::client::{Client, Reply};
+use super::day::Day;
+use super::jobs::{Job, Step};
+use super::keys::SiteKey;
+use super::requests::Query;
+use super::site::Site;
+use super::visits::{Kind, Outcome, Visit};
+use crate::dice::Dice;
+use crate::world::{Agenda, MachineId, World};
+
+/// The fleet's operations a second at peak.
+const PEAK: [(Kind, f64); 4] =
+    [(Kind::Read, 72e3), (Kind::Page, 6e3), (Kind::Recent, 2e3), (Kind::Edit, 5e3)];
+const BOT_UPDATES_PER_SECOND: f64 = 500.0;
+const BUSY_PAGE_SHARE: f64 = 0.2;
+const HOT_READ_SHARE: f64 = 0.25;
+const LATER_PAGE_SHARE: f64 = 0.3;
+const BOOKMARKS: usize = 256;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const NEWS_INTERVAL: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub enum Purpose {
+    /// The last request of the visit with this index.
+    Visit(usize),
+    /// The read with which an edit begins.
+    EditOf {
+        visit: usize,
+        article: usize,
+    },
+    Job(Step),
+}
+
+enum Due {
+    /// The next of a Poisson process with this many arrivals a second.
+    Arrival(Kind, f64),
+    News,
+    Probes,
+    Retry(Step),
+}
+
+pub struct Traffic {
+    pub client: Client<Purpose>,
+    pub site: Site,
+    pub job: Job,
+    pub visits: Vec<Visit>,
+    day: Day,
+    dice: Dice,
+    agenda: Agenda<Due>,
+    takes_visits: bool,
+    /// Later pages that readers may turn to.
+    bookmarks: VecDeque<Query>,
+    hot_article: Option<usize>,
+    /// The visit in which the hot article's tireless editor is at work.
+    hot_edit: Option<usize>,
+}
+
+impl Traffic {
+    pub fn new(world: &World, day: Day, site: Site, dice: Dice) -> Self {
+        let mut agenda = Agenda::default();
+        agenda.plan(world.now(), Due::Probes);
+        Self {
+            client: Client::new(world.running()),
+            site,
+            job: Job::none(),
+            visits: Vec::new(),
+            day,
+            dice,
+            agenda,
+            takes_visits: false,
+            bookmarks: VecDeque::new(),
+            hot_article: None,
+            hot_edit: None,
+        }
+    }
+
+    /// Visitors begin to arrive, at `scale` times the fleet's peak.
+    pub fn open(&mut self, world: &World, scale: f64) {
+        self.takes_visits = true;
+        for (kind, rate) in PEAK {
+            self.agenda.plan(world.now(), Due::Arrival(kind, rate * scale));
+        }
+        if self.day == Day::BreakingNews {
+            self.site.rank_edits_as_reads();
+            self.agenda.plan(world.now(), Due::News);
+        }
+        if self.day == Day::Bots {
+            self.agenda.plan(world.now(), Due::Arrival(Kind::Bot, BOT_UPDATES_PER_SECOND * scale));
+        }
+    }
+
+    /// Nothing new is begun from now on. Returns the job as it stands.
+    pub fn close(&mut self) -> Job {
+        self.takes_visits = false;
+        std::mem::replace(&mut self.job, Job::none())
+    }
+
+    /// The requests of an earlier job must have ended.
+    pub fn start(&mut self, world: &mut World, job: Job) {
+        self.job = job;
+        while let Some(step) = self.job.next_step() {
+            self.send_step(world, step);
+        }
+    }
+
+    /// Fails on an answer that is wrong by itself.
+    pub fn run_for(&mut self, world: &mut World, span: Duration) -> Result<(), String> {
+        let until = world.now() + span;
+        while world.now() < until {
+            world.step(until.min(self.agenda.next_at()));
+            while let Some((purpose, reply)) = self.client.next_reply(world)? {
+                self.on_reply(world, purpose, Some(reply));
+            }
+            while let Some((_, due)) = self.agenda.take_due(world.now()) {
+                self.on_due(world, due);
+            }
+        }
+        Ok(())
+    }
+
+    fn on_due(&mut self, world: &mut World, due: Due) {
+        let now = world.now();
+        match due {
+            Due::Arrival(..) | Due::News if !self.takes_visits => {}
+            Due::Arrival(kind, rate) => {
+                let gap: f64 = self.dice.sample(Exp1);
+                self.agenda.plan(now + Duration::from_micros((gap * 1e6 / rate).round() as u64), due);
+                self.arrive(world, kind);
+            }
+            Due::News => {
+                self.agenda.plan(now + NEWS_INTERVAL, due);
+                self.hot_article = Some(self.site.any_article(&mut self.dice));
+                if self.hot_edit.is_none() {
+                    self.edit_hot_article(world);
+                }
+            }
+            Due::Probes => {
+                self.agenda.plan(now + PROBE_INTERVAL, due);
+                self.client.probe_avoided(world);
+                while let Some(purpose) = self.client.next_timeout(now) {
+                    self.on_reply(world, purpose, None);
+                }
+            }
+            Due::Retry(step) => self.send_step(world, step),
+        }
+    }
+
+    fn arrive(&mut self, world: &mut World, kind: Kind) {
+        let dice = &mut self.dice;
+        match kind {
+            Kind::Read if self.day == Day::Bots && dice.chance(BUSY_PAGE_SHARE) => {
+                let query = self.site.busy_page(dice);
+                self.begin_read(world, Kind::Page, query);
+            }
+            Kind::Read => {
+                let article = match self.hot_article {
+                    Some(hot) if dice.chance(HOT_READ_SHARE) => hot,
+                    _ => self.site.article_to_read(dice),
+                };
+                self.begin_read(world, kind, Query::get(SiteKey::article(article)));
+            }
+            Kind::Page => {
+                let later = if dice.chance(LATER_PAGE_SHARE) { self.bookmarks.pop_back() } else { None };
+                let query = later.unwrap_or_else(|| self.site.first_page(dice));
+                self.begin_read(world, kind, query);
+            }
+            Kind::Recent => self.begin_read(world, kind, Site::newest_changes()),
+            Kind::Edit => {
+                let article = self.site.article_to_edit(dice);
+                self.begin_edit(world, article);
+            }
+            Kind::Bot => {
+                let update = self.site.bot_update(dice);
+                let (visit, via) = self.begin_visit(world, kind);
+                self.client.update(world, via, update, Purpose::Visit(visit));
+            }
+        }
+    }
+
+    fn begin_visit(&mut self, world: &World, kind: Kind) -> (usize, MachineId) {
+        let via = self.client.choose(world, &mut self.dice);
+        self.visits.push(Visit::new(kind, world.now(), via, world.site(via)));
+        (self.visits.len() - 1, via)
+    }
+
+    fn begin_read(&mut self, world: &mut World, kind: Kind, query: Query) {
+        let (visit, via) = self.begin_visit(world, kind);
+        self.client.query(world, via, query, Purpose::Visit(visit));
+    }
+
+    fn begin_edit(&mut self, world: &mut World, article: usize) -> usize {
+        let (visit, via) = self.begin_visit(world, Kind::Edit);
+        self.client.query(
+            world,
+            via,
+            Query::get(SiteKey::article(article)),
+            Purpose::EditOf { visit, article },
+        );
+        visit
+    }
+
+    fn edit_hot_article(&mut self, world: &mut World) {
+        if let Some(article) = self.hot_article
+            && self.takes_visits
+        {
+            self.hot_edit = Some(self.begin_edit(world, article));
+        }
+    }
+
+    fn send_step(&mut self, world: &mut World, step: Step) {
+        let via = self.client.choose(world, &mut self.dice);
+        match step.clone() {
+            Step::Read(query) => self.client.query(world, via, query, Purpose::Job(step)),
+            Step::Write(update) => self.client.update(world, via, update, Purpose::Job(step)),
+        }
+    }
+
+    /// Without a `reply`, the request has timed out.
+    fn on_reply(&mut self, world: &mut World, purpose: Purpose, reply: Option<Reply>) {
+        match (purpose, reply) {
+            (Purpose::Job(_), _) if self.job.is_done() => {}
+            (Purpose::Job(step), None | Some(Reply::Refused(_))) => {
+                self.agenda.plan(world.now() + RETRY_PAUSE, Due::Retry(step));
+            }
+            (Purpose::Job(step), Some(reply)) => {
+                if let Some(next) = self.job.step_after(&step, &reply) {
+                    self.send_step(world, next);
+                }
+            }
+            (Purpose::EditOf { visit, article }, Some(Reply::Page { page, .. })) => {
+                // An article that is missing here is a wrong answer, which the history will report.
+                let Some(entry) = page.entries.first() else { return };
+                let update = self.site.edit(article, entry.modified, entry.generation);
+                self.client.update(world, self.visits[visit].via, update, Purpose::Visit(visit));
+            }
+            (Purpose::Visit(visit) | Purpose::EditOf { visit, .. }, reply) => {
+                self.end_visit(world, visit, reply)
+            }
+        }
+    }
+
+    fn end_visit(&mut self, world: &mut World, index: usize, reply: Option<Reply>) {
+        let visit = &mut self.visits[index];
+        visit.outcome = match reply {
+            None => Outcome::Unanswered,
+            Some(Reply::Refused(refusal)) => Outcome::Refused(refusal),
+            Some(Reply::ConditionFailed) => Outcome::Conflict,
+            Some(Reply::Page { .. } | Reply::Committed) => Outcome::Served(world.now() - visit.due),
+        };
+        if visit.kind == Kind::Page
+            && let Some(next_page) = reply.and_then(|reply| reply.next_page())
+        {
+            self.bookmarks.truncate(BOOKMARKS - 1);
+            self.bookmarks.push_front(next_page);
+        }
+        if self.hot_edit == Some(index) {
+            self.edit_hot_article(world);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! What befalls the machines in the course of a day.
+
+use std::time::Duration;
+
+use super::day::{Day, Setup, Sickness};
+use super::keys::SiteKey;
+use crate::dice::Dice;
+use crate::survey::Survey;
+use crate::world::{MachineId, World};
+
+const PACKET_LOSS: f64 = 0.05;
+
+/// Starts the day's fault, and returns the nodes that it strikes.
+pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineId>, String> {
+    if let Some(site) = day.lost_site() {
+        let mut lost = world.running();
+        lost.retain(|&id| world.site(id) == site);
+        world.cut_off(&lost, setup.outage(day));
+        return Ok(lost);
+    }
+    let Some(sickness) = day.sickness() else { return Ok(Vec::new()) };
+    let sick =
+        sick_machine(world, day.strikes_the_tail()).ok_or("the ring has no machine of the kind to strike")?;
+    for &id in &sick {
+        match sickness {
+            Sickness::SlowDisk => world.cap_disk(id, f64::from(setup.disk_operations) / sick.len() as f64),
+            Sickness::PacketLoss => world.make_lossy(id, PACKET_LOSS),
+            Sickness::Pause => world.pause(id),
+            Sickness::PowerLoss => world.crash(id),
+        }
+    }
+    if sickness == Sickness::PowerLoss {
+        world.cut_off(&sick, setup.outage(day));
+    }
+    Ok(sick)
+}
+
+/// Ends a pause or a loss of power. It does nothing to nodes that are running.
+pub fn revive(world: &mut World, struck: &[MachineId]) {
+    for &id in struck {
+        world.resume(id);
+        world.start(id);
+    }
+}
+
+/// The nodes of one machine that does or does not hold the end of recent changes. It is at the most central site that has
+/// one, where it is among the nearest replicas for the most clients, and it is of middling load there.
+fn sick_machine(world: &World, holds_the_tail: bool) -> Option<Vec<MachineId>> {
+    let tail = Survey::of(world).group_of(&SiteKey::recent(u32::MAX as usize).to_string()).machines();
+    let tail_hosts: Vec<_> = tail.iter().map(|&id| world.location(id)).collect();
+    let mut candidates = world.running();
+    candidates.retain(|&id| tail_hosts.contains(&world.location(id)) == holds_the_tail);
+    let site = candidates.iter().map(|&id| world.site(id)).min()?;
+    candidates.retain(|&id| world.site(id) == site);
+    candidates.sort_by_cached_key(|&id| world.report(id).map(|report| report.ops_per_second));
+    let host = world.location(candidates[candidates.len() / 2]);
+    Some(world.running().into_iter().filter(|&id| world.location(id) == host).collect())
+}
+
+/// Nodes depart at even intervals, by a crash for good and by a graceful leave in turn. A new one joins for each.
+pub struct Churn {
+    interval: Option<Duration>,
+    next_at: Duration,
+    pub departures: usize,
+}
+
+pub struct Replacement {
+    /// A node that leaves gracefully, and whose clients are told so.
+    pub leaver: Option<MachineId>,
+    pub newcomer: MachineId,
+}
+
+impl Churn {
+    /// A short day would mostly see no departure at all, so the first always comes a quarter of the way through.
+    pub fn new(day: Day, setup: &Setup) -> Self {
+        let interval = setup.churn_interval(day);
+        let next_at = (setup.length(day) / 4).min(interval.unwrap_or(Duration::MAX));
+        Self { interval, next_at, departures: 0 }
+    }
+
+    /// Replaces a node other than the `spared` ones, if that is due `elapsed` into the day.
+    pub fn act(
+        &mut self,
+        world: &mut World,
+        elapsed: Duration,
+        spared: &[MachineId],
+        dice: &mut Dice,
+    ) -> Option<Replacement> {
+        if elapsed < self.next_at {
+            return None;
+        }
+        self.next_at += self.interval?;
+        let mut candidates = world.running();
+        candidates.retain(|&id| !spared.contains(&id) && !world.is_leaving(id));
+        let departing = dice.pick(&candidates)?;
+        let is_graceful = self.departures % 2 == 1;
+        self.departures += 1;
+        if is_graceful {
+            world.leave(departing);
+        } else {
+            world.destroy(departing);
+        }
+        let newcomer = world.add_machine_at(world.site(departing));
+        Some(Replacement { leaver: is_graceful.then_some(departing), newcomer })
+    }
+}

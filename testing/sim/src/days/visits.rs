@@ -1,0 +1,120 @@
+//! The site's operations, how each ended, and sums over them.
+
+use std::fmt;
+use std::time::Duration;
+
+use torc_protocol::api::Refusal;
+
+use crate::world::MachineId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::VariantArray)]
+#[strum(serialize_all = "lowercase")]
+pub enum Kind {
+    Read,
+    Page,
+    Recent,
+    Edit,
+    /// A bot's transaction. It is held to an edit's limit, but is no part of the day's share.
+    Bot,
+}
+
+impl Kind {
+    fn limit(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Read => 90,
+            Self::Page | Self::Recent => 200,
+            Self::Edit | Self::Bot => 350,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// This long after it was due.
+    Served(Duration),
+    /// An edit that lost to another edit of the same article.
+    Conflict,
+    Refused(Refusal),
+    Unanswered,
+}
+
+/// One operation. An edit makes two requests, and the others one.
+#[derive(Clone, Debug)]
+pub struct Visit {
+    pub kind: Kind,
+    pub due: Duration,
+    pub via: MachineId,
+    pub site: u8,
+    pub outcome: Outcome,
+}
+
+impl Visit {
+    pub fn new(kind: Kind, due: Duration, via: MachineId, site: u8) -> Self {
+        Self { kind, due, via, site, outcome: Outcome::Unanswered }
+    }
+
+    pub fn is_missed(&self) -> bool {
+        match self.outcome {
+            Outcome::Served(latency) => latency > self.kind.limit(),
+            Outcome::Conflict => false,
+            Outcome::Refused(_) | Outcome::Unanswered => true,
+        }
+    }
+}
+
+/// Conflicts are neither offered nor missed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Count {
+    pub offered: usize,
+    pub missed: usize,
+    pub conflicts: usize,
+}
+
+impl Count {
+    pub fn of<'a>(visits: impl IntoIterator<Item = &'a Visit>) -> Self {
+        let mut count = Self::default();
+        for visit in visits {
+            if visit.outcome == Outcome::Conflict {
+                count.conflicts += 1;
+            } else {
+                count.offered += 1;
+                count.missed += usize::from(visit.is_missed());
+            }
+        }
+        count
+    }
+
+    pub fn percent_on_time(self) -> f64 {
+        100.0 - 100.0 * self.missed as f64 / self.offered.max(1) as f64
+    }
+}
+
+/// A percentile of latency. An operation that was never served counts as infinitely slow.
+#[derive(Clone, Copy, Debug)]
+pub struct Percentile(Option<Duration>);
+
+impl Percentile {
+    pub fn of<'a>(percent: usize, visits: impl IntoIterator<Item = &'a Visit>) -> Self {
+        let mut latencies = Vec::new();
+        for visit in visits {
+            match visit.outcome {
+                Outcome::Served(latency) => latencies.push(latency),
+                Outcome::Conflict => {}
+                Outcome::Refused(_) | Outcome::Unanswered => latencies.push(Duration::MAX),
+            }
+        }
+        latencies.sort_unstable();
+        let latency = latencies.get(latencies.len() * percent / 100).copied();
+        Self(latency.filter(|&latency| latency < Duration::MAX))
+    }
+}
+
+/// In milliseconds.
+impl fmt::Display for Percentile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(latency) => latency.as_millis().fmt(f),
+            None => "-".fmt(f),
+        }
+    }
+}

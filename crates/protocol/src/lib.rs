@@ -47,5 +47,7 @@ mod checks;
 
 pub use io::{Output, RequestId, Stop, SyncTicket};
 pub use node::Node;
-pub use types::{api, config, events, formats, identity, keys, refusals, report, store, time, transitions};
+pub use types::{
+    api, config, events, formats, identity, keys, refusals, report, store, time, trace, transitions,
+};
 pub use wire::Packet;

@@ -178,7 +178,7 @@ impl Driver {
         for output in outputs.drain(..) {
             match output {
                 Output::Send { to, packet, bulk } => self.transport.send(Route { peer: to, bulk }, &packet),
-                Output::Answer { request, result } => {
+                Output::Answer { request, result, .. } => {
                     let reply = self.replies.remove(&request).expect("each request is answered once");
                     // The client may have gone away.
                     let _ = reply.send(result);

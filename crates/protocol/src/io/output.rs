@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::disk::SyncTicket;
+use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
 use crate::types::{Answer, Refusal, Report};
 use crate::wire::Packet;
@@ -23,6 +24,9 @@ pub enum Output {
     Answer {
         request: RequestId,
         result: Result<Answer, Refusal>,
+        /// Present if the request took [`Tuning::trace_after`](crate::config::Tuning::trace_after) or longer, or if
+        /// the ring could not serve it.
+        trace: Option<Box<Trace>>,
     },
     /// Make the store durable, then call [`Node::synced`](crate::Node::synced).
     Sync(SyncTicket),

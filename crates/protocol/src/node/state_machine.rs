@@ -10,7 +10,7 @@ use super::restarts::{Restarts, Rivalry};
 use super::tasks::{Span, Task, Tasks};
 use crate::io::{Disk, HybridClock, Io, Output, RequestId, RunningTask, Stop, SyncTicket, WallClock};
 use crate::maintenance::Maintenance;
-use crate::quorum::Context;
+use crate::quorum::{Context, Ended};
 use crate::replica::Server;
 use crate::request::{AdmissionQueue, Admitted, Answers};
 use crate::ring::{Relays, Ring};
@@ -264,14 +264,14 @@ impl Node {
         cx.io.outbox.flush(now, &blank, outputs);
         outputs.extract_if(first.., |output| self.relays.divert(cx, output)).for_each(drop);
         cx.io.outbox.flush(now, &blank, outputs);
-        for (request, result) in self.answers.drain(..) {
+        for Ended { request, result, trace } in self.answers.drain(..) {
             cx.flow.stall_breaker.end(request);
             cx.io.count(match result {
                 Ok(_) => Event::RequestAnswered,
                 Err(Refusal::Overloaded) => Event::RequestShed,
                 Err(_) => Event::RequestRefused,
             });
-            outputs.push(Output::Answer { request, result });
+            outputs.push(Output::Answer { request, result, trace });
         }
         outputs.extend(cx.io.transitions.drain(..).map(Output::Transition));
         outputs.append(&mut self.notices);
@@ -363,10 +363,10 @@ impl Node {
         cx.io.running = RunningTask { task: id, delivery, wake: Instant::NEVER };
         let mut finishers = Vec::new();
         let polled = match task {
-            Task::Fetch(fetch) => fetch.advance(cx, |request, result| self.answers.push((request, result))),
-            Task::ClientRequest(client_request) => client_request
-                .advance(cx, &mut finishers)
-                .map(|result| self.answers.push((client_request.request, result))),
+            Task::Fetch(fetch) => fetch.advance(cx, &mut self.answers),
+            Task::ClientRequest(client_request) => {
+                client_request.advance(cx, &mut finishers).map(|ended| self.answers.push(ended))
+            }
             Task::Finisher(finisher) => {
                 finisher.advance(cx, server).map(|()| _ = self.finishing.remove(&finisher.id))
             }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::silences::Silences;
 use crate::types::{Incarnation, Instant, NodeId, Peer, Sender, Timestamp};
 use crate::wire::{Health, Member, Shed};
 
@@ -47,6 +48,7 @@ struct Observations {
     suspected_since: Option<Instant>,
     late_until: Instant,
     health: Health,
+    silences: Silences,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +77,8 @@ pub(crate) struct Detector {
     slow_round_trip: Duration,
     /// Until then, some peer has recently reported that it is overloaded.
     overloads_until: Instant,
+    /// Those of all peers at once.
+    silences: Silences,
 }
 
 impl Detector {
@@ -90,6 +94,8 @@ impl Detector {
             peer.address = Some((from.peer.address, now));
         }
         peer.health = health;
+        peer.silences.note_packet(now);
+        self.silences.note_packet(now);
         if health.shed > Shed(0) {
             self.overloads_until = now + LATE_FOR;
         }
@@ -198,6 +204,16 @@ impl Detector {
     #[expect(clippy::disallowed_methods, reason = "a count is the same in any order")]
     pub fn count_heard_within(&self, now: Instant, span: Duration) -> u64 {
         self.peers.keys().filter(|&&node| self.heard_within(now, node, span)).count() as u64
+    }
+
+    /// Whether the peer has been unusually silent for most of the time since `since`.
+    pub fn was_silent(&self, now: Instant, node: NodeId, since: Instant) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.silences.covers_most_of(since, now))
+    }
+
+    /// The same for all peers together.
+    pub fn were_all_silent(&self, now: Instant, since: Instant) -> bool {
+        self.silences.covers_most_of(since, now)
     }
 
     pub fn knows_of_overload(&self, now: Instant) -> bool {

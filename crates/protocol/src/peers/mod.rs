@@ -3,6 +3,7 @@
 mod detector;
 mod knowledge;
 mod popular_pages;
+mod silences;
 mod view_cache;
 
 pub(crate) use knowledge::Peers;

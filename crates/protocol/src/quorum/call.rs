@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use super::awaited::{AwaitedReply, ReplyState, delay_if_held};
 use super::context::Context;
 use crate::io::Io;
+use crate::types::trace::Resend;
 use crate::types::{Event, Instant, Key, Peer, Sender};
 use crate::wire::{CallId, Message, Reply, Request, SegmentRef, Shed, View};
 
@@ -40,6 +42,8 @@ struct Target {
     peer: Peer,
     request: Request,
     state: State,
+    /// Repeats do not move this.
+    asked_at: Instant,
 }
 
 #[derive(Debug)]
@@ -52,6 +56,7 @@ pub(crate) struct Call {
     /// When to ask the reserves or, if none is left, to repeat the request.
     next_resend: Instant,
     repeat_after: Duration,
+    last_resend: Option<(Resend, Instant)>,
     /// How much longer than its distance a member may take, before the reserves are asked.
     allowance: Duration,
     /// Whether reply times still say something about the network.
@@ -147,7 +152,8 @@ impl Call {
         key: &Key,
         targets: impl IntoIterator<Item = (Peer, Request)>,
     ) -> Self {
-        let target = |(peer, request)| Target { peer, request, state: State::InReserve };
+        let asked_at = io.now;
+        let target = |(peer, request)| Target { peer, request, state: State::InReserve, asked_at };
         Self {
             id: io.new_call_id(),
             view: view.clone(),
@@ -156,6 +162,7 @@ impl Call {
             began: io.now,
             next_resend: io.now + FIRST_REPEAT,
             repeat_after: FIRST_REPEAT,
+            last_resend: None,
             allowance: Duration::ZERO,
             measures_round_trips: false,
             measures_queues: false,
@@ -203,6 +210,7 @@ impl Call {
             if matches!(&self.targets[index].state, State::Answered(answered) if is_unusable(&answered.reply))
             {
                 self.targets[index].request = request();
+                self.targets[index].asked_at = cx.io.now;
                 self.ask(cx, index);
             }
         }
@@ -290,6 +298,7 @@ impl Call {
             }
             reply => {
                 self.targets[index].state = State::Answered(Answered { from, reply });
+                self.report_answer(cx, index);
                 if self.measures_round_trips {
                     cx.peers.detector.note_round_trip(cx.io.now, from.peer.id, self.began);
                     self.schedule_hedge(cx);
@@ -308,6 +317,8 @@ impl Call {
                 || matches!(target.state, State::InReserve)
         });
         let is_hedge = self.ask_reserve(cx);
+        self.last_resend = Some((if is_hedge { Resend::Hedged } else { Resend::Repeated }, cx.io.now));
+        self.report_missing(cx);
         if are_all_silent || !is_hedge {
             // The members may be gone, with nobody left among them to say so.
             cx.peers.views.look_up(cx.io.now, &self.key);
@@ -341,6 +352,43 @@ impl Call {
         }
     }
 
+    /// Tells the running request's trace whom it has waited for. If the answer is to a hedge, that is the member
+    /// whose silence made the hedge necessary.
+    fn report_answer(&self, cx: &mut Context, index: usize) {
+        let answered = &self.targets[index];
+        let is_passed_over =
+            |target: &&Target| matches!(target.state, State::Asked) && target.asked_at < answered.asked_at;
+        if matches!(self.last_resend, Some((Resend::Hedged, _)))
+            && let Some(silent) = self.targets.iter().find(is_passed_over)
+        {
+            self.awaited_reply(silent, ReplyState::Missing).report(cx);
+        } else {
+            self.awaited_reply(answered, ReplyState::Arrived).report(cx);
+        }
+    }
+
+    /// Tells the running request's trace of a member that has yet to answer.
+    pub fn report_missing(&self, cx: &mut Context) {
+        for target in &self.targets {
+            match target.state {
+                State::Asked => self.awaited_reply(target, ReplyState::Missing).report(cx),
+                State::Declined => self.awaited_reply(target, ReplyState::Declined).report(cx),
+                State::InReserve | State::Answered(_) => {}
+            }
+        }
+    }
+
+    fn awaited_reply(&self, target: &Target, state: ReplyState) -> AwaitedReply {
+        let &Target { peer, asked_at, .. } = target;
+        AwaitedReply {
+            peer,
+            asked_at,
+            state,
+            resend: self.last_resend,
+            if_held: delay_if_held(&target.request),
+        }
+    }
+
     fn repeat(&mut self, cx: &mut Context) {
         for index in 0..self.targets.len() {
             let Target { peer, state, .. } = &self.targets[index];
@@ -360,6 +408,7 @@ impl Call {
     fn ask_reserve(&mut self, cx: &mut Context) -> bool {
         let next = self.targets.iter().position(|target| matches!(target.state, State::InReserve));
         if let Some(index) = next {
+            self.targets[index].asked_at = cx.io.now;
             self.ask(cx, index);
         }
         next.is_some()

@@ -7,6 +7,7 @@ use std::task::Poll;
 use crate::flow::Flow;
 use crate::io::Io;
 use crate::peers::{Peers, Tile};
+use crate::types::trace::Wait;
 use crate::types::{Key, KeyRange, NodeId};
 use crate::wire::{Health, Member, Shed, View};
 
@@ -14,11 +15,13 @@ pub(crate) struct Context {
     pub io: Io,
     pub peers: Peers,
     pub flow: Flow,
+    /// The longest wait for a peer that calls have reported since a `Tracer` last looked.
+    pub(super) longest_wait: Option<Wait>,
 }
 
 impl Context {
     pub fn new(io: Io) -> Self {
-        Self { io, peers: Peers::default(), flow: Flow::default() }
+        Self { io, peers: Peers::default(), flow: Flow::default(), longest_wait: None }
     }
 
     pub fn health(&self) -> Health {

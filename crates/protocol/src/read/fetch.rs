@@ -9,30 +9,52 @@ use std::task::{Poll, ready};
 use smallvec::{SmallVec, smallvec};
 
 use crate::io::{Io, RequestId};
-use crate::quorum::{Call, Context};
+use crate::quorum::{Call, Context, Ended, Queued, Tracer};
+use crate::types::trace::Stage;
 use crate::types::{
-    Answer, Detail, Effect, Entry, Event, Instant, Key, Outcome, Page, Read, Refusal, RefusalReason,
-    Timestamp, Transaction,
+    Answer, Detail, Effect, Entry, Event, Instant, Key, Outcome, Page, Read, RefusalReason, Timestamp,
+    Transaction,
 };
 use crate::wire::{Newest, Reply, Request};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Reader {
+    deadline: Instant,
+    request: RequestId,
+    queued: Queued,
+}
+
 #[derive(Debug)]
 pub(crate) struct Fetch {
-    /// The requests and their deadlines, with the earliest deadline last.
-    readers: SmallVec<[(Instant, RequestId); 1]>,
+    /// The one with the earliest deadline is last.
+    readers: SmallVec<[Reader; 1]>,
     key: Key,
     /// The call, and the timestamp that it marks at the replicas.
     call: Option<(Call, Timestamp)>,
+    has_asked_again: bool,
+    tracer: Tracer,
 }
 
 impl Fetch {
     /// Returns nothing if the transaction does more than read one key's present value.
-    pub fn of(request: RequestId, transaction: &Transaction, deadline: Instant) -> Option<Self> {
+    pub fn of(
+        now: Instant,
+        request: RequestId,
+        transaction: &Transaction,
+        deadline: Instant,
+        queued: Queued,
+    ) -> Option<Self> {
         let read = transaction.only_read()?;
         let Read { range, detail: Detail::Values, at: None, limit: None | Some(1..), .. } = read else {
             return None;
         };
-        Some(Self { readers: smallvec![(deadline, request)], key: range.only_key()?.clone(), call: None })
+        Some(Self {
+            readers: smallvec![Reader { deadline, request, queued }],
+            key: range.only_key()?.clone(),
+            call: None,
+            has_asked_again: false,
+            tracer: Tracer::new(now),
+        })
     }
 
     /// Combines the fetches of each key into one. None of them may have begun.
@@ -49,26 +71,37 @@ impl Fetch {
         io.events.add(Event::ReadShared, (arrived - fetches.len()) as u64);
     }
 
-    /// Ready once it has given every reader to `answer`.
-    pub fn advance(
-        &mut self,
-        cx: &mut Context,
-        mut answer: impl FnMut(RequestId, Result<Answer, Refusal>),
-    ) -> Poll<()> {
-        while let Some(&(deadline, request)) = self.readers.last()
+    /// Ready once it has added every reader to `answers`.
+    pub fn advance(&mut self, cx: &mut Context, answers: &mut Vec<Ended>) -> Poll<()> {
+        self.tracer.wake(cx);
+        while let Some(&Reader { deadline, request, queued }) = self.readers.last()
             && cx.io.sleep_until(deadline).is_ready()
         {
             self.readers.pop();
-            cx.io.count_refusal(RefusalReason::Deadline);
-            answer(request, Err(RefusalReason::Deadline.into()));
-        }
-        if !self.readers.is_empty() {
-            let copies = std::iter::repeat_n(ready!(self.read(cx)), self.readers.len());
-            for (&(_, request), copy) in self.readers.iter().zip(copies) {
-                answer(request, Ok(copy));
+            if let Some((call, _)) = &self.call {
+                call.report_missing(cx);
             }
+            answers.push(self.tracer.refuse(cx, request, queued, RefusalReason::Deadline));
+        }
+        if self.readers.is_empty() {
+            return Poll::Ready(());
+        }
+        let Poll::Ready(answer) = self.read(cx) else {
+            self.tracer.sleep(cx, self.waits_in());
+            return Poll::Pending;
+        };
+        for (reader, copy) in self.readers.iter().zip(std::iter::repeat_n(answer, self.readers.len())) {
+            answers.push(self.tracer.end(cx, reader.request, reader.queued, Ok(copy)));
         }
         Poll::Ready(())
+    }
+
+    fn waits_in(&self) -> Stage {
+        match self.call {
+            None => Stage::ViewLookup,
+            Some(_) if self.has_asked_again => Stage::ReadMore,
+            Some(_) => Stage::Read,
+        }
     }
 
     fn read(&mut self, cx: &mut Context) -> Poll<Answer> {
@@ -98,6 +131,7 @@ impl Fetch {
                 return Poll::Ready(answer_from(best, &self.key, *at));
             }
             cx.io.count(Event::ValueRefetched);
+            self.has_asked_again = true;
             call.ask_again(cx, knows_more, || Request::Refetch { at: *at });
         }
     }

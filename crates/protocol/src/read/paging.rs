@@ -7,6 +7,7 @@ use super::round::{Extent, Round, RoundStatus, Routing, Slices, ViewQuery, refus
 use super::scan::Scan;
 use crate::io::Io;
 use crate::quorum::Context;
+use crate::types::trace::Stage;
 use crate::types::{Event, Instant, MAX_ANSWER_BYTES, Refusal, Timestamp};
 use crate::wire::{Hold, ReadMode, Reply};
 
@@ -18,13 +19,14 @@ pub(super) struct Paging {
     /// When the reading began, if it is of a snapshot.
     snapshot_began: Option<Instant>,
     round: Option<Round>,
+    has_first_pages: bool,
     /// The size of all the rows so far.
     bytes: usize,
 }
 
 impl Paging {
     pub fn new(at: Timestamp, mode: ReadMode, routing: Routing, snapshot_began: Option<Instant>) -> Self {
-        Self { at, mode, routing, snapshot_began, round: None, bytes: 0 }
+        Self { at, mode, routing, snapshot_began, round: None, has_first_pages: false, bytes: 0 }
     }
 
     /// Ready once every scan is done.
@@ -53,11 +55,20 @@ impl Paging {
         }
     }
 
+    pub fn waits_in(&self) -> Stage {
+        match self.round {
+            None => Stage::ViewLookup,
+            Some(_) if self.has_first_pages => Stage::ReadMore,
+            Some(_) => Stage::Read,
+        }
+    }
+
     /// Adds the pages of a complete round at this timestamp to their scans.
     pub fn take_pages(&mut self, io: &mut Io, scans: &mut [Scan], round: Round) -> Result<(), Refusal> {
         if let Some(reply) = round.replies().find(|reply| !matches!(reply, Reply::Readout(_))) {
             return Err(refusal_for(reply));
         }
+        self.has_first_pages = true;
         let mut pages = Vec::new();
         for (ViewQuery { query, positions, .. }, call) in round.calls {
             let readouts = call.into_answers().filter_map(|answered| match answered.reply {

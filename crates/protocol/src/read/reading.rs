@@ -10,6 +10,7 @@ use super::round::Routing;
 use super::scan::Scan;
 use super::snapshot::TimestampChoice;
 use crate::quorum::Context;
+use crate::types::trace::Stage;
 use crate::types::{Bug, Instant, Refusal, Timestamp};
 use crate::wire::ReadMode;
 
@@ -80,6 +81,13 @@ impl Reading {
             Consistency::Snapshot => Step::Choosing(TimestampChoice::new(cx.io.now, routing, is_shared)),
         };
         Self { consistency, scans, routing, began: cx.io.now, has_read_a_stamper: false, step }
+    }
+
+    pub fn waits_in(&self) -> Stage {
+        match &self.step {
+            Step::Choosing(choice) => choice.waits_in(),
+            Step::Paging(paging) => paging.waits_in(),
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Findings, Refusal>> {

@@ -81,6 +81,7 @@ impl SharedPageCall {
         if !self.has_gone_silent(cx) {
             return Poll::Pending;
         }
+        self.call.report_missing(cx);
         match Self::ask(cx, self.read.clone(), self.gives_up_at) {
             Some(call) => *self = call,
             None => return Poll::Ready(None),

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use super::client_request::ClientRequest;
 use crate::io::{Io, RequestId};
-use crate::quorum::Context;
+use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::Fetch;
-use crate::types::{Answer, Instant, Refusal, RefusalReason, Transaction};
+use crate::types::trace::Stage;
+use crate::types::{Instant, RefusalReason, Transaction};
 
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// For this long after a request has waited in vain, any that finds no room is refused at once.
@@ -21,12 +22,13 @@ const FLOOD_LASTS: Duration = Duration::from_secs(3);
 struct Arrival {
     request: RequestId,
     transaction: Transaction,
+    arrived: Instant,
     deadline: Instant,
     waits_until: Instant,
 }
 
 /// The requests that have ended in this turn.
-pub(crate) type Answers = Vec<(RequestId, Result<Answer, Refusal>)>;
+pub(crate) type Answers = Vec<Ended>;
 
 #[derive(Default)]
 pub(crate) struct Admitted {
@@ -39,6 +41,8 @@ pub(crate) struct Admitted {
 pub(crate) struct AdmissionQueue {
     waiting: VecDeque<Arrival>,
     flooded_until: Instant,
+    /// When requests were last left waiting, and for what.
+    last_held: Option<(Instant, Stage)>,
 }
 
 impl AdmissionQueue {
@@ -59,11 +63,11 @@ impl AdmissionQueue {
     ) {
         cx.flow.stall_breaker.begin(cx.io.now, request);
         if cx.flow.stall_breaker.len() - answers.len() > cx.io.tuning.max_requests {
-            return refuse(&mut cx.io, request, RefusalReason::MaxRequests, answers);
+            return refuse(&mut cx.io, request, Queued::NOT_AT_ALL, RefusalReason::MaxRequests, answers);
         }
         let deadline = cx.io.now + timeout;
         let waits_until = cx.io.now + LONGEST_WAIT.min(timeout);
-        self.waiting.push_back(Arrival { request, transaction, deadline, waits_until });
+        self.waiting.push_back(Arrival { request, transaction, arrived: cx.io.now, deadline, waits_until });
     }
 
     /// Admits the requests for which there is room, and refuses those that cannot wait for it.
@@ -72,6 +76,7 @@ impl AdmissionQueue {
         // With a clock that is behind, a read would get an old revision, and the managers would refuse a commit as
         // too late.
         if cx.io.clock.may_be_behind(cx.io.now) {
+            self.last_held = Some((cx.io.now, Stage::Clock));
             self.refuse_expired(&mut cx.io, answers);
             return admitted;
         }
@@ -84,29 +89,41 @@ impl AdmissionQueue {
             let is_flooded = cx.io.now < self.flooded_until;
             let may_wait = cx.io.now < first.waits_until && !is_flooded;
             if !has_room && may_wait {
+                self.last_held = Some((cx.io.now, Stage::AdmissionQueue));
                 break;
             }
             let Some(arrival) = self.waiting.pop_front() else { break };
             let request = arrival.request;
+            let queued = self.queued(cx.io.now, &arrival);
             if !has_room {
                 if !is_flooded {
                     self.flooded_until = cx.io.now + FLOOD_LASTS;
                 }
-                refuse(&mut cx.io, request, RefusalReason::ConcurrencyLimit, answers);
+                refuse(&mut cx.io, request, queued, RefusalReason::ConcurrencyLimit, answers);
             } else if is_stopping {
-                refuse(&mut cx.io, request, RefusalReason::Stopping, answers);
-            } else if let Err(reason) = admitted.add(cx, arrival, open == 0) {
-                refuse(&mut cx.io, request, reason, answers);
+                refuse(&mut cx.io, request, queued, RefusalReason::Stopping, answers);
+            } else if let Err(reason) = admitted.add(cx, arrival, queued, open == 0) {
+                refuse(&mut cx.io, request, queued, reason, answers);
             }
         }
         Fetch::coalesce(&mut cx.io, &mut admitted.fetches);
         admitted
     }
 
+    /// A request that was never left waiting has only waited for the end of the turn in which it came.
+    fn queued(&self, now: Instant, arrival: &Arrival) -> Queued {
+        let stage = match self.last_held {
+            Some((at, stage)) if at >= arrival.arrived => stage,
+            _ => Stage::NodeBusy,
+        };
+        Queued { stage, time: now - arrival.arrived }
+    }
+
     fn refuse_expired(&mut self, io: &mut Io, answers: &mut Answers) {
         for arrival in std::mem::take(&mut self.waiting) {
             if arrival.deadline <= io.now {
-                refuse(io, arrival.request, RefusalReason::Deadline, answers);
+                let queued = self.queued(io.now, &arrival);
+                refuse(io, arrival.request, queued, RefusalReason::Deadline, answers);
             } else {
                 self.waiting.push_back(arrival);
             }
@@ -116,19 +133,22 @@ impl AdmissionQueue {
 
 impl Admitted {
     /// Decides on a request for which the concurrency limit has room.
-    fn add(&mut self, cx: &mut Context, arrival: Arrival, is_alone: bool) -> Result<(), RefusalReason> {
+    fn add(
+        &mut self,
+        cx: &mut Context,
+        arrival: Arrival,
+        queued: Queued,
+        is_alone: bool,
+    ) -> Result<(), RefusalReason> {
         let Arrival { request, transaction, deadline, .. } = arrival;
         if cx.waits_for_stalled_segment(transaction.ranges()) {
             return Err(RefusalReason::StalledSegment);
         }
-        match Fetch::of(request, &transaction, deadline) {
-            None => self.client_requests.push(Box::new(ClientRequest::admit(
-                cx,
-                request,
-                transaction,
-                deadline,
-                is_alone,
-            )?)),
+        match Fetch::of(cx.io.now, request, &transaction, deadline, queued) {
+            None => {
+                let admitted = ClientRequest::admit(cx, request, transaction, deadline, queued, is_alone)?;
+                self.client_requests.push(Box::new(admitted));
+            }
             Some(_) if !is_alone && cx.sheds(transaction.ranges()) => {
                 return Err(RefusalReason::LoadShedding);
             }
@@ -138,7 +158,6 @@ impl Admitted {
     }
 }
 
-fn refuse(io: &mut Io, request: RequestId, reason: RefusalReason, answers: &mut Answers) {
-    io.count_refusal(reason);
-    answers.push((request, Err(reason.into())));
+fn refuse(io: &mut Io, request: RequestId, queued: Queued, reason: RefusalReason, answers: &mut Answers) {
+    answers.push(Tracer::refuse_queued(io, request, queued, reason));
 }

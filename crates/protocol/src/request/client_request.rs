@@ -10,11 +10,11 @@ use std::time::Duration;
 use super::permit::Permit;
 use super::planner::{Effects, Plan, Planner, blind_effects};
 use super::shed_gate::ShedGate;
-use crate::io::{Io, RequestId};
-use crate::quorum::Context;
+use crate::io::RequestId;
+use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Audience, Consistency, Findings, Reading, SharedPageCall, only_page};
 use crate::txn::{Commit, Failure, Finisher, LockFailure, Locked, Locking};
-use crate::types::{Answer, Event, Instant, Outcome, Refusal, RefusalReason, Timestamp, Transaction};
+use crate::types::{Answer, Event, Instant, Outcome, Refusal, RefusalReason, Timestamp, Transaction, trace};
 use crate::wire::{TxnId, TxnPart};
 
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
@@ -39,6 +39,11 @@ enum Stage {
 )]
 enum Transition {
     To(Stage),
+    End(Ending),
+}
+
+/// How the request has ended.
+pub(super) enum Ending {
     Answer(Answer),
     /// The request itself is at fault.
     Reject(Refusal),
@@ -48,7 +53,7 @@ enum Transition {
 
 #[derive(Debug)]
 pub(crate) struct ClientRequest {
-    pub request: RequestId,
+    request: RequestId,
     pub(super) transaction: Transaction,
     audience: Audience,
     deadline: Instant,
@@ -59,6 +64,8 @@ pub(crate) struct ClientRequest {
     first_tried: Option<Timestamp>,
     conflicts: u32,
     stage: Stage,
+    queued: Queued,
+    tracer: Tracer,
 }
 
 impl ClientRequest {
@@ -67,6 +74,7 @@ impl ClientRequest {
         request: RequestId,
         transaction: Transaction,
         deadline: Instant,
+        queued: Queued,
         is_alone: bool,
     ) -> Result<Self, RefusalReason> {
         let permit = Permit::for_bulk(&mut cx.io, &transaction, deadline);
@@ -78,15 +86,20 @@ impl ClientRequest {
         // Under overload, a node's only request waits where others are refused, since its client is not the cause.
         // So does a bulk write, which is costly to send again.
         let stage = Stage::Admitting(ShedGate::new(is_alone || permit.is_some()));
-        Ok(Self { permit, ..Self::new(request, transaction, Audience::OneClient, deadline, stage) })
+        Ok(Self {
+            permit,
+            queued,
+            ..Self::new(cx.io.now, request, transaction, Audience::OneClient, deadline, stage)
+        })
     }
 
     /// A read that other nodes have admitted already. Its answer goes to them, so it needs no id.
-    pub(super) fn for_peers(transaction: Transaction, deadline: Instant) -> Self {
-        Self::new(RequestId(0), transaction, Audience::Peers, deadline, Stage::Evaluating)
+    pub(super) fn for_peers(now: Instant, transaction: Transaction, deadline: Instant) -> Self {
+        Self::new(now, RequestId(0), transaction, Audience::Peers, deadline, Stage::Evaluating)
     }
 
     fn new(
+        now: Instant,
         request: RequestId,
         transaction: Transaction,
         audience: Audience,
@@ -104,6 +117,8 @@ impl ClientRequest {
             first_tried: None,
             conflicts: 0,
             stage,
+            queued: Queued::NOT_AT_ALL,
+            tracer: Tracer::new(now),
         }
     }
 
@@ -117,11 +132,8 @@ impl ClientRequest {
     }
 
     /// Whatever remains to be done about a commit attempt is added to `finishers`.
-    pub fn advance(
-        &mut self,
-        cx: &mut Context,
-        finishers: &mut Vec<Finisher>,
-    ) -> Poll<Result<Answer, Refusal>> {
+    pub fn advance(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Ended> {
+        self.tracer.wake(cx);
         let polled = self.run(cx, finishers);
         if let Some(permit) = &mut self.permit {
             // The permit is returned early, so that it keeps nobody waiting while the write waits for another
@@ -135,21 +147,41 @@ impl ClientRequest {
                 permit.hand_back(&mut cx.io);
             }
         }
-        polled
+        let Poll::Ready(ending) = polled else {
+            self.tracer.sleep(cx, self.waits_in());
+            return Poll::Pending;
+        };
+        Poll::Ready(match ending {
+            Ending::Answer(answer) => self.tracer.end(cx, self.request, self.queued, Ok(answer)),
+            Ending::Reject(refusal) => self.tracer.end(cx, self.request, self.queued, Err(refusal)),
+            Ending::Refuse(reason) => self.tracer.refuse(cx, self.request, self.queued, reason),
+        })
     }
 
-    fn run(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Result<Answer, Refusal>> {
+    fn waits_in(&self) -> trace::Stage {
+        match &self.stage {
+            Stage::Admitting(_) => trace::Stage::ShedWait,
+            Stage::Sharing(_) => trace::Stage::SharedPage,
+            Stage::Evaluating if self.permit.as_ref().is_some_and(Permit::is_awaited) => trace::Stage::Permit,
+            Stage::Evaluating => trace::Stage::ViewLookup,
+            Stage::SyncingClock(_) => trace::Stage::Clock,
+            Stage::Reading(reading) => reading.waits_in(),
+            Stage::Locking(..) => trace::Stage::Lock,
+            Stage::Committing(commit, _) => commit.waits_in(),
+            Stage::BackingOff(_) => trace::Stage::Backoff,
+        }
+    }
+
+    /// A read for peers is run by this alone. They go on to read for themselves if it fails, so that is no refusal.
+    pub(super) fn run(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Ending> {
         if cx.io.now >= self.deadline {
-            let reason = self.give_up(cx, finishers);
-            return Poll::Ready(Err(self.refuse(&mut cx.io, reason)));
+            return Poll::Ready(Ending::Refuse(self.give_up(cx, finishers)));
         }
         cx.io.wake_at(self.deadline);
         loop {
             match ready!(self.poll_stage(cx, finishers)) {
                 Transition::To(stage) => self.stage = stage,
-                Transition::Answer(answer) => return Poll::Ready(Ok(answer)),
-                Transition::Reject(refusal) => return Poll::Ready(Err(refusal)),
-                Transition::Refuse(reason) => return Poll::Ready(Err(self.refuse(&mut cx.io, reason))),
+                Transition::End(ending) => return Poll::Ready(ending),
             }
         }
     }
@@ -160,10 +192,10 @@ impl ClientRequest {
                 Ok(()) => Transition::To(
                     SharedPageCall::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing),
                 ),
-                Err(reason) => Transition::Refuse(reason),
+                Err(reason) => Transition::End(Ending::Refuse(reason)),
             },
             Stage::Sharing(call) => match ready!(call.advance(cx)) {
-                Some(answer) => Transition::Answer(answer),
+                Some(answer) => Transition::End(Ending::Answer(answer)),
                 None => Transition::To(Stage::Evaluating),
             },
             Stage::Evaluating => ready!(self.evaluate(cx)),
@@ -192,12 +224,10 @@ impl ClientRequest {
                 match result {
                     Ok(timestamp) => {
                         cx.io.count(Event::Committed);
-                        Transition::Answer(Answer {
-                            timestamp,
-                            outcome: outcome.take_committed_at(timestamp),
-                        })
+                        let outcome = outcome.take_committed_at(timestamp);
+                        Transition::End(Ending::Answer(Answer { timestamp, outcome }))
                     }
-                    Err(Failure::Forgotten) => Transition::Refuse(RefusalReason::OutcomeUnknown),
+                    Err(Failure::Forgotten) => Transition::End(Ending::Refuse(RefusalReason::OutcomeUnknown)),
                     Err(Failure::Aborted) => self.after_abort(cx, LockFailure::Conflict),
                 }
             }
@@ -228,14 +258,14 @@ impl ClientRequest {
                     return Poll::Ready(Transition::To(Stage::Reading(reading)));
                 }
                 Plan::WaitUntil(until) => return Poll::Ready(Transition::To(Stage::BackingOff(until))),
-                Plan::Answer(answer) => return Poll::Ready(Transition::Answer(answer)),
-                Plan::Reject(refusal) => return Poll::Ready(Transition::Reject(refusal)),
+                Plan::Answer(answer) => return Poll::Ready(Transition::End(Ending::Answer(answer))),
+                Plan::Reject(refusal) => return Poll::Ready(Transition::End(Ending::Reject(refusal))),
             },
         };
         if let Some(permit) = &mut self.permit
             && let Err(reason) = ready!(permit.obtain(cx, &self.transaction))
         {
-            return Poll::Ready(Transition::Refuse(reason));
+            return Poll::Ready(Transition::End(Ending::Refuse(reason)));
         }
         let is_blind = effects.is_none();
         let locking = ready!(Locking::begin(cx, part, is_blind, &mut self.first_tried));
@@ -262,8 +292,8 @@ impl ClientRequest {
             Err(Refusal::Collected) if consistency == Consistency::Snapshot => {
                 Transition::To(Stage::Evaluating)
             }
-            Err(Refusal::Unavailable) => Transition::Refuse(RefusalReason::UnexpectedReply),
-            Err(refusal) => Transition::Reject(refusal),
+            Err(Refusal::Unavailable) => Transition::End(Ending::Refuse(RefusalReason::UnexpectedReply)),
+            Err(refusal) => Transition::End(Ending::Reject(refusal)),
         }
     }
 
@@ -281,9 +311,10 @@ impl ClientRequest {
     /// Decides whether, when and how to try again.
     fn after_abort(&mut self, cx: &mut Context, failure: LockFailure) -> Transition {
         if failure == LockFailure::NoRoom {
-            return Transition::Refuse(RefusalReason::NoSpace);
+            return Transition::End(Ending::Refuse(RefusalReason::NoSpace));
         }
         cx.io.count(Event::Aborted);
+        self.tracer.note_abort(cx.io.now);
         self.planner.forget_present();
         if failure == LockFailure::Superseded {
             return Transition::To(Stage::Evaluating);
@@ -318,13 +349,5 @@ impl ClientRequest {
             },
             _ => RefusalReason::Deadline,
         }
-    }
-
-    fn refuse(&self, io: &mut Io, reason: RefusalReason) -> Refusal {
-        // Peers go on to read for themselves, so none of their clients has been refused.
-        if self.audience == Audience::OneClient {
-            io.count_refusal(reason);
-        }
-        reason.into()
     }
 }

@@ -112,6 +112,10 @@ impl Permit {
         Call::hedged(cx, view, &self.key, targets, 1).with_timeout(2 * queue_timeout(cx))
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.call.is_some()
+    }
+
     pub fn is_queued(&self) -> bool {
         self.queued_until.is_some()
     }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::client_request::ClientRequest;
+use super::client_request::{ClientRequest, Ending};
 use crate::quorum::Context;
 use crate::read::{LONGEST_GATHERING, SHORTEST_GATHERING, only_page, timeout};
 use crate::types::api;
@@ -21,7 +21,8 @@ pub(crate) struct SharedPage {
 
 impl SharedPage {
     pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
-        let request = ClientRequest::for_peers(api::Operation::Read(read).into(), cx.io.now + timeout(cx));
+        let request =
+            ClientRequest::for_peers(cx.io.now, api::Operation::Read(read).into(), cx.io.now + timeout(cx));
         let gathering =
             (cx.peers.detector.slow_round_trip() / 3).clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
         Self { callers: vec![caller], begins_at: cx.io.now + gathering, request }
@@ -42,9 +43,12 @@ impl SharedPage {
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         ready!(cx.io.sleep_until(self.begins_at));
-        let answer = ready!(self.request.advance(cx, &mut Vec::new()));
+        let answer = match ready!(self.request.run(cx, &mut Vec::new())) {
+            Ending::Answer(answer) => Some(answer),
+            Ending::Reject(_) | Ending::Refuse(_) => None,
+        };
         let reply = match answer.map(|mut answer| (answer.timestamp, answer.outcome.effects.pop())) {
-            Ok((at, Some(Effect::Read(page)))) if page.weight() <= cx.io.tuning.chunk_bytes => {
+            Some((at, Some(Effect::Read(page)))) if page.weight() <= cx.io.tuning.chunk_bytes => {
                 cx.io.events.add(Event::PageShared, self.callers.len() as u64 - 1);
                 Reply::SharedPage { at, page: Arc::new(page), was_shared: self.callers.len() > 1 }
             }

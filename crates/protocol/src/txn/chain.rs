@@ -7,8 +7,8 @@
 use std::task::{Poll, ready};
 
 use super::locking::LockedPart;
-use crate::io::Io;
-use crate::quorum::Context;
+use crate::quorum::{AwaitedReply, Context, ReplyState};
+use crate::types::trace::Delay;
 use crate::types::{Instant, Key, Peer, Timestamp};
 use crate::wire::{CallId, ChainedVotes, Message, Reply, Request, SegmentRef, TxnId, Votes};
 
@@ -25,6 +25,9 @@ pub(super) struct Chain {
     call: CallId,
     named: Vec<Peer>,
     accepted: Vec<Peer>,
+    began: Instant,
+    /// When word came that the last of the chain has proposed the votes.
+    proposed_at: Option<Instant>,
     gives_up_at: Instant,
 }
 
@@ -54,26 +57,48 @@ impl Chain {
         let timeout = named.iter().map(|peer| cx.peers.detector.timeout(cx.io.now, peer.id));
         let gives_up_at =
             cx.io.now + timeout.clone().max().unwrap_or_default() + timeout.min().unwrap_or_default();
-        Some(Self { call, named, accepted: Vec::new(), gives_up_at })
+        Some(Self { call, named, accepted: Vec::new(), began: cx.io.now, proposed_at: None, gives_up_at })
     }
 
-    pub fn advance(&mut self, io: &mut Io) -> Poll<ChainEnd> {
-        match io.take_reply(self.call).filter(|(from, _)| !self.accepted.contains(&from.peer)) {
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<ChainEnd> {
+        match cx.io.take_reply(self.call).filter(|(from, _)| !self.accepted.contains(&from.peer)) {
             Some((from, Reply::AcceptedVotes { at })) => {
                 self.accepted.push(from.peer);
+                if let Some(proposed_at) = self.proposed_at {
+                    report_wait(cx, from.peer, proposed_at, ReplyState::Arrived);
+                }
                 if self.accepted.len() == self.named.len() {
                     return Poll::Ready(ChainEnd::Chosen(at));
                 }
             }
-            // Only the managers' syncs remain, and a takeover would not hurry those.
-            Some((_, Reply::Proposed)) => self.gives_up_at = io.now + io.tuning.commit_timeout,
+            Some((_, Reply::Proposed)) => {
+                self.proposed_at = Some(cx.io.now);
+                // Only the managers' syncs remain, and a takeover would not hurry those.
+                self.gives_up_at = cx.io.now + cx.io.tuning.commit_timeout;
+            }
             Some((from, reply)) if self.named.contains(&from.peer) => {
                 let has_moved = matches!(reply, Reply::Moved(_));
                 return Poll::Ready(if has_moved { ChainEnd::Superseded } else { ChainEnd::Broken });
             }
             _ => {}
         }
-        ready!(io.sleep_until(self.gives_up_at));
+        ready!(cx.io.sleep_until(self.gives_up_at));
+        self.report_break(cx);
         Poll::Ready(ChainEnd::Broken)
     }
+
+    /// Nobody says where a chain has broken, so the trace names a member that has not been heard since it began.
+    fn report_break(&self, cx: &mut Context) {
+        let now = cx.io.now;
+        let is_silent = |peer: &&Peer| {
+            **peer != cx.io.me.peer && !cx.peers.detector.heard_within(now, peer.id, now - self.began)
+        };
+        if let Some(&peer) = self.named.iter().find(is_silent) {
+            report_wait(cx, peer, self.began, ReplyState::Missing);
+        }
+    }
+}
+
+fn report_wait(cx: &mut Context, peer: Peer, asked_at: Instant, state: ReplyState) {
+    AwaitedReply { peer, asked_at, state, resend: None, if_held: Delay::Disk }.report(cx);
 }

@@ -15,6 +15,7 @@ use super::recovery::{Recovered, Recovery};
 use super::stamping::Stamping;
 use crate::io::Io;
 use crate::quorum::{Call, Context};
+use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
 use crate::types::{Bug, Event, Key, Timestamp};
 use crate::wire::{Ballot, Decision, KeyMeta, Prepare, Reply, Request, TxnId, Vote, Votes};
@@ -109,6 +110,16 @@ impl Commit {
         Some(Finisher::of_undecided(self.id, self.anchor.clone(), RecoveryCause::TimedOut))
     }
 
+    pub fn waits_in(&self) -> trace::Stage {
+        match self.stage {
+            Stage::Chaining(..) => trace::Stage::Chain,
+            Stage::Stamping(_) => trace::Stage::Stamp,
+            Stage::Proposing(_, None) => trace::Stage::ViewLookup,
+            Stage::Proposing(_, Some(_)) => trace::Stage::Accept,
+            Stage::Recovering(_) => trace::Stage::Recovery,
+        }
+    }
+
     fn has_proposed(&self) -> bool {
         !matches!(&self.stage, Stage::Stamping(stamping) if stamping.ballot == Ballot::default())
     }
@@ -118,7 +129,7 @@ impl Commit {
         let recover = || Stage::Recovering(Box::new(Recovery::new(self.id, self.anchor.clone())));
         loop {
             self.stage = match &mut self.stage {
-                Stage::Chaining(chain, hot) => match ready!(chain.advance(&mut cx.io)) {
+                Stage::Chaining(chain, hot) => match ready!(chain.advance(cx)) {
                     ChainEnd::Chosen(at) => {
                         cx.io.count(Event::CommitStamped);
                         cx.io.count(Event::CommitChained);

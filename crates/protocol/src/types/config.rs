@@ -62,6 +62,8 @@ pub struct Tuning {
     pub max_requests: usize,
     /// A node that gets this many packets a second, from many peers, has neighbours bundle them.
     pub crowded_packets: u64,
+    /// The answer to a request that has taken this long comes with a trace of where the time went.
+    pub trace_after: Duration,
     #[cfg(feature = "planted-bugs")]
     pub planted_bug: Option<Bug>,
 }
@@ -90,6 +92,7 @@ impl Default for Tuning {
             light_work: 200,
             max_requests: 8192,
             crowded_packets: 9000,
+            trace_after: Duration::from_millis(45),
             #[cfg(feature = "planted-bugs")]
             planted_bug: None,
         }

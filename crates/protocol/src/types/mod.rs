@@ -13,6 +13,7 @@ pub mod refusals;
 pub mod report;
 pub mod store;
 pub mod time;
+pub mod trace;
 pub mod transitions;
 
 pub(crate) use api::{

@@ -8,7 +8,7 @@ use super::api::Refusal;
 ///
 /// Those that begin with `Replica` are refusals of a peer's request, which its coordinator repeats or takes elsewhere.
 /// All the others end a client's request. A request that was itself at fault has no reason here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, IntoStaticStr, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum RefusalReason {
     /// The node has as many requests in progress as its settings allow.

@@ -24,7 +24,7 @@ use crate::read::round::{
     Extent, Round, RoundStatus, Routing, SlicePosition, Slices, ViewQuery, refusal_for,
 };
 use crate::read::scan::Scan;
-use crate::types::{Event, Instant, Refusal, Timestamp};
+use crate::types::{Event, Instant, Refusal, Timestamp, trace};
 use crate::wire::{Query, ReadMode, Reply, SegmentRef};
 
 const UNFENCED_ATTEMPTS: u32 = 3;
@@ -139,6 +139,17 @@ impl TimestampChoice {
                     }
                 },
             };
+        }
+    }
+
+    pub fn waits_in(&self) -> trace::Stage {
+        match &self.stage {
+            Stage::Starting | Stage::NeedingFence => trace::Stage::ViewLookup,
+            Stage::BackingOff(_) => trace::Stage::Backoff,
+            Stage::Checking(round) if stamper_of(round).is_some() => trace::Stage::ReadAtCut,
+            Stage::Probing(..) | Stage::Checking(_) => trace::Stage::Read,
+            Stage::Cutting(..) => trace::Stage::Cut,
+            Stage::Fencing(_) => trace::Stage::Fence,
         }
     }
 

@@ -1,0 +1,86 @@
+//! Infers why a peer's reply is late, for the trace of the request that waits for it. Nothing else depends on this.
+
+use super::context::Context;
+use crate::types::trace::{Delay, Resend, Wait};
+use crate::types::{Instant, Peer};
+use crate::wire::{Request, Shed};
+
+/// A wait that is shorter than this part of the time after which requests are traced explains nothing.
+const NEGLIGIBLE: u32 = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReplyState {
+    Arrived,
+    Declined,
+    Missing,
+}
+
+pub(crate) struct AwaitedReply {
+    pub peer: Peer,
+    pub asked_at: Instant,
+    pub state: ReplyState,
+    /// What was last done about missing replies, and when.
+    pub resend: Option<(Resend, Instant)>,
+    /// What the peer waits for if it has the request and holds the reply back.
+    pub if_held: Delay,
+}
+
+impl AwaitedReply {
+    /// Offers the wait so far to the running request's trace.
+    pub fn report(&self, cx: &mut Context) {
+        let duration = cx.io.now - self.asked_at;
+        let is_longest = cx.longest_wait.is_none_or(|longest| duration > longest.duration);
+        if is_longest && duration * NEGLIGIBLE >= cx.io.tuning.trace_after {
+            cx.longest_wait = Some(Wait {
+                peer: self.peer,
+                duration,
+                was_answered: self.state == ReplyState::Arrived,
+                resend: self.resend.map(|(resend, _)| resend),
+                delay: self.delay(cx),
+            });
+        }
+    }
+
+    fn delay(&self, cx: &Context) -> Delay {
+        let now = cx.io.now;
+        let node = self.peer.id;
+        let detector = &cx.peers.detector;
+        let is_local = node == cx.io.me.peer.id;
+        let health = cx.health_of(node);
+        if health.shed > Shed(0) {
+            return Delay::PeerOverloaded;
+        }
+        let is_prompt = |asked_at| !is_local && now - asked_at <= detector.timeout(now, node);
+        let is_silent = match self.state {
+            ReplyState::Declined => return Delay::Declined,
+            ReplyState::Arrived if is_prompt(self.asked_at) => return Delay::RoundTrip,
+            ReplyState::Arrived => detector.was_silent(now, node, self.asked_at),
+            // What it sent before the request had reached it shows nothing.
+            ReplyState::Missing => {
+                let since_it_arrived = (now - self.asked_at).saturating_sub(detector.distance(node));
+                !detector.heard_within(now, node, since_it_arrived / 2)
+            }
+        };
+        if is_silent && !is_local {
+            let is_alone = detector.were_all_silent(now, self.asked_at);
+            return if is_alone { Delay::NobodyHeard } else { Delay::PeerSilent };
+        }
+        match self.resend {
+            _ if health.has_slow_disk && self.if_held != Delay::PeerWorking => Delay::Disk,
+            Some((Resend::Repeated, at)) if self.state == ReplyState::Arrived && is_prompt(at) => {
+                Delay::PacketLost
+            }
+            _ => self.if_held,
+        }
+    }
+}
+
+/// What makes a replica hold back its reply to `request`.
+pub(super) fn delay_if_held(request: &Request) -> Delay {
+    match request {
+        Request::Fetch { .. } | Request::Read { .. } => Delay::BehindWriter,
+        Request::Prepare(_) => Delay::LockOrDisk,
+        Request::SharePage(_) | Request::Establish { .. } | Request::Permit { .. } => Delay::PeerWorking,
+        _ => Delay::Disk,
+    }
+}

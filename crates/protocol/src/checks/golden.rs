@@ -14,8 +14,7 @@ use crate::node::Identity;
 use crate::replica::{INDEXED_DELETION, Replica, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{Table, Timestamp, WIRE};
-use crate::wire::Retained;
-use crate::wire::{Intent, Packer, Packet, TxnRecordRow, Version};
+use crate::wire::{Intent, Packer, Packet, Retained, TxnRecordRow, Version};
 
 const VERSION: Version = Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8 };
 
@@ -35,7 +34,7 @@ fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
     assert!(
         now == blessed,
         "the {name} format has changed:\n{}{}\
-         Unless only names have changed, its version must rise in formats/mod.rs, as docs/upgrades.md says.\n\
+         Unless only names have changed, its version must rise in types/formats.rs, as docs/upgrades.md says.\n\
          Then run: TORC_BLESS=1 cargo test -p torc-protocol golden",
         only_in(&blessed, &now, '-'),
         only_in(&now, &blessed, '+'),
@@ -63,8 +62,8 @@ fn records_are_as_their_version_says() {
     let examples = [
         format!("the tables: {:?}", Table::VARIANTS),
         format!("a version: {:02x?}", VERSION.to_bytes()),
-        format!("a place in a timeline: {:02x?}", timeline_key(b"a\0b", VERSION.at)),
-        format!("a deletion in the journal: {INDEXED_DELETION:02x?}"),
+        format!("a key in a timeline: {:02x?}", timeline_key(b"a\0b", VERSION.at)),
+        format!("a deletion in the change index: {INDEXED_DELETION:02x?}"),
     ];
     check("disk", DISK, shapes.into_lines().chain(examples));
 }

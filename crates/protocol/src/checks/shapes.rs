@@ -19,7 +19,7 @@ pub struct Shapes {
     /// The line being written.
     line: String,
     /// For each enum, how many of its variants have been chosen, and how many it has.
-    turns: BTreeMap<&'static str, (usize, usize)>,
+    choices: BTreeMap<&'static str, (usize, usize)>,
 }
 
 impl Shapes {
@@ -28,7 +28,11 @@ impl Shapes {
             T::deserialize(&mut self).unwrap();
             self.line.clear();
         }
-        assert!(self.turns.values().all(|(chosen, all)| chosen >= all), "too few rounds: {:?}", self.turns);
+        assert!(
+            self.choices.values().all(|(chosen, all)| chosen >= all),
+            "too few rounds: {:?}",
+            self.choices
+        );
         self
     }
 
@@ -110,7 +114,7 @@ impl<'de> Deserializer<'de> for &mut Shapes {
     }
 
     fn deserialize_enum<V: Visitor<'de>>(self, name: &str, variants: &[&str], visitor: V) -> Made<'de, V> {
-        let (chosen, _) = self.turns.entry(type_name::<V::Value>()).or_insert((0, variants.len()));
+        let (chosen, _) = self.choices.entry(type_name::<V::Value>()).or_insert((0, variants.len()));
         let index = mem::replace(chosen, *chosen + 1) % variants.len();
         let heading = format!("{name} {index:02} {}", variants[index]);
         self.define(name, heading, |shapes| visitor.visit_enum(Variant { shapes, index }))

@@ -1,7 +1,7 @@
-//! What must be true of a node between any two turns. Only tests compile this, and it changes nothing that the node does.
+//! The check of one node, and what it remembers from one check to the next.
 //!
-//! [`Node::check_invariants`](crate::Node::check_invariants) checks whatever one node can tell by itself. The other invariants span nodes and
-//! restarts, so the node only reports [`Fact`]s, and the simulator compares them.
+//! [`Node::check_invariants`](crate::Node::check_invariants) checks whatever one node can tell by itself. The other
+//! invariants span nodes and restarts, so the node only reports [`Fact`]s, and the simulator compares them.
 
 use super::locks::check_locks;
 use super::replicas::{SeenReplica, check_replicas};

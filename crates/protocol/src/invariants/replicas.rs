@@ -6,7 +6,7 @@ use crate::replica::{Contents, Replica, Server};
 use crate::types::{KeyRange, Timestamp};
 use crate::wire::{Ballot, Epoch, Watermarks};
 
-/// A holding as of the last check.
+/// A replica as of the last check.
 pub(super) struct SeenReplica {
     range: KeyRange,
     state: State,
@@ -19,7 +19,7 @@ struct State {
     accepted: Option<Ballot>,
     watermarks: Watermarks,
     is_whole: bool,
-    /// A copy loses its tenure when it is given up, and only a merge gives it one again.
+    /// A copy loses its replica id when it is given up, and only a catch-up gives it one again.
     has_replica_id: bool,
     is_voter: bool,
 }
@@ -53,7 +53,7 @@ pub(super) fn check_replicas(
             continue;
         }
         has_changed = true;
-        // Several after a join, and none if the segment is new to this node.
+        // There are several after a merge, and none if the segment is new to this node.
         let pieces = seen.iter().filter(|piece| piece.range.overlaps(&replica.range));
         let before: Vec<State> = pieces.map(|piece| piece.state).collect();
         check_order(server, replica, &now)
@@ -71,20 +71,23 @@ pub(super) fn check_replicas(
 
 fn check_order(server: &Server, replica: &Replica, state: &State) -> Result<(), String> {
     let Watermarks { resolved_ts, history_gc_ts, tombstone_gc_ts, txn_gc_ts, .. } = state.watermarks;
-    require!(replica.view.range.covers(&replica.range), "the holding is wider than its view");
+    require!(replica.view.range.covers(&replica.range), "the replica is wider than its view");
     require!(state.accepted <= Some(state.promised), "a view was accepted above the promised ballot");
     require!(
         tombstone_gc_ts <= history_gc_ts,
-        "it has swept to {tombstone_gc_ts:?}, but can be read from {history_gc_ts:?}"
+        "it has collected tombstones up to {tombstone_gc_ts:?}, but can be read from {history_gc_ts:?}"
     );
     if state.is_voter {
         let floor = server.manager.floor();
         require!(state.is_whole, "it votes without a whole copy");
         require!(
             tombstone_gc_ts <= resolved_ts,
-            "it has swept to {tombstone_gc_ts:?}, above its level {resolved_ts:?}"
+            "it has collected tombstones up to {tombstone_gc_ts:?}, above its resolved timestamp {resolved_ts:?}"
         );
-        require!(txn_gc_ts <= floor, "it has forgotten up to {txn_gc_ts:?}, above its floor {floor:?}");
+        require!(
+            txn_gc_ts <= floor,
+            "it has collected transaction records up to {txn_gc_ts:?}, above its floor {floor:?}"
+        );
     }
     Ok(())
 }
@@ -103,18 +106,18 @@ fn check_nothing_fell(before: &[State], now: &State) -> Result<(), String> {
     }
     for piece in before {
         for (name, before, now) in [
-            ("horizon", piece.watermarks.history_gc_ts, now.watermarks.history_gc_ts),
-            ("swept", piece.watermarks.tombstone_gc_ts, now.watermarks.tombstone_gc_ts),
-            ("forgotten", piece.watermarks.txn_gc_ts, now.watermarks.txn_gc_ts),
+            ("history_gc_ts", piece.watermarks.history_gc_ts, now.watermarks.history_gc_ts),
+            ("tombstone_gc_ts", piece.watermarks.tombstone_gc_ts, now.watermarks.tombstone_gc_ts),
+            ("txn_gc_ts", piece.watermarks.txn_gc_ts, now.watermarks.txn_gc_ts),
         ] {
             require!(now >= before, "`{name}` fell from {before:?} to {now:?}");
         }
     }
-    // A joined segment is only as far as the slower of its halves.
+    // A merged segment is only as far as the slower of its halves.
     let resolved_ts = before.iter().map(|piece| piece.watermarks.resolved_ts).min().unwrap_or_default();
     require!(
         now.watermarks.resolved_ts >= resolved_ts,
-        "`level` fell from {resolved_ts:?} to {:?}",
+        "`resolved_ts` fell from {resolved_ts:?} to {:?}",
         now.watermarks.resolved_ts
     );
     Ok(())

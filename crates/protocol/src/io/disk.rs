@@ -25,8 +25,9 @@ pub(crate) struct Disk {
     synced: SyncTicket,
     sync_due: Instant,
     unrequested_bytes: usize,
-    /// Since when a sync has been awaited, and how long the last wait was.
+    /// Since when a sync has been awaited.
     waiting_since: Option<Instant>,
+    /// How long the last sync took.
     pub last_wait: Duration,
 }
 
@@ -34,12 +35,11 @@ impl Disk {
     pub fn new(store: Box<dyn Store>) -> Self {
         // After a mere process crash the store may show writes that never reached the disk,
         // so what it holds at the start counts as unsynced.
-        let (written, none) = (SyncTicket(1), SyncTicket(0));
         Self {
             store,
-            written,
-            requested: none,
-            synced: none,
+            written: SyncTicket(1),
+            requested: SyncTicket(0),
+            synced: SyncTicket(0),
             sync_due: Instant::NEVER,
             unrequested_bytes: 0,
             waiting_since: None,
@@ -79,10 +79,12 @@ impl Disk {
         ticket <= self.synced
     }
 
+    /// The ticket that covers every write so far, unless they are all durable.
     pub fn unsynced(&self) -> Option<SyncTicket> {
         (self.written > self.synced).then_some(self.written)
     }
 
+    /// Asks for a sync by `deadline`, unless one that covers every write has been requested already.
     pub fn sync_by(&mut self, deadline: Instant) {
         if self.written > self.requested {
             self.sync_due = self.sync_due.min(deadline);
@@ -98,12 +100,14 @@ impl Disk {
     }
 
     pub fn take_sync_request(&mut self, now: Instant) -> Option<SyncTicket> {
-        (self.sync_due <= now).then(|| {
-            (self.sync_due, self.unrequested_bytes) = (Instant::NEVER, 0);
-            self.waiting_since.get_or_insert(now);
-            self.requested = self.written;
-            self.requested
-        })
+        if self.sync_due > now {
+            return None;
+        }
+        self.sync_due = Instant::NEVER;
+        self.unrequested_bytes = 0;
+        self.waiting_since.get_or_insert(now);
+        self.requested = self.written;
+        Some(self.requested)
     }
 
     pub fn is_slow(&self, now: Instant) -> bool {

@@ -56,7 +56,7 @@ pub enum Fact {
         at: Timestamp,
         is_deletion: bool,
     },
-    /// It has finished a merge in this epoch, or is a founder with nothing to merge.
+    /// It has finished a catch-up in this epoch, or is a founder with nothing to catch up on.
     CaughtUp {
         range: KeyRange,
         epoch: u64,

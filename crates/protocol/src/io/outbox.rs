@@ -18,11 +18,13 @@ const UNHURRIED_WAIT: Duration = Duration::from_millis(50);
 /// In a ring of hundreds, two nodes exchange only a few packets a second.
 const IDLE_WAIT: Duration = Duration::from_millis(400);
 
+/// How soon a message has to leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
     Now,
+    /// No client is waiting for it.
     Unhurried,
-    /// It only lets somebody forget.
+    /// It only lets the receiver free some state.
     Idle,
 }
 
@@ -37,6 +39,7 @@ impl Urgency {
     }
 }
 
+/// The messages of one lane can share a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Lane {
     address: SocketAddr,
@@ -44,6 +47,7 @@ struct Lane {
     bulk: bool,
 }
 
+/// Unhurried messages, which leave with the lane's next packet, or at `due`.
 #[derive(Debug)]
 struct Waiting {
     due: Instant,
@@ -53,34 +57,46 @@ struct Waiting {
 #[derive(Debug)]
 pub(crate) struct Outbox {
     me: NodeId,
+    /// Messages from this node to itself.
     loopback: VecDeque<Message>,
     ready: BTreeMap<Lane, Vec<Message>>,
+    /// Messages that wait for a sync, each with its ticket and the time by which it is due afterwards.
     held: VecDeque<(SyncTicket, Instant, Peer, Message)>,
     waiting: BTreeMap<Lane, Waiting>,
+    /// The lanes in `waiting`, by when they are due.
     dues: BTreeSet<(Instant, Lane)>,
 }
 
 impl Outbox {
     pub fn new(me: NodeId) -> Self {
-        let (loopback, ready, held, waiting, dues) = Default::default();
-        Self { me, loopback, ready, held, waiting, dues }
+        Self {
+            me,
+            loopback: VecDeque::new(),
+            ready: BTreeMap::new(),
+            held: VecDeque::new(),
+            waiting: BTreeMap::new(),
+            dues: BTreeSet::new(),
+        }
     }
 
     pub(super) fn push(&mut self, now: Instant, due: Instant, to: Peer, message: Message) {
         let lane = Lane { address: to.address, node: Some(to.id), bulk: message.is_bulk() };
         if to.id == self.me {
-            return self.loopback.push_back(message);
+            self.loopback.push_back(message);
+            return;
         }
         if due <= now {
-            return self.ready.entry(lane).or_default().push(message);
+            self.ready.entry(lane).or_default().push(message);
+            return;
         }
-        // Those that fall due together share a turn.
+        // Rounding makes lanes fall due together, so that the node wakes less often.
         let due = Instant(due.0 - due.0 % (UNHURRIED_WAIT.as_micros() as u64 / 2));
         let waiting =
             self.waiting.entry(lane).or_insert(Waiting { due: Instant::NEVER, messages: Vec::new() });
         waiting.messages.push(message);
         if due < waiting.due {
-            self.dues.remove(&(std::mem::replace(&mut waiting.due, due), lane));
+            self.dues.remove(&(waiting.due, lane));
+            waiting.due = due;
             self.dues.insert((due, lane));
         }
     }
@@ -100,6 +116,7 @@ impl Outbox {
         }
     }
 
+    /// Lets go of the messages whose sync has completed.
     pub fn release(&mut self, now: Instant, disk: &Disk) {
         while let Some((_, due, to, message)) = self.held.pop_front_if(|(ticket, ..)| disk.is_synced(*ticket))
         {

@@ -1,4 +1,4 @@
-//! What every part of the protocol works with: time, randomness, the disk, and ways to be heard.
+//! What every part of the protocol works with: time, randomness, the disk and the outbox.
 //!
 //! Work that takes several round trips is a task: a state machine with one `advance` method, which
 //! runs whenever a reply for it arrives or a deadline that it named has come.
@@ -13,7 +13,8 @@ use crate::types::transitions::Transition;
 use crate::types::{Bug, Event, Events, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning};
 use crate::wire::{Ballot, CallId, Caller, Hold, Holds, Message, Reply, TaskId};
 
-/// In probe intervals. A running node reads its clock at least once in each.
+/// A longer gap between two readings of the clock, in probe intervals, is a pause. A running node reads it at least
+/// once in each.
 const LONGEST_GAP: u32 = 4;
 
 /// The task that is running: what woke it, and when it wants to run again.
@@ -146,7 +147,7 @@ impl Io {
         self.send_behind_disk(Urgency::Now, to, message);
     }
 
-    /// The same, but nobody is waiting, so it can ride on a sync and a packet that others need.
+    /// Like `send_synced`, but nobody is waiting, so the message can share a sync and a packet that others need.
     pub fn send_synced_soon(&mut self, urgency: Urgency, to: Peer, message: Message) {
         self.disk.sync_by(self.now + urgency.leeway() * 3 / 4);
         self.send_behind_disk(urgency, to, message);
@@ -178,7 +179,7 @@ impl Io {
         Some((from, reply))
     }
 
-    /// Has the running task run again by `at`, if that is still to come. It must ask anew each time that it runs.
+    /// Schedules the running task for `at`, if that is still to come. The task must ask anew each time that it runs.
     pub fn wake_at(&mut self, at: Instant) {
         if at > self.now {
             self.running.wake = self.running.wake.min(at);

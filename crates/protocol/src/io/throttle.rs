@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::runtime::Io;
 use crate::types::Instant;
 
-/// Keeps all that a node fetches, or all that it sends, within the bandwidth that its donor allows.
+/// Keeps all that a node fetches, or all that it sends, within the bandwidth that its owner allows.
 #[derive(Debug, Default)]
 pub(crate) struct Throttle {
     pub next_at: Instant,

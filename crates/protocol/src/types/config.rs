@@ -13,7 +13,7 @@ pub struct Config {
     pub location: Location,
     /// Ignored once the disk belongs to a ring.
     pub found_with_replicas: Option<u8>,
-    /// Members to knock at until one answers.
+    /// Members to contact until one answers.
     pub seeds: Vec<SocketAddr>,
     pub tuning: Tuning,
 }
@@ -30,7 +30,7 @@ pub struct Tuning {
     pub site_grace: Duration,
     /// How long a run must last not to count as short. A node whose last few were all short loses its seats.
     pub steady_after: Duration,
-    /// The unit of all patience with commits. Others finish one whose coordinator is silent well within it.
+    /// The unit of every timeout in a commit. Others finish a commit whose coordinator is silent well within it.
     pub commit_timeout: Duration,
     /// How long a commit may take to reach its managers. Decisions are remembered at least this long.
     pub max_lateness: Duration,
@@ -46,7 +46,7 @@ pub struct Tuning {
     pub chunk_rows: usize,
     /// The most rows that one reply to a read goes through, tombstones included.
     pub page_rows: usize,
-    /// A write that brings one segment this much waits for its turn there.
+    /// A write that brings one segment this many bytes needs a permit there.
     pub bulk_write_bytes: usize,
     /// Sizes are estimated from one key in about this many bytes.
     pub sample_bytes: u64,
@@ -56,7 +56,7 @@ pub struct Tuning {
     pub max_segment_bytes: u64,
     /// The most that this node holds, counting each key's newest version before compression.
     pub max_bytes: u64,
-    /// Work a second, in reads of one key, below which a node's traffic matters less than its bytes.
+    /// Below this much work a second, a node's traffic matters less than its bytes. The unit is one read of one key.
     pub light_work: u64,
     /// Client requests in progress, beyond which new ones are refused.
     pub max_requests: usize,
@@ -132,11 +132,11 @@ pub enum Bug {
     DoubtMeansDeleted,
     /// The same replica is taken to have missed the write.
     DoubtMeansAlive,
-    /// Merged pages are not cut where the shortest reply ends.
+    /// Combined pages do not end where the shortest reply ends.
     PageWithoutCut,
     /// A range is validated by its highest timestamp instead of key by key.
     ValidateByHighestTimestamp,
-    /// A newcomer merges from one replica.
+    /// A learner catches up from one replica.
     CatchUpFromOne,
     /// A forgotten transaction counts as aborted.
     ForgottenMeansAborted,
@@ -148,7 +148,7 @@ pub enum Bug {
     KeepCollectedKeys,
     /// A run keeps its vote while another run of its disk holds the seat.
     VoteAfterAnotherRun,
-    /// Two runs of one disk do not ask after each other.
+    /// Two runs of one disk do not check whether the other is running.
     IgnoreOtherRuns,
     /// Every new view throws away the copy that is under way.
     RestartCopies,
@@ -158,6 +158,6 @@ pub enum Bug {
     TrustWallClock,
     /// A node's clock follows a jump of its monotonic clock.
     CountUnseenTime,
-    /// A docket stays open until every segment has confirmed the commit.
+    /// A transaction record stays open until every segment has confirmed the commit.
     NeverRetain,
 }

@@ -14,16 +14,18 @@ pub enum Event {
     Aborted,
     /// A transaction was locked in one view, and its commit confirmed in a later one that seats another node.
     CommitStraddledHandoff,
-    /// An undecided transaction was carried to a newcomer.
+    /// A learner took over the intent of an undecided transaction.
     IntentInherited,
+    /// A node other than the coordinator finished a transaction.
     CommitRecovered,
     /// A manager repeated the proposal of a silent coordinator, since readers were waiting.
     CommitSeconded,
+    /// An intent outlived its transaction's record.
     IntentExpired,
     CommitStamped,
-    /// It was stamped and proposed by named replicas.
+    /// A transaction was stamped and proposed along a chain of replicas.
     CommitChained,
-    /// They did not get the votes through, so the coordinator asked for stamps itself.
+    /// A chain broke, so the coordinator asked for the stamps itself.
     ChainTakenOver,
     SnapshotQuiet,
     SnapshotStamped,
@@ -33,16 +35,18 @@ pub enum Event {
     RivalStampers,
     SnapshotFenced,
     FenceDropped,
+    /// A prepare waited behind a fence.
     PrepareDeferred,
-    /// It met the locks of a junior.
+    /// A prepare waited for the locks of a junior transaction.
     PrepareWaited,
-    /// A read was answered from another's round.
+    /// A read of one key was answered from another request's round.
     ReadShared,
-    /// So was a page, at one of its replicas.
+    /// One read of a page, at one of its replicas, answered a further request.
     PageShared,
     ValueRefetched,
     /// A reader had to ask for tombstones, to settle a key on which the replicas differed.
     PageInDoubt,
+    /// A request went to a further replica, since one was slow to answer.
     Hedged,
     /// A packet from or to a crowded node went by way of a third.
     #[strum(serialize = "funnelled")]
@@ -67,13 +71,15 @@ pub enum Event {
     /// A disk was too stale to be a head start.
     CopiedInFull,
     BytesCopied,
+    /// Anti-entropy fetched a version.
     #[strum(serialize = "versions_levelled")]
     VersionsSynchronized,
     /// This and `DecisionsForgotten` count runs of rows: about a second's worth in one segment.
     VersionsCollected,
     TombstonesCollected,
     DecisionsForgotten,
-    /// Some segment did not confirm a commit in good time, so its managers keep it apart from their dockets.
+    /// Some segment did not confirm a commit in good time, so its managers keep it apart from their transaction
+    /// records.
     CommitRetained,
 }
 

@@ -38,12 +38,13 @@ random_id! {
     Incarnation
 }
 random_id! {
-    /// Names one node's unbroken stay in one replica group.
+    /// Names one node's unbroken membership of one replica group.
     ReplicaId
 }
 
 impl ReplicaId {
-    /// The tenure in a joined segment. It shows both halves', so a node that has missed the join can tell its own.
+    /// The id in a merged segment. It holds a digest of each half's id, so a node that missed the merge can recognise
+    /// its seat.
     pub(crate) fn merged(left: ReplicaId, right: ReplicaId) -> ReplicaId {
         ReplicaId(u64::from(left.digest()) << 32 | u64::from(right.digest()))
     }
@@ -71,7 +72,7 @@ pub(crate) struct Sender {
     pub incarnation: Incarnation,
 }
 
-/// What a node shares its fate with.
+/// A node's failure domains.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     pub site: Arc<str>,

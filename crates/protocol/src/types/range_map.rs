@@ -1,4 +1,4 @@
-//! A map from ranges of keys, for holdings, cached views and voids.
+//! A map from ranges of keys, for replicas, cached views and tombstone runs.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

@@ -27,7 +27,7 @@ pub struct Report {
     /// Unknown until the node has reached its ring for the first time.
     #[serde(rename = "charter")]
     pub ring_config: Option<RingConfig>,
-    /// The arc and key at which the node's stretch begins; a spare has none.
+    /// The arc and key from which the node answers lookups. A spare has none.
     pub position: Option<(u8, Key)>,
     /// Whether it is handing its segments over.
     pub leaving: bool,
@@ -36,7 +36,7 @@ pub struct Report {
     /// How far its wall clock is ahead of the median of its contacts' and its own. Zero while that is unknown.
     pub clock_offset_ms: i64,
     pub bytes: u64,
-    /// Its donor's gift, if that has a limit.
+    /// The most that its owner lets it hold, if there is a limit.
     pub max_bytes: Option<u64>,
     pub ops_per_second: u64,
     /// The Chord# pointers: the nodes 1, 2, 4, 8 ... places further round the ring.
@@ -159,10 +159,11 @@ pub struct SeatReport {
     pub complete: bool,
     /// How many members have told this node lately that they vote, itself included.
     pub healthy: usize,
-    /// For how many seconds each member has not said where it stands, in this epoch and this run of the node.
+    /// For how many seconds each member has sent no heartbeat, in this epoch and this run of the node.
     #[serde(default)]
     pub silent_secs: Vec<u64>,
-    /// Whether a roll call has found most of the group's disks to be from before they held their seats.
+    /// Whether all the members have answered a learner, and most of their disks are from before they held their
+    /// seats.
     #[serde(default)]
     pub outdated: bool,
     pub bytes: u64,

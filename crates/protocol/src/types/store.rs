@@ -18,7 +18,7 @@ use super::keys::Direction;
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Table {
-    /// The node's identity, floors and segments. A handful of rows.
+    /// The node's identity, its clock's ceiling, and a record for each replica. A handful of rows.
     Meta,
     /// The newest version of each key. Nearly all the bytes, and nearly all the reads.
     Current,
@@ -54,10 +54,11 @@ pub trait Store: Send {
     }
 }
 
+/// The result of [`Store::tidy`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tidied {
     TooBusy,
-    /// More can go after one, even if nothing has been written since the last.
+    /// More memory can be freed after a sync, even if nothing has been written since the last.
     WantsSync,
     Done,
 }
@@ -87,7 +88,7 @@ pub enum Change {
     },
 }
 
-/// The bytes of another row with which a value ends.
+/// A value reference: the value that is being written ends with these bytes of another row.
 #[derive(Clone, Debug)]
 pub struct Source {
     pub table: Table,

@@ -8,6 +8,7 @@ use crate::types::{Incarnation, Peer};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TaskId(pub u64);
 
+/// Names one round of requests, and the task that waits for the replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct CallId {
     pub task: TaskId,

@@ -16,7 +16,7 @@ pub(crate) struct Position {
     pub key: Key,
 }
 
-/// Orders nodes round the ring. Spares, whose stretch is empty, come before the first arc.
+/// Orders nodes round the ring. Spares have no position, and come before the first arc.
 pub(crate) type RingPlace<'a> = (Option<&'a Position>, NodeId);
 
 /// What a node says about itself.
@@ -26,20 +26,24 @@ pub(crate) struct NodeDescriptor {
     pub incarnation: Incarnation,
     pub client_address: SocketAddr,
     pub location: Location,
-    /// Where its stretch begins. The stretch ends where its successor's begins.
+    /// It answers lookups from here to its successor's position. A spare has none.
     pub position: Option<Position>,
+    /// The sum of its seats' loads.
     pub load: Load,
+    /// What others need to know before they offer it a seat.
     pub terms: BalanceHints,
+    /// Whether it is handing its seats over.
     pub leaving: bool,
     /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so
     /// nobody may count on it.
     pub is_enrolled: bool,
     /// Whether its last few runs were all short, so that it should hold no seats.
     pub keeps_restarting: bool,
-    /// Whether this run is not its first, and may yet turn out shorter than a slow copy.
+    /// Whether it has restarted so recently that this run may yet end before a slow copy would.
     pub has_restarted_lately: bool,
     /// How many microseconds its wall clock is ahead of the ring's time, once it knows that.
     pub wall_lead: Option<i64>,
+    /// Of two descriptors of one node, the later is right.
     pub issued: Timestamp,
 }
 
@@ -53,13 +57,16 @@ impl NodeDescriptor {
     }
 }
 
+/// Checks that a node is alive, and keeps the ring's pointers up to date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub descriptor: Arc<NodeDescriptor>,
+    /// The sender's own time, which the reply repeats so that the round trip can be measured.
     pub sent: Instant,
     /// Asks for the receiver's pointer of this rank, for the sender's neighbours and for gossip.
     /// Without it, the probe only asks whether the receiver is alive.
     pub rank: Option<u8>,
+    /// Descriptors of other nodes.
     pub gossip: Vec<Arc<NodeDescriptor>>,
 }
 
@@ -67,10 +74,12 @@ pub(crate) struct Probe {
 pub(crate) struct ProbeReply {
     pub descriptor: Arc<NodeDescriptor>,
     pub sent: Instant,
+    /// The rank that was asked for, and the replier's pointer of that rank if it has one.
     pub pointer: Option<(u8, Option<Arc<NodeDescriptor>>)>,
     pub gossip: Vec<Arc<NodeDescriptor>>,
 }
 
+/// Travels round the ring to the owner of `target`, who sends the view there to `origin`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Lookup {
     pub origin: Peer,
@@ -78,7 +87,8 @@ pub(crate) struct Lookup {
     /// Only a later view than this is worth an answer.
     pub known: Epoch,
     pub hops: u8,
-    /// Whoever sent it last. A node that has moved can so hand it back, which puts the sender's card of it right.
+    /// The node that sent it last. A node that has moved hands the lookup back, which corrects that node's descriptor
+    /// of it.
     pub passed_by: Option<Arc<NodeDescriptor>>,
 }
 
@@ -89,11 +99,11 @@ impl Lookup {
     }
 }
 
-/// A share of new requests, in 256ths.
+/// The fraction of new requests to refuse, in 256ths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Shed(pub u8);
 
-/// What a node says of itself in every packet. Of two replicas, readers ask the lesser.
+/// What a node says of itself in every packet. Lower is healthier, and readers prefer the healthier replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Health {
     pub is_stopping: bool,

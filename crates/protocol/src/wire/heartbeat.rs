@@ -5,34 +5,42 @@ use serde::{Deserialize, Serialize};
 use super::view::SegmentRef;
 use crate::types::Timestamp;
 
-/// How far a copy of a segment is known to be right, and how much of its past it has let go.
+/// How far a copy of a segment is known to be complete, and how much of its past may have been deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Watermarks {
-    /// It has every write that commits at or below this, or knows that write to be garbage.
+    /// The copy has every write that commits at or below this, except those that are already garbage. Anti-entropy
+    /// raises it.
     pub resolved_ts: Timestamp,
-    /// It cannot be read below this.
+    /// Superseded versions up to this may be gone, so the copy cannot be read at a lower timestamp.
     pub history_gc_ts: Timestamp,
-    /// Every member's level has passed this, so tombstones and journal entries up to it may be gone.
+    /// Every member's resolved timestamp has passed this, so tombstones and change index entries up to it may be
+    /// gone.
     pub tombstone_gc_ts: Timestamp,
-    /// Transactions managed here at or below this are finished, or will never commit.
+    /// Transactions anchored here with ids at or below this are finished or will never commit, so their records may
+    /// be gone.
     pub txn_gc_ts: Timestamp,
 }
 
-/// What members tell each other about a segment at every probe.
+/// What a member tells the others about its replica, once a tick unless the segment is quiescent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub segment: SegmentRef,
+    /// Whether it serves the segment as a voter.
     pub voting: bool,
+    /// Whether its disk has caught up with its seat, in this run or an earlier one.
     pub complete: bool,
     pub watermarks: Watermarks,
-    /// It has applied every write that it has voted for, or ever will, at or below this.
+    /// It has applied every write at or below this that it has voted for, and will vote for no other. Anti-entropy
+    /// with a majority of such members resolves this timestamp.
     pub closed_ts: Timestamp,
-    /// It has no open docket at or below this, and ballot 0 will open none.
+    /// It has no open transaction record at or below this, and no coordinator can open one. The lowest of all the
+    /// members' becomes the transaction GC timestamp.
     pub txn_resolved_ts: Timestamp,
+    /// The newest write or transaction that it knows of. The watermarks have to rise only until they pass it.
     pub last_activity_ts: Timestamp,
-    /// It is giving its seat away, and a split would make the copy start again.
+    /// It is handing its seat over, and a split would make the copy start again.
     pub is_offering: bool,
-    /// Its node holds all that the donor allows.
+    /// Its node holds as many bytes as its owner allows.
     pub is_full: bool,
     /// Unless something happens, its next heartbeat is several ticks away.
     pub is_quiescent: bool,

@@ -1,7 +1,7 @@
 //! Keeps a timestamp readable beyond the history window, for as long as somebody keeps asking for it.
 //!
 //! Every packet repeats the holds that its sender knows of, so one reaches the whole ring, and reaches a
-//! newcomer or a restarted node before any data does. A hold is only a hint: a replica that has missed
+//! learner or a restarted node before any data does. A hold is only a hint: a replica that has missed
 //! it lets the past go and then refuses to be read there, as it would without.
 
 use std::time::Duration;
@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::Timestamp;
 
-/// The youngest give way, since an older hold serves them too until they are renewed.
+/// How many holds are kept. The youngest give way, since an older hold serves them too until they are renewed.
 const MOST: usize = 8;
 
+/// Keeps the timestamp `at` readable until the ring's time reaches `until`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Hold {
     pub at: Timestamp,

@@ -1,4 +1,4 @@
-//! What a node's card says about how much it carries, and how much more it would take.
+//! What a node's descriptor says about how much it carries, and how much more it would take.
 
 use std::iter::Sum;
 use std::ops::Add;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Load {
     pub bytes: u64,
-    /// A second, in reads of one key by one replica.
+    /// Work a second. The unit is one read of one key by one replica.
     pub work: u64,
 }
 
@@ -31,12 +31,13 @@ impl Sum for Load {
     }
 }
 
+/// What other nodes weigh before they offer this one a seat.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BalanceHints {
     /// Its load once the moves under way are over.
     pub prospect: Load,
-    /// The most of its work that falls on one spot, and so cannot be shared out.
+    /// The work of its busiest hot spot, which no split or move can share out.
     pub spot_work: u64,
-    /// The bytes that balance may still bring it.
+    /// How many more bytes it will accept for the sake of balance.
     pub room: u64,
 }

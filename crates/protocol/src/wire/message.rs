@@ -31,12 +31,15 @@ pub struct Packet {
     /// Unknown to a node that has never reached its ring.
     pub(crate) ring_config: Option<RingConfig>,
     pub(crate) from: Sender,
-    /// Unknown when knocking at a seed. Otherwise a new node at an old address must ignore the packet.
+    /// Unknown when the sender has only an address, such as a seed's. Otherwise a new node at an old address must
+    /// ignore the packet.
     pub(crate) to: Option<NodeId>,
+    /// A reading of the sender's hybrid logical clock.
     pub(crate) clock: Timestamp,
     pub(crate) health: Health,
-    /// The sender wants to be answered the way that this came.
+    /// The sender gets so many packets that it uses relays. Answers should go back the way that this packet came.
     pub(crate) is_crowded: bool,
+    /// The timestamps that the sender knows are to be kept readable.
     pub(crate) holds: Holds,
     pub(crate) messages: Vec<Message>,
 }
@@ -70,6 +73,7 @@ impl Packet {
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
 pub(crate) enum Message {
+    /// Asks a member of the view that `segment` names. The reply repeats `call`.
     Request {
         call: CallId,
         segment: SegmentRef,
@@ -86,7 +90,7 @@ pub(crate) enum Message {
         reply: Reply,
     },
 
-    /// To the managers: every segment has what it needs, so the docket can be closed.
+    /// Tells the managers that every segment has the outcome, so the transaction record can be closed.
     Finished {
         id: TxnId,
         anchor: Key,
@@ -95,44 +99,53 @@ pub(crate) enum Message {
 
     Probe(Probe),
     ProbeReply(ProbeReply),
+    /// Answers a probe from a node of another ring.
     ForeignRing,
     Lookup(Lookup),
-    /// Travels to the ring owner of a seat that a stand-in holds, so that lookups still find it.
+    /// Travels to the node that owns a seat's position on the ring, if another node holds the seat, so that lookups
+    /// still find it.
     Announce {
         view: Arc<View>,
         arc: u8,
         hops: u8,
     },
+    /// Views that have been chosen: the answer to a lookup, or news for a node that is behind.
     Views(Vec<Arc<View>>),
 
+    /// One for each segment that the two nodes share and that is due.
     #[strum(serialize = "Standings")]
     Heartbeats(Vec<Heartbeat>),
+    /// Offers the receiver a seat.
     Invite(Invitation),
+    /// Turns down the seat in the segment at this key. The descriptor brings the inviter up to date.
     Decline(Key, Arc<NodeDescriptor>),
 
-    /// From a node that draws the ring.
+    /// Asks for a `Report`, on behalf of an operator.
     Enquiry,
     Report(Box<Report>),
 
-    /// To a funnel: a wire version, and a packet in it to pass on.
+    /// Asks a relay to pass a packet on. The bytes are a wire version, followed by the packet in that version.
     Relay {
         to: Peer,
         packet: Bytes,
     },
+    /// What a relay has passed on.
     Relayed(Bytes),
 
-    /// To the coordinator of an intent that has stood for long, in case the outcome was lost on its way.
+    /// Asks the coordinator of an old intent whether it is done, in case the outcome was lost on its way.
     Overdue,
-    /// It has decided, or given up, all that it began below this.
+    /// Answers `Overdue`: the coordinator has decided, or given up, every transaction that it began below this.
     DoneBelow(Timestamp),
 
-    /// A bulk write has its locks, or needs its pass no more.
+    /// A bulk write has its locks, or needs its permit no more.
     #[strum(serialize = "PassReturned")]
     PermitReturned(TxnId),
-    /// To the address at which a view seats another run of the sender.
+    /// Goes to the address at which a view seats another run of the sender, to find out whether two copies of one
+    /// disk are running.
     AreYouRunning {
         asked_at: Instant,
     },
+    /// Answers `AreYouRunning`, and repeats who asked and when.
     StillRunning {
         asker: Incarnation,
         asked_at: Instant,
@@ -144,96 +157,82 @@ pub(crate) enum Message {
 /// Asked of the members of one view, and served only in that view's epoch.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
 pub(crate) enum Request {
-    /// `since` is the replica's own clock as the reader last heard it, before the read began.
+    /// Reads ranges of keys.
     Read {
         query: Arc<Query>,
+        /// The replica's own clock as the reader last heard it, before the read began.
         since: Timestamp,
+        /// Only one replica of a majority is asked for the values.
         with_values: bool,
     },
-    /// Reads the newest version of the key that names the segment, and marks `at`.
+    /// Reads the newest version of the key that names the segment. The replica then proposes only timestamps above
+    /// `at`.
     #[strum(serialize = "Read")]
-    Fetch {
-        at: Timestamp,
-        with_value: bool,
-    },
-    /// Raises the frontier of a view that stamps.
-    Mark {
-        at: Timestamp,
-    },
-    /// Asks one member for a snapshot, which it shares among all who are waiting for one.
+    Fetch { at: Timestamp, with_value: bool },
+    /// Reads the frontier of a view that stamps, after raising it to `at`.
+    Mark { at: Timestamp },
+    /// Asks one member to find a snapshot's timestamp by fencing. It does that once for all who are waiting.
     Establish {
         ranges: Vec<KeyRange>,
+        /// How many of this reader's earlier requests have failed.
         failures: u32,
     },
-    Fence {
-        id: FenceId,
-        ranges: Vec<KeyRange>,
-        timeout: Duration,
-    },
-    Settle {
-        ranges: Vec<KeyRange>,
-        id: FenceId,
-        up_to: Timestamp,
-    },
-    Release {
-        id: FenceId,
-        at: Timestamp,
-    },
+    /// Holds new writers back from `ranges`, for `timeout` at most.
+    Fence { id: FenceId, ranges: Vec<KeyRange>, timeout: Duration },
+    /// Lets the writers with ids up to `up_to` through the fence, and is answered once they are all decided.
+    Settle { ranges: Vec<KeyRange>, id: FenceId, up_to: Timestamp },
+    /// Drops the fence. The replica then proposes only timestamps above `at`.
+    Release { id: FenceId, at: Timestamp },
 
+    /// Locks and logs a transaction's part in this segment.
     Prepare(Arc<Prepare>),
-    /// `keys` name the intents. A coordinator that takes over from a chain needs a promise as well.
+    /// Asks for a stamp, once the transaction holds all its locks.
     Stamp {
         id: TxnId,
+        /// One key of each intent that the replica must hold.
         keys: Vec<Key>,
+        /// The coordinator is taking over from a broken chain, so it needs a promise for its ballot as well.
         takes_over: bool,
     },
+    /// Asks the receiver to stamp the votes and pass them on, or to propose them if it is the last.
     #[strum(serialize = "Baton")]
     ChainedVotes(ChainedVotes),
-    /// `writes` follow only for a replica that has said it lacks them.
+    /// Announces the outcome of a transaction for its keys in `scope`.
     Decide {
         id: TxnId,
         scope: KeyRange,
         decision: Arc<Decision>,
+        /// Sent only to a replica that has said that it lacks them.
         writes: Option<Vec<Write>>,
     },
-    PromiseVotes {
-        id: TxnId,
-        ballot: Ballot,
-    },
-    AcceptVotes {
-        id: TxnId,
-        ballot: Ballot,
-        votes: Arc<Votes>,
-    },
+    /// Paxos phase 1, in all of a transaction's instances.
+    PromiseVotes { id: TxnId, ballot: Ballot },
+    /// Paxos phase 2, in all of a transaction's instances.
+    AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
 
-    PromiseView {
-        ballot: Ballot,
-    },
-    AcceptView {
-        ballot: Ballot,
-        next: Vec<Arc<View>>,
-    },
+    /// Paxos phase 1 of the choice of the next view.
+    PromiseView { ballot: Ballot },
+    /// Paxos phase 2 of the choice of the next view. A split proposes more than one.
+    AcceptView { ballot: Ballot, next: Vec<Arc<View>> },
+    /// A learner asks what the receiver's copy is good for.
     #[strum(serialize = "Survey")]
     SourceStatus,
+    /// A learner asks for the next page of intents and transaction records.
     #[strum(serialize = "Ledger")]
     TxnState(TxnStateCursor),
+    /// Asks for the next chunk of versions, for a catch-up or for anti-entropy.
     Pull(PullCursor),
 
     /// Asks one member to do a whole read, once for all who want the same.
     SharePage(Read),
-    /// Asks for the value after all. The member has waited for the writers that matter, and need not for later ones.
+    /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
+    /// at once.
     #[strum(serialize = "Read")]
-    Refetch {
-        at: Timestamp,
-    },
-    /// Asks one member for a bulk write's turn. It may keep the question for `stay` before it says no.
+    Refetch { at: Timestamp },
+    /// Asks one member for a bulk write's permit. It may queue the request for `stay` before it says no.
     #[strum(serialize = "Pass")]
-    Permit {
-        id: TxnId,
-        cost: usize,
-        stay: Duration,
-    },
-    /// Has the managers remember a commit however far their floor rises.
+    Permit { id: TxnId, cost: usize, stay: Duration },
+    /// Has the managers remember a commit, however far the transaction GC timestamp rises.
     Retain(Arc<Retained>),
 }
 
@@ -246,7 +245,8 @@ impl Request {
         )
     }
 
-    /// The others are about views and disks, and their replies say how far they can be trusted.
+    /// Only a voter may answer a read or a step of a commit. The other requests are about views and copies, and their
+    /// replies say how far they can be trusted.
     pub fn needs_voter(&self) -> bool {
         use Request::*;
         !matches!(self, PromiseView { .. } | AcceptView { .. } | SourceStatus | TxnState(_) | Pull(_))
@@ -259,77 +259,104 @@ pub(crate) enum Reply {
     Moved(Arc<View>),
     /// The member has not heard of the request's epoch.
     Behind,
-    /// The member is in that epoch, but cannot vouch for an answer.
+    /// The member is in that epoch but does not answer: it is a learner, it is overloaded, or it lacks what was asked
+    /// for.
     NotServing,
 
+    /// Answers a `Fetch` or a `Refetch` with the value.
     Newest(Newest),
-    /// Whatever was written to the key under a lock held here committed at or below this.
+    /// Answers a `Fetch` without the value: whatever was written to the key under a lock held here committed at or
+    /// below this.
     NothingAbove(Timestamp),
+    /// Answers a `Read`.
     Readout(Readout),
-    /// The range was written to since the read began. If `busy`, more writers are at it.
+    /// The range has been written since the read began, so the reader must try again.
     Disturbed {
+        /// Whether writers without a stamp hold locks there even now.
         busy: bool,
     },
-    /// It was written to, but only by transactions with this stamp.
+    /// The range has been written, but only by transactions that `stamper` stamps, so the reader can take a cut
+    /// there.
     Stamping {
         stamper: SegmentRef,
         frontier: Timestamp,
     },
+    /// Answers a `Mark`.
     Marked {
         frontier: Timestamp,
     },
+    /// The read's timestamp is below the history GC timestamp.
     Collected,
+    /// Answers an `Establish` with the snapshot's timestamp.
     Established(Timestamp),
+    /// The fence is set.
     Fenced {
         token: FenceToken,
+        /// The highest id among the writers that were already pending.
         youngest: Timestamp,
     },
+    /// The pending writers are decided, and none of them committed above `clock`.
     Settled {
         clock: Timestamp,
     },
+    /// The token of the fence, if it was still standing.
     Released(Option<FenceToken>),
 
     Prepared(Prepared),
+    /// The prepare met a lock that it may not wait for, or what the transaction read has changed.
     Conflict,
-    /// A member of the segment holds all that its donor allows.
+    /// A member of the segment holds as many bytes as its owner allows.
     NoRoom,
     /// The votes have all their stamps, and are on their way to the managers.
     Proposed,
+    /// Answers a `Stamp`.
     Stamped {
         stamp: Timestamp,
+        /// In a takeover, the votes that this manager had already accepted.
         accepted: Option<Arc<Votes>>,
     },
+    /// The commit's writes are on this replica's disk.
     Applied,
+    /// The replica held no intent, so it needs the commit's writes.
     Missing,
+    /// Answers `PromiseVotes` with the last proposal that was accepted.
     Promised(Option<(Ballot, Arc<Votes>)>),
+    /// The votes are accepted. `at` is their commit timestamp, or zero for an abort.
     AcceptedVotes {
         at: Timestamp,
     },
+    /// The transaction was finished with this outcome.
     Closed(Decision),
+    /// The transaction is below the transaction GC timestamp. That never means that it aborted.
     Forgotten,
 
     PromisedView(ViewPromise),
+    /// The proposal is accepted. `voter` says whether that counts towards a majority, or only in a roll call.
     AcceptedView {
         voter: bool,
     },
+    /// The acceptor has promised this ballot, or refuses a coordinator that comes too late.
     Outbid(Ballot),
     #[strum(serialize = "Surveyed")]
     SourceStatus(SourceStatus),
     #[strum(serialize = "LedgerPage")]
     TxnStatePage(Box<TxnStatePage>),
     Chunk(Box<Chunk>),
-    /// The journal no longer reaches back to where the pull began.
+    /// The change index no longer reaches back to where the pull began, so only a full copy will do.
     Truncated,
 
+    /// Answers `SharePage` with the page as of `at`.
     SharedPage {
         at: Timestamp,
         page: Arc<Page>,
+        /// Whether the same read answered others too.
         was_shared: bool,
     },
     #[strum(serialize = "Pass")]
     Permit {
         is_granted: bool,
     },
+    /// Answers `Retain`.
     Retained,
 }
 
@@ -346,8 +373,8 @@ impl Message {
             }
             Message::Reply { reply: Reply::Newest(newest), .. } => newest.value.len(),
             Message::Reply { reply: Reply::Readout(readout), .. } => {
-                let weigh = |account: &SliceAnswer| {
-                    if let SliceAnswer::Page(page) = account { page.weight() } else { 0 }
+                let weigh = |answer: &SliceAnswer| {
+                    if let SliceAnswer::Page(page) = answer { page.weight() } else { 0 }
                 };
                 readout.pages.iter().map(weigh).sum()
             }
@@ -362,6 +389,7 @@ impl Message {
         payload + 256
     }
 
+    /// Whether it belongs to a copy, and so should not queue in front of other messages.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Message::Reply { reply: Reply::Chunk(chunk), .. } if !chunk.rows.is_empty())
     }

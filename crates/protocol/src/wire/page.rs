@@ -11,15 +11,17 @@ use crate::types::{Key, Timestamp, Value};
 /// Room is made for this many rows at most before they have been seen.
 const EXPECTED_ROWS: usize = 256;
 
+/// One replica's rows of one slice, in the slice's direction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PackedPage {
     /// For each row the lengths of its key and its value, its version and its key.
     heads: Bytes,
-    /// Empty if another replica sends them.
+    /// The values, one after another. Empty if another replica sends them.
     values: Bytes,
-    /// The page says nothing of keys beyond this one.
+    /// The page says nothing of keys beyond this one. With none, it reaches the end of the slice.
     pub last_key: Option<Key>,
-    /// No tombstone that it leaves out is later. Another replica may still hold what they delete.
+    /// An upper bound on the timestamps of the tombstones that were left out. Another replica may still hold the
+    /// versions that they delete.
     pub omitted: Timestamp,
 }
 
@@ -28,21 +30,24 @@ impl PackedPage {
         self.heads.len() + self.values.len()
     }
 
+    /// Whether both show the same versions of the same keys, and end at the same key.
     pub fn agrees_with(&self, other: &PackedPage) -> bool {
         self.heads == other.heads && self.last_key == other.last_key
     }
 
-    /// The rows share the page's memory. Gives nothing if it is malformed.
+    /// The rows share the page's memory. Returns `None` if the page is malformed.
     pub fn unpack(&self, with_values: bool) -> Option<Vec<Row>> {
         let (mut heads, mut values) = (&self.heads[..], &self.values[..]);
         let mut rows = Vec::with_capacity(heads.len() / (2 * Version::BYTES));
         while !heads.is_empty() {
-            let (key_bytes, value_bytes) = (heads.try_get_u32_le().ok()?, heads.try_get_u32_le().ok()?);
+            let key_bytes = heads.try_get_u32_le().ok()?;
+            let value_bytes = heads.try_get_u32_le().ok()?;
             let version = Version::from_bytes(heads.split_off(..Version::BYTES)?.first_chunk()?);
             let key = self.heads.slice_ref(heads.split_off(..key_bytes as usize)?);
-            let value = match with_values {
-                true => self.values.slice_ref(values.split_off(..value_bytes as usize)?),
-                false => Value::new(),
+            let value = if with_values {
+                self.values.slice_ref(values.split_off(..value_bytes as usize)?)
+            } else {
+                Value::new()
             };
             rows.push(Row { key, version, value });
         }
@@ -50,6 +55,7 @@ impl PackedPage {
     }
 }
 
+/// Builds a [`PackedPage`] row by row.
 pub(crate) struct Packer {
     heads: Vec<u8>,
     values: Vec<u8>,

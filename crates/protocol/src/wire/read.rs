@@ -7,6 +7,7 @@ use super::row::Version;
 use super::txn::Stamper;
 use crate::types::{Direction, KeyRange, Timestamp, Value};
 
+/// One round of a read, as far as it concerns one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Query {
     pub mode: ReadMode,
@@ -15,46 +16,55 @@ pub(crate) struct Query {
     pub slices: Vec<Slice>,
 }
 
+/// Which versions a query wants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReadMode {
     /// The newest versions, whatever their timestamps.
     Latest,
-    /// The versions at `at`.
+    /// The versions as of the query's timestamp.
     Past,
-    /// The same, but only if nothing has been written since the read began, other than under this stamp.
+    /// Like `Past`, but only if nothing has been written since the read began, except by transactions that `but_for`
+    /// stamps.
     Quiet { but_for: Stamper },
 }
 
+/// The part of one range read that lies in one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Slice {
     pub range: KeyRange,
     pub direction: Direction,
-    /// Live rows wanted. With none, the slice only takes part in the snapshot.
+    /// How many live rows are wanted. With zero, the slice only takes part in the snapshot.
     pub limit: usize,
+    /// Whether the client wants values, or only keys.
     pub values: bool,
-    /// Whether to list them. Otherwise a page only says how late they may be.
+    /// Whether to list tombstones. Otherwise a page gives only a bound on their timestamps.
     pub tombstones: bool,
 }
 
-/// One page for each slice with a limit, as far as the reply had room.
+/// A replica's answer to a query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Readout {
+    /// One for each slice with a limit, as far as the reply had room.
     pub pages: Vec<SliceAnswer>,
     pub with_values: bool,
-    /// A key that is missing here, and was written at or below this, has been deleted.
+    /// A key that is missing here, although it was written at or below this, has been deleted.
     pub tombstone_gc_ts: Timestamp,
+    /// The replica has every write up to this.
     pub resolved_ts: Timestamp,
+    /// The node's frontier, which matters if this view stamps.
     pub frontier: Timestamp,
 }
 
+/// What one replica says about one slice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SliceAnswer {
     Page(PackedPage),
-    /// Nothing here was written above this, so a replica with that level has it all. Most keys are
-    /// not written lately, and this way only the replica that sends their values has to look them up.
+    /// Nothing here was written above this, so a replica with that resolved timestamp has it all. Most keys have not
+    /// been written lately, and this way only the replica that sends the values has to look them up.
     NothingAbove(Timestamp),
 }
 
+/// The newest version of one key at one replica, with the watermarks by which the reader judges it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Newest {
     pub version: Option<Version>,
@@ -64,7 +74,7 @@ pub(crate) struct Newest {
 }
 
 impl Newest {
-    /// No write of the key up to this timestamp is newer than what it shows.
+    /// The answer is complete up to this timestamp: no write of the key until then is newer than the one shown.
     pub fn reach(&self) -> Timestamp {
         self.version.map_or(self.tombstone_gc_ts, |version| version.at).max(self.resolved_ts)
     }

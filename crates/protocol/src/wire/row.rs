@@ -7,10 +7,12 @@ use crate::types::{Key, Timestamp, Value};
 
 const ROW_OVERHEAD: usize = 32;
 
-/// All about one version of a key but its value.
+/// The metadata of one version of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Version {
+    /// Its commit timestamp.
     pub at: Timestamp,
+    /// When the key was last created.
     pub created: Timestamp,
     /// Counts writes since the key was created. A tombstone's is zero.
     pub generation: u64,
@@ -29,7 +31,7 @@ impl Version {
         Self { at: Timestamp(number(0)), created: Timestamp(number(1)), generation: number(2) }
     }
 
-    /// The value in a stored version.
+    /// Takes the encoded version off a stored record, which leaves the value.
     pub fn strip(mut record: Value) -> Value {
         record.advance(Self::BYTES);
         record
@@ -44,6 +46,7 @@ impl Version {
     }
 }
 
+/// One version of one key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Row {
     pub key: Key,

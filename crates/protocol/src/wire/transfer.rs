@@ -13,22 +13,28 @@ use super::txn_state::{Intent, IntentKey, Retained, TxnRecordRow};
 use super::view::View;
 use crate::types::{Key, Location, ReplicaId, Sender, Timestamp};
 
+/// A member's answer in phase 1 of the choice of the next view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ViewPromise {
+    /// Whether the promise counts towards a majority, or only in a roll call of all the members.
     pub voter: bool,
+    /// Whether its disk has caught up with its seat, in this run or an earlier one.
     pub complete: bool,
-    /// A restart may have changed it.
+    /// Its present host and site, which a restart may have changed.
     pub location: Location,
+    /// The last proposal that it has accepted.
     pub accepted: Option<(Ballot, Vec<Arc<View>>)>,
 }
 
+/// Offers a node the seat on `arc`. It copies the data first, and then proposes the view that seats it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Invitation {
     pub view: Arc<View>,
     pub arc: u8,
     pub reason: Reason,
+    /// What the seat would add to the candidate's load.
     pub load: Load,
-    /// Only for balance: the seat is to be declined if it would bring the newcomer's load above this.
+    /// Only for balance: the candidate declines if the seat would bring its load above this.
     pub ceiling: Option<Load>,
     /// A voter to copy from.
     pub source: Sender,
@@ -37,71 +43,93 @@ pub(crate) struct Invitation {
 /// Why a seat is on offer, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Reason {
+    /// A member has failed. The fewer healthy members are left, the more urgent it is.
     Repair { healthy: u8 },
+    /// The holder is leaving the ring.
     Leave,
+    /// The members could be spread better over hosts and sites.
     Placement,
+    /// The holder carries more than its share.
     Balance,
 }
 
-/// What a possible source says about its copy.
+/// What a member, or a predecessor of one, tells a learner about its copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SourceStatus {
+    /// Whether it serves the segment as a voter.
     pub voter: bool,
+    /// Whether it has caught up during this run, so that its disk cannot be an old copy.
     pub caught_up_this_run: bool,
+    /// The replica id under which its disk has caught up, if any.
     pub replica_id: Option<ReplicaId>,
+    /// Whether it has a whole copy of the data.
     pub whole: bool,
     pub watermarks: Watermarks,
+    /// As a manager, it refuses coordinators' ballots for transactions at or below this.
     pub floor: Timestamp,
-    /// Above every mark and floor of its own, those of earlier runs too.
+    /// At or above every timestamp that it has served or refused, in earlier runs too.
     pub clock: Timestamp,
 }
 
+/// Where the copy of a segment's transaction state goes on. The intents come first, and then the records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TxnStateCursor {
     Intents(IntentKey),
     TxnRecords(Vec<u8>),
 }
 
-/// Part of a source's ledger.
+/// Part of a source's transaction state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TxnStatePage {
     pub intents: Vec<Intent>,
     pub txn_records: Vec<TxnRecordRow>,
     pub retained: Vec<Retained>,
+    /// The source has no records at or below this.
     pub txn_gc_ts: Timestamp,
+    /// Where to go on, or `None` after the last page.
     pub next: Option<TxnStateCursor>,
 }
 
+/// The largest [`PullCursor::scale`].
 pub(crate) const MAX_SCALE: u8 = 12;
 
+/// Where a pull goes on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PullPosition {
+    /// Only recent writes are compared, from this key of the change index on.
     ChangeIndex(Vec<u8>),
-    /// At this key, the versions at or below this timestamp.
+    /// Everything is copied, from this key's versions at or below this timestamp on.
     Keys(Key, Timestamp),
 }
 
+/// Asks a source for the next chunk. It says all that the source needs to know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PullCursor {
     pub from: PullPosition,
-    /// The puller has, or will have, everything up to here. The source must not sweep beyond it.
+    /// The puller has, or will have, every write up to this. The source must not have collected tombstones beyond it.
     pub after: Timestamp,
+    /// Later writes are not wanted.
     pub until: Timestamp,
-    /// Hashes of the puller's own journal entries, from `from` up to `listed_to`.
+    /// Hashes of the puller's own change index entries, from `from` up to `listed_to`.
     pub have: Vec<u64>,
+    /// Where `have` ends, if it could not list everything.
     pub listed_to: Option<Vec<u8>>,
-    /// How many chunks to send in one, so that a distant source can fill the bandwidth too.
+    /// How many chunks' worth to send in one, so that a distant source can fill the bandwidth too.
     pub scale: u8,
+    /// The copy is only for balance, so it should leave time for clients.
     pub is_leisurely: bool,
 }
 
+/// A source's answer to a pull.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     pub rows: Vec<Row>,
+    /// Where to go on, or `None` if this pass is complete.
     pub next: Option<PullPosition>,
+    /// The source's own.
     pub watermarks: Watermarks,
     /// Above the timestamp of every transaction whose locks the source has let go.
     pub clock: Timestamp,
-    /// How long to leave the source alone, for the sake of its own bandwidth.
+    /// How long the puller should wait before it asks again, to keep the source within its bandwidth.
     pub pause: Duration,
 }

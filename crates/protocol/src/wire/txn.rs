@@ -30,7 +30,7 @@ pub(crate) struct Observation {
     pub rows: Vec<Row>,
 }
 
-/// A new value for a key, or with none its deletion.
+/// A new value for a key. Without a value, it deletes the key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Write {
     pub key: Key,
@@ -57,6 +57,7 @@ impl TxnPart {
         Write::weigh(&self.writes) + self.reads.iter().map(read).sum::<usize>()
     }
 
+    /// What it reads and writes within `range`.
     pub fn within(&self, range: &KeyRange) -> TxnPart {
         let rows = |rows: &[Row]| rows.iter().filter(|row| range.contains(&row.key)).cloned().collect();
         let clip =
@@ -68,7 +69,7 @@ impl TxnPart {
         }
     }
 
-    /// For a share that was not read beforehand: every key that it locks.
+    /// Every key that the part locks, provided that it was not read beforehand and so has only single keys.
     pub fn blind_keys(&self) -> impl Iterator<Item = &Key> {
         self.writes.iter().map(|write| &write.key).chain(self.reads.iter().map(|read| &read.range.start))
     }
@@ -93,25 +94,30 @@ impl TxnPart {
 /// The view that stamps a transaction, named by the start of its range. Unstamped ones have none.
 pub(crate) type Stamper = Option<SegmentRef>;
 
-/// A transaction takes its stamp from the hottest segment that it writes. Those who write one busy
-/// range should all choose the same, and the one that most of them touch is the best bet.
+/// How many writers a segment has, if its range readers keep meeting them.
+///
+/// A transaction takes its stamp from the hottest segment that it writes. The writers of one busy range should all
+/// choose the same, and the segment that most of them touch is the best bet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Heat(pub u32);
 
 impl Heat {
+    /// Whether this segment would make nearly as good a stamper as the hottest.
     pub fn rivals(self, hottest: Heat) -> bool {
         self.0 >= hottest.0 / 2
     }
 }
 
+/// Asks a replica to validate, lock and log a transaction's part in its segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepare {
     pub id: TxnId,
-    /// The same in every attempt, so that a transaction gains on its rivals each time that it loses.
+    /// The same in every attempt, so that a transaction gains seniority each time that it loses.
     pub first_tried: Timestamp,
+    /// The replicas of this key are the transaction's managers.
     pub anchor: Key,
     pub part: TxnPart,
-    /// Nothing was read beforehand, so the reply is to say what is there.
+    /// Nothing was read beforehand, so the reply must say which versions are there.
     pub is_blind: bool,
     /// A promise to ask this view for a stamp once every lock is held.
     pub stamper: Stamper,
@@ -130,13 +136,16 @@ impl Prepare {
     }
 }
 
+/// A replica has granted the locks, and the intent is on its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepared {
     /// The commit timestamp must not be lower.
     pub at: Timestamp,
-    /// For a blind share, the newest version here of each of its keys.
+    /// For a blind part, this replica's newest version of each of its keys.
     pub found: Vec<Option<Version>>,
+    /// A key that was not found may have been deleted at or below this.
     pub tombstone_gc_ts: Timestamp,
+    /// Present if the segment would like its writers to take stamps.
     pub heat: Option<Heat>,
 }
 
@@ -144,17 +153,19 @@ pub(crate) struct Prepared {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyMeta {
     pub key: Key,
+    /// When the key was created.
     pub created: Timestamp,
+    /// The number that the new version gets.
     pub generation: u64,
 }
 
-/// The value Prepared, in one participant's instance.
+/// The value Prepared, in the Paxos instance of one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Vote {
     pub scope: KeyRange,
     /// Above every timestamp at which a majority of the segment had been read or written.
     pub at: Timestamp,
-    /// In key order.
+    /// The metadata of the keys that it overwrites, in key order.
     pub key_metas: Vec<KeyMeta>,
 }
 
@@ -164,6 +175,7 @@ pub(crate) struct Vote {
 pub(crate) struct Votes(pub Vec<Vote>);
 
 impl Votes {
+    /// The commit timestamp, or `None` for an abort.
     pub fn timestamp(&self) -> Option<Timestamp> {
         self.0.iter().map(|vote| vote.at).max()
     }
@@ -177,8 +189,10 @@ impl Votes {
     }
 }
 
+/// Votes, with the ballot in which they were proposed.
 pub(crate) type Proposal = (Ballot, Arc<Votes>);
 
+/// The outcome of a transaction. With its intent, that is all that a replica needs to apply it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Decision {
     Commit { at: Timestamp, key_metas: Vec<KeyMeta> },
@@ -209,11 +223,11 @@ impl Decision {
     }
 }
 
-/// The votes, on their way from one named replica to the next.
+/// The votes, on their way along a majority of the anchor's replicas. Each stamps them, and the last proposes them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ChainedVotes {
     pub id: TxnId,
     pub votes: Votes,
-    /// The arcs of those who have yet to stamp, the next one last. They never change for this id.
+    /// The arcs of the replicas that have yet to stamp, the next one last. The chain never changes for one id.
     pub onward: Vec<u8>,
 }

@@ -7,48 +7,58 @@ use super::txn::{Decision, Proposal, Stamper, TxnId, TxnPart};
 use super::view::Epoch;
 use crate::types::{Instant, Key, KeyRange, Peer, Timestamp};
 
+/// A prepared transaction's reads and writes in one segment. The replica holds their locks until it is decided.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub id: TxnId,
     /// The replicas of this key are the transaction's managers.
     pub anchor: Key,
+    /// Unknown if the intent was inherited or read from disk.
     #[serde(skip)]
     pub coordinator: Option<Peer>,
     /// The epoch in which it was prepared.
     pub epoch: Epoch,
     pub part: TxnPart,
+    /// The view from which the transaction takes its stamp, if any.
     pub stamper: Stamper,
     /// The lowest timestamp at which it can commit with this vote. Its locks carry a copy.
     #[serde(skip)]
     pub earliest: Timestamp,
-    /// Zero when unknown, so that nobody waits for it.
+    /// Its seniority, as in `Prepare::first_tried`. Zero when unknown, so that nobody waits for it.
     #[serde(skip)]
     pub first_tried: Timestamp,
+    /// When this run of the node took the locks.
     #[serde(skip)]
     pub arrived: Instant,
     /// Another writer has met its locks.
     #[serde(skip)]
     pub has_blocked: bool,
-    /// Its managers have forgotten it, so only levelling can tell whether it committed.
+    /// Its managers have deleted its record, so only anti-entropy can tell whether it committed.
     #[serde(skip)]
     pub expired: bool,
 }
 
-/// A node holds one intent for each of its segments that a transaction touches.
+/// The transaction, and the start of the intent's scope. A node holds one intent for each of its segments that a
+/// transaction touches.
 pub(crate) type IntentKey = (TxnId, Key);
 
+/// What one manager has promised and accepted, in all of a transaction's Paxos instances at once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AcceptorState {
     pub promised: Ballot,
     pub accepted: Option<Proposal>,
 }
 
+/// A manager's record of one transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TxnRecord {
+    /// The outcome may still be undecided, or unknown to some segment.
     Open(AcceptorState),
+    /// Nobody needs the acceptor's state any more. The record stays until the transaction GC timestamp passes it.
     Closed(Decision),
 }
 
+/// A transaction record, as it is stored and copied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TxnRecordRow {
     pub id: TxnId,
@@ -56,11 +66,13 @@ pub(crate) struct TxnRecordRow {
     pub txn_record: TxnRecord,
 }
 
-/// A commit that some of its segments have not confirmed in good time.
+/// A commit that some of its segments have not confirmed in good time. The managers keep it apart from their
+/// transaction records, so that it does not hold up garbage collection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Retained {
     pub id: TxnId,
     pub anchor: Key,
     pub decision: Decision,
+    /// The ranges in which no majority has confirmed the writes yet.
     pub unconfirmed: Vec<KeyRange>,
 }

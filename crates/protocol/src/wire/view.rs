@@ -23,31 +23,38 @@ pub(crate) struct SegmentRef {
     pub epoch: Epoch,
 }
 
+/// The members that replicate one segment during one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct View {
     pub range: KeyRange,
     pub epoch: Epoch,
     /// Member `i` holds the replica on arc `i`. No node is there twice.
     pub members: Vec<Member>,
+    /// Whether the segment is being merged with a neighbour.
     pub merging: Merging,
 }
 
-/// Two neighbours with the same members become one in three views: the left offers, the right
-/// pledges itself, and the left chooses the joined view. Both serve all along.
+/// Two neighbours with the same members are merged in three views: the left one offers, the right one pledges itself,
+/// and the left one chooses the merged view. Both serve all along.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Merging {
     No,
+    /// This is the left segment, and it has offered to take in its right neighbour.
     Absorbing,
-    /// This segment chooses nothing until it knows what followed its left neighbour's view of this epoch.
+    /// This is the right segment. It chooses no view until it knows what followed its left neighbour's view of this
+    /// epoch.
     Pledged(Epoch),
 }
 
+/// The holder of one seat in a view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Member {
     pub peer: Peer,
     pub location: Location,
     /// Only this run of the node may vote. A later one needs a new view.
     pub incarnation: Incarnation,
+    /// It stays the same while this node keeps the seat, even across restarts. A disk shows by it that it has caught
+    /// up.
     pub replica_id: ReplicaId,
     pub origin: Origin,
 }
@@ -60,17 +67,19 @@ pub(crate) struct Predecessor {
     pub replica_id: ReplicaId,
 }
 
-/// Where a member's share of the segment's past is to be found until it has caught up.
+/// How a member came by its seat. That says where the seat's past is to be found until the member has caught up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// It has been there from the first view, in one run, so there is no past to catch up on.
     Founder,
-    /// It took over from the first of `predecessors`, who may not have caught up with the next, and
-    /// so on. They all keep their data until this member has caught up.
+    /// It took over from the first of `predecessors`. That one may never have caught up with the second, and so on.
+    /// They all keep their data until this member has caught up.
     Relieves {
         predecessors: Vec<Predecessor>,
+        /// Whether the predecessor was replaced because it seemed to have failed.
         evicted: bool,
-        /// Whether the seat may have voted since the first of them held it.
+        /// Whether the seat may have voted since the first predecessor held it. If so, that one cannot speak for the
+        /// seat.
         has_gap: bool,
         /// Whether an operator has given up on the seat's past, should none of them have it.
         is_excused: bool,
@@ -95,25 +104,29 @@ impl Origin {
         }
     }
 
-    /// Giving a member up does not give up those whom it took over from: it may never have caught up.
+    /// The origin of a member that replaces a lost one. The lost member's predecessors are still needed, since it may
+    /// never have caught up with them.
     pub fn excused(predecessors: Vec<Predecessor>) -> Self {
-        match predecessors.is_empty() {
-            true => Origin::Excused,
-            false => Origin::Relieves { predecessors, evicted: true, has_gap: true, is_excused: true },
+        if predecessors.is_empty() {
+            Origin::Excused
+        } else {
+            Origin::Relieves { predecessors, evicted: true, has_gap: true, is_excused: true }
         }
     }
 }
 
 impl Member {
+    /// How a later view would name this member, once it has been replaced.
     pub fn as_predecessor(&self) -> Predecessor {
         Predecessor { peer: self.peer, incarnation: self.incarnation, replica_id: self.replica_id }
     }
 
+    /// Whether an operator has declared this node lost.
     pub fn is_lost(&self) -> bool {
         matches!(self.origin, Origin::Lost { .. })
     }
 
-    /// The latest first.
+    /// The former holders of the seat whose data may still be needed, the most recent first.
     pub fn predecessors(&self) -> &[Predecessor] {
         match &self.origin {
             Origin::Relieves { predecessors, .. } | Origin::Lost { predecessors } => predecessors,
@@ -161,6 +174,7 @@ impl View {
         (0..self.members.len()).filter(move |&arc| relieves(&self.members[arc]))
     }
 
+    /// Whether `node` is a member, or a predecessor of one.
     pub fn mentions(&self, node: NodeId) -> bool {
         self.arc_of(node).is_some() || self.relievers_of(node).next().is_some()
     }

@@ -1,8 +1,8 @@
-//! Deletes what nobody can need any more: old versions, tombstones, journal entries and dockets.
+//! Deletes what nobody can need any more: old versions, tombstones, change index entries and transaction records.
 //!
-//! A floor in the holding's [`Watermarks`] rises first, and the deleting follows
-//! in small steps. Tombstones and dockets go only by the word of every member, since a single one
-//! who lags could otherwise bring a deleted key or an aborted transaction back to life.
+//! A GC timestamp in the replica's [`Watermarks`] rises first, and the deleting follows in small steps. Tombstones
+//! and transaction records go only once every member agrees, since a single one that lags could otherwise bring a
+//! deleted key or an aborted transaction back to life.
 
 use std::ops::ControlFlow;
 
@@ -21,7 +21,7 @@ const RUNS_PER_STEP: usize = 8;
 pub(crate) struct GarbageCollector {
     txn_records: Timestamp,
     history: Timestamp,
-    /// The journal says where the tombstones are, so it goes after them.
+    /// The change index says where the tombstones are, so its entries go after them.
     tombstones: Timestamp,
     change_index: Timestamp,
     /// The goal of the search for tombstones that is under way, and its cursor.
@@ -41,18 +41,21 @@ impl GarbageCollector {
         } else if let Some(runs) = clear(io, replica, Table::History, &mut self.history, history_gc_ts) {
             io.events.add(Event::VersionsCollected, runs);
         } else if clear(io, replica, Table::ChangeIndex, &mut self.change_index, self.tombstones).is_none() {
-            return self.collect_tombstones(io, replica).is_some();
+            return self.collect_tombstones(io, replica);
         }
         true
     }
 
-    fn collect_tombstones(&mut self, io: &mut Io, replica: &mut Replica) -> Option<()> {
+    /// Returns whether there was anything to search.
+    fn collect_tombstones(&mut self, io: &mut Io, replica: &mut Replica) -> bool {
         let tombstone_gc_ts = whole_buckets(replica.watermarks.tombstone_gc_ts);
-        let (until, cursor) = self
-            .search
-            .take()
-            .or((self.tombstones < tombstone_gc_ts).then_some((tombstone_gc_ts, Vec::new())))?;
-        let (mut visited, mut deleted, mut batch) = (0, Vec::new(), Vec::new());
+        let (until, cursor) = match self.search.take() {
+            Some(search) => search,
+            None if self.tombstones < tombstone_gc_ts => (tombstone_gc_ts, Vec::new()),
+            None => return false,
+        };
+        let mut visited = 0;
+        let mut deleted = Vec::new();
         let change_index =
             Timeline { table: Table::ChangeIndex, range: &replica.range, after: self.tombstones, until };
         let stopped_at = change_index.scan(io.disk.store(), &cursor, |row| {
@@ -60,32 +63,39 @@ impl GarbageCollector {
                 return ControlFlow::Break(());
             }
             visited += 1;
-            deleted.extend((row.value == INDEXED_DELETION).then(|| (row.key(), row.at)));
+            if row.value == INDEXED_DELETION {
+                deleted.push((row.key(), row.at));
+            }
             ControlFlow::Continue(())
         });
         match stopped_at {
             Some(cursor) => self.search = Some((until, cursor)),
             None => self.tombstones = until,
         }
+        let mut batch = Vec::new();
         for (key, at) in deleted {
             if collect_tombstone(io, replica, &key, at, &mut batch) {
                 io.count(Event::TombstonesCollected);
             }
         }
         io.disk.write(batch);
-        Some(())
+        true
     }
 }
 
-/// Deletes some more of a timeline up to `floor`, and says how many runs of rows. Gives nothing if it has got there.
+/// Deletes some more of a timeline up to `gc_ts`. Returns how many runs of rows that was, or `None` if it was done
+/// already.
 fn clear(
     io: &mut Io,
     replica: &Replica,
     table: Table,
     done_to: &mut Timestamp,
-    floor: Timestamp,
+    gc_ts: Timestamp,
 ) -> Option<u64> {
-    let until = Some(whole_buckets(floor)).filter(|until| until > done_to)?;
+    let until = whole_buckets(gc_ts);
+    if until <= *done_to {
+        return None;
+    }
     let timeline = Timeline { table, range: &replica.range, after: *done_to, until };
     let (ends, deletions): (Vec<_>, Vec<_>) = timeline.clear(io.disk.store()).take(RUNS_PER_STEP).unzip();
     *done_to = ends.get(RUNS_PER_STEP - 1).copied().unwrap_or(until);

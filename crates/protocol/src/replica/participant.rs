@@ -1,8 +1,8 @@
-//! What one node does as a replica: it keeps versions, locks keys, and serves its share of reads.
+//! The state that all of a node's replicas share: locks, waiting reads, and the timestamps that it has served.
 //!
-//! Timestamps agree with the order of conflicting transactions because the node's clock is a
-//! Lamport clock. Reading or committing at a timestamp marks it, which is to move the clock past it,
-//! and whatever is prepared afterwards proposes a later one.
+//! Timestamps agree with the order of conflicting transactions because the node's clock is a logical clock. Reading
+//! or committing at a timestamp *marks* it, which is to move the clock past it, so whatever is prepared afterwards
+//! proposes a later one.
 
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use crate::replica::locks::intents::Intents;
 use crate::replica::locks::waiters::Waiters;
 use crate::replica::mvcc::tombstone_runs::TombstoneRuns;
 use crate::replica::mvcc::versions;
-use crate::replica::mvcc::versions::VersionPlace;
-use crate::replica::reads::parked::Parked;
+use crate::replica::mvcc::versions::VersionPosition;
+use crate::replica::reads::parked::ParkedRead;
 use crate::replica::reads::recent_writes::RecentWrites;
 use crate::types::{Bug, Change, KeyRange, Source, Table, Timestamp};
 use crate::wire::{Caller, Intent, Reply, Row};
@@ -28,16 +28,17 @@ const CEILING_STEP: Duration = Duration::from_secs(2);
 pub(crate) struct Participant {
     pub intents: Intents,
     pub(super) recent_writes: RecentWrites,
-    /// The highest timestamp that this run has accepted as a manager, or been told that a reader cuts at.
+    /// The highest timestamp that this run has accepted as a manager, or at which a reader has taken a cut.
     pub frontier: Timestamp,
     pub(super) fences: Fences,
     pub(super) tombstone_runs: TombstoneRuns,
-    pub(super) parked: Vec<Parked>,
+    pub(super) parked: Vec<ParkedRead>,
     pub waiters: Waiters,
+    /// A logged bound on every timestamp that has been marked.
     pub ceiling: Timestamp,
     /// The ceiling before the last raise, and the write that raised it.
     former_ceiling: (Timestamp, SyncTicket),
-    /// Stands in for the clock of earlier runs.
+    /// Stands in for the clocks of earlier runs.
     pub ceiling_at_start: Timestamp,
 }
 
@@ -60,22 +61,22 @@ impl Participant {
         }
     }
 
-    /// No write in `range` that this replica has voted for, or will, commits at or below this
-    /// without having been applied here.
+    /// Every write in `range` that this replica has voted for, or ever will, has either been applied here or commits
+    /// above the result.
     pub fn closed_ts(&self, io: &mut Io, range: &KeyRange) -> Timestamp {
         let oldest = self.intents.iter().find(|intent| intent.part.scope.overlaps(range));
         oldest.map_or(Timestamp::MAX, |intent| intent.id.at.previous()).min(io.timestamp()).min(self.ceiling)
     }
 
-    /// Nothing is known about when the range was last read or written, so it was just now.
-    pub fn assume_busy(&mut self, io: &mut Io, range: &KeyRange) {
+    /// For a range whose recent reads and writes are unknown: assumes that it was read and written just now.
+    pub(super) fn assume_busy(&mut self, io: &mut Io, range: &KeyRange) {
         let now = io.timestamp();
         self.mark(io, now);
         self.recent_writes.note_unknown_writes(io.now, range, now);
     }
 
-    /// Stores a committed version, unless the holding's level shows it to be here already or garbage.
-    pub fn apply(&mut self, io: &mut Io, replica: &mut Replica, row: &Row, source: Option<Source>) {
+    /// Stores a committed version, unless the resolved timestamp shows it to be here already, or garbage.
+    pub(super) fn apply(&mut self, io: &mut Io, replica: &mut Replica, row: &Row, source: Option<Source>) {
         if replica.contents == Contents::Whole && row.version.at > replica.watermarks.resolved_ts {
             self.mark(io, row.version.at);
             versions::apply(io, replica, row, source);
@@ -84,21 +85,21 @@ impl Participant {
     }
 
     /// Stores part of a full copy. Each key's versions come newest first, and follow `last`.
-    pub fn restore(&mut self, io: &mut Io, replica: &mut Replica, last: Option<&Row>, rows: &[Row]) {
+    pub(super) fn restore(&mut self, io: &mut Io, replica: &mut Replica, last: Option<&Row>, rows: &[Row]) {
         self.mark(io, rows.iter().map(|row| row.version.at).max().unwrap_or_default());
         let mut batch = Vec::with_capacity(2 * rows.len());
         for (before, row) in [last].into_iter().chain(rows.iter().map(Some)).zip(rows) {
-            let place = match before.filter(|before| before.key == row.key) {
-                Some(later) => VersionPlace::Superseded { at: later.version.at, after: None },
-                None => VersionPlace::Newest { after: None },
+            let position = match before.filter(|before| before.key == row.key) {
+                Some(later) => VersionPosition::Superseded { at: later.version.at, after: None },
+                None => VersionPosition::Newest { after: None },
             };
-            versions::store(io, replica, row, None, place, &mut batch);
+            versions::store(io, replica, row, None, position, &mut batch);
         }
         io.disk.write(batch);
         self.tombstone_runs.note_stored(io.disk.store(), &replica.range, rows);
     }
 
-    /// Deletes every version in a holding, together with the record that says so.
+    /// Deletes every version of a replica, and saves the replica's record in the same batch.
     pub fn clear(&mut self, io: &mut Io, replica: &Replica) {
         let mut batch = vec![replica.record()];
         batch.extend(versions::clear(io.disk.store(), &replica.range));
@@ -106,7 +107,7 @@ impl Participant {
     }
 
     /// Lets go of intents in `range` without applying them.
-    pub fn discard(
+    pub(super) fn discard(
         &mut self,
         io: &mut Io,
         replicas: &mut Replicas,
@@ -137,30 +138,30 @@ impl Participant {
         if at + CEILING_STEP / 2 > self.ceiling {
             let durable = self.durable_ceiling(io);
             self.ceiling = at + CEILING_STEP;
-            self.former_ceiling =
-                (durable, io.disk.write(vec![Change::put(Table::Meta, CEILING_KEY, &self.ceiling)]));
+            let raise = io.disk.write(vec![Change::put(Table::Meta, CEILING_KEY, &self.ceiling)]);
+            self.former_ceiling = (durable, raise);
             io.disk.sync_soon(io.now);
         }
     }
 
-    /// What was stamped up to `at` is about to take effect: later stamps must lie above, later cuts not below.
-    pub fn raise_frontier(&mut self, io: &mut Io, at: Timestamp) {
+    /// What was stamped up to `at` is about to take effect. Later stamps must lie above it, and later cuts not below.
+    pub(super) fn raise_frontier(&mut self, io: &mut Io, at: Timestamp) {
         self.mark(io, at);
         self.frontier = self.frontier.max(at);
     }
 
-    pub fn on_cut(&mut self, io: &mut Io, caller: Caller, at: Timestamp) {
+    pub(super) fn on_cut(&mut self, io: &mut Io, caller: Caller, at: Timestamp) {
         self.note_cut(io, at);
         io.reply(caller, Reply::Marked { frontier: self.frontier });
     }
 
-    /// A reader means to cut at `at`.
-    pub fn note_cut(&mut self, io: &mut Io, at: Timestamp) {
+    /// A reader is about to take its cut at `at`.
+    pub(super) fn note_cut(&mut self, io: &mut Io, at: Timestamp) {
         if io.planted(Bug::CutsMayRetreat) { self.mark(io, at) } else { self.raise_frontier(io, at) }
     }
 
     /// Replies once the mark at `at` would survive a restart.
-    pub fn reply_marked(&self, io: &mut Io, caller: Caller, at: Timestamp, reply: Reply) {
+    pub(super) fn reply_marked(&self, io: &mut Io, caller: Caller, at: Timestamp, reply: Reply) {
         if at <= self.durable_ceiling(io) { io.reply(caller, reply) } else { io.reply_synced(caller, reply) }
     }
 

@@ -1,4 +1,4 @@
-//! A replica as part of a participant: it locks and logs its share, and applies the decision.
+//! A replica's side of a commit: it locks and logs the transaction's part, and later applies the decision.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use super::participant::Participant;
 use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
-use crate::replica::locks::waiters::Postponed;
+use crate::replica::locks::waiters::WaitingPrepare;
 use crate::replica::mvcc::layout::parse;
 use crate::replica::mvcc::tombstone_runs::TombstoneRuns;
 use crate::replica::mvcc::versions::newest;
@@ -17,7 +17,13 @@ use crate::wire::{
 };
 
 impl Participant {
-    pub fn on_prepare(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Arc<Prepare>) {
+    pub(super) fn on_prepare(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        prepare: Arc<Prepare>,
+    ) {
         if self.intents.of(prepare.id).all(|held| !held.part.scope.overlaps(&prepare.part.scope))
             && self.fences.defer(io, caller, replica, &prepare)
         {
@@ -26,40 +32,52 @@ impl Participant {
         self.lock(io, replica, caller, prepare);
     }
 
-    /// The answer leaves once the intent is on disk.
+    /// Grants the locks, refuses them, or has the prepare wait for a junior transaction that holds them.
     pub fn lock(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Arc<Prepare>) {
-        let stamps_here = prepare.stamps_in(&replica.view);
         let Prepare { id, part, is_blind, .. } = &*prepare;
         if replica.lacks_room && part.writes.iter().any(|write| write.value.is_some()) {
             return io.reply(caller, Reply::NoRoom);
         }
         let obstacle = self.intents.most_senior_in_the_way(*id, part);
-        obstacle.inspect(|&(_, holder)| self.intents.note_blocking(holder));
-        if obstacle.is_some_and(|holder| holder < prepare.seniority() || self.fences.covers(part))
-            || self.waiters.has_senior_rival(&prepare)
-            || !(*is_blind
-                || part.reads.iter().all(|read| still_holds(io, replica, &mut self.tombstone_runs, read)))
+        if let Some((_, holder)) = obstacle {
+            self.intents.note_blocking(holder);
+        }
+        let may_not_wait =
+            obstacle.is_some_and(|holder| holder < prepare.seniority() || self.fences.covers(part));
+        if may_not_wait || self.waiters.has_senior_rival(&prepare) {
+            return io.reply(caller, Reply::Conflict);
+        }
+        if !is_blind
+            && !part.reads.iter().all(|read| still_holds(io, replica, &mut self.tombstone_runs, read))
         {
             return io.reply(caller, Reply::Conflict);
         }
-        if let Some((_, junior)) = obstacle {
-            let postponed = Postponed { caller, segment: replica.segment(), prepare };
-            if self.waiters.add(io.now, postponed, junior) {
-                return io.count(Event::PrepareWaited);
-            }
+        let Some((_, junior)) = obstacle else {
+            return self.grant(io, replica, caller, Arc::unwrap_or_clone(prepare));
+        };
+        let request = WaitingPrepare { caller, segment: replica.segment(), prepare };
+        if self.waiters.add(io.now, request, junior) {
+            io.count(Event::PrepareWaited);
+        } else {
             io.count_refusal(RefusalReason::ReplicaLockWaiters);
-            return io.reply(caller, Reply::Conflict);
+            io.reply(caller, Reply::Conflict);
         }
-        let Prepare { id, first_tried, anchor, part, is_blind, stamper, had_choice } =
-            Arc::unwrap_or_clone(prepare);
-        let found = part.blind_keys().filter(|_| is_blind).map(|key| newest(io, key)).collect();
+    }
+
+    /// Takes the locks and proposes a timestamp. The answer leaves once the intent is on disk.
+    fn grant(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Prepare) {
+        let stamps_here = prepare.stamps_in(&replica.view);
+        let Prepare { id, first_tried, anchor, part, is_blind, stamper, had_choice } = prepare;
+        let found =
+            if is_blind { part.blind_keys().map(|key| newest(io, key)).collect() } else { Vec::new() };
         io.clock.hear(io.now, id.at);
         let at = io.timestamp();
-        part.writes.iter().for_each(|write| replica.stats.traffic.note_write(&write.key));
-        part.writes
-            .first()
-            .filter(|_| stamps_here)
-            .inspect(|write| replica.stats.traffic.note_stamp(&write.key));
+        for write in &part.writes {
+            replica.stats.traffic.note_write(&write.key);
+        }
+        if stamps_here && let Some(write) = part.writes.first() {
+            replica.stats.traffic.note_stamp(&write.key);
+        }
         replica.last_activity_ts = replica.last_activity_ts.max(at);
         let intent = Intent {
             id,
@@ -68,6 +86,7 @@ impl Participant {
             epoch: replica.view.epoch,
             part,
             stamper,
+            // Until it is stamped, readers here need not wait for it.
             earliest: if stamps_here && !io.planted(Bug::StampBeforeLocks) { Timestamp::MAX } else { at },
             first_tried,
             arrived: io.now,
@@ -75,15 +94,13 @@ impl Participant {
             expired: false,
         };
         self.intents.insert(io, intent);
-        let (tombstone_gc_ts, heat) = (
-            replica.watermarks.tombstone_gc_ts,
-            replica.stats.contention.note_writer(io.now, stamps_here, had_choice),
-        );
+        let tombstone_gc_ts = replica.watermarks.tombstone_gc_ts;
+        let heat = replica.stats.contention.note_writer(io.now, stamps_here, had_choice);
         io.reply_synced(caller, Reply::Prepared(Prepared { at, found, tombstone_gc_ts, heat }));
     }
 
     /// Only a replica that holds the intents at `keys` may stamp them, since its readers must then wait for them.
-    pub fn stamp<'a>(
+    pub(super) fn stamp<'a>(
         &mut self,
         io: &mut Io,
         id: TxnId,
@@ -93,7 +110,13 @@ impl Participant {
         keys.into_iter().all(|key| self.intents.note_stamp(id, key, stamp)).then_some(stamp)
     }
 
-    pub fn on_stamp(&mut self, io: &mut Io, id: TxnId, keys: &[Key], accepted: Option<Arc<Votes>>) -> Reply {
+    pub(super) fn on_stamp(
+        &mut self,
+        io: &mut Io,
+        id: TxnId,
+        keys: &[Key],
+        accepted: Option<Arc<Votes>>,
+    ) -> Reply {
         // Votes that are accepted here need no stamp, and their intent may be applied already.
         let stamp = self.stamp(io, id, keys).or(accepted.as_ref().map(|_| Timestamp::ZERO));
         stamp.map_or(Reply::NotServing, |stamp| Reply::Stamped { stamp, accepted })
@@ -122,12 +145,16 @@ impl Participant {
         for (write, source) in intents.iter().flat_map(Intent::logged_writes) {
             self.apply_write(io, replicas, write, source, decision);
         }
-        unlocked.iter().for_each(|part| self.apply_writes(io, replicas, &part.writes, decision));
-        for Intent { part, stamper, .. } in intents.iter().filter(|_| *decision != Decision::Abort) {
-            let clock = io.timestamp();
-            part.writes
-                .iter()
-                .for_each(|write| self.recent_writes.note_write(io.now, &write.key, stamper, clock));
+        for part in &unlocked {
+            self.apply_writes(io, replicas, &part.writes, decision);
+        }
+        if *decision != Decision::Abort {
+            for Intent { part, stamper, .. } in &intents {
+                let clock = io.timestamp();
+                for write in &part.writes {
+                    self.recent_writes.note_write(io.now, &write.key, stamper, clock);
+                }
+            }
         }
         io.disk.write(deletions);
         if !intents.is_empty() || !deferred.is_empty() {
@@ -139,14 +166,16 @@ impl Participant {
         intents.iter().map(|intent| &intent.part).chain(&unlocked).any(|part| part.scope.covers(scope))
     }
 
-    pub fn apply_writes(
+    pub(super) fn apply_writes(
         &mut self,
         io: &mut Io,
         replicas: &mut Replicas,
         writes: &[Write],
         decision: &Decision,
     ) {
-        writes.iter().for_each(|write| self.apply_write(io, replicas, write, None, decision));
+        for write in writes {
+            self.apply_write(io, replicas, write, None, decision);
+        }
     }
 
     fn apply_write(
@@ -157,7 +186,9 @@ impl Participant {
         source: Option<Source>,
         decision: &Decision,
     ) {
-        if let Some((row, replica)) = decision.row(write).zip(replicas.get_mut(&write.key)) {
+        if let Some(row) = decision.row(write)
+            && let Some(replica) = replicas.get_mut(&write.key)
+        {
             #[cfg(feature = "invariants")]
             io.facts.committed(&row);
             self.apply(io, replica, &row, source);
@@ -165,26 +196,29 @@ impl Participant {
     }
 }
 
-/// Whether this replica knows of nothing that would have changed what was read. It may well know less.
+/// Validates a read: whether this replica knows of no write that would have changed it. It may well have missed some.
 fn still_holds(io: &Io, replica: &Replica, tombstone_runs: &mut TombstoneRuns, read: &Observation) -> bool {
-    let seen = |key: &[u8]| match io.planted(Bug::ValidateByHighestTimestamp) {
-        false => {
-            read.rows.binary_search_by(|row| row.key[..].cmp(key)).ok().map(|index| read.rows[index].version)
+    let seen = |key: &[u8]| {
+        if io.planted(Bug::ValidateByHighestTimestamp) {
+            return read.rows.iter().map(|row| row.version).max_by_key(|version| version.at);
         }
-        true => read.rows.iter().map(|row| row.version).max_by_key(|version| version.at),
+        let index = read.rows.binary_search_by(|row| row.key[..].cmp(key)).ok()?;
+        Some(read.rows[index].version)
     };
-    let (mut is_all_seen, mut still_alive) = (true, 0);
+    let mut is_all_seen = true;
+    let mut still_alive = 0;
     tombstone_runs.scan(io.disk.store(), &read.range, Direction::Ascending, Timestamp::MAX, |key, record| {
         let here = parse(record).0;
-        match here.is_live().then(|| seen(key).filter(|seen| seen.at >= here.at)) {
-            Some(Some(seen)) => still_alive += usize::from(seen.is_live()),
-            Some(None) => is_all_seen = false,
-            None => {}
+        if here.is_live() {
+            match seen(key) {
+                Some(seen) if seen.at >= here.at => still_alive += usize::from(seen.is_live()),
+                _ => is_all_seen = false,
+            }
         }
         if is_all_seen { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     let mut seen_alive = read.rows.iter().filter(|row| row.version.is_live());
-    // A key that was read alive and is simply not here may have been deleted and swept since.
+    // A key that was read alive and is simply not here may have been deleted since, and its tombstone collected.
     let is_not_deleted = |row: &Row| match newest(io, &row.key) {
         Some(here) => here.at <= row.version.at,
         None => row.version.at > replica.watermarks.tombstone_gc_ts,

@@ -2,7 +2,7 @@
 //!
 //! Only this layer can borrow a replica to change it, so nothing outside it can set the right to vote.
 //!
-//! Adopting a view is what seals the one before: from then on the old epoch gets no answer here.
+//! Adopting a view seals the one before: from then on the old epoch gets no answer here.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::state::{Contents, PREFIX, PREFIX_END, Replica};
 use crate::io::Io;
 use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
-use crate::wire::{Epoch, Load, Reply, SegmentRef, View, Watermarks};
+use crate::wire::{Ballot, Epoch, Load, Reply, SegmentRef, View, Watermarks};
 
 #[derive(Debug, Default)]
 pub(crate) struct Replicas(RangeMap<Replica>);
@@ -43,7 +43,7 @@ impl Replicas {
         self.0.iter()
     }
 
-    /// The holdings whose views name this node, each with its arc.
+    /// The replicas whose views name this node, each with its arc.
     pub fn seats(&self, io: &Io) -> impl Iterator<Item = (&Replica, usize)> + use<'_> {
         let me = io.me.peer.id;
         self.iter().filter_map(move |replica| Some((replica, replica.view.arc_of(me)?)))
@@ -65,7 +65,7 @@ impl Replicas {
         self.0.get(key)
     }
 
-    /// The holding whose range ends at `key`.
+    /// The replica whose range ends at `key`.
     pub fn below(&self, key: &Key) -> Option<&Replica> {
         self.0.below(key)
     }
@@ -92,7 +92,7 @@ impl Replicas {
         self.get(key).map(|replica| replica.view.epoch).unwrap_or_default()
     }
 
-    /// The holding that may serve a request for `segment`, or the reply that turns it away.
+    /// The replica that may serve a request for `segment`, or the reply that turns the request away.
     pub(super) fn admit(
         &mut self,
         io: &Io,
@@ -115,16 +115,19 @@ impl Replicas {
 
     /// The first part of the view's range for which neither it nor a later view is known.
     fn unaware_of(&self, view: &View) -> Option<KeyRange> {
-        let mut aware = self.overlapping(&view.range).filter(|replica| replica.view.epoch >= view.epoch);
-        aware.try_fold(view.range.clone(), |rest, known| match rest.overlaps(&known.range) {
-            true => rest.without(&known.range).next(),
-            false => Some(rest),
-        })
+        let mut rest = view.range.clone();
+        for known in self.overlapping(&view.range) {
+            if known.view.epoch >= view.epoch && rest.overlaps(&known.range) {
+                rest = rest.without(&known.range).next()?;
+            }
+        }
+        Some(rest)
     }
 
-    /// Moves on to `view`, if it is news. Returns the range of all the holdings that changed.
+    /// Moves on to `view`, if it is news. Returns the range of all the replicas that changed.
     pub(super) fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
-        // A member adopts even a part: the roll call that chooses the rest of a split cannot do without it.
+        // A member adopts even a part of a view. If too few voters are left, the rest of a split is chosen by a
+        // roll call of all the members, which cannot do without this one.
         let is_member = view.arc_of(io.me.peer.id).is_some();
         let range = self.unaware_of(view).filter(|range| is_member || *range == view.range)?;
         let touched = self.overlapping(&range).fold(range.clone(), |all, old| all.hull(&old.range));
@@ -133,7 +136,9 @@ impl Replicas {
         let mut replica = Replica { range: range.clone(), ..Replica::empty(view) };
         match &pieces[..] {
             [old] if old.range == range => {
-                let (promised, replica_id) = (replica.promised, old.replica_id_in(view, io.me));
+                // Each view has a Paxos instance of its own.
+                let promised = Ballot::default();
+                let replica_id = old.replica_id_in(view, io.me);
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
             }
             [left, right] if left.continues_into(right) && left.range.hull(&right.range) == range => {
@@ -146,9 +151,10 @@ impl Replicas {
         }
         if let Some(seat) = view.member(io.me.peer.id)
             && let Some(since) = seat.origin.founded_at()
-            && (seat.incarnation, replica.contents) == (io.me.incarnation, Contents::Nothing)
+            && seat.incarnation == io.me.incarnation
+            && replica.contents == Contents::Nothing
         {
-            // As if all that went before had been deleted and swept, so that no older copy is read or merged.
+            // A founder starts as if everything earlier had been deleted and collected, so no older copy is used.
             replica.watermarks = Watermarks {
                 resolved_ts: since,
                 history_gc_ts: since,
@@ -156,8 +162,9 @@ impl Replicas {
                 ..replica.watermarks
             };
             io.hear_clock(since);
-            (replica.contents, replica.replica_id, replica.vote.caught_up_this_run) =
-                (Contents::Whole, Some(seat.replica_id), true);
+            replica.contents = Contents::Whole;
+            replica.replica_id = Some(seat.replica_id);
+            replica.vote.caught_up_this_run = true;
             #[cfg(feature = "invariants")]
             io.facts.caught_up(&replica.range, view.epoch);
         }

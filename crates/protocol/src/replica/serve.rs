@@ -5,8 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::participant::Participant;
 use super::server::Server;
 use super::state::{Contents, Replica};
+use super::txn_manager::TxnManager;
 use super::view_acceptor::on_view_ballot;
 use crate::io::{Io, Urgency};
 use crate::replica::transfer::txn_state::txn_state_page;
@@ -14,7 +16,7 @@ use crate::replica::transfer::vote::source_status;
 use crate::types::{Key, KeyRange, Read, RefusalReason};
 use crate::wire::{Ballot, Caller, Decision, Message, PullCursor, Reply, Request, SegmentRef, TxnId};
 
-/// A request that has passed the epoch check, but whose answer takes more than a replica may touch.
+/// A request that has passed the epoch check, but that a higher layer must answer.
 pub(crate) enum PassedOn {
     SharePage(Read),
     Establish { ranges: Vec<KeyRange>, failures: u32 },
@@ -22,8 +24,20 @@ pub(crate) enum PassedOn {
     Pull(PullCursor),
 }
 
+/// A request's circumstances, once it has passed the epoch check.
+struct Admitted<'a> {
+    replica: &'a mut Replica,
+    participant: &'a mut Participant,
+    manager: &'a mut TxnManager,
+    caller: Caller,
+    segment: &'a SegmentRef,
+    /// For a `Decide`: whether its writes have just been stored.
+    has_applied: bool,
+}
+
 impl Server {
-    /// An overloaded node leaves new work to the rest of its group.
+    /// Checks the request's epoch and answers it, or returns it for a higher layer. An overloaded node leaves new work to
+    /// the rest of its group.
     pub fn serve(
         &mut self,
         io: &mut Io,
@@ -36,17 +50,14 @@ impl Server {
         let mut has_applied = false;
         match &request {
             Request::Decide { id, scope, decision, writes } => {
-                has_applied = self.participant.resolve(io, &mut self.replicas, *id, scope, decision)
-                    || writes.is_some();
+                let had_writes = self.participant.resolve(io, &mut self.replicas, *id, scope, decision);
                 if **decision == Decision::Abort {
                     return None;
                 }
-                self.participant.apply_writes(
-                    io,
-                    &mut self.replicas,
-                    writes.as_deref().unwrap_or_default(),
-                    decision,
-                );
+                if let Some(writes) = writes {
+                    self.participant.apply_writes(io, &mut self.replicas, writes, decision);
+                }
+                has_applied = had_writes || writes.is_some();
             }
             Request::Settle { id, up_to, .. } => {
                 self.participant.open_fence(io, *id, *up_to);
@@ -68,6 +79,50 @@ impl Server {
             io.reply(caller, Reply::NotServing);
             return None;
         }
+        let frees_prepares = matches!(request, Request::Release { .. });
+        let admitted = Admitted { replica, participant, manager, caller, segment, has_applied };
+        let passed_on = admitted.answer(io, request);
+        if frees_prepares {
+            self.lock_for_freed(io);
+        }
+        passed_on
+    }
+
+    pub fn on_finished(&mut self, io: &mut Io, id: TxnId, anchor: &Key, decision: Decision) {
+        if let Some(replica) =
+            self.replicas.get_mut(anchor).filter(|replica| replica.contents != Contents::Nothing)
+        {
+            self.manager.close(io, replica, id, anchor, decision);
+        }
+    }
+
+    /// Serves the prepares that no fence, or no lock, holds back any more.
+    pub fn lock_for_freed(&mut self, io: &mut Io) {
+        let Self { replicas, participant, .. } = self;
+        let freed = participant.take_freed();
+        let ids: Vec<_> = freed.iter().map(|deferred| deferred.prepare.id).collect();
+        for deferred in freed {
+            match replicas.admit(io, &deferred.segment, true) {
+                Ok(replica) => participant.lock(io, replica, deferred.caller, deferred.prepare),
+                Err(reply) => io.reply(deferred.caller, reply),
+            }
+        }
+        for id in ids {
+            participant.stop_waiting_for(io, replicas, id);
+        }
+        for waiter in participant.waiters.take_freed() {
+            match replicas.admit(io, &waiter.segment, true) {
+                Ok(replica) => participant.on_prepare(io, replica, waiter.caller, waiter.prepare),
+                Err(reply) => io.reply(waiter.caller, reply),
+            }
+        }
+    }
+}
+
+impl Admitted<'_> {
+    fn answer(self, io: &mut Io, request: Request) -> Option<PassedOn> {
+        let Self { replica, participant, manager, caller, segment, has_applied } = self;
+        let key = &segment.key;
         match request {
             Request::SharePage(read) => return Some(PassedOn::SharePage(read)),
             Request::Establish { ranges, failures } => return Some(PassedOn::Establish { ranges, failures }),
@@ -76,9 +131,9 @@ impl Server {
 
             // Reads.
             Request::Fetch { at, with_value } => {
-                participant.on_fetch(io, replica, caller, (segment.key.clone(), at), with_value)
+                participant.on_fetch(io, replica, caller, key.clone(), at, with_value)
             }
-            Request::Refetch { at } => participant.on_refetch(io, replica, caller, &segment.key, at),
+            Request::Refetch { at } => participant.on_refetch(io, replica, caller, key, at),
             Request::Read { query, since, with_values } => {
                 participant.on_read(io, replica, caller, query, since, with_values)
             }
@@ -88,36 +143,31 @@ impl Server {
                 io.reply(caller, reply);
             }
             Request::Settle { ranges, up_to, .. } => participant.settle(io, replica, caller, &ranges, up_to),
-            Request::Release { id, at } => {
-                participant.on_release(io, caller, id, at);
-                self.lock_for_freed(io);
-            }
+            Request::Release { id, at } => participant.on_release(io, caller, id, at),
 
             // Commits.
             Request::Prepare(prepare) => participant.on_prepare(io, replica, caller, prepare),
             Request::ChainedVotes(chained) => {
-                chained.pass_on(io, (replica, participant, manager), caller, segment)
+                chained.pass_on(io, replica, participant, manager, caller, segment)
             }
             Request::Stamp { id, keys, takes_over: false } => {
                 let reply = participant.on_stamp(io, id, &keys, None);
                 io.reply(caller, reply);
             }
             Request::Stamp { id, keys, takes_over: true } => {
-                let reply = match manager.on_ballot(io, replica, (id, &segment.key), Ballot::TAKEOVER, None) {
-                    Reply::Promised(accepted) => {
-                        participant.on_stamp(io, id, &keys, accepted.map(|(_, votes)| votes))
-                    }
-                    refusal => refusal,
-                };
+                let mut reply = manager.on_ballot(io, replica, id, key, Ballot::TAKEOVER, None);
+                if let Reply::Promised(accepted) = reply {
+                    reply = participant.on_stamp(io, id, &keys, accepted.map(|(_, votes)| votes));
+                }
                 io.reply_synced(caller, reply);
             }
             Request::PromiseVotes { id, ballot } => {
-                let reply = manager.on_ballot(io, replica, (id, &segment.key), ballot, None);
+                let reply = manager.on_ballot(io, replica, id, key, ballot, None);
                 io.reply_synced(caller, reply);
             }
             Request::AcceptVotes { id, ballot, votes } => {
                 participant.raise_frontier(io, votes.timestamp().unwrap_or_default());
-                let reply = manager.on_ballot(io, replica, (id, &segment.key), ballot, Some(votes));
+                let reply = manager.on_ballot(io, replica, id, key, ballot, Some(votes));
                 io.reply_synced(caller, reply);
             }
             Request::Decide { decision, .. } => confirm(io, replica, caller, &decision, has_applied),
@@ -140,34 +190,6 @@ impl Server {
         }
         None
     }
-
-    pub fn on_finished(&mut self, io: &mut Io, id: TxnId, anchor: &Key, decision: Decision) {
-        if let Some(replica) =
-            self.replicas.get_mut(anchor).filter(|replica| replica.contents != Contents::Nothing)
-        {
-            self.manager.close(io, replica, id, anchor, decision);
-        }
-    }
-
-    /// Serves the prepares that no fence, or no lock, holds back any more.
-    pub fn lock_for_freed(&mut self, io: &mut Io) {
-        let Self { replicas, participant, .. } = self;
-        let freed = participant.take_freed();
-        let ids: Vec<_> = freed.iter().map(|deferred| deferred.prepare.id).collect();
-        for deferred in freed {
-            match replicas.admit(io, &deferred.segment, true) {
-                Ok(replica) => participant.lock(io, replica, deferred.caller, deferred.prepare),
-                Err(reply) => io.reply(deferred.caller, reply),
-            }
-        }
-        ids.into_iter().for_each(|id| participant.stop_waiting_for(io, replicas, id));
-        for waiter in participant.waiters.take_freed() {
-            match replicas.admit(io, &waiter.segment, true) {
-                Ok(replica) => participant.on_prepare(io, replica, waiter.caller, waiter.prepare),
-                Err(reply) => io.reply(waiter.caller, reply),
-            }
-        }
-    }
 }
 
 /// Says whether a commit's writes are here. `has_applied` is whether they have only just been stored.
@@ -175,11 +197,8 @@ fn confirm(io: &mut Io, replica: &mut Replica, caller: Caller, decision: &Decisi
     let Decision::Commit { at, .. } = *decision else { return };
     replica.last_activity_ts = replica.last_activity_ts.max(at);
     if has_applied || at <= replica.watermarks.resolved_ts {
-        io.send_synced_soon(
-            Urgency::Idle,
-            caller.peer,
-            Message::Reply { call: caller.call, reply: Reply::Applied },
-        );
+        let applied = Message::Reply { call: caller.call, reply: Reply::Applied };
+        io.send_synced_soon(Urgency::Idle, caller.peer, applied);
     } else {
         io.reply(caller, Reply::Missing);
     }

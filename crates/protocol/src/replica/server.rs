@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::participant::Participant;
 use super::replicas::Replicas;
-use super::state::{Contents, Replica};
+use super::state::Contents;
 use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::replica::mvcc::layout::Timeline;
@@ -38,17 +38,15 @@ impl Server {
         Some(touched)
     }
 
-    /// Estimates the size of the holdings in `range` whose borders are new. That reads all of their sample.
+    /// Estimates the size of the replicas in `range` whose borders are new. That reads their whole sample.
     fn measure(&mut self, io: &Io, range: &KeyRange) {
-        let is_due = |replica: &&Replica| !replica.stats.is_measured && replica.contents != Contents::Nothing;
-        for key in self
-            .replicas
-            .overlapping(range)
-            .filter(is_due)
-            .map(|replica| replica.range.start.clone())
-            .collect::<Vec<_>>()
-        {
-            if let Some(replica) = self.replicas.get_mut(&key) {
+        let starts: Vec<Key> =
+            self.replicas.overlapping(range).map(|replica| replica.range.start.clone()).collect();
+        for key in starts {
+            if let Some(replica) = self.replicas.get_mut(&key)
+                && !replica.stats.is_measured
+                && replica.contents != Contents::Nothing
+            {
                 replica.stats.bytes = versions::estimate_bytes(io.disk.store(), &replica.range);
                 replica.stats.is_measured = true;
             }
@@ -68,7 +66,7 @@ impl Server {
     pub fn drop_contents(&mut self, io: &mut Io, key: &Key) {
         let Some(replica) = self.replicas.get_mut(key) else { return };
         // If a crash cuts this short, what is left counts as fragments, and is dropped again.
-        replica.disown(Contents::Fragments);
+        replica.invalidate(Contents::Fragments);
         let range = replica.range.clone();
         self.participant.clear(io, replica);
         let txn_records = Timeline::whole(Table::TxnRecords, &range).clear(io.disk.store());

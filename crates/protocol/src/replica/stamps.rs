@@ -10,11 +10,13 @@ use crate::types::{Bug, Key, KeyRange, Timestamp};
 use crate::wire::{Ballot, Caller, ChainedVotes, Message, Reply, Request, SegmentRef, Votes};
 
 impl ChainedVotes {
-    /// At a named replica.
+    /// Adds this replica's stamp and sends the votes to the next one. The last replica proposes them at ballot 0.
     pub fn pass_on(
         mut self,
         io: &mut Io,
-        (replica, participant, manager): (&mut Replica, &mut Participant, &mut TxnManager),
+        replica: &mut Replica,
+        participant: &mut Participant,
+        manager: &mut TxnManager,
         caller: Caller,
         segment: &SegmentRef,
     ) {
@@ -29,14 +31,15 @@ impl ChainedVotes {
             let Some(next) = view.members.get(usize::from(next)) else { return };
             return io.send(next.peer, forward(Request::ChainedVotes(self)));
         }
-        // A doubled baton has other stamps. Memory is enough to refuse it: a restart ends the membership.
+        // A duplicate of the message has other stamps, and ballot 0 may have only one value. A check in memory is
+        // enough, since a restart ends the membership.
         if manager.has_accepted(id) {
             return;
         }
         let ballot = Ballot::default();
         let votes = Arc::new(self.votes);
         participant.raise_frontier(io, votes.timestamp().unwrap_or_default());
-        let reply = manager.on_ballot(io, replica, (id, &segment.key), ballot, Some(votes.clone()));
+        let reply = manager.on_ballot(io, replica, id, &segment.key, ballot, Some(votes.clone()));
         if matches!(reply, Reply::AcceptedVotes { .. }) {
             io.reply(caller, Reply::Proposed);
             let me = io.me.peer.id;
@@ -49,11 +52,12 @@ impl ChainedVotes {
 }
 
 impl Votes {
-    /// A key of each share in `anchor`.
+    /// One key of each of the transaction's parts in `anchor`.
     pub fn keys_in(&self, anchor: &KeyRange) -> impl Iterator<Item = &Key> {
         self.0.iter().map(|vote| &vote.scope.start).filter(|key| anchor.contains(key))
     }
 
+    /// Raises the votes of the parts in `anchor` to `stamp`.
     pub fn take_stamp(&mut self, io: &Io, anchor: &KeyRange, stamp: Timestamp) {
         if io.planted(Bug::StampBeforeLocks) {
             return;

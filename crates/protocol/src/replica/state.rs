@@ -95,7 +95,8 @@ impl Replica {
     /// Becomes the merge of two neighbours. Each half may take the other's GC timestamps, since the merge was
     /// proposed only after that had been checked.
     pub(super) fn merge(&mut self, left: &Replica, right: &Replica) {
-        let (ours, theirs) = (left.watermarks, right.watermarks);
+        let ours = left.watermarks;
+        let theirs = right.watermarks;
         self.watermarks = Watermarks {
             resolved_ts: ours.resolved_ts.min(theirs.resolved_ts),
             history_gc_ts: ours.history_gc_ts.max(theirs.history_gc_ts),
@@ -177,7 +178,7 @@ impl Replica {
     }
 
     /// Gives up every claim about the data.
-    pub(super) fn disown(&mut self, contents: Contents) {
+    pub(super) fn invalidate(&mut self, contents: Contents) {
         self.contents = contents;
         self.replica_id = None;
         self.vote.caught_up_this_run = false;

@@ -1,12 +1,12 @@
-//! A manager is an acceptor for all the instances of the transactions whose home it replicates.
+//! A manager is a Paxos acceptor for all the instances of the transactions whose anchor it replicates.
 //!
-//! Its state for one transaction is a docket. A docket is closed when a majority of every touched
-//! segment has the outcome on disk, and stays on disk until the segment's `txn_gc_ts` passes it.
-//! So above that floor, "no docket" really means "nothing accepted".
+//! Its state for one transaction is the transaction record. A record is closed when a majority of every touched
+//! segment has the outcome on disk, and it stays on disk until the segment's transaction GC timestamp passes it. So
+//! above that timestamp, "no record" really means "nothing accepted".
 //!
-//! A segment without a majority can confirm nothing, and one open docket would hold the floor back for all the
-//! later ones. So a docket is also closed once a majority of the managers has *retained* the commit, in a record
-//! that no floor removes. Each keeps that record until it has seen every segment confirm.
+//! A segment without a majority can confirm nothing, and one open record would hold up the collection of all later
+//! ones. So a record is also closed once a majority of the managers has *retained* the commit, in a row that garbage
+//! collection leaves alone. Each keeps that row until it has seen every segment confirm.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -25,7 +25,7 @@ const FLOOR_KEY: &[u8] = b"floor";
 const RETAINED_PREFIX: &[u8] = b"retained/";
 const RETAINED_END: &[u8] = b"retained0";
 
-fn retained_place(id: TxnId) -> Vec<u8> {
+fn retained_key(id: TxnId) -> Vec<u8> {
     [RETAINED_PREFIX, &id.at.0.to_be_bytes(), &id.nonce.to_be_bytes()].concat()
 }
 
@@ -36,16 +36,16 @@ pub(crate) struct OpenTxnRecord {
     acceptor: AcceptorState,
 }
 
-fn place(id: TxnId, anchor: &Key) -> Vec<u8> {
-    let mut place = timeline_key(anchor, id.at);
-    place.extend(id.nonce.to_be_bytes());
-    place
+fn table_key(id: TxnId, anchor: &Key) -> Vec<u8> {
+    let mut table_key = timeline_key(anchor, id.at);
+    table_key.extend(id.nonce.to_be_bytes());
+    table_key
 }
 
 fn save(io: &mut Io, id: TxnId, anchor: &Key, txn_record: TxnRecord) {
     io.disk.write(vec![Change::put(
         Table::TxnRecords,
-        place(id, anchor),
+        table_key(id, anchor),
         &TxnRecordRow { id, anchor: anchor.clone(), txn_record },
     )]);
 }
@@ -54,9 +54,10 @@ fn save(io: &mut Io, id: TxnId, anchor: &Key, txn_record: TxnRecord) {
 pub(crate) struct TxnManager {
     open: BTreeMap<TxnId, OpenTxnRecord>,
     retained: BTreeMap<TxnId, Retained>,
-    /// Those among them that this node has yet to begin announcing.
+    /// The retained commits that this node has yet to begin announcing.
     unannounced: Vec<Retained>,
-    /// The ballots that may bring in votes, 0 and the takeover, are refused for ids at or below this.
+    /// A coordinator's ballots (0 and the takeover) are refused for ids at or below this. Only they bring in new
+    /// votes.
     floor: Timestamp,
 }
 
@@ -99,7 +100,7 @@ impl TxnManager {
 
     pub fn retain(&mut self, io: &mut Io, commit: Retained) {
         if !self.retains(commit.id) {
-            io.disk.write(vec![Change::put(Table::Meta, retained_place(commit.id), &commit)]);
+            io.disk.write(vec![Change::put(Table::Meta, retained_key(commit.id), &commit)]);
             self.unannounced.push(commit.clone());
             self.retained.insert(commit.id, commit);
         }
@@ -109,23 +110,23 @@ impl TxnManager {
     pub fn release(&mut self, io: &mut Io, which: impl Fn(&Retained) -> bool) {
         let released = self.retained.extract_if(.., |_, commit| which(commit));
         io.disk.write(
-            released.map(|(id, _)| Change::Delete { table: Table::Meta, key: retained_place(id) }).collect(),
+            released.map(|(id, _)| Change::Delete { table: Table::Meta, key: retained_key(id) }).collect(),
         );
     }
 
     /// Oldest first.
     pub fn open_txn_records(&self) -> impl ExactSizeIterator<Item = (TxnId, &OpenTxnRecord)> {
-        self.open.iter().map(|(&id, txn_record)| (id, txn_record))
+        self.open.iter().map(|(&id, open)| (id, open))
     }
 
-    pub fn has_accepted(&self, id: TxnId) -> bool {
-        self.open.get(&id).is_some_and(|txn_record| txn_record.acceptor.accepted.is_some())
+    pub(super) fn has_accepted(&self, id: TxnId) -> bool {
+        self.open.get(&id).is_some_and(|open| open.acceptor.accepted.is_some())
     }
 
-    /// What the coordinator proposed, if that is the last word here and has been for `age`.
+    /// The coordinator's proposal, if no higher ballot has been promised and the record is at least `age` old.
     pub fn unopposed(&self, id: TxnId, now: Instant, age: Duration) -> Option<&Proposal> {
         let AcceptorState { promised, accepted } =
-            &self.open.get(&id).filter(|txn_record| now - txn_record.opened >= age)?.acceptor;
+            &self.open.get(&id).filter(|open| now - open.opened >= age)?.acceptor;
         accepted.as_ref().filter(|(ballot, _)| ballot == promised && *ballot <= Ballot::TAKEOVER)
     }
 
@@ -133,54 +134,62 @@ impl TxnManager {
         self.floor
     }
 
-    pub fn raise_floor(&mut self, io: &mut Io, floor: Timestamp) {
+    pub(super) fn raise_floor(&mut self, io: &mut Io, floor: Timestamp) {
         if floor > self.floor {
             self.floor = floor;
             io.disk.write(vec![Change::put(Table::Meta, FLOOR_KEY, &floor)]);
         }
     }
 
-    /// At or below this, no docket in `range` is open, and ballot 0 will open none.
+    /// At or below this, no record in `range` is open, and no coordinator can open one.
     pub fn txn_resolved_ts(&self, range: &KeyRange) -> Timestamp {
-        let oldest = self.open_txn_records().find(|(_, txn_record)| range.contains(&txn_record.anchor));
+        let oldest = self.open_txn_records().find(|(_, open)| range.contains(&open.anchor));
         oldest.map_or(Timestamp::MAX, |(id, _)| id.at.previous()).min(self.floor)
     }
 
-    /// Phase 1, or with `votes` phase 2.
-    pub fn on_ballot(
+    /// Answers phase 1, or phase 2 if `votes` are given.
+    pub(super) fn on_ballot(
         &mut self,
         io: &mut Io,
         replica: &mut Replica,
-        (id, anchor): (TxnId, &Key),
+        id: TxnId,
+        anchor: &Key,
         ballot: Ballot,
         votes: Option<Arc<Votes>>,
     ) -> Reply {
         if ballot <= Ballot::TAKEOVER && id.at <= self.floor {
             return Reply::Outbid(ballot);
         }
-        let txn_record = match self.txn_record(io, replica, id, anchor) {
-            Ok(txn_record) if txn_record.acceptor.promised > ballot => {
-                return Reply::Outbid(txn_record.acceptor.promised);
+        let open = match self.open_record(io, replica, id, anchor) {
+            Ok(open) if open.acceptor.promised > ballot => {
+                return Reply::Outbid(open.acceptor.promised);
             }
-            Ok(txn_record) => txn_record,
+            Ok(open) => open,
             Err(reply) => return reply,
         };
-        txn_record.acceptor.promised = ballot;
+        open.acceptor.promised = ballot;
         let reply = match votes {
-            None => Reply::Promised(txn_record.acceptor.accepted.clone()),
+            None => Reply::Promised(open.acceptor.accepted.clone()),
             Some(votes) => {
                 let at = votes.timestamp().unwrap_or_default();
                 #[cfg(feature = "invariants")]
                 io.facts.accepted_votes(id, ballot, &votes);
-                txn_record.acceptor.accepted = Some((ballot, votes));
+                open.acceptor.accepted = Some((ballot, votes));
                 Reply::AcceptedVotes { at }
             }
         };
-        save(io, id, anchor, TxnRecord::Open(txn_record.acceptor.clone()));
+        save(io, id, anchor, TxnRecord::Open(open.acceptor.clone()));
         reply
     }
 
-    pub fn close(&mut self, io: &mut Io, replica: &mut Replica, id: TxnId, anchor: &Key, decision: Decision) {
+    pub(super) fn close(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        id: TxnId,
+        anchor: &Key,
+        decision: Decision,
+    ) {
         #[cfg(feature = "invariants")]
         io.facts.decided(id, &decision);
         self.open.remove(&id);
@@ -190,7 +199,7 @@ impl TxnManager {
         }
     }
 
-    /// Takes over another manager's docket: the higher promise, and the later of what each has accepted.
+    /// Takes over another manager's record, keeping the higher promise and the later accepted proposal.
     pub fn inherit(
         &mut self,
         io: &mut Io,
@@ -200,35 +209,34 @@ impl TxnManager {
         match txn_record {
             TxnRecord::Closed(decision) => self.close(io, replica, id, &anchor, decision),
             TxnRecord::Open(theirs) => {
-                if let Ok(OpenTxnRecord { acceptor: ours, .. }) = self.txn_record(io, replica, id, &anchor) {
+                if let Ok(OpenTxnRecord { acceptor: ours, .. }) = self.open_record(io, replica, id, &anchor) {
                     ours.promised = ours.promised.max(theirs.promised);
-                    ours.accepted = ours
-                        .accepted
-                        .take()
-                        .into_iter()
-                        .chain(theirs.accepted)
-                        .max_by_key(|(ballot, _)| *ballot);
+                    let ballot_of =
+                        |accepted: &Option<Proposal>| accepted.as_ref().map(|(ballot, _)| *ballot);
+                    if ballot_of(&theirs.accepted) >= ballot_of(&ours.accepted) {
+                        ours.accepted = theirs.accepted;
+                    }
                     save(io, id, &anchor, TxnRecord::Open(ours.clone()));
                 }
             }
         }
     }
 
-    /// Drops open dockets from memory; their rows on disk are the caller's to delete.
-    pub fn discard(&mut self, range: &KeyRange, up_to: Timestamp) {
-        self.open.retain(|id, txn_record| id.at > up_to || !range.contains(&txn_record.anchor));
+    /// Drops open records from memory. Their rows on disk are the caller's to delete.
+    pub(super) fn discard(&mut self, range: &KeyRange, up_to: Timestamp) {
+        self.open.retain(|id, open| id.at > up_to || !range.contains(&open.anchor));
     }
 
-    /// The open docket, which may be new, or the reply that says why there is none.
-    fn txn_record(
+    /// The open record, which may be new, or the reply that says why there is none.
+    fn open_record(
         &mut self,
         io: &Io,
         replica: &mut Replica,
         id: TxnId,
         anchor: &Key,
     ) -> Result<&mut OpenTxnRecord, Reply> {
-        // Whoever is told "closed" closes the other dockets too. Above the floor, a retained commit does not show
-        // that this is safe, since only this manager may have it.
+        // Whoever is told "closed" closes the other managers' records too. Above the GC timestamp, a retained commit
+        // does not show that this is safe, since only this manager may have it.
         if id.at <= replica.watermarks.txn_gc_ts {
             return Err(match self.retained.get(&id) {
                 Some(commit) => Reply::Closed(commit.decision.clone()),
@@ -237,7 +245,7 @@ impl TxnManager {
         }
         if !self.open.contains_key(&id)
             && let Some(TxnRecordRow { txn_record: TxnRecord::Closed(decision), .. }) =
-                io.disk.load(Table::TxnRecords, &place(id, anchor))
+                io.disk.load(Table::TxnRecords, &table_key(id, anchor))
         {
             return Err(Reply::Closed(decision));
         }

@@ -6,8 +6,8 @@ use super::state::Replica;
 use crate::io::Io;
 use crate::wire::{Ballot, Caller, Reply, View, ViewPromise};
 
-/// Phase 1, or with `next` phase 2.
-pub(crate) fn on_view_ballot(
+/// Answers phase 1, or phase 2 if `next` is given.
+pub(super) fn on_view_ballot(
     io: &mut Io,
     replica: &mut Replica,
     caller: Caller,
@@ -18,7 +18,8 @@ pub(crate) fn on_view_ballot(
         return io.reply_synced(caller, Reply::Outbid(replica.promised));
     }
     replica.promised = ballot;
-    let (voter, complete) = (replica.is_voter(io.me), replica.is_complete(io.me));
+    let voter = replica.is_voter(io.me);
+    let complete = replica.is_complete(io.me);
     let reply = match next {
         None => Reply::PromisedView(ViewPromise {
             voter,

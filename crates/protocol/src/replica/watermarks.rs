@@ -6,7 +6,7 @@ use crate::io::Io;
 use crate::replica::mvcc::layout::whole_buckets;
 use crate::replica::transfer::failed::Failed;
 use crate::types::{Key, Timestamp};
-use crate::wire::{Heartbeat, Merging, TxnId};
+use crate::wire::{Heartbeat, Merging, TxnId, Watermarks};
 
 /// What a node has lately heard from the members of one segment, itself included.
 pub(crate) struct GroupStatus<'a> {
@@ -62,7 +62,7 @@ impl Server {
             self.manager.raise_floor(io, whole_buckets(now - io.tuning.max_lateness));
         }
         let history_gc_ts = if group.keeps_history { watermarks.history_gc_ts } else { io.oldest_kept() };
-        let txn_gc_ts = raise_floors(io, replica, history_gc_ts, group.everyone);
+        let txn_gc_ts = raise_gc_timestamps(io, replica, history_gc_ts, group.everyone);
         self.raise_txn_gc_ts(io, key, txn_gc_ts);
     }
 
@@ -82,34 +82,31 @@ impl Server {
     }
 }
 
-/// `everyone` is the standing of each member, if all of them vote. Returns how far to forget.
-fn raise_floors(
+/// Raises the history and tombstone GC timestamps, and returns the next transaction GC timestamp. `everyone` is each
+/// member's heartbeat, if all of them vote.
+fn raise_gc_timestamps(
     io: &mut Io,
     replica: &mut Replica,
     history_gc_ts: Timestamp,
     everyone: Option<Vec<&Heartbeat>>,
 ) -> Timestamp {
     let before = replica.watermarks;
-    let raise = |floor: Timestamp, to: Timestamp| {
-        if floor < replica.last_activity_ts { floor.max(whole_buckets(to)) } else { floor }
+    // A watermark stops once it has passed the last activity, so that an idle segment writes nothing.
+    let raise = |from: Timestamp, to: Timestamp| {
+        if from < replica.last_activity_ts { from.max(whole_buckets(to)) } else { from }
     };
-    let (mut tombstone_gc_ts, mut txn_gc_ts) = (before.tombstone_gc_ts, before.txn_gc_ts);
-    // Segments that are about to join hold still, so that each can be checked against the other's floors.
-    if let Some(everyone) = everyone.filter(|_| replica.view.merging == Merging::No) {
-        tombstone_gc_ts = raise(
-            tombstone_gc_ts,
-            everyone
-                .iter()
-                .map(|heartbeat| heartbeat.watermarks.resolved_ts)
-                .fold(history_gc_ts, Timestamp::min),
-        );
-        txn_gc_ts = raise(
-            txn_gc_ts,
-            everyone.iter().map(|heartbeat| heartbeat.txn_resolved_ts).fold(Timestamp::MAX, Timestamp::min),
-        );
+    let Watermarks { mut tombstone_gc_ts, mut txn_gc_ts, .. } = before;
+    // Segments that are about to merge hold still, so that each can be checked against the other's GC timestamps.
+    if let Some(everyone) = everyone
+        && replica.view.merging == Merging::No
+    {
+        let resolved = everyone.iter().map(|heartbeat| heartbeat.watermarks.resolved_ts);
+        tombstone_gc_ts = raise(tombstone_gc_ts, resolved.fold(history_gc_ts, Timestamp::min));
+        let txns_resolved = everyone.iter().map(|heartbeat| heartbeat.txn_resolved_ts);
+        txn_gc_ts = raise(txn_gc_ts, txns_resolved.fold(Timestamp::MAX, Timestamp::min));
     }
-    (replica.watermarks.history_gc_ts, replica.watermarks.tombstone_gc_ts) =
-        (raise(before.history_gc_ts, history_gc_ts).max(tombstone_gc_ts), tombstone_gc_ts);
+    replica.watermarks.history_gc_ts = raise(before.history_gc_ts, history_gc_ts).max(tombstone_gc_ts);
+    replica.watermarks.tombstone_gc_ts = tombstone_gc_ts;
     if replica.watermarks != before {
         replica.save(io);
     }

@@ -45,7 +45,7 @@ pub enum RefusalReason {
     ReplicaLockWaiters,
     /// Too many prepares are waiting behind fences.
     ReplicaDeferredPrepares,
-    /// Too many fences are standing.
+    /// Too many fences are set.
     ReplicaFenceLimit,
     /// A fence has just run out, and the writers are given as long again.
     ReplicaFenceBackoff,

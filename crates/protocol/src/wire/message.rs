@@ -299,7 +299,7 @@ pub(crate) enum Reply {
     Settled {
         clock: Timestamp,
     },
-    /// The token of the fence, if it was still standing.
+    /// The token of the fence, if it had not been dropped.
     Released(Option<FenceToken>),
 
     Prepared(Prepared),

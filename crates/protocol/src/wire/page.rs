@@ -37,7 +37,8 @@ impl PackedPage {
 
     /// The rows share the page's memory. Returns `None` if the page is malformed.
     pub fn unpack(&self, with_values: bool) -> Option<Vec<Row>> {
-        let (mut heads, mut values) = (&self.heads[..], &self.values[..]);
+        let mut heads = &self.heads[..];
+        let mut values = &self.values[..];
         let mut rows = Vec::with_capacity(heads.len() / (2 * Version::BYTES));
         while !heads.is_empty() {
             let key_bytes = heads.try_get_u32_le().ok()?;

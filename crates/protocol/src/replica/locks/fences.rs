@@ -1,4 +1,4 @@
-//! A fence holds new writers back from a busy range, so that a reader can catch it at rest.
+//! A fence holds new writers back from a busy range, so that a reader can see it while nothing is written.
 //!
 //! A replica may drop a fence at any time. It then cannot show the fence's token when asked, and
 //! the reader starts again. Fences cannot deadlock: once a fence knows the youngest
@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use super::waiters::Postponed;
+use super::waiters::WaitingPrepare;
 use crate::io::Io;
 use crate::replica::state::Replica;
 use crate::types::{Instant, KeyRange, RefusalReason, Timestamp};
@@ -22,12 +22,14 @@ pub(crate) struct Fence {
     pub ranges: Vec<KeyRange>,
     pub set_at: Instant,
     pub expires: Instant,
+    /// Whether it has let the pending writers through.
     pub has_opened: bool,
 }
 
+/// A prepare that waits behind fences.
 #[derive(Debug)]
 pub(crate) struct Deferred {
-    pub postponed: Postponed,
+    pub request: WaitingPrepare,
     /// Only the fences that stood when it came. Later ones count it as pending, so writers cannot starve.
     pub behind: Vec<FenceToken>,
 }
@@ -37,9 +39,9 @@ pub(crate) struct Fences {
     pub active: Vec<Fence>,
     pub deferred: Vec<Deferred>,
     /// Whether some deferred prepare may have come free.
-    pub loosened: bool,
-    /// A fence that ran out has cost the writers its whole time for nothing, so they get as long again.
-    pub none_until: Instant,
+    pub some_are_free: bool,
+    /// A fence that timed out has held the writers back for nothing, so no fence is set for as long again.
+    pub backoff_until: Instant,
 }
 
 impl Fences {
@@ -52,9 +54,9 @@ impl Fences {
         }
         if self.deferred.len() >= MAX_DEFERRED {
             io.count_refusal(RefusalReason::ReplicaDeferredPrepares);
-        } else if self.deferred.iter().all(|waiting| waiting.postponed.caller != caller) {
-            let postponed = Postponed { caller, segment: replica.segment(), prepare: prepare.clone() };
-            self.deferred.push(Deferred { postponed, behind });
+        } else if self.deferred.iter().all(|waiting| waiting.request.caller != caller) {
+            let request = WaitingPrepare { caller, segment: replica.segment(), prepare: prepare.clone() };
+            self.deferred.push(Deferred { request, behind });
         }
         true
     }
@@ -64,16 +66,17 @@ impl Fences {
     }
 
     pub fn is_deferring(&self, id: TxnId) -> bool {
-        self.deferred.iter().any(|waiting| waiting.postponed.prepare.id == id)
+        self.deferred.iter().any(|waiting| waiting.request.prepare.id == id)
     }
 
     /// Takes out the deferred prepares of a transaction that has been decided without them.
-    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> impl Iterator<Item = Postponed> {
+    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> impl Iterator<Item = WaitingPrepare> {
         self.deferred
-            .extract_if(.., move |waiting| waiting.postponed.is_of(id, scope))
-            .map(|waiting| waiting.postponed)
+            .extract_if(.., move |waiting| waiting.request.is_of(id, scope))
+            .map(|waiting| waiting.request)
     }
 
+    /// Drops the fences that `doomed` picks, and returns the token of the first.
     pub fn drop_where(&mut self, doomed: impl Fn(&Fence) -> bool) -> Option<FenceToken> {
         let dropped: Vec<FenceToken> =
             self.active.extract_if(.., |fence| doomed(fence)).map(|fence| fence.token).collect();
@@ -82,9 +85,9 @@ impl Fences {
     }
 
     pub fn let_through(&mut self, token: FenceToken, up_to: Timestamp) {
-        for waiting in self.deferred.iter_mut().filter(|waiting| waiting.postponed.prepare.id.at <= up_to) {
+        for waiting in self.deferred.iter_mut().filter(|waiting| waiting.request.prepare.id.at <= up_to) {
             waiting.behind.retain(|&fence| fence != token);
-            self.loosened = true;
+            self.some_are_free = true;
         }
     }
 }

@@ -78,7 +78,8 @@ impl Intents {
         self.write_locks.on(key)
     }
 
-    /// Of the transactions other than `id` whose locks conflict with `part`: when it was first tried, and its id.
+    /// The most senior of the other transactions whose locks conflict with `part`: when it was first tried, and its
+    /// id.
     pub fn most_senior_in_the_way(&self, id: TxnId, part: &TxnPart) -> Option<(Timestamp, TxnId)> {
         let against_writes = part.writes.iter().flat_map(|Write { key, .. }| {
             let locks = self.write_locks.on(key).iter().chain(self.key_read_locks.on(key));
@@ -99,9 +100,12 @@ impl Intents {
         let held =
             self.of(intent.id).map(|held| &held.part.scope).find(|held| held.overlaps(&intent.part.scope));
         if let Some(held) = held {
-            return intent.without(&held.clone()).for_each(|rest| self.insert(io, rest));
+            for rest in intent.without(&held.clone()) {
+                self.insert(io, rest);
+            }
+            return;
         }
-        io.disk.write(vec![Change::put(Table::Intents, intent.place(), &intent)]);
+        io.disk.write(vec![Change::put(Table::Intents, intent.table_key(), &intent)]);
         self.index(intent);
     }
 
@@ -110,13 +114,14 @@ impl Intents {
     pub fn take(&mut self, id: TxnId, range: &KeyRange) -> (Vec<Intent>, Vec<Change>) {
         let keys: Vec<IntentKey> =
             self.of(id).filter(|held| held.part.scope.overlaps(range)).map(Intent::key).collect();
-        let (mut taken, mut batch) = (Vec::new(), Vec::new());
+        let mut taken = Vec::new();
+        let mut batch = Vec::new();
         for mut intent in keys.iter().filter_map(|key| self.intents.remove(key)).collect::<Vec<_>>() {
             self.unindex(&intent);
-            batch.push(Change::Delete { table: Table::Intents, key: intent.place() });
+            batch.push(Change::Delete { table: Table::Intents, key: intent.table_key() });
             if !range.covers(&intent.part.scope) {
                 for rest in intent.without(range) {
-                    batch.push(Change::put(Table::Intents, rest.place(), &rest));
+                    batch.push(Change::put(Table::Intents, rest.table_key(), &rest));
                     self.index(rest);
                 }
                 intent.part = intent.part.within(range);
@@ -127,7 +132,8 @@ impl Intents {
     }
 
     fn index(&mut self, intent: Intent) {
-        let (id, lock) = (intent.id, intent.lock(&mut self.last_stamper));
+        let id = intent.id;
+        let lock = intent.lock(&mut self.last_stamper);
         intent.part.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
         for Observation { range, .. } in &intent.part.reads {
             match range.only_key() {
@@ -167,12 +173,15 @@ impl Intent {
 
     /// Its writes, and where their values lie in its record.
     pub fn logged_writes(&self) -> impl Iterator<Item = (&Write, Option<Source>)> {
-        let (Intent { id, anchor, epoch, part: TxnPart { scope, reads, writes }, .. }, place) =
-            (self, self.place());
+        let Intent { id, anchor, epoch, part: TxnPart { scope, reads, writes }, .. } = self;
+        let table_key = self.table_key();
         let mut end = encoded_size(&(id, anchor, epoch, scope, reads, writes.len()));
         writes.iter().map(move |write| {
             end += encoded_size(write);
-            (write, Source::of(Table::Intents, &place, end - write.value.as_ref().map_or(0, Value::len)..end))
+            (
+                write,
+                Source::of(Table::Intents, &table_key, end - write.value.as_ref().map_or(0, Value::len)..end),
+            )
         })
     }
 
@@ -192,7 +201,7 @@ impl Intent {
             .into_iter()
     }
 
-    fn place(&self) -> Vec<u8> {
+    fn table_key(&self) -> Vec<u8> {
         [&self.id.at.0.to_be_bytes()[..], &self.id.nonce.to_be_bytes(), &self.part.scope.start].concat()
     }
 }
@@ -212,7 +221,7 @@ mod tests {
         let reads = vec![Observation { range: KeyRange::single(b"read"), rows: Vec::new() }];
         let intent = Intent {
             id: TxnId::default(),
-            anchor: "home".into(),
+            anchor: "anchor".into(),
             coordinator: None,
             epoch: Epoch::default(),
             part: TxnPart { scope: KeyRange::ALL, reads, writes },

@@ -12,9 +12,9 @@ use crate::wire::{SegmentRef, TxnId};
 #[derive(Clone, Debug)]
 pub(crate) struct Lock {
     pub id: TxnId,
-    /// If this replica's word goes into its timestamp, that will be no lower. Zero when unknown.
+    /// If this replica's vote counts towards the commit timestamp, that will be no lower. Zero when unknown.
     pub earliest: Timestamp,
-    /// Neighbours mostly share one, which makes them quick to compare.
+    /// Neighbouring locks mostly share one allocation, which makes them quick to compare.
     pub stamper: Option<Arc<SegmentRef>>,
 }
 
@@ -48,7 +48,7 @@ impl Locks {
     }
 }
 
-/// In order, and each once.
+/// The ids of the locks' holders, sorted and without duplicates.
 pub(crate) fn ids<'a>(locks: impl Iterator<Item = &'a Lock>) -> Vec<TxnId> {
     let mut ids: Vec<TxnId> = locks.map(|lock| lock.id).collect();
     ids.sort_unstable();

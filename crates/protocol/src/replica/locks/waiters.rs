@@ -1,8 +1,9 @@
 //! Prepares that wait for a lock (wait-die: Rosenkrantz, Stearns and Lewis, 1978).
 //!
-//! If every prepare that met a lock were refused, a crowd at one key would split its replicas again and again,
-//! and nobody would get a majority. So a transaction waits for its juniors, who are refused the keys that it is
-//! waiting for. Such waits form no circle, but one through a reader's fence can, so each lasts about one commit at most.
+//! If every prepare that met a lock were refused, many writers of one key would split its replicas between them again
+//! and again, and none would get a majority. So a transaction waits for its juniors, and they are refused the keys
+//! that it is waiting for. Such waits form no cycle by themselves, but can through a reader's fence, so each lasts
+//! about one commit at most.
 //!
 //! To the rest of the protocol a waiting prepare is one that the network has yet to deliver.
 
@@ -15,15 +16,15 @@ use crate::wire::{Caller, Prepare, Reply, SegmentRef, TxnId};
 
 const MAX_WAITERS: usize = 1024;
 
-/// A prepare that has been put aside.
+/// A prepare that waits for a lock or a fence.
 #[derive(Debug)]
-pub(crate) struct Postponed {
+pub(crate) struct WaitingPrepare {
     pub caller: Caller,
     pub segment: SegmentRef,
     pub prepare: Arc<Prepare>,
 }
 
-impl Postponed {
+impl WaitingPrepare {
     pub(super) fn is_of(&self, id: TxnId, scope: &KeyRange) -> bool {
         self.prepare.id == id && self.prepare.part.scope.overlaps(scope)
     }
@@ -31,10 +32,10 @@ impl Postponed {
 
 #[derive(Debug)]
 struct Waiter {
-    postponed: Postponed,
-    /// None once that transaction has let go.
+    request: WaitingPrepare,
+    /// The transaction that it waits for, or `None` once that has released its locks.
     behind: Option<TxnId>,
-    came: Instant,
+    since: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -45,56 +46,62 @@ pub(crate) struct Waiters {
 
 impl Waiters {
     /// Returns whether there was room.
-    pub fn add(&mut self, now: Instant, postponed: Postponed, behind: TxnId) -> bool {
-        self.waiting.retain(|waiter| waiter.postponed.caller != postponed.caller);
+    pub fn add(&mut self, now: Instant, request: WaitingPrepare, behind: TxnId) -> bool {
+        self.waiting.retain(|waiter| waiter.request.caller != request.caller);
         let has_room = self.waiting.len() < MAX_WAITERS;
-        self.waiting.extend(has_room.then_some(Waiter { postponed, behind: Some(behind), came: now }));
+        if has_room {
+            self.waiting.push(Waiter { request, behind: Some(behind), since: now });
+        }
         has_room
     }
 
     pub fn note_release(&mut self, holder: TxnId) {
         for waiter in &mut self.waiting {
-            self.some_are_free |= waiter.behind.take_if(|behind| *behind == holder).is_some();
+            if waiter.behind == Some(holder) {
+                waiter.behind = None;
+                self.some_are_free = true;
+            }
         }
     }
 
     /// Takes out the prepares of a transaction that has been decided without them.
-    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> impl Iterator<Item = Postponed> {
+    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> impl Iterator<Item = WaitingPrepare> {
         self.waiting
-            .extract_if(.., move |waiter| waiter.postponed.is_of(id, scope))
-            .map(|waiter| waiter.postponed)
+            .extract_if(.., move |waiter| waiter.request.is_of(id, scope))
+            .map(|waiter| waiter.request)
     }
 
     pub fn has_senior_rival(&self, prepare: &Prepare) -> bool {
-        let mut waiting = self.waiting.iter().map(|waiter| &waiter.postponed.prepare);
+        let mut waiting = self.waiting.iter().map(|waiter| &waiter.request.prepare);
         waiting
             .any(|other| other.seniority() < prepare.seniority() && other.part.conflicts_with(&prepare.part))
     }
 
     pub fn refuse_stale(&mut self, io: &mut Io, longest: Duration) {
         let now = io.now;
-        self.refuse(io, |waiter| now - waiter.came >= longest);
+        self.refuse(io, |waiter| now - waiter.since >= longest);
     }
 
-    /// The fence may be waiting for them elsewhere, and would hold them back here once they were free.
+    /// Refuses the waiters that write in a new fence's ranges. The fence may be waiting for them at another replica,
+    /// and would hold them back here once they were free.
     pub fn refuse_fenced(&mut self, io: &mut Io, ranges: &[KeyRange]) {
-        self.refuse(io, |waiter| waiter.postponed.prepare.part.writes_in(ranges));
+        self.refuse(io, |waiter| waiter.request.prepare.part.writes_in(ranges));
     }
 
     fn refuse(&mut self, io: &mut Io, which: impl Fn(&Waiter) -> bool) {
         for waiter in self.waiting.extract_if(.., |waiter| which(waiter)) {
-            io.reply(waiter.postponed.caller, Reply::Conflict);
+            io.reply(waiter.request.caller, Reply::Conflict);
         }
     }
 
     /// Those who may try again, the most senior first.
-    pub fn take_freed(&mut self) -> Vec<Postponed> {
+    pub fn take_freed(&mut self) -> Vec<WaitingPrepare> {
         if !std::mem::take(&mut self.some_are_free) {
             return Vec::new();
         }
         let freed = self.waiting.extract_if(.., |waiter| waiter.behind.is_none());
-        let mut freed: Vec<_> = freed.map(|waiter| waiter.postponed).collect();
-        freed.sort_by_key(|postponed| postponed.prepare.seniority());
+        let mut freed: Vec<_> = freed.map(|waiter| waiter.request).collect();
+        freed.sort_by_key(|request| request.prepare.seniority());
         freed
     }
 }

@@ -1,7 +1,7 @@
 //! Superseded versions. Each is filed under the timestamp of the version that took its place.
 //!
 //! So a key's versions form a chain that leads back from the newest, the table grows only at its end,
-//! and all that has passed the horizon goes in a few range deletions, without being read.
+//! and all that is below the history GC timestamp goes in a few range deletions, without being read.
 
 use std::ops::ControlFlow;
 
@@ -9,8 +9,9 @@ use super::layout::{Timeline, end_of_bucket, parse, timeline_key};
 use crate::replica::state::Replica;
 use crate::types::{Change, KeyRange, Source, Store, Table, Timestamp, Value};
 
-/// A key with more versions than this since the timestamp in question is searched from the other end
-/// too, by a bucket for each step. That end may be as far, if the key was quiet for long.
+/// After this many steps back along a key's versions, the search also works forwards from the wanted timestamp, one
+/// bucket for each step. Either way can be long: one if the key has many versions, the other if it was long
+/// unchanged.
 const LONGEST_WALK: usize = 8;
 
 /// The stored version that the one at `at` superseded.
@@ -23,8 +24,8 @@ pub(crate) fn as_of(store: &dyn Store, key: &[u8], newest: Timestamp, at: Timest
     step_over(store, key, newest, at).1
 }
 
-/// [`as_of`] for the keys of a range. At the end of a log hundreds are newer than a reader's timestamp,
-/// and one look tells that none of them took another version's place.
+/// [`as_of`] for the keys of a range. Where keys are being appended, hundreds are newer than a reader's timestamp,
+/// and one scan shows that none of them has an older version.
 pub(crate) struct PastVersions<'a> {
     store: &'a dyn Store,
     superseded: Timeline<'a>,
@@ -54,7 +55,8 @@ pub(super) fn step_over(
     mut later: Timestamp,
     at: Timestamp,
 ) -> (Timestamp, Option<Value>) {
-    let (mut steps, mut searched_to) = (0, at);
+    let mut steps = 0;
+    let mut searched_to = at;
     loop {
         match before(store, key, later) {
             Some(record) if parse(&record).0.at > at => later = parse(&record).0.at,
@@ -62,7 +64,8 @@ pub(super) fn step_over(
         }
         steps += 1;
         if steps >= LONGEST_WALK {
-            let (range, until) = (&KeyRange::single(key), end_of_bucket(searched_to.next()).min(later));
+            let range = &KeyRange::single(key);
+            let until = end_of_bucket(searched_to.next()).min(later);
             Timeline { table: Table::History, range, after: searched_to, until }.scan(store, &[], |row| {
                 later = row.at;
                 ControlFlow::Break(())
@@ -108,7 +111,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_many_versions_nor_a_long_quiet_time_make_the_past_dear() {
+    fn neither_many_versions_nor_a_long_quiet_time_make_old_reads_expensive() {
         assert!(reads_back_over(1..3600) < 20);
         assert!(reads_back_over([3000; 10].into_iter()) < 20);
     }

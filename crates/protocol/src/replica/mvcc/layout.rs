@@ -26,15 +26,17 @@ fn escape(bucket: u64, key: &[u8]) -> Vec<u8> {
     out.extend(bucket.to_be_bytes());
     for run in key.split_inclusive(|&byte| byte == 0) {
         out.extend_from_slice(run);
-        out.extend(run.ends_with(&[0]).then_some(1));
+        if run.ends_with(&[0]) {
+            out.push(1);
+        }
     }
     out.extend(TERMINATOR);
     out
 }
 
-/// The escaped key in a row's place, and what follows it.
-fn split(place: &[u8]) -> (&[u8], &[u8]) {
-    let rest = &place[size_of::<u64>()..];
+/// Splits a row's key in the table into the escaped key and what follows it.
+fn split(table_key: &[u8]) -> (&[u8], &[u8]) {
+    let rest = &table_key[size_of::<u64>()..];
     let end = rest.windows(TERMINATOR.len()).position(|pair| pair == TERMINATOR).expect("every key is ended");
     (&rest[..end], &rest[end + TERMINATOR.len()..])
 }
@@ -64,7 +66,7 @@ pub(crate) fn timeline_key(key: &[u8], at: Timestamp) -> Vec<u8> {
 
 pub(crate) struct TimelineRow<'a> {
     /// The row's own key in the table, which also serves as a cursor.
-    pub place: &'a [u8],
+    pub table_key: &'a [u8],
     pub at: Timestamp,
     pub value: &'a [u8],
 }
@@ -72,7 +74,7 @@ pub(crate) struct TimelineRow<'a> {
 impl TimelineRow<'_> {
     pub fn key(&self) -> Key {
         let mut was_zero = false;
-        split(self.place)
+        split(self.table_key)
             .0
             .iter()
             .copied()
@@ -112,13 +114,13 @@ impl<'a> Timeline<'a> {
                 from.max(&start),
                 Some(&end),
                 Direction::Ascending,
-                &mut |place, value| {
-                    let at = Timestamp(leading_number(split(place).1));
+                &mut |table_key, value| {
+                    let at = Timestamp(leading_number(split(table_key).1));
                     if at > self.after
                         && at <= self.until
-                        && visit(TimelineRow { place, at, value }).is_break()
+                        && visit(TimelineRow { table_key, at, value }).is_break()
                     {
-                        stopped_at = Some(place.to_vec());
+                        stopped_at = Some(table_key.to_vec());
                         return ControlFlow::Break(());
                     }
                     ControlFlow::Continue(())
@@ -148,7 +150,7 @@ impl<'a> Timeline<'a> {
     /// The first bucket from this one on that may have rows.
     fn bucket_from(&self, store: &dyn Store, bucket: u64) -> Option<u64> {
         let last = bucket_of(self.until);
-        // Searching means wading through other segments' deleted rows.
+        // A search has to skip other segments' deleted rows, so a few buckets are cheaper to try one by one.
         if last.checked_sub(bucket)? < BUCKETS_WALKED {
             return Some(bucket);
         }
@@ -164,11 +166,11 @@ impl<'a> Timeline<'a> {
     }
 }
 
-/// The bucket of the first row between two places.
+/// The bucket of the first row between two keys of the table.
 fn first_row(store: &dyn Store, table: Table, start: &[u8], end: &[u8]) -> Option<u64> {
     let mut found = None;
-    store.scan(table, start, Some(end), Direction::Ascending, &mut |place, _| {
-        found = Some(leading_number(place));
+    store.scan(table, start, Some(end), Direction::Ascending, &mut |table_key, _| {
+        found = Some(leading_number(table_key));
         ControlFlow::Break(())
     });
     found
@@ -186,7 +188,7 @@ mod tests {
         }
         for key in keys {
             let at = Timestamp(7);
-            assert_eq!(TimelineRow { place: &timeline_key(key, at), at, value: &[] }.key(), key);
+            assert_eq!(TimelineRow { table_key: &timeline_key(key, at), at, value: &[] }.key(), key);
         }
     }
 }

@@ -1,9 +1,7 @@
-//! Long stretches of keys in which this node's disk has nothing but tombstones, so that a scan can hop
-//! over them.
+//! Long runs of keys in which this node's disk has nothing but tombstones, so that a scan can hop over them.
 //!
-//! A void is always true of the newest versions: it is learned by walking them, and cut wherever a key
-//! is written. Sweeping and clearing only take rows away. Voids are kept in memory, and forgetting one
-//! costs a walk.
+//! A run is always true of the newest versions: it is learned by walking them, and split wherever a key is written.
+//! Garbage collection only takes rows away. Runs are kept in memory, and forgetting one costs a walk.
 
 use std::cmp::Reverse;
 use std::ops::ControlFlow;
@@ -18,17 +16,17 @@ use crate::wire::Row;
 const MAX_RUNS: usize = 4096;
 /// A run of tombstones is long if this many like it would use up a reply.
 const RUNS_PER_REPLY: usize = 64;
-/// In long runs: how far a deletion looks to each side.
-const OUTLOOK: usize = 16;
+/// How far a deletion looks to each side, as a multiple of the length of a long run.
+const LOOK_AROUND: usize = 16;
 
 #[derive(Clone, Debug)]
 struct TombstoneRun {
     range: KeyRange,
     /// None of its tombstones is later, so a read from then on finds nothing here.
     latest: Timestamp,
-    /// The earliest `latest` among the voids that it was joined from.
+    /// The lowest `latest` among the runs that it was combined from.
     earliest: Timestamp,
-    /// Roughly how many rows it spares a scan. The parts of a cut one share them.
+    /// Roughly how many rows it spares a scan. The parts of a split run share them.
     rows: usize,
 }
 
@@ -38,7 +36,9 @@ impl Ranged for TombstoneRun {
     }
 
     fn set_range(&mut self, range: KeyRange) {
-        self.rows /= if range == self.range { 1 } else { 2 };
+        if range != self.range {
+            self.rows /= 2;
+        }
         self.range = range;
     }
 }
@@ -50,13 +50,15 @@ impl TombstoneRun {
 
     fn add_tombstone(&mut self, at: Timestamp) {
         self.latest = self.latest.max(at);
-        (self.earliest, self.rows) = (self.latest, self.rows + 1);
+        self.earliest = self.latest;
+        self.rows += 1;
     }
 
-    /// Takes in its neighbour if neither is twice the other's age. So a queue leaves a short chain behind,
-    /// and a read of the past can still hop over most of what was gone by then.
+    /// Takes in its neighbour if neither is twice the other's age. A queue then leaves only a few runs behind, and a
+    /// read of the past can still hop over most of what was deleted by then.
     fn absorb(&mut self, next: &TombstoneRun, now: Timestamp) -> bool {
-        let (earliest, latest) = (self.earliest.min(next.earliest), self.latest.max(next.latest));
+        let earliest = self.earliest.min(next.earliest);
+        let latest = self.latest.max(next.latest);
         let fits = latest.0.saturating_sub(earliest.0) <= now.0 - latest.0;
         if fits {
             *self =
@@ -79,16 +81,16 @@ impl TombstoneRuns {
 
     /// Must be told of every version that is stored, before the next scan.
     pub fn note_stored(&mut self, store: &dyn Store, within: &KeyRange, rows: &[Row]) {
-        rows.iter().for_each(|row| self.cut_at(store, row));
+        rows.iter().for_each(|row| self.split_at(store, row));
         rows.iter()
             .filter(|row| !row.version.is_live())
             .for_each(|row| self.look_around(store, within, &row.key));
     }
 
-    /// Keeps each side of a void that is still long.
-    fn cut_at(&mut self, store: &dyn Store, Row { key, version, .. }: &Row) {
-        let is_news = |known_run: &&TombstoneRun| version.is_live() || version.at > known_run.latest;
-        let Some(known_run) = self.known.get(key).filter(is_news).cloned() else { return };
+    /// Splits the run that a new version falls in, and keeps each side that is still long.
+    fn split_at(&mut self, store: &dyn Store, Row { key, version, .. }: &Row) {
+        let is_news = |run: &&TombstoneRun| version.is_live() || version.at > run.latest;
+        let Some(run) = self.known.get(key).filter(is_news).cloned() else { return };
         let is_long = |side: &KeyRange| {
             let outwards = if side.start > *key { Direction::Ascending } else { Direction::Descending };
             let mut rows = 0;
@@ -98,23 +100,19 @@ impl TombstoneRuns {
             });
             rows == self.long_run
         };
-        let sides: Vec<_> = known_run.range.without(&KeyRange::single(key)).filter(is_long).collect();
-        self.known.carve(&known_run.range);
+        let sides: Vec<_> = run.range.without(&KeyRange::single(key)).filter(is_long).collect();
+        self.known.carve(&run.range);
         for side in &sides {
-            self.known.insert(TombstoneRun {
-                range: side.clone(),
-                rows: known_run.rows / sides.len(),
-                ..known_run
-            });
+            self.known.insert(TombstoneRun { range: side.clone(), rows: run.rows / sides.len(), ..run });
         }
     }
 
-    /// Looks to both sides of one deletion in a long run's worth, and so finds a void before a reader has to.
+    /// Scans to both sides of about one deletion in every `long_run`, and so finds a run before a reader has to.
     fn look_around(&mut self, store: &dyn Store, within: &KeyRange, key: &Key) {
         if xxh3_64(key).is_multiple_of(self.long_run as u64) {
             let (below, above) = within.split_after(key, Direction::Ascending);
             for (side, outwards) in [(below, Direction::Descending), (above, Direction::Ascending)] {
-                let mut steps = 0..OUTLOOK * self.long_run;
+                let mut steps = 0..LOOK_AROUND * self.long_run;
                 self.scan(store, &side, outwards, Timestamp::MAX, |_, record| {
                     go_on_if(!parse(record).0.is_live() && steps.next().is_some())
                 });
@@ -132,27 +130,26 @@ impl TombstoneRuns {
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Timestamp {
         let mut walk = Walk { store, direction, at, long_run: self.long_run, learned: Vec::new() };
-        let (mut rest, mut hopped) = (range.clone(), None);
-        let flow =
-            self.known.along(range, direction).filter(|known_run| known_run.latest <= at).try_for_each(
-                |known_run| {
-                    let (gap, beyond) = rest.around(&known_run.range, direction);
-                    walk.through(&gap, hopped.is_some(), &mut visit)?;
-                    (rest, hopped) = (beyond, hopped.max(Some(known_run.latest)));
-                    ControlFlow::Continue(())
-                },
-            );
+        let mut rest = range.clone();
+        let mut hopped = None;
+        let flow = self.known.along(range, direction).filter(|run| run.latest <= at).try_for_each(|run| {
+            let (gap, beyond) = rest.around(&run.range, direction);
+            walk.through(&gap, hopped.is_some(), &mut visit)?;
+            rest = beyond;
+            hopped = hopped.max(Some(run.latest));
+            ControlFlow::Continue(())
+        });
         if flow.is_continue() {
             _ = walk.through(&rest, false, &mut visit);
         }
-        walk.learned.into_iter().for_each(|known_run| self.remember(known_run));
+        walk.learned.into_iter().for_each(|run| self.remember(run));
         hopped.unwrap_or_default()
     }
 
-    fn remember(&mut self, known_run: TombstoneRun) {
-        self.known.carve(&known_run.range);
-        let mut stretch = known_run.range.clone();
-        self.known.insert(known_run);
+    fn remember(&mut self, run: TombstoneRun) {
+        self.known.carve(&run.range);
+        let mut stretch = run.range.clone();
+        self.known.insert(run);
         while let Some(below) = self.known.below(&stretch.start) {
             stretch.start = below.range.start.clone();
         }
@@ -160,18 +157,18 @@ impl TombstoneRuns {
             stretch.end = above.range.end.clone();
         }
         let mut chain = self.known.carve(&stretch);
-        let now = chain.iter().map(|known_run| known_run.latest).max().unwrap_or_default();
-        chain.dedup_by(|next, known_run| known_run.absorb(next, now));
+        let now = chain.iter().map(|run| run.latest).max().unwrap_or_default();
+        chain.dedup_by(|next, run| run.absorb(next, now));
         if self.known.len() + chain.len() > MAX_RUNS {
             chain.extend(self.known.carve(&KeyRange::ALL));
-            chain.sort_by_key(|known_run| Reverse(known_run.rows));
+            chain.sort_by_key(|run| Reverse(run.rows));
             chain.truncate(MAX_RUNS / 2);
         }
-        chain.into_iter().for_each(|known_run| self.known.insert(known_run));
+        chain.into_iter().for_each(|run| self.known.insert(run));
     }
 }
 
-/// Goes through the rows between known voids, and finds new ones.
+/// Goes through the rows between known runs, and finds new ones.
 struct Walk<'a> {
     store: &'a dyn Store,
     direction: Direction,
@@ -181,18 +178,21 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    /// A bridge has a void at each end, so it is worth knowing to be empty however few its rows are.
+    /// `is_bridge` says that the gap has a run at each end. It is then worth knowing to be empty, however few its
+    /// rows are.
     fn through(
         &mut self,
         gap: &KeyRange,
         is_bridge: bool,
         visit: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        let (direction, backwards) = (self.direction, self.direction.reversed());
+        let direction = self.direction;
+        let backwards = self.direction.reversed();
         let is_long = |run: &TombstoneRun| run.rows >= self.long_run;
         let split = |range: &KeyRange, key: &[u8], way| range.split_after(&Key::copy_from_slice(key), way);
-        // It reaches to the end of the gap, until a row or the visitor ends it.
-        let (mut run, mut flow) = (Some(TombstoneRun::unexplored(gap.clone())), ControlFlow::Continue(()));
+        // The open run reaches to the end of the gap, until a row or the visitor ends it.
+        let mut run = Some(TombstoneRun::unexplored(gap.clone()));
+        let mut flow = ControlFlow::Continue(());
         scan_current(self.store, gap, direction, |key, record| {
             let version = parse(record).0;
             if !version.is_live() && version.at <= self.at {
@@ -202,13 +202,19 @@ impl Walk<'_> {
                 self.learned.push(TombstoneRun { range: split(&run.range, key, backwards).1, ..run });
             }
             flow = visit(key, record);
-            if let Some(run) = run.as_mut().filter(|_| flow.is_break()) {
+            if flow.is_break()
+                && let Some(run) = &mut run
+            {
                 run.range = split(&run.range, key, direction).0;
             }
             flow
         });
-        self.learned
-            .extend(run.filter(|run| is_long(run) || is_bridge && run.range == *gap && !gap.is_empty()));
+        if let Some(run) = run {
+            let fills_bridge = is_bridge && run.range == *gap && !gap.is_empty();
+            if is_long(&run) || fills_bridge {
+                self.learned.push(run);
+            }
+        }
         flow
     }
 }
@@ -231,7 +237,7 @@ mod tests {
     }
 
     #[test]
-    fn a_void_does_not_grow_by_being_cut_and_joined() {
+    fn a_run_does_not_grow_by_being_split_and_combined() {
         let (mut store, mut tombstone_runs) =
             (Memory::default(), TombstoneRuns { known: RangeMap::default(), long_run: 1 });
         let tombstone = Version::tombstone(Timestamp(1));
@@ -239,11 +245,11 @@ mod tests {
         for version in [Version { generation: 1, ..tombstone }, tombstone].repeat(100) {
             write(&mut store, &mut tombstone_runs, vec![4].into(), version);
         }
-        assert!(tombstone_runs.known.iter().map(|known_run| known_run.rows).sum::<usize>() < 200);
+        assert!(tombstone_runs.known.iter().map(|run| run.rows).sum::<usize>() < 200);
     }
 
     #[test]
-    fn a_scan_passes_over_nothing_but_the_tombstones_that_it_owns_up_to() {
+    fn a_scan_passes_over_nothing_but_the_tombstones_that_it_reports() {
         for seed in 0..200 {
             let (mut rng, mut store) = (fastrand::Rng::with_seed(seed), Memory::default());
             let mut tombstone_runs = TombstoneRuns { known: RangeMap::default(), long_run: rng.usize(1..5) };

@@ -14,7 +14,7 @@ use crate::replica::state::Replica;
 use crate::types::{Change, Direction, Key, KeyRange, Source, Store, Table, Timestamp, Value, decode};
 use crate::wire::{Row, Version, size_of_row};
 
-/// The journal's entry for a write that has left a tombstone to sweep. The others are empty.
+/// The change index's entry for a write that has left a tombstone to collect. Other entries are empty.
 pub(crate) const INDEXED_DELETION: &[u8] = b"-";
 
 pub(crate) fn row_of(key: Key, record: &[u8]) -> Row {
@@ -56,7 +56,7 @@ pub(crate) fn exact(store: &dyn Store, key: Key, at: Timestamp) -> Option<Row> {
 }
 
 /// Where a version stands among those of its key.
-pub(crate) enum VersionPlace {
+pub(crate) enum VersionPosition {
     /// It takes the place of this stored version, if there is one.
     Newest { after: Option<Value> },
     /// It was superseded at this timestamp, and itself superseded this stored version.
@@ -64,19 +64,20 @@ pub(crate) enum VersionPlace {
 }
 
 pub(crate) fn apply(io: &mut Io, replica: &mut Replica, row: &Row, source: Option<Source>) {
-    let (disk, at_of) = (io.disk.store(), |record: &Value| parse(record).0.at);
+    let disk = io.disk.store();
+    let at_of = |record: &Value| parse(record).0.at;
     let current = disk.get(Table::Current, &row.key);
-    let place = match current.as_ref().map(at_of).filter(|&newest| newest > row.version.at) {
-        None => VersionPlace::Newest { after: current },
+    let position = match current.as_ref().map(at_of).filter(|&newest| newest > row.version.at) {
+        None => VersionPosition::Newest { after: current },
         Some(newest) => {
             let (at, after) = history::step_over(disk, &row.key, newest, row.version.at);
-            VersionPlace::Superseded { at, after }
+            VersionPosition::Superseded { at, after }
         }
     };
-    let (VersionPlace::Newest { after } | VersionPlace::Superseded { after, .. }) = &place;
+    let (VersionPosition::Newest { after } | VersionPosition::Superseded { after, .. }) = &position;
     if after.as_ref().map(at_of) != Some(row.version.at) {
         let mut batch = Vec::with_capacity(4);
-        store(io, replica, row, source, place, &mut batch);
+        store(io, replica, row, source, position, &mut batch);
         io.disk.write(batch);
     }
 }
@@ -86,17 +87,17 @@ pub(crate) fn store(
     replica: &mut Replica,
     row: &Row,
     source: Option<Source>,
-    place: VersionPlace,
+    position: VersionPosition,
     batch: &mut Vec<Change>,
 ) {
     let Row { key, version, value } = row;
     let record = Value::from([&version.to_bytes()[..], value].concat());
-    let (VersionPlace::Newest { after } | VersionPlace::Superseded { after, .. }) = &place;
-    // It goes first, while the store can still see where it comes from.
+    let (VersionPosition::Newest { after } | VersionPosition::Superseded { after, .. }) = &position;
+    // The older version is filed first, while its value reference still points at it.
     batch.extend(after.clone().and_then(|older| history::retire(replica, key, older, version.at)));
-    match place {
-        VersionPlace::Superseded { at, .. } => batch.extend(history::retire(replica, key, record, at)),
-        VersionPlace::Newest { after } => {
+    match position {
+        VersionPosition::Superseded { at, .. } => batch.extend(history::retire(replica, key, record, at)),
+        VersionPosition::Newest { after } => {
             resample(io, replica, key, after.as_deref().map(|older| parse(older).1), Some(value), batch);
             batch.push(Change::put_from(Table::Current, key.to_vec(), record, source));
         }
@@ -108,7 +109,7 @@ pub(crate) fn store(
     replica.last_activity_ts = replica.last_activity_ts.max(version.at);
 }
 
-/// Deletes the tombstone at `at` if it is still the key's last word. Returns whether it was.
+/// Deletes the tombstone at `at` if it is still the key's newest version. Returns whether it was.
 pub(crate) fn collect_tombstone(
     io: &Io,
     replica: &mut Replica,
@@ -159,7 +160,8 @@ fn resample(
             .filter(|&size| size > threshold)
             .map(|size| size.max(unit))
     };
-    let (old, new) = (stands_for(old), stands_for(new));
+    let old = stands_for(old);
+    let new = stands_for(new);
     if old != new {
         replica.stats.bytes = (replica.stats.bytes + new.unwrap_or(0)).saturating_sub(old.unwrap_or(0));
         batch.push(match new {

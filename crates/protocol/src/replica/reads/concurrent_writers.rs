@@ -7,11 +7,11 @@ use crate::types::Timestamp;
 use crate::wire::{Query, ReadMode, SegmentRef, TxnId};
 
 pub(super) enum ConcurrentWriters {
-    /// Or nobody whom the query minds.
+    /// There are none, or none that matter to this query.
     Nobody,
-    /// All take their stamps from this view, so the reader can cut between them.
+    /// All take their stamps from this view, so the reader can take a cut between them.
     StampedBy(SegmentRef),
-    /// Some take no stamp, or another than the rest, or another than the reader has cut.
+    /// Some take no stamp, or take it from another view than the others or than the reader's cut.
     Mixed,
 }
 
@@ -33,7 +33,8 @@ impl Participant {
         }
     }
 
-    /// All but those under the newest writer's stamp, who are likely to be the next attempt's only company.
+    /// The writers that a retry should wait for: all but those that share the newest writer's stamper, since the
+    /// retry can take a cut between those.
     pub(super) fn in_the_way_of_a_retry(&self, query: &Query) -> Vec<TxnId> {
         let newest = self.writers_in(query).max_by_key(|writer| writer.id);
         let stamper = newest.and_then(|writer| writer.stamper.as_ref());
@@ -45,7 +46,7 @@ impl Participant {
     }
 }
 
-/// One for each run of locks that share a stamper, since those compare by address alone.
+/// The locks' stampers, once for each run of locks that share one.
 fn stampers_of<'a>(locks: impl Iterator<Item = &'a Lock>) -> impl Iterator<Item = Option<&'a SegmentRef>> {
     let mut previous = None;
     let stampers = locks.map(|lock| &lock.stamper);

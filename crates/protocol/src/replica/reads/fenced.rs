@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use super::parked::Owed;
+use super::parked::PendingReply;
 use crate::io::Io;
 use crate::replica::locks::fences::Fence;
 use crate::replica::locks::table::ids;
-use crate::replica::locks::waiters::Postponed;
+use crate::replica::locks::waiters::WaitingPrepare;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
 use crate::types::{Bug, Event, Instant, KeyRange, RefusalReason, Timestamp};
@@ -16,7 +16,7 @@ const MAX_FENCES: usize = 256;
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Participant {
-    pub fn on_fence(
+    pub(in crate::replica) fn on_fence(
         &mut self,
         io: &mut Io,
         replica: &Replica,
@@ -24,8 +24,9 @@ impl Participant {
         ranges: Vec<KeyRange>,
         timeout: Duration,
     ) -> Reply {
-        let pending = self.pending_in(&ranges).into_iter().filter(|_| !io.planted(Bug::FenceIgnoresPending));
-        let youngest = pending.map(|writer| writer.at).max().unwrap_or_default();
+        let pending =
+            if io.planted(Bug::FenceIgnoresPending) { Vec::new() } else { self.pending_in(&ranges) };
+        let youngest = pending.iter().map(|writer| writer.at).max().unwrap_or_default();
 
         let active = &mut self.fences.active;
         if let Some(fence) = active.iter().find(|fence| fence.id == id) {
@@ -35,7 +36,7 @@ impl Participant {
             io.count_refusal(RefusalReason::ReplicaFenceLimit);
             return Reply::NotServing;
         }
-        if io.now < self.fences.none_until {
+        if io.now < self.fences.backoff_until {
             io.count_refusal(RefusalReason::ReplicaFenceBackoff);
             return Reply::NotServing;
         }
@@ -56,19 +57,21 @@ impl Participant {
         Reply::Fenced { token, youngest }
     }
 
-    /// The first half of settling. The prepares that this frees must be served before the second.
-    /// It happens only once, since the reply that counts may not wait for those freed by a repeat.
-    pub fn open_fence(&mut self, io: &Io, id: FenceId, up_to: Timestamp) {
+    /// The first half of a `Settle`: lets the pending writers through. The prepares that this frees must be served
+    /// before the second half. It happens only once, since the reply that the reader counts may not have waited for
+    /// prepares that a repeat would free.
+    pub(in crate::replica) fn open_fence(&mut self, io: &Io, id: FenceId, up_to: Timestamp) {
         if let Some(fence) = self.fences.active.iter_mut().find(|fence| fence.id == id)
-            && (!std::mem::replace(&mut fence.has_opened, true) || io.planted(Bug::FenceReopens))
+            && (!fence.has_opened || io.planted(Bug::FenceReopens))
         {
+            fence.has_opened = true;
             let token = fence.token;
             self.fences.let_through(token, up_to);
         }
     }
 
     /// Answers once every writer in `ranges` that began no later than `up_to` has been decided.
-    pub fn settle(
+    pub(in crate::replica) fn settle(
         &mut self,
         io: &mut Io,
         replica: &mut Replica,
@@ -78,20 +81,20 @@ impl Participant {
     ) {
         let mut awaited = self.pending_in(ranges);
         awaited.retain(|writer| writer.at <= up_to && !io.planted(Bug::FenceTimestampFromProposals));
-        self.answer_when_decided(io, replica, caller, Owed::Settled, awaited);
+        self.answer_when_decided(io, replica, caller, PendingReply::Settled, awaited);
     }
 
-    /// Those who hold locks in `ranges`, and those who may yet take some without asking a new fence.
+    /// The writers that hold locks in `ranges`, and those that may yet take some without meeting a new fence.
     fn pending_in(&self, ranges: &[KeyRange]) -> Vec<TxnId> {
         let mut pending = ids(ranges.iter().flat_map(|range| self.intents.writers_in(range)));
-        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.postponed.prepare);
+        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.request.prepare);
         pending.extend(deferred.filter(|prepare| prepare.part.writes_in(ranges)).map(|prepare| prepare.id));
         pending.sort();
         pending.dedup();
         pending
     }
 
-    pub fn on_release(&mut self, io: &mut Io, caller: Caller, id: FenceId, at: Timestamp) {
+    pub(in crate::replica) fn on_release(&mut self, io: &mut Io, caller: Caller, id: FenceId, at: Timestamp) {
         self.mark(io, at);
         let token = self.fences.drop_where(|fence| fence.id == id);
         self.reply_marked(io, caller, at, Reply::Released(token));
@@ -104,21 +107,21 @@ impl Participant {
     pub fn drop_expired_fences(&mut self, io: &mut Io) {
         let expired = self.fences.active.iter().filter(|fence| fence.expires <= io.now);
         if let Some(longest) = expired.map(|fence| fence.expires - fence.set_at).max() {
-            self.fences.none_until = io.now + longest;
+            self.fences.backoff_until = io.now + longest;
             self.fences.drop_where(|fence| fence.expires <= io.now);
             io.count(Event::FenceDropped);
         }
     }
 
     /// The deferred prepares that no fence holds any more.
-    pub fn take_freed(&mut self) -> Vec<Postponed> {
-        if !std::mem::take(&mut self.fences.loosened) {
+    pub(in crate::replica) fn take_freed(&mut self) -> Vec<WaitingPrepare> {
+        if !std::mem::take(&mut self.fences.some_are_free) {
             return Vec::new();
         }
         self.fences
             .deferred
             .extract_if(.., |waiting| waiting.behind.is_empty())
-            .map(|waiting| waiting.postponed)
+            .map(|waiting| waiting.request)
             .collect()
     }
 }

@@ -10,7 +10,7 @@ use crate::types::{Instant, Key, KeyRange, Timestamp};
 
 const KEYS_PER_GENERATION: usize = 1 << 14;
 const GENERATION_AGE: Duration = Duration::from_secs(3);
-/// A query that spans more keys than this settles for the latest of them all.
+/// A query that spans more keys than this is answered by the generation's latest write, wherever that was.
 const MAX_KEYS_READ: usize = 64;
 
 #[derive(Debug, Default)]

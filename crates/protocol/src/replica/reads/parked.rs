@@ -5,11 +5,12 @@ use std::sync::Arc;
 use crate::types::{Instant, Key, Timestamp};
 use crate::wire::{Caller, Intent, Query, ReadMode, SegmentRef, Slice, TxnId};
 
-/// In commits.
-const FEWEST_BETWEEN_LOOKS: usize = 16;
+/// A parked read is tried again early only after more commits than this.
+const COMMITS_BEFORE_RETRY: usize = 16;
 
+/// The reply that is due once the wait is over.
 #[derive(Debug)]
-pub(super) enum Owed {
+pub(super) enum PendingReply {
     Fetch { key: Key, at: Timestamp, with_value: bool },
     Read { query: Arc<Query>, with_values: bool },
     Disturbed { query: Arc<Query> },
@@ -18,24 +19,25 @@ pub(super) enum Owed {
 
 /// A reply that waits until some transactions are decided.
 #[derive(Debug)]
-pub(crate) struct Parked {
+pub(crate) struct ParkedRead {
     pub(super) caller: Caller,
     pub segment: SegmentRef,
-    pub(super) owed: Owed,
-    /// In order.
+    pub(super) pending: PendingReply,
+    /// The transactions that it waits for, sorted.
     pub(super) awaited: Vec<TxnId>,
     pub(super) since: Instant,
-    /// How many commits have added to its page meanwhile.
-    pub(super) landed: usize,
+    /// How many commits have added to its page since it was parked.
+    pub(super) commits_since: usize,
 }
 
-impl Parked {
-    /// Half a page of new rows may well have pushed the slowest of the awaited off its end.
-    pub(super) fn is_worth_another_look(&mut self, at: Timestamp, intents: &[Intent]) -> bool {
-        let Owed::Read { query, .. } = &self.owed else { return false };
+impl ParkedRead {
+    /// Counts a commit, and says whether to try the read again. Half a page of new rows may well have pushed the
+    /// slowest awaited write off the page's end.
+    pub(super) fn should_retry_after(&mut self, at: Timestamp, intents: &[Intent]) -> bool {
+        let PendingReply::Read { query, .. } = &self.pending else { return false };
         let [Slice { range, limit: limit @ 1.., .. }] = &query.slices[..] else { return false };
         let adds_to_it = |intent: &Intent| intent.part.writes_in(std::slice::from_ref(range));
-        self.landed += usize::from(at <= query.at && intents.iter().any(adds_to_it));
-        query.mode != ReadMode::Latest && self.landed > (limit / 2).max(FEWEST_BETWEEN_LOOKS)
+        self.commits_since += usize::from(at <= query.at && intents.iter().any(adds_to_it));
+        query.mode != ReadMode::Latest && self.commits_since > (limit / 2).max(COMMITS_BEFORE_RETRY)
     }
 }

@@ -1,6 +1,6 @@
 //! A replica's side of reading one key as it is now.
 
-use super::parked::Owed;
+use super::parked::PendingReply;
 use crate::io::Io;
 use crate::replica::locks::table::ids;
 use crate::replica::mvcc::layout::parse;
@@ -11,27 +11,42 @@ use crate::types::{Key, Table, Timestamp, Value};
 use crate::wire::{Caller, Newest, Reply, Version};
 
 impl Participant {
-    pub fn on_fetch(
+    pub(in crate::replica) fn on_fetch(
         &mut self,
         io: &mut Io,
         replica: &mut Replica,
         caller: Caller,
-        (key, at): (Key, Timestamp),
+        key: Key,
+        at: Timestamp,
         with_value: bool,
     ) {
         self.mark(io, at);
         let awaited = ids(self.intents.writers_of(&key).iter());
-        self.answer_when_decided(io, replica, caller, Owed::Fetch { key, at, with_value }, awaited);
+        self.answer_when_decided(io, replica, caller, PendingReply::Fetch { key, at, with_value }, awaited);
     }
 
-    pub fn on_refetch(&self, io: &mut Io, replica: &mut Replica, caller: Caller, key: &Key, at: Timestamp) {
+    pub(in crate::replica) fn on_refetch(
+        &self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        key: &Key,
+        at: Timestamp,
+    ) {
         let reply = self.fetch(io, replica, key, true);
         self.reply_marked(io, caller, at, reply);
     }
 
-    pub fn fetch(&self, io: &Io, replica: &mut Replica, key: &Key, with_value: bool) -> Reply {
+    pub(in crate::replica) fn fetch(
+        &self,
+        io: &Io,
+        replica: &mut Replica,
+        key: &Key,
+        with_value: bool,
+    ) -> Reply {
         replica.stats.traffic.note_read(key, 0);
-        let (common, tombstone_gc_ts) = (replica.common_resolved_ts, replica.watermarks.tombstone_gc_ts);
+        let common = replica.common_resolved_ts;
+        let tombstone_gc_ts = replica.watermarks.tombstone_gc_ts;
         if with_value {
             let record = io.disk.store().get(Table::Current, key);
             let version = record.as_deref().map(|record| parse(record).0);

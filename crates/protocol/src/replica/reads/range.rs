@@ -1,10 +1,10 @@
-//! A replica's side of a read: mark the timestamp, wait for the writers already at the door, answer.
+//! A replica's side of a range read: it marks the timestamp, waits for the writers that hold locks, and answers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::concurrent_writers::ConcurrentWriters;
-use super::parked::{Owed, Parked};
+use super::parked::{ParkedRead, PendingReply};
 use crate::io::Io;
 use crate::replica::locks::table::ids;
 use crate::replica::participant::Participant;
@@ -18,7 +18,7 @@ const MAX_PARKED: usize = 4096;
 const MAX_PARKED_FOR: Duration = Duration::from_secs(5);
 
 impl Participant {
-    pub fn on_read(
+    pub(in crate::replica) fn on_read(
         &mut self,
         io: &mut Io,
         replica: &mut Replica,
@@ -28,26 +28,26 @@ impl Participant {
         with_values: bool,
     ) {
         self.mark(io, query.at);
-        let (owed, awaited) = match self.concurrent_writers(&query, since) {
+        let (pending, awaited) = match self.concurrent_writers(&query, since) {
             ConcurrentWriters::Nobody if query.mode == ReadMode::Latest => {
                 let writers = ids(self.writers_in(&query));
-                (Owed::Read { query, with_values }, writers)
+                (PendingReply::Read { query, with_values }, writers)
             }
-            ConcurrentWriters::Nobody => (Owed::Read { query, with_values }, Vec::new()),
+            ConcurrentWriters::Nobody => (PendingReply::Read { query, with_values }, Vec::new()),
             ConcurrentWriters::StampedBy(stamper) => {
-                note_meeting(io, replica, &query, stamper.key != replica.range.start);
+                note_read_conflict(io, replica, &query, stamper.key != replica.range.start);
                 if stamper == replica.view.name() {
                     self.note_cut(io, query.at);
                 }
                 return io.reply(caller, Reply::Stamping { stamper, frontier: self.frontier });
             }
             ConcurrentWriters::Mixed => {
-                note_meeting(io, replica, &query, false);
+                note_read_conflict(io, replica, &query, false);
                 let writers = self.in_the_way_of_a_retry(&query);
-                (Owed::Disturbed { query }, writers)
+                (PendingReply::Disturbed { query }, writers)
             }
         };
-        self.answer_when_decided(io, replica, caller, owed, awaited);
+        self.answer_when_decided(io, replica, caller, pending, awaited);
     }
 
     pub(super) fn answer_when_decided(
@@ -55,26 +55,33 @@ impl Participant {
         io: &mut Io,
         replica: &mut Replica,
         caller: Caller,
-        owed: Owed,
+        pending: PendingReply,
         awaited: Vec<TxnId>,
     ) {
         if awaited.is_empty() {
-            self.answer(io, replica, caller, owed);
+            self.answer(io, replica, caller, pending);
         } else if self.parked.len() >= MAX_PARKED {
             io.count_refusal(RefusalReason::ReplicaParkedReads);
         } else if self.parked.iter().all(|parked| parked.caller != caller) {
             let segment = replica.segment();
-            self.parked.push(Parked { caller, segment, owed, awaited, since: io.now, landed: 0 });
+            self.parked.push(ParkedRead {
+                caller,
+                segment,
+                pending,
+                awaited,
+                since: io.now,
+                commits_since: 0,
+            });
         }
     }
 
-    pub fn stop_waiting_for(&mut self, io: &mut Io, replicas: &mut Replicas, id: TxnId) {
+    pub(in crate::replica) fn stop_waiting_for(&mut self, io: &mut Io, replicas: &mut Replicas, id: TxnId) {
         self.waiters.note_release(id);
         let is_decided =
             |id: &mut TxnId| self.intents.of(*id).next().is_none() && !self.fences.is_deferring(*id);
         let mut some_are_due = false;
-        // The youngest is mostly the last to be decided, so the others need no look until then.
-        for Parked { awaited, .. } in
+        // The youngest is mostly the last to be decided, so the others are not checked until then.
+        for ParkedRead { awaited, .. } in
             self.parked.iter_mut().filter(|parked| parked.awaited.last() == Some(&id))
         {
             while awaited.pop_if(is_decided).is_some() {}
@@ -93,7 +100,7 @@ impl Participant {
         at: Timestamp,
         intents: &[Intent],
     ) {
-        let due = self.parked.extract_if(.., |parked| parked.is_worth_another_look(at, intents)).collect();
+        let due = self.parked.extract_if(.., |parked| parked.should_retry_after(at, intents)).collect();
         self.answer_each(io, replicas, due);
     }
 
@@ -101,21 +108,22 @@ impl Participant {
         &mut self,
         io: &mut Io,
         replicas: &mut Replicas,
-        due: impl Fn(&Parked, &Replicas) -> bool,
+        due: impl Fn(&ParkedRead, &Replicas) -> bool,
     ) {
         let due = self.parked.extract_if(.., |parked| due(parked, replicas)).collect();
         self.answer_each(io, replicas, due);
     }
 
-    fn answer_each(&mut self, io: &mut Io, replicas: &mut Replicas, due: Vec<Parked>) {
+    fn answer_each(&mut self, io: &mut Io, replicas: &mut Replicas, due: Vec<ParkedRead>) {
         for parked in due {
             match replicas.admit(io, &parked.segment, true) {
-                Ok(replica) => self.answer(io, replica, parked.caller, parked.owed),
+                Ok(replica) => self.answer(io, replica, parked.caller, parked.pending),
                 Err(reply) => io.reply(parked.caller, reply),
             }
         }
     }
 
+    /// Whether a writer has met the intent's locks, or a reader is waiting for it.
     pub fn is_in_the_way(&self, intent: &Intent) -> bool {
         intent.has_blocked
             || self.parked.iter().any(|parked| parked.awaited.binary_search(&intent.id).is_ok())
@@ -130,48 +138,43 @@ impl Participant {
         self.parked.retain(|parked| now - parked.since < MAX_PARKED_FOR);
     }
 
-    fn answer(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, owed: Owed) {
-        match owed {
-            Owed::Fetch { key, at, with_value } => {
+    fn answer(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, pending: PendingReply) {
+        match pending {
+            PendingReply::Fetch { key, at, with_value } => {
                 let reply = self.fetch(io, replica, &key, with_value);
                 self.reply_marked(io, caller, at, reply);
             }
-            Owed::Settled => {
+            PendingReply::Settled => {
                 let clock = io.timestamp();
                 io.reply(caller, Reply::Settled { clock });
             }
-            Owed::Disturbed { query } => {
+            PendingReply::Disturbed { query } => {
                 let busy = self.writers_in(&query).any(|writer| writer.stamper.is_none());
                 io.reply(caller, Reply::Disturbed { busy });
             }
-            Owed::Read { query, .. }
+            PendingReply::Read { query, .. }
                 if query.mode != ReadMode::Latest && query.at < replica.watermarks.history_gc_ts =>
             {
                 io.reply(caller, Reply::Collected);
             }
-            Owed::Read { query, with_values } => {
+            PendingReply::Read { query, with_values } => {
                 let readout = self.read_out(io, replica, &query, with_values);
-                match self.in_doubt(&query, &readout) {
-                    awaited if awaited.is_empty() => {
-                        self.reply_marked(io, caller, query.at, Reply::Readout(readout))
-                    }
-                    awaited => self.answer_when_decided(
-                        io,
-                        replica,
-                        caller,
-                        Owed::Read { query, with_values },
-                        awaited,
-                    ),
+                let awaited = self.in_doubt(&query, &readout);
+                if awaited.is_empty() {
+                    self.reply_marked(io, caller, query.at, Reply::Readout(readout));
+                } else {
+                    let pending = PendingReply::Read { query, with_values };
+                    self.answer_when_decided(io, replica, caller, pending, awaited);
                 }
             }
         }
     }
 
-    /// The writers who may yet commit at or below the query's timestamp, among the keys that the pages
-    /// speak for. A straggler beyond a page's end holds nobody up.
+    /// The writers that may yet commit at or below the query's timestamp, among the keys that the pages cover. A slow
+    /// writer beyond a page's end holds nobody up.
     fn in_doubt(&self, query: &Query, readout: &Readout) -> Vec<TxnId> {
         let slices = query.slices.iter().filter(|slice| slice.limit > 0 && query.mode != ReadMode::Latest);
-        let writers = slices.zip(&readout.pages).flat_map(|(slice, account)| match account {
+        let writers = slices.zip(&readout.pages).flat_map(|(slice, answer)| match answer {
             SliceAnswer::Page(PackedPage { last_key: Some(last_key), .. }) => {
                 self.intents.writers_in(&slice.range.split_after(last_key, slice.direction).0)
             }
@@ -181,9 +184,9 @@ impl Participant {
     }
 }
 
-fn note_meeting(io: &Io, replica: &mut Replica, query: &Query, is_stamped_elsewhere: bool) {
-    replica.stats.contention.note_meeting(io.now);
+fn note_read_conflict(io: &Io, replica: &mut Replica, query: &Query, is_stamped_elsewhere: bool) {
+    replica.stats.contention.note_read_conflict(io.now);
     for slice in query.slices.iter().filter(|slice| slice.limit > 0 && slice.range.only_key().is_none()) {
-        replica.stats.traffic.listing.note_meeting(&slice.range, is_stamped_elsewhere);
+        replica.stats.traffic.listing.note_read_conflict(&slice.range, is_stamped_elsewhere);
     }
 }

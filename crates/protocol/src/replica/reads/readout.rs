@@ -21,10 +21,10 @@ impl Participant {
         with_values: bool,
     ) -> Readout {
         let at = if query.mode == ReadMode::Latest { Timestamp::MAX } else { query.at };
-        let mut room = Room { rows: io.tuning.page_rows, bytes: io.tuning.chunk_bytes };
+        let mut budget = Budget { rows: io.tuning.page_rows, bytes: io.tuning.chunk_bytes };
         let mut pages = Vec::with_capacity(query.slices.len());
         for slice in query.slices.iter().filter(|slice| slice.limit > 0) {
-            if room.is_used_up() {
+            if budget.is_used_up() {
                 break;
             }
             let common = replica.common_resolved_ts;
@@ -43,7 +43,7 @@ impl Participant {
                 slice,
                 at,
                 with_values,
-                &mut room,
+                &mut budget,
             )));
         }
         Readout {
@@ -57,15 +57,15 @@ impl Participant {
 }
 
 /// What is left of a reply's allowance.
-struct Room {
+struct Budget {
     rows: usize,
     bytes: usize,
 }
 
-impl Room {
+impl Budget {
     fn take(&mut self, key: &[u8], value: &[u8]) {
-        (self.rows, self.bytes) =
-            (self.rows.saturating_sub(1), self.bytes.saturating_sub(size_of_row(key, value)));
+        self.rows = self.rows.saturating_sub(1);
+        self.bytes = self.bytes.saturating_sub(size_of_row(key, value));
     }
 
     fn is_used_up(&self) -> bool {
@@ -80,12 +80,16 @@ fn read_page(
     slice: &Slice,
     at: Timestamp,
     with_values: bool,
-    room: &mut Room,
+    budget: &mut Budget,
 ) -> PackedPage {
-    let (store, is_one_key) = (io.disk.store(), slice.range.only_key().is_some());
+    let store = io.disk.store();
+    let is_one_key = slice.range.only_key().is_some();
     let lists_tombstones = (slice.tombstones || is_one_key) && !io.planted(Bug::PageWithoutTombstones);
     let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, with_values);
-    let (mut first, mut last_key, mut rows, mut live) = (None, None, 0, 0);
+    let mut first = None;
+    let mut last_key = None;
+    let mut rows = 0;
+    let mut live = 0;
     let mut past = history::PastVersions::new(store, &slice.range, at);
     let mut omitted = Timestamp::ZERO;
     let visit = |key: &[u8], newest: &[u8]| {
@@ -94,18 +98,19 @@ fn read_page(
         let older = (written > at).then(|| past.version_of(key, written));
         match older.as_ref().map_or(Some(newest), Option::as_deref).map(parse) {
             Some((version, value)) if version.is_live() || lists_tombstones => {
-                // Values count even where another replica sends them, so that all cut at the same key.
+                // Values count even where another replica sends them, so that all pages end at the same key.
                 let value = if slice.values { value } else { &[] };
-                packer.push(key, version, value, room.bytes);
-                room.take(key, value);
-                (rows, live) = (rows + 1, live + usize::from(version.is_live()));
+                packer.push(key, version, value, budget.bytes);
+                budget.take(key, value);
+                rows += 1;
+                live += usize::from(version.is_live());
             }
             passed => {
                 omitted = omitted.max(passed.map(|(tombstone, _)| tombstone.at).unwrap_or_default());
-                room.take(key, &[]);
+                budget.take(key, &[]);
             }
         }
-        if (live < slice.limit && !room.is_used_up()) || is_one_key {
+        if (live < slice.limit && !budget.is_used_up()) || is_one_key {
             return ControlFlow::Continue(());
         }
         last_key = Some(Key::copy_from_slice(key));
@@ -118,7 +123,9 @@ fn read_page(
         omitted = if io.planted(Bug::PageWithoutTombstones) { Timestamp::ZERO } else { omitted.max(hopped) };
     }
     replica.stats.traffic.note_read(first.as_ref().unwrap_or(&slice.range.start), rows);
-    if let Some(first) = first.filter(|_| rows > 1) {
+    if let Some(first) = first
+        && rows > 1
+    {
         let last =
             last_key.as_ref().map_or_else(|| slice.range.clone(), |last_key| KeyRange::single(last_key));
         replica.stats.traffic.note_page(KeyRange { start: first, end: last.end });

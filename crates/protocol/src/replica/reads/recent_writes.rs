@@ -16,9 +16,10 @@ const HASH_SLOTS: usize = 1 << 15;
 pub(crate) struct RecentWrites {
     unstamped: LastWrites,
     stamped: Vec<(SegmentRef, LastWrites)>,
-    /// The same by the hash of each key, which is quicker to ask about one. Empty until the first write.
+    /// The time of the last write, by the hash of its key, which is quicker to ask about one key. Empty until the
+    /// first write.
     by_hash: Vec<Timestamp>,
-    /// When a whole range was last taken to be written.
+    /// When a whole range was last assumed to have been written.
     unknown: Timestamp,
 }
 
@@ -30,10 +31,10 @@ impl RecentWrites {
         let index = self.stamped.iter().position(|(known, _)| known == stamper).unwrap_or_else(|| {
             if self.stamped.len() == MAX_STAMPERS {
                 self.stamped.sort_by_key(|(_, written)| std::cmp::Reverse(written.latest()));
-                self.stamped
-                    .pop()
-                    .into_iter()
-                    .for_each(|(_, written)| self.unstamped.raise_floor(written.latest()));
+                // The stamper that has been idle longest makes room, and its writes count as unstamped.
+                if let Some((_, written)) = self.stamped.pop() {
+                    self.unstamped.raise_floor(written.latest());
+                }
             }
             self.stamped.push((stamper.clone(), LastWrites::default()));
             self.stamped.len() - 1

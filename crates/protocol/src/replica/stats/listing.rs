@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use crate::types::KeyRange;
 
-/// By so many readers it must lead all other ranges together, and by no more than so many can it.
+/// A range counts once it leads all other ranges together by this many readers. Its lead is capped at `LONGEST_LEAD`.
 const LEAD: u8 = 8;
 const LONGEST_LEAD: u8 = 32;
-/// Readers are turned away in just those troubles in which it matters most.
+/// How long it is remembered without readers. That is long, since readers are refused in just the troubles in which
+/// it matters most.
 const MEMORY: Duration = Duration::from_secs(60);
 
 /// A running majority vote, after Boyer and Moore (1991).
@@ -23,12 +24,13 @@ pub(crate) struct Listing {
 
 impl Listing {
     /// A reader has met writers in `range`. If another segment stamps them all, borders do no harm there.
-    pub fn note_meeting(&mut self, range: &KeyRange, is_stamped_elsewhere: bool) {
+    pub fn note_read_conflict(&mut self, range: &KeyRange, is_stamped_elsewhere: bool) {
         if self.lead == 0 && !is_stamped_elsewhere {
             self.candidate = Some(range.clone());
         }
         if self.candidate.as_ref() == Some(range) && !is_stamped_elsewhere {
-            (self.lead, self.unread_for) = (LONGEST_LEAD.min(self.lead + 1), Duration::ZERO);
+            self.lead = LONGEST_LEAD.min(self.lead + 1);
+            self.unread_for = Duration::ZERO;
         } else {
             self.lead = self.lead.saturating_sub(1);
         }
@@ -61,15 +63,16 @@ mod tests {
     fn is_the_range_of_most_readers_until_they_stay_away_or_another_segment_stamps_it() {
         let (popular, mut listing) = (KeyRange::new("b", "c"), Listing::default());
         let cursor = |n: u32| KeyRange::new(format!("a{n}"), "z");
-        (0..100).for_each(|n| listing.note_meeting(&cursor(n), false));
+        (0..100).for_each(|n| listing.note_read_conflict(&cursor(n), false));
         assert_eq!(listing.range(), None);
-        (0..100)
-            .for_each(|n| listing.note_meeting(&if n % 3 == 0 { cursor(n) } else { popular.clone() }, false));
+        (0..100).for_each(|n| {
+            listing.note_read_conflict(&if n % 3 == 0 { cursor(n) } else { popular.clone() }, false)
+        });
         assert_eq!(listing.range(), Some(&popular));
 
         let mut unread = listing.clone();
         unread.tick(2 * MEMORY);
-        (0..LONGEST_LEAD).for_each(|_| listing.note_meeting(&popular, true));
+        (0..LONGEST_LEAD).for_each(|_| listing.note_read_conflict(&popular, true));
         assert_eq!((unread.range(), listing.range()), (None, None));
     }
 }

@@ -10,13 +10,13 @@ use super::listing::Listing;
 use crate::types::{Key, KeyRange};
 
 const WORK_PER_WRITE: u64 = 5;
-/// Who stamps a write also manages its commit, and has readers wait for it.
+/// The segment that stamps a write also manages its commit, and has readers wait for it.
 const WORK_PER_STAMP: u64 = 10;
 const ROWS_PER_WORK: u64 = 10;
-/// The rate is the mean of so many beats, without the busiest and the idlest third. So a burst or a
+/// The rate is the mean of so many ticks, without the busiest and the idlest third. So a burst or a
 /// passing scan, which would be over before anything could move, counts for nothing.
 const TICKS_KEPT: usize = 18;
-/// A sample is closed at the first beat at which it has the fewest keys, and thinned at the most.
+/// A sample is closed at the first tick at which it has this many keys. It is thinned when it reaches `MOST_KEYS`.
 const FEWEST_KEYS: usize = 48;
 const MOST_KEYS: usize = 128;
 /// The recent samples say where the work is now, and the others where it has been for a while.
@@ -25,12 +25,12 @@ const SAMPLES_KEPT: usize = 8;
 /// Chance alone hardly ever puts this share of one sample between two neighbours in another.
 const SPOT_SHARE: f64 = 0.25;
 
-/// No border is drawn through more than so many of the latest pages.
+/// Of this many recent pages, a new border may cross `PAGES_CROSSED` at most.
 const PAGES_KEPT: usize = 32;
 const PAGES_CROSSED: usize = 2;
 
-/// Work that no border could divide: it falls on one key, or on a place that moves on all the time,
-/// as the end of a log does, or all over a [`Listing`], as it does at the end of a log whose writers are seconds late.
+/// Work that no split could divide. It falls on one key, or on a place that keeps moving, such as the end of a log.
+/// It may also fall all over a [`Listing`], as it does at the end of a log whose writers are seconds late.
 #[derive(Clone, Debug)]
 pub(crate) struct HotSpot {
     pub first: Key,
@@ -40,13 +40,13 @@ pub(crate) struct HotSpot {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Traffic {
-    /// Work a second: as a whole, and in each of the last beats.
+    /// Work a second: as a whole, and in each of the last ticks.
     rate: f64,
     ticks: [f64; TICKS_KEPT],
     /// Oldest first, and each sorted.
     samples: VecDeque<Vec<Key>>,
     /// Whether the samples have ever sufficed to look for a spot.
-    is_surveyed: bool,
+    has_enough_samples: bool,
     spot: Option<HotSpot>,
     /// What the latest reads of several rows have covered.
     pages: VecDeque<KeyRange>,
@@ -93,19 +93,20 @@ impl Traffic {
                 self.thinning += 1;
             }
             // Uneven strides keep the draws from falling in step with a client's pattern.
-            let (stride, scrambled) =
-                (1 << self.thinning, self.next_draw.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            let stride = 1 << self.thinning;
+            let scrambled = self.next_draw.wrapping_mul(0x9e37_79b9_7f4a_7c15);
             self.next_draw += 1 + stride / 2 + (scrambled >> 32) % stride;
         }
     }
 
-    /// Takes in the work of the beat that has just ended.
+    /// Takes in the work of the tick that has just ended.
     pub fn tick(&mut self, elapsed: Duration) {
         let work = self.total - std::mem::replace(&mut self.total_at_tick, self.total);
         self.listing.tick(elapsed);
         self.ticks.rotate_right(1);
         self.ticks[0] = work as f64 / elapsed.as_secs_f64();
-        let (mut sorted, third) = (self.ticks, TICKS_KEPT / 3);
+        let mut sorted = self.ticks;
+        let third = TICKS_KEPT / 3;
         sorted.sort_by(f64::total_cmp);
         self.rate = sorted[third..2 * third].iter().sum::<f64>() / third as f64;
         if self.drawn.len() >= FEWEST_KEYS {
@@ -118,7 +119,8 @@ impl Traffic {
             self.thinning = self.thinning.saturating_sub(2);
             if let Some((old, new)) = self.old_and_new().filter(|(old, _)| old.len() >= FEWEST_KEYS / 2) {
                 let spot = find_spot(old, new).or_else(|| spot_in(self.listing.range()?, new));
-                (self.is_surveyed, self.spot) = (true, spot);
+                self.has_enough_samples = true;
+                self.spot = spot;
             }
         }
     }
@@ -138,7 +140,7 @@ impl Traffic {
 
     /// Whether it has been watched for long enough to tell a spot from a busy range.
     pub fn is_charted(&self) -> bool {
-        self.is_surveyed && self.keys().count() >= FEWEST_KEYS / 2
+        self.has_enough_samples && self.keys().count() >= FEWEST_KEYS / 2
     }
 
     /// The spot, if there is one, and its work a second.
@@ -155,8 +157,8 @@ impl Traffic {
         keys.map(move |key| (key, each))
     }
 
-    /// Whether both sides of a border have been busy all along. That is never so in the trail of a tail,
-    /// however far some requests straggle behind it.
+    /// Whether both sides of a border have been busy in every sample. That is never so behind the moving end of a
+    /// log, however late some requests are.
     pub fn straddles(&self, border: &Key) -> bool {
         let is_divided = |sample: &Vec<Key>| {
             let below = sample.partition_point(|key| key < border);
@@ -167,7 +169,8 @@ impl Traffic {
 
     /// Keeps the part that falls in `range`.
     pub fn narrow(&mut self, range: &KeyRange) {
-        let (inside, all) = (self.keys().filter(|(key, _)| range.contains(key)).count(), self.keys().count());
+        let inside = self.keys().filter(|(key, _)| range.contains(key)).count();
+        let all = self.keys().count();
         let share = if all == 0 { 0.5 } else { inside as f64 / all as f64 };
         self.ticks.iter_mut().chain([&mut self.rate]).for_each(|rate| *rate *= share);
         self.total_at_tick = self.total - ((self.total - self.total_at_tick) as f64 * share) as u64;
@@ -177,9 +180,11 @@ impl Traffic {
         self.listing.narrow(range);
         self.spot.take_if(|spot| !range.contains(&spot.last));
         // A part whose traffic is all new may be a tail that was hidden in the whole.
-        self.is_surveyed &=
+        self.has_enough_samples &=
             self.spot.is_some() || self.old_and_new().is_some_and(|(old, new)| 3 * old.len() > new.len());
-        self.spot.iter_mut().for_each(|spot| spot.share = (spot.share / share).min(1.0));
+        if let Some(spot) = &mut self.spot {
+            spot.share = (spot.share / share).min(1.0);
+        }
     }
 }
 
@@ -197,7 +202,8 @@ fn spot_in(listing: &KeyRange, sample: &[Key]) -> Option<HotSpot> {
 
 fn spot_of(crowd: &[Key], sample: &[Key]) -> Option<HotSpot> {
     // The fringes of the crowd may be other keys that happen to lie beside it.
-    let (fringe, share) = (crowd.len() / 8, crowd.len() as f64 / sample.len() as f64);
+    let fringe = crowd.len() / 8;
+    let share = crowd.len() as f64 / sample.len() as f64;
     let edge = |index: usize| crowd[index].clone();
     (share >= SPOT_SHARE).then(|| HotSpot {
         first: edge(fringe),

@@ -29,8 +29,10 @@ pub(crate) fn next_chunk(
     cursor: &PullCursor,
     uplink: &mut Throttle,
 ) -> Reply {
+    if !replica.is_source() {
+        return Reply::NotServing;
+    }
     let (rows, next) = match &cursor.from {
-        _ if !replica.is_source() => return Reply::NotServing,
         PullPosition::ChangeIndex(_) if cursor.after < replica.watermarks.tombstone_gc_ts => {
             return Reply::Truncated;
         }
@@ -50,7 +52,8 @@ fn missing_from_change_index(
     start: &[u8],
 ) -> (Vec<Row>, Option<PullPosition>) {
     let have: BTreeSet<u64> = cursor.have.iter().copied().collect();
-    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let mut rows = Vec::new();
+    let mut bytes = 0;
     let change_index = Timeline {
         table: Table::ChangeIndex,
         range: &replica.range,
@@ -59,12 +62,12 @@ fn missing_from_change_index(
     };
     let mut visited = 0;
     let stopped_at = change_index.scan(io.disk.store(), start, |entry| {
-        let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.place >= &end[..]);
+        let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.table_key >= &end[..]);
         if is_unlisted || cursor.is_full(io, visited / 2, bytes) {
             return ControlFlow::Break(());
         }
         visited += 1;
-        if !have.contains(&xxh3_64(entry.place))
+        if !have.contains(&xxh3_64(entry.table_key))
             && let Some(row) = versions::exact(io.disk.store(), entry.key(), entry.at)
         {
             bytes += row.weight();
@@ -75,7 +78,8 @@ fn missing_from_change_index(
     (rows, stopped_at.map(PullPosition::ChangeIndex))
 }
 
-/// Leaves out what a sweep would delete, since the copy gets no journal entries for that.
+/// One chunk of a full copy. It leaves out what garbage collection would delete, since the copy gets no change index
+/// entries by which to find that later.
 fn all_versions(
     io: &Io,
     replica: &Replica,
@@ -85,7 +89,10 @@ fn all_versions(
 ) -> (Vec<Row>, Option<PullPosition>) {
     let store = io.disk.store();
     let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
-    let (mut rows, mut visited, mut bytes, mut next) = (Vec::new(), 0, 0, None);
+    let mut rows = Vec::new();
+    let mut visited = 0;
+    let mut bytes = 0;
+    let mut next = None;
     versions::scan_current(store, &range, Direction::Ascending, |key, newest| {
         let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
         let key = Key::copy_from_slice(key);
@@ -97,20 +104,23 @@ fn all_versions(
                     next = Some(PullPosition::Keys(key.clone(), version.at));
                     return ControlFlow::Break(());
                 }
-                (visited, bytes) = (visited + 1, bytes + size_of_row(&key, value));
+                visited += 1;
+                bytes += size_of_row(&key, value);
                 if version.is_live() || !is_last_needed {
                     rows.push(versions::row_of(key.clone(), record));
                 }
             }
             if is_last_needed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        // A version that the horizon has passed is the last that anybody can read.
-        let (mut flow, mut later) = (offer(newest), parse(newest).0.at);
+        // The first version at or below the history GC timestamp is the oldest that anybody can read.
+        let mut flow = offer(newest);
+        let mut later = parse(newest).0.at;
         while flow.is_continue()
             && later > replica.watermarks.history_gc_ts
             && let Some(record) = history::as_of(store, &key, later, later.previous().min(up_to))
         {
-            (flow, later) = (offer(&record), parse(&record).0.at);
+            flow = offer(&record);
+            later = parse(&record).0.at;
         }
         if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });

@@ -1,5 +1,5 @@
 //! The one error of every transfer.
 
-/// The chore is begun afresh after a rest, if it is still needed.
+/// The job is begun again after a pause, if it is still needed.
 #[derive(Debug)]
 pub(crate) struct Failed;

@@ -16,11 +16,14 @@ use crate::replica::state::{Contents, Replica};
 use crate::types::{Bug, Event, Key, Table, Timestamp};
 use crate::wire::{Chunk, PullCursor, PullPosition, Row};
 
+/// The state of one pull, at the node that pulls.
 #[derive(Debug)]
 pub(crate) struct Ingest {
+    /// Later writes are not wanted.
     pub until: Timestamp,
+    /// Whether it may fall back on a full copy.
     pub may_replace_disk: bool,
-    pub(super) place: PullPosition,
+    pub(super) position: PullPosition,
     /// The source's resolved timestamp when this pass began, which is ours once it ends.
     promised_resolved_ts: Option<Timestamp>,
     /// The last row that a full copy has stored.
@@ -33,7 +36,7 @@ impl Ingest {
         Self {
             until,
             may_replace_disk: false,
-            place: PullPosition::ChangeIndex(Vec::new()),
+            position: PullPosition::ChangeIndex(Vec::new()),
             promised_resolved_ts: None,
             last_row: None,
         }
@@ -44,8 +47,9 @@ impl Ingest {
     }
 
     pub fn begin_full_copy(&mut self) {
-        (self.place, self.promised_resolved_ts, self.last_row) =
-            (PullPosition::Keys(Key::new(), Timestamp::MAX), None, None);
+        self.position = PullPosition::Keys(Key::new(), Timestamp::MAX);
+        self.promised_resolved_ts = None;
+        self.last_row = None;
     }
 
     /// What to ask the source for next.
@@ -56,13 +60,13 @@ impl Ingest {
         scale: u8,
         is_leisurely: bool,
     ) -> Result<PullCursor, Failed> {
-        if replica.contents != Contents::Whole && matches!(self.place, PullPosition::ChangeIndex(_)) {
+        if replica.contents != Contents::Whole && matches!(self.position, PullPosition::ChangeIndex(_)) {
             if !self.may_replace_disk {
                 return Err(Failed);
             }
             self.begin_full_copy();
         }
-        let from = self.place.clone();
+        let from = self.position.clone();
         let until = self.until;
         let PullPosition::ChangeIndex(start) = &from else {
             let after = self.promised_resolved_ts.unwrap_or(Timestamp::MAX);
@@ -76,7 +80,8 @@ impl Ingest {
                 is_leisurely,
             });
         };
-        let (after, mut have) = (replica.watermarks.resolved_ts, Vec::new());
+        let after = replica.watermarks.resolved_ts;
+        let mut have = Vec::new();
         let listed_to = Timeline { table: Table::ChangeIndex, range: &replica.range, after, until }.scan(
             io.disk.store(),
             start,
@@ -84,7 +89,7 @@ impl Ingest {
                 if have.len() >= io.tuning.chunk_rows * usize::from(scale) {
                     return ControlFlow::Break(());
                 }
-                have.push(xxh3_64(entry.place));
+                have.push(xxh3_64(entry.table_key));
                 ControlFlow::Continue(())
             },
         );
@@ -103,11 +108,13 @@ impl Ingest {
         let Chunk { mut rows, next, watermarks: theirs, clock, .. } = chunk;
         io.clock.hear(io.now, clock);
         rows.retain(|row| replica.range.contains(&row.key));
-        let is_full_copy = matches!(self.place, PullPosition::Keys(..));
+        let is_full_copy = matches!(self.position, PullPosition::Keys(..));
         if is_full_copy && self.promised_resolved_ts.is_none() {
-            io.events.add(Event::CopiedInFull, (replica.contents == Contents::Whole).into());
+            if replica.contents == Contents::Whole {
+                io.count(Event::CopiedInFull);
+            }
             let is_blank = replica.contents == Contents::Nothing;
-            replica.disown(Contents::Fragments);
+            replica.invalidate(Contents::Fragments);
             replica.watermarks.resolved_ts = theirs.resolved_ts;
             if is_blank || io.planted(Bug::KeepCollectedKeys) {
                 replica.save(io);
@@ -120,7 +127,7 @@ impl Ingest {
             // The source has let go of the copy that made the promise.
             return Err(Failed);
         }
-        // What the source has collected never arrives, so we cannot be read below its horizon either.
+        // What the source has collected never arrives, so we cannot be read below its history GC timestamp either.
         if theirs.history_gc_ts > replica.watermarks.history_gc_ts
             && (is_full_copy || theirs.history_gc_ts > replica.watermarks.resolved_ts)
         {
@@ -142,11 +149,12 @@ impl Ingest {
             }
         }
         match next {
-            Some(place) => self.place = place,
+            Some(position) => self.position = position,
             None if is_full_copy => {
                 replica.contents = Contents::Whole;
                 replica.save(io);
-                (self.place, self.promised_resolved_ts) = (PullPosition::ChangeIndex(Vec::new()), None);
+                // A pass over the change index follows, for what was written during the copy.
+                (self.position, self.promised_resolved_ts) = (PullPosition::ChangeIndex(Vec::new()), None);
             }
             None => {
                 replica.raise_resolved_ts(io, resolved_ts.min(self.until));

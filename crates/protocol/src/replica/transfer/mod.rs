@@ -6,5 +6,7 @@ pub(super) mod ingest;
 #[cfg(test)]
 mod model;
 pub(super) mod sources;
+#[cfg(test)]
+mod sources_tests;
 pub(super) mod txn_state;
 pub(super) mod vote;

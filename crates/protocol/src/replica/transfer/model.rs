@@ -1,4 +1,4 @@
-//! Copies of two segments take versions in any order, pull from each other and sweep, a small step at a time.
+//! Copies of two segments take versions in any order, pull from each other and collect garbage, a small step at a time.
 //! Each must read like the true history wherever it claims to, and keep nothing but the live keys in the end.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,7 +41,7 @@ struct Copy {
     collector: GarbageCollector,
     /// With its source, and what that had been given when it began.
     pull: Option<(Ingest, usize, BTreeSet<Timestamp>)>,
-    /// The writes that it must show, even above its level.
+    /// The writes that it must show, even above its resolved timestamp.
     given: BTreeSet<Timestamp>,
 }
 
@@ -84,7 +84,7 @@ impl Node {
             .extend((replica.contents == Contents::Whole).then_some(row.version.at));
     }
 
-    fn sweep(&mut self, segment: usize) -> bool {
+    fn collect_garbage(&mut self, segment: usize) -> bool {
         self.copies[segment].collector.step(&mut self.io, &mut self.server.replicas, &start_of(segment))
     }
 
@@ -110,7 +110,7 @@ struct Group {
     rng: Rng,
     now: Timestamp,
     truth: Vec<Row>,
-    /// The first node gets every write sooner or later, and has its level from that.
+    /// The first node gets every write sooner or later, and has its resolved timestamp from that.
     undelivered: Vec<Row>,
     nodes: Vec<Node>,
 }
@@ -153,7 +153,7 @@ impl Group {
         (0..=self.undelivered.len()).for_each(|_| self.deliver());
     }
 
-    /// Nobody waits for the last node, which so falls behind what has been swept.
+    /// Nobody waits for the last node, which so falls behind what has been collected.
     fn raise_floors(&mut self, node: usize, segment: usize, lag: u64) {
         let members = self.nodes.iter_mut().enumerate().filter(|&(it, _)| it == node || it < NODES - 1);
         let resolved_ts =
@@ -177,7 +177,7 @@ impl Group {
         let Some((mut pull, from, given)) = self.nodes[node].copies[segment].pull.take() else {
             return false;
         };
-        if matches!(pull.place, PullPosition::Keys(..)) {
+        if matches!(pull.position, PullPosition::Keys(..)) {
             self.start_over(node, segment);
         }
         let Ok([Node { io, server, copies }, source]) = self.nodes.get_disjoint_mut([node, from]) else {
@@ -215,7 +215,7 @@ impl Group {
         let Replica { contents: Contents::Whole, watermarks, .. } = *node.replica(segment) else { return };
         let at = Timestamp(self.now.0.saturating_sub(back)).max(watermarks.history_gc_ts);
         let writes = || self.truth.iter().rev().filter(|row| row.key == key && row.version.at <= at);
-        // A level does not vouch for what a later version has made garbage.
+        // A resolved timestamp does not vouch for what a later version has made garbage.
         let is_garbage = writes()
             .any(|row| watermarks.resolved_ts < row.version.at && row.version.at <= watermarks.history_gc_ts);
         let is_due = |at| {
@@ -248,7 +248,7 @@ impl Group {
                 self.nodes[node].give(&self.truth[self.truth.len() - 1 - back]);
             }
             12 => self.raise_floors(node, segment, history + lag),
-            13..17 => _ = self.nodes[node].sweep(segment),
+            13..17 => _ = self.nodes[node].collect_garbage(segment),
             17..20 if node > 0 && self.nodes[node].copies[segment].pull.is_none() => {
                 let source = self.rng.usize(..NODES);
                 self.begin_pull(node, segment, source);
@@ -279,13 +279,13 @@ impl Group {
         self.deliver_all();
         let copies = || (0..NODES).flat_map(|node| [(node, 0), (node, 1)]);
         copies().for_each(|(node, segment)| self.pull_everything(node, segment, 0));
-        // One copy is made between the rise of its source's floors and the sweep.
+        // One copy is made between the rise of its source's GC timestamps and the collection.
         self.raise_floors(0, 1, 0);
         self.wipe(NODES - 1, 1);
         self.pull_everything(NODES - 1, 1, 0);
         for (node, segment) in copies() {
             self.raise_floors(node, segment, 0);
-            while self.nodes[node].sweep(segment) {}
+            while self.nodes[node].collect_garbage(segment) {}
         }
         let last: BTreeMap<_, _> = self.truth.iter().map(|row| (row.key.clone(), row.version)).collect();
         let live: Vec<_> = last.keys().filter(|key| last[*key].is_live()).cloned().collect();

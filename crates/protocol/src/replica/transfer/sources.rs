@@ -1,7 +1,8 @@
 //! From whom a learner must catch up before it may vote.
 //!
-//! The sources are a majority of voters, with the learner's predecessor standing for its own seat.
-//! Failing that they are everyone, since any two of five disks may be old copies.
+//! The sources are a majority of voters, and the learner's predecessor may stand in for the learner's own seat.
+//! Failing that, the learner takes a *roll call*: it needs an answer for every seat, since any minority of the disks
+//! may be old copies.
 
 use crate::types::{NodeId, Sender};
 use crate::wire::{Member, Origin, SourceStatus, View};
@@ -27,7 +28,7 @@ impl Sources {
 pub(crate) enum SourceChoice {
     Found(Sources),
     TooFewAnswers,
-    /// Everyone has answered, and most of the disks are from before their seats were theirs.
+    /// Everyone has answered, and most of the disks are from before they held their seats.
     Outdated,
 }
 
@@ -38,41 +39,66 @@ pub(crate) fn choose_sources(
     statuses: Vec<(Sender, SourceStatus)>,
     needed: usize,
 ) -> SourceChoice {
-    let status_of = |node: NodeId| statuses.iter().find(|(from, _)| from.peer.id == node);
-
     let mut sources: Vec<_> = statuses.iter().filter(|(_, status)| status.voter).copied().collect();
-    if let Origin::Relieves { predecessors, has_gap: false, .. } =
-        &view.member(me).expect("only a member catches up").origin
-        && let Some(former) = predecessors.first()
-    {
-        // Another run of the same disk may be fresh too, but of an earlier time.
-        let was_the_holder = |(from, status): &&(Sender, SourceStatus)| {
-            from.incarnation == former.incarnation
-                && status.caught_up_this_run
-                && status.replica_id == Some(former.replica_id)
-        };
-        sources.extend(status_of(former.peer.id).filter(was_the_holder));
+    let learner = view.member(me).expect("only a member catches up");
+    if let Some(predecessor) = stand_in(learner, &statuses) {
+        sources.push(predecessor);
     }
     if sources.len() >= needed {
         sources.truncate(needed);
         return SourceChoice::Found(Sources { statuses: sources, is_roll_call: false });
     }
 
-    // Whether the seat's past is on a disk that has answered, or was given up; nothing if unknown.
-    let is_accounted_for = |member: &Member| {
-        let itself = (!member.is_lost()).then(|| member.as_predecessor());
-        for holder in itself.iter().chain(member.predecessors()) {
-            if status_of(holder.peer.id)?.1.replica_id == Some(holder.replica_id) {
-                return Some(true);
-            }
+    let mut accounted_for = 0;
+    for member in &view.members {
+        match find_past(member, &statuses) {
+            SeatPast::AccountedFor => accounted_for += 1,
+            SeatPast::Missing => {}
+            SeatPast::Unknown => return SourceChoice::TooFewAnswers,
         }
-        Some(!matches!(member.origin, Origin::Established | Origin::Relieves { is_excused: false, .. }))
-    };
-    let Some(accounted) = view.members.iter().map(is_accounted_for).collect::<Option<Vec<bool>>>() else {
-        return SourceChoice::TooFewAnswers;
-    };
-    if accounted.into_iter().filter(|&is_there| is_there).count() < view.majority() {
+    }
+    if accounted_for < view.majority() {
         return SourceChoice::Outdated;
     }
     SourceChoice::Found(Sources { statuses, is_roll_call: true })
+}
+
+fn status_of(node: NodeId, statuses: &[(Sender, SourceStatus)]) -> Option<(Sender, SourceStatus)> {
+    statuses.iter().find(|(from, _)| from.peer.id == node).copied()
+}
+
+/// The learner's predecessor, if it is sure to remember all that the seat has ever voted for.
+fn stand_in(learner: &Member, statuses: &[(Sender, SourceStatus)]) -> Option<(Sender, SourceStatus)> {
+    let Origin::Relieves { predecessors, has_gap: false, .. } = &learner.origin else { return None };
+    let former = predecessors.first()?;
+    let (from, status) = status_of(former.peer.id, statuses)?;
+    // Another run of the same disk may have caught up too, but at an earlier time.
+    let was_the_holder = from.incarnation == former.incarnation
+        && status.caught_up_this_run
+        && status.replica_id == Some(former.replica_id);
+    was_the_holder.then_some((from, status))
+}
+
+/// What a roll call shows about the past of one seat.
+enum SeatPast {
+    /// It is on a disk that has answered, or it was empty, or an operator has given it up.
+    AccountedFor,
+    /// Every disk that could have it has answered, and none does.
+    Missing,
+    /// A disk that may have it has not answered.
+    Unknown,
+}
+
+fn find_past(member: &Member, statuses: &[(Sender, SourceStatus)]) -> SeatPast {
+    let itself = if member.is_lost() { None } else { Some(member.as_predecessor()) };
+    for holder in itself.iter().chain(member.predecessors()) {
+        let Some((_, status)) = status_of(holder.peer.id, statuses) else { return SeatPast::Unknown };
+        if status.replica_id == Some(holder.replica_id) {
+            return SeatPast::AccountedFor;
+        }
+    }
+    match member.origin {
+        Origin::Established | Origin::Relieves { is_excused: false, .. } => SeatPast::Missing,
+        _ => SeatPast::AccountedFor,
+    }
 }

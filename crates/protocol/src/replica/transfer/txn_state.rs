@@ -35,7 +35,8 @@ impl Server {
     }
 }
 
-/// A hot home opens thousands of dockets a second, and a distant newcomer must fetch them much faster than that.
+/// How many records a page holds for each row that a chunk would. A hot anchor opens thousands a second, and a
+/// distant learner must fetch them much faster than that.
 const TXN_RECORDS_PER_ROW: usize = 12;
 
 /// The source's side.
@@ -46,6 +47,9 @@ pub(crate) fn txn_state_page(
     manager: &TxnManager,
     cursor: &TxnStateCursor,
 ) -> Reply {
+    if !replica.is_source() {
+        return Reply::NotServing;
+    }
     let txn_gc_ts = replica.watermarks.txn_gc_ts;
     let mut page = TxnStatePage {
         intents: Vec::new(),
@@ -55,9 +59,8 @@ pub(crate) fn txn_state_page(
         next: None,
     };
     match cursor {
-        _ if !replica.is_source() => return Reply::NotServing,
         TxnStateCursor::Intents(first) => {
-            // What was prepared in this epoch found its majority without the newcomer.
+            // What was prepared in this epoch found its majority without the learner.
             let is_owed = |intent: &&Intent| {
                 intent.epoch < replica.view.epoch && intent.part.scope.overlaps(&replica.range)
             };

@@ -10,6 +10,7 @@ use crate::replica::txn_manager::TxnManager;
 use crate::types::{Event, Key, Timestamp};
 use crate::wire::{Reply, SourceStatus};
 
+/// What this replica tells a learner about its copy.
 pub(crate) fn source_status(
     io: &mut Io,
     replica: &Replica,
@@ -33,12 +34,13 @@ impl Server {
     /// None of the sources has a copy, so the segment's past is empty.
     pub fn begin_empty(&mut self, io: &mut Io, key: &Key) {
         if let Some(replica) = self.replicas.get_mut(key) {
-            replica.disown(Contents::Whole);
+            replica.invalidate(Contents::Whole);
             self.participant.clear(io, replica);
         }
     }
 
-    /// The replica has taken over the intents, transaction records and versions of all the `sources`.
+    /// Makes the replica a voter. It must have taken over the intents, transaction records and versions of all the
+    /// `sources`.
     pub fn finish_catch_up(&mut self, io: &mut Io, key: &Key, sources: &Sources) -> Result<(), Failed> {
         let replica = self.replicas.get_mut(key).ok_or(Failed)?;
         for (_, status) in sources.iter() {

@@ -1,0 +1,200 @@
+//! Tables for [`choose_sources`]. The learner is node 0, member `i` is node `i`, and former members are 10 and up.
+
+use std::net::Ipv4Addr;
+
+use super::sources::{SourceChoice, choose_sources};
+use crate::types::{Incarnation, KeyRange, Location, NodeId, Peer, ReplicaId, Sender, Timestamp};
+use crate::wire::{Epoch, Member, Merging, Origin, SourceStatus, View, Watermarks};
+use Answer::*;
+use Outcome::*;
+
+/// What a node says about its copy.
+#[derive(Clone, Copy, Debug)]
+enum Answer {
+    Voter,
+    /// It has been replaced, but has run without a break since it caught up.
+    Replaced,
+    /// Like `Replaced`, but from another run of the same disk than the one that held the seat.
+    AnotherRun,
+    /// Like `Replaced`, but it caught up under another replica id.
+    AnotherSeat,
+    /// Its disk has caught up with its seat, but not during this run.
+    Restarted,
+    /// Its disk is from an earlier stay in the group.
+    OldDisk,
+    /// Its disk has never caught up.
+    Blank,
+}
+
+#[derive(Debug, PartialEq)]
+enum Outcome {
+    Majority(Vec<u64>),
+    RollCall,
+    TooFewAnswers,
+    Outdated,
+}
+
+fn member(node: u64, origin: Origin) -> Member {
+    let peer = Peer { id: NodeId(node), address: (Ipv4Addr::LOCALHOST, 0).into() };
+    Member {
+        peer,
+        location: Location::default(),
+        incarnation: Incarnation(1),
+        replica_id: ReplicaId(node),
+        origin,
+    }
+}
+
+fn relieves(nodes: &[u64], has_gap: bool, is_excused: bool) -> Origin {
+    let predecessors = nodes.iter().map(|&node| member(node, Origin::Established).as_predecessor()).collect();
+    Origin::Relieves { predecessors, evicted: false, has_gap, is_excused }
+}
+
+fn after(nodes: &[u64]) -> Origin {
+    relieves(nodes, false, false)
+}
+
+fn lost_after(nodes: &[u64]) -> Origin {
+    Origin::Lost { predecessors: member(0, after(nodes)).predecessors().to_vec() }
+}
+
+fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
+    let incarnation = Incarnation(if matches!(answer, AnotherRun) { 2 } else { 1 });
+    let replica_id = match answer {
+        Blank => None,
+        OldDisk | AnotherSeat => Some(ReplicaId(99)),
+        _ => Some(ReplicaId(node)),
+    };
+    let status = SourceStatus {
+        voter: matches!(answer, Voter),
+        caught_up_this_run: matches!(answer, Voter | Replaced | AnotherRun | AnotherSeat),
+        replica_id,
+        whole: replica_id.is_some(),
+        watermarks: Watermarks::default(),
+        floor: Timestamp::ZERO,
+        clock: Timestamp::ZERO,
+    };
+    (Sender { peer: member(node, Origin::Established).peer, incarnation }, status)
+}
+
+/// Members that are not among the `origins` are established.
+fn choose(replicas: u64, origins: &[(usize, Origin)], answers: &[(u64, Answer)]) -> Outcome {
+    let mut members: Vec<Member> = (0..replicas).map(|node| member(node, Origin::Established)).collect();
+    for (arc, origin) in origins {
+        members[*arc].origin = origin.clone();
+    }
+    let view = View { range: KeyRange::ALL, epoch: Epoch(2), members, merging: Merging::No };
+    let statuses = answers.iter().map(|&(node, answer)| status(node, answer)).collect();
+    match choose_sources(&view, NodeId(0), statuses, view.majority()) {
+        SourceChoice::Found(sources) if sources.is_roll_call() => {
+            assert_eq!(
+                sources.iter().count(),
+                answers.len(),
+                "a roll call copies from everyone who answered"
+            );
+            RollCall
+        }
+        SourceChoice::Found(sources) => Majority(sources.iter().map(|(from, _)| from.peer.id.0).collect()),
+        SourceChoice::TooFewAnswers => TooFewAnswers,
+        SourceChoice::Outdated => Outdated,
+    }
+}
+
+/// The answers of nodes 0, 1, 2 and so on.
+fn in_order(answers: &[Answer]) -> Vec<(u64, Answer)> {
+    (0..).zip(answers.iter().copied()).collect()
+}
+
+#[test]
+fn a_majority_of_voters_is_enough_and_no_more_are_taken() {
+    for (replicas, answers, expected) in [
+        (3, &[Restarted, Voter][..], TooFewAnswers),
+        (3, &[Restarted, Voter, Voter], Majority(vec![1, 2])),
+        (5, &[], TooFewAnswers),
+        (5, &[Restarted, Voter, Voter, Restarted], TooFewAnswers),
+        (5, &[Restarted, Voter, Voter, Replaced], TooFewAnswers),
+        (5, &[Restarted, Voter, Voter, Voter], Majority(vec![1, 2, 3])),
+        (5, &[Blank, Voter, OldDisk, Voter, Voter], Majority(vec![1, 3, 4])),
+        (5, &[Restarted, Voter, Voter, Voter, Voter], Majority(vec![1, 2, 3])),
+        (7, &[Restarted, Voter, Voter, Voter], TooFewAnswers),
+        (7, &[Restarted, Voter, Voter, Voter, Voter, Voter], Majority(vec![1, 2, 3, 4])),
+    ] {
+        assert_eq!(choose(replicas, &[], &in_order(answers)), expected, "{answers:?} of {replicas}");
+    }
+}
+
+#[test]
+fn only_the_last_holder_of_the_learners_own_seat_stands_in() {
+    for replicas in [3, 5, 7] {
+        let voters = 1..=replicas / 2;
+        let with_predecessor = Majority(voters.clone().chain([10]).collect());
+        for (origin, answer, expected) in [
+            ((0, after(&[10])), Replaced, &with_predecessor),
+            ((0, after(&[10, 11])), Replaced, &with_predecessor),
+            ((0, after(&[11, 10])), Replaced, &TooFewAnswers),
+            ((0, after(&[10])), AnotherRun, &TooFewAnswers),
+            ((0, after(&[10])), AnotherSeat, &TooFewAnswers),
+            ((0, after(&[10])), Restarted, &TooFewAnswers),
+            ((0, relieves(&[10], true, false)), Replaced, &TooFewAnswers),
+            ((2, after(&[10])), Replaced, &TooFewAnswers),
+        ] {
+            let answers: Vec<_> = voters.clone().map(|node| (node, Voter)).chain([(10, answer)]).collect();
+            let chosen = choose(replicas, std::slice::from_ref(&origin), &answers);
+            assert_eq!(chosen, *expected, "{origin:?} and {answer:?} of {replicas}");
+        }
+    }
+}
+
+#[test]
+fn a_roll_call_needs_every_answer_and_a_majority_of_disks_that_held_their_seats() {
+    for (replicas, answers, expected) in [
+        (3, &[Restarted, Restarted][..], TooFewAnswers),
+        (3, &[Restarted, Voter, OldDisk], RollCall),
+        (3, &[Blank, Voter, OldDisk], Outdated),
+        (5, &[Restarted; 4], TooFewAnswers),
+        (5, &[Restarted; 5], RollCall),
+        (5, &[Restarted, Voter, Voter, OldDisk, Blank], RollCall),
+        (5, &[OldDisk, Voter, Voter, OldDisk, Blank], Outdated),
+        (5, &[OldDisk; 4], TooFewAnswers),
+        (7, &[Restarted; 6], TooFewAnswers),
+        (7, &[Restarted, Voter, Voter, Voter, OldDisk, OldDisk, Blank], RollCall),
+        (7, &[OldDisk, Voter, Voter, Voter, OldDisk, OldDisk, Blank], Outdated),
+    ] {
+        assert_eq!(choose(replicas, &[], &in_order(answers)), expected, "{answers:?} of {replicas}");
+    }
+}
+
+/// Two of the other four seats have their past and two lack it, so the last seat decides.
+#[test]
+fn a_roll_call_looks_for_each_seats_past_where_its_origin_says() {
+    let excused = relieves(&[10], true, true);
+    for (origin, answers, expected) in [
+        // A member that never caught up is represented by its predecessors, the most recent first.
+        (after(&[10]), &[(4, Restarted)][..], RollCall),
+        (after(&[10]), &[(4, Blank)], TooFewAnswers),
+        (after(&[10]), &[(10, Restarted)], TooFewAnswers),
+        (after(&[10]), &[(4, Blank), (10, Restarted)], RollCall),
+        (after(&[10]), &[(4, Blank), (10, OldDisk)], Outdated),
+        (after(&[10, 11]), &[(4, Blank), (10, Restarted)], RollCall),
+        (after(&[10, 11]), &[(4, Blank), (10, Blank)], TooFewAnswers),
+        (after(&[10, 11]), &[(4, Blank), (11, Restarted)], TooFewAnswers),
+        (after(&[10, 11]), &[(4, Blank), (10, Blank), (11, Restarted)], RollCall),
+        // A lost member is not waited for, but its predecessors are.
+        (lost_after(&[]), &[], RollCall),
+        (lost_after(&[10]), &[], TooFewAnswers),
+        (lost_after(&[10]), &[(10, Restarted)], RollCall),
+        (lost_after(&[10]), &[(10, Blank)], RollCall),
+        // A seat whose past was empty or was given up must answer, but need have nothing.
+        (Origin::Established, &[(4, Blank)], Outdated),
+        (Origin::Excused, &[], TooFewAnswers),
+        (Origin::Excused, &[(4, Blank)], RollCall),
+        (excused.clone(), &[(4, Blank)], TooFewAnswers),
+        (excused, &[(4, Blank), (10, OldDisk)], RollCall),
+        (Origin::Founder, &[(4, Blank)], RollCall),
+        (Origin::Refounder { since: Timestamp(1) }, &[(4, Blank)], RollCall),
+    ] {
+        let mut all = in_order(&[Restarted, Voter, OldDisk, Blank]);
+        all.extend(answers);
+        assert_eq!(choose(5, &[(4, origin.clone())], &all), expected, "{origin:?} and {answers:?}");
+    }
+}

@@ -1,8 +1,8 @@
-//! The members of a group tell each other where they stand, once a beat. That is how a laggard hears
-//! of new views, how floors rise, and how a relieved node learns that it may let go.
+//! The members of a group send each other a heartbeat at every tick. That is how a member that lags hears of new
+//! views, how the watermarks rise, and how a node that has been replaced learns that it may delete its copy.
 //!
-//! In a large ring hardly two of a node's segments have a member in common, and most see little traffic.
-//! Their standings would be most of its packets, so they rest, and speak only every few beats.
+//! In a large ring hardly two of a node's segments have a member in common, and most of them see little traffic.
+//! Their heartbeats would be most of its packets, so such segments quiesce, and send one only every few ticks.
 
 use std::collections::BTreeMap;
 
@@ -16,12 +16,13 @@ use crate::wire::{Heartbeat, Lookup, Message};
 
 /// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
 const KEEP_UNNEEDED: u32 = 10;
-/// In beats: how often a resting segment lets go of old versions, since each time costs a sync and a few scans.
+/// In ticks: how often a quiescent segment collects old versions, since each time costs a sync and a few scans.
 const GC_WHILE_QUIESCENT: u64 = 20;
-/// With no more partners than this, a packet to each at every beat costs little.
+/// With no more partners than this, a packet to each at every tick costs little, and nothing quiesces.
 const FEW_PARTNERS: usize = 8;
 
 impl Maintenance {
+    /// The nodes with which this one shares a group.
     pub(super) fn partners(&self, io: &Io, replicas: &Replicas) -> BTreeMap<NodeId, Partner> {
         let mut partners = BTreeMap::new();
         for (seat, _) in replicas.seats(io) {
@@ -36,7 +37,7 @@ impl Maintenance {
         partners
     }
 
-    /// Standings are promises, so they wait for the disk.
+    /// Others act on what a heartbeat claims, so it leaves only once that is on disk.
     pub(super) fn send_heartbeats(
         &mut self,
         cx: &mut Context,
@@ -46,25 +47,26 @@ impl Maintenance {
     ) {
         let me = cx.io.me.peer.id;
         let is_full = server.replicas.load_of_seats(&cx.io).bytes > cx.io.tuning.max_bytes;
-        let may_rest = ring.partners.len() > FEW_PARTNERS && !is_full && !ring.descriptor.leaving;
+        let may_quiesce = ring.partners.len() > FEW_PARTNERS && !is_full && !ring.descriptor.leaving;
         let mut by_peer: BTreeMap<Peer, Vec<Heartbeat>> = BTreeMap::new();
         for replica in server.replicas.overlapping(range).filter(|replica| replica.view.mentions(me)) {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
             let mut heartbeat = server.heartbeat(&mut cx.io, replica);
-            (heartbeat.is_offering, heartbeat.is_full) = (self.balancer.is_giving(&replica.range), is_full);
+            heartbeat.is_offering = self.balancer.is_moving(&replica.range);
+            heartbeat.is_full = is_full;
             heartbeat.watermarks.resolved_ts =
                 heartbeat.watermarks.resolved_ts.min(reconciler.pinned_resolved_ts(cx.io.now));
-            heartbeat.is_quiescent = may_rest
+            heartbeat.is_quiescent = may_quiesce
                 && heartbeat.voting
                 && !heartbeat.is_offering
                 && replica.load().work < cx.io.tuning.light_work
                 && reconciler.is_uneventful(cx, &replica.view);
-            let has_said_so = std::mem::replace(&mut reconciler.is_quiescent, heartbeat.is_quiescent);
-            if !(heartbeat.is_quiescent && has_said_so) || self.ticks.is_multiple_of(QUIESCENT_TICKS.into()) {
-                replica
-                    .view
-                    .peers()
-                    .for_each(|peer| by_peer.entry(peer).or_default().push(heartbeat.clone()));
+            let stays_quiescent = reconciler.is_quiescent && heartbeat.is_quiescent;
+            reconciler.is_quiescent = heartbeat.is_quiescent;
+            if !stays_quiescent || self.ticks.is_multiple_of(QUIESCENT_TICKS.into()) {
+                for peer in replica.view.peers() {
+                    by_peer.entry(peer).or_default().push(heartbeat.clone());
+                }
             }
         }
         for (peer, heartbeats) in by_peer {
@@ -83,7 +85,10 @@ impl Maintenance {
         if epoch > heartbeat.segment.epoch {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
         }
-        let Some(reconciler) = self.reconcilers.get_mut(&key).filter(|_| replica.is_intact()) else { return };
+        if !replica.is_intact() {
+            return;
+        }
+        let Some(reconciler) = self.reconcilers.get_mut(&key) else { return };
         if replica.view.arc_of(from.peer.id).is_some() {
             server.note_heartbeat(io, &heartbeat);
             reconciler.hear(io.now, from, heartbeat);
@@ -92,31 +97,27 @@ impl Maintenance {
             .relievers_of(from.peer.id)
             .any(|arc| replica.view.members[arc].peer.id == io.me.peer.id)
         {
-            let heartbeats = server.replicas.get(&key).map(|replica| server.heartbeat(io, replica));
-            io.send_synced_soon(
-                Urgency::Unhurried,
-                from.peer,
-                Message::Heartbeats(heartbeats.into_iter().collect()),
-            );
+            // This node's predecessor keeps its copy until it hears that this node has caught up.
+            let answer = server.heartbeat(io, replica);
+            io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Heartbeats(vec![answer]));
         }
     }
 
-    /// Acts on what has been heard about one segment.
+    /// Acts on the heartbeats of one segment: looks for a lost group, deletes a copy that nobody needs any more, or
+    /// raises the watermarks.
     pub(super) fn review(&mut self, cx: &mut Context, server: &mut Server, key: &Key) {
-        let (Some(reconciler), Some(replica)) = (self.reconcilers.get_mut(key), server.replicas.get(key))
-        else {
-            return;
-        };
+        let Some(reconciler) = self.reconcilers.get_mut(key) else { return };
+        let Some(replica) = server.replicas.get(key) else { return };
         let view = replica.view.clone();
         let me = cx.io.me.peer.id;
         let is_deserted = reconciler.healthy(cx).len() < view.majority()
             && cx.io.now - reconciler.opened > 2 * cx.io.tuning.probe_interval;
-        // Members who are heard but send no standings mostly have slow disks, and lookups only add to the strain.
+        // Members that are heard but send no heartbeats mostly have slow disks, and lookups would only add to the load.
         let is_heard =
             |peer: &Peer| cx.peers.detector.heard_within(cx.io.now, peer.id, 4 * cx.io.tuning.probe_interval);
         let is_urgent = view.peers().filter(is_heard).count() < view.slack();
         if is_deserted && view.mentions(me) && (is_urgent || cx.io.rng.u8(..8) == 0) {
-            // The group may have moved on, and all who knew us may be gone.
+            // The group may have moved on, and all who knew this node may be gone.
             cx.peers.views.look_up(cx.io.now, key);
         }
         if view.arc_of(me).is_none() {

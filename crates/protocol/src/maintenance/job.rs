@@ -1,9 +1,9 @@
-//! The one thing at a time that a node does about a segment.
+//! The jobs that a node does for a segment, one at a time, and the ways in which they end.
 
-use crate::maintenance::transfer::anti_entropy::AntiEntropy;
-use crate::maintenance::transfer::catch_up::CatchUp;
-use crate::maintenance::transfer::handoff::Handoff;
-use crate::maintenance::views::change::ViewChange;
+use super::transfer::anti_entropy::AntiEntropy;
+use super::transfer::catch_up::CatchUp;
+use super::transfer::handoff::Handoff;
+use super::views::change::{ViewChange, ViewChangeEnd};
 
 #[derive(Debug)]
 pub(super) enum Job {
@@ -11,4 +11,18 @@ pub(super) enum Job {
     CatchUp(CatchUp),
     AntiEntropy(AntiEntropy),
     Handoff(Box<Handoff>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum JobEnd {
+    /// A change of view has ended, by itself or as the last step of a handoff.
+    ViewChange(ViewChangeEnd),
+    CaughtUp,
+    Synchronized,
+    /// A source stopped answering or restarted, or the view moved on.
+    TransferFailed,
+    /// Nobody renewed a handoff's invitation.
+    InvitationLapsed,
+    /// A handoff has its copy, but the segment is pledged to a merge and may choose no view.
+    Pledged,
 }

@@ -1,4 +1,4 @@
-//! A graceful leave. The node only says on its card that it is leaving; the stewards move its seats.
+//! A graceful leave. The node only says in its descriptor that it is leaving, and the stewards move its seats.
 
 use super::job::Job;
 use super::state::Maintenance;
@@ -7,9 +7,10 @@ use crate::quorum::Context;
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
 
-/// In probe intervals: how long a leave may stand still with, and without, anyone to take over.
+/// In probe intervals: how long a leave may stand still before the node stops anyway.
 const LEAVE_TIMEOUT: u32 = 60;
-const LONELY_LEAVE_TIMEOUT: u32 = 4;
+/// The same, when no node is known that could take any of its seats.
+const HOPELESS_LEAVE_TIMEOUT: u32 = 4;
 
 impl Maintenance {
     pub fn begin_leave(&mut self, io: &mut Io, ring: &mut Ring) {
@@ -22,24 +23,24 @@ impl Maintenance {
         }
     }
 
-    /// For a node that is leaving: whether it is time to go, and how it went.
+    /// For a node that is leaving: how the leave has ended, if it has.
     pub fn departure(&self, cx: &Context, server: &Server, ring: &Ring) -> Option<Stop> {
         let is_needed = |replica: &&Replica| {
             let is_seated = replica.view.arc_of(cx.io.me.peer.id).is_some();
             is_seated || replica.has_replica_id() && replica.view.mentions(cx.io.me.peer.id)
         };
         let needed: Vec<&Replica> = server.replicas.iter().filter(is_needed).collect();
+        if needed.is_empty() {
+            return Some(Stop::HandedOver);
+        }
         let live = ring.contacts.live(cx);
-        let has_heir = |replica: &&Replica| {
+        let has_candidate = |replica: &&Replica| {
             let is_outside = |node| replica.view.arc_of(node).is_none();
             is_outside(cx.io.me.peer.id)
                 || live.iter().any(|descriptor| !descriptor.leaving && is_outside(descriptor.peer.id))
         };
-        let timeout = if needed.iter().any(has_heir) { LEAVE_TIMEOUT } else { LONELY_LEAVE_TIMEOUT };
-        match needed.is_empty() {
-            true => Some(Stop::HandedOver),
-            false => (cx.io.now - self.last_progress > cx.io.tuning.probe_interval * timeout)
-                .then_some(Stop::NobodyToTakeOver),
-        }
+        let timeout = if needed.iter().any(has_candidate) { LEAVE_TIMEOUT } else { HOPELESS_LEAVE_TIMEOUT };
+        let is_stuck = cx.io.now - self.last_progress > cx.io.tuning.probe_interval * timeout;
+        is_stuck.then_some(Stop::NobodyToTakeOver)
     }
 }

@@ -1,7 +1,12 @@
-//! Looks after a node's segments: changes their views, catches up, repairs and balances.
+//! Looks after a node's segments: changes their views, catches up, repairs, balances and collects garbage.
+//!
+//! Nothing here is on the path of a client's request. All of it is one task with a reconciler for each segment,
+//! which compares what the view says with what the node has, and starts whichever job closes the gap.
+//! `scheduling.rs` chooses those jobs, and `tick.rs` has what is done periodically.
 
 mod balance;
 mod heartbeats;
+mod invitations;
 mod job;
 mod leave;
 mod offers;
@@ -10,9 +15,11 @@ mod position;
 mod reconciler;
 mod scheduling;
 mod state;
+mod status;
 mod tick;
 mod transfer;
 mod views;
 
 pub(crate) use state::Maintenance;
 pub(crate) use views::founding::{first_view, view_anew};
+pub(crate) use views::summary::{seat_changes, view_name};

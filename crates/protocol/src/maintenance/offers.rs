@@ -1,116 +1,114 @@
-//! Offers seats to other nodes, and decides which offers to take.
+//! Offers seats to other nodes, and proposes splits and merges.
+//!
+//! The offers are worked out anew at every tick and sent again. One that is no longer made lapses at its candidate.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::balance::alignment::alignment;
+use super::balance::scale::Scale;
+use super::invitations::MAX_HANDOFFS;
 use super::job::Job;
-use super::reconciler::{Offer, Reconciler};
+use super::placement::candidates::Candidates;
+use super::placement::seat_offer::SeatOffer;
+use super::placement::steward::{is_steward, vacancy};
+use super::reconciler::Offer;
 use super::state::Maintenance;
+use super::views::change::ViewChange;
+use super::views::proposal::ViewProposal;
+use super::views::summary::view_name;
 use crate::io::Io;
-use crate::maintenance::balance::scale::Scale;
-use crate::maintenance::balance::shape::gathering;
-use crate::maintenance::placement::candidates::Candidates;
-use crate::maintenance::placement::steward::{is_steward, vacancy};
-use crate::maintenance::transfer::handoff::{Handoff, SeatOffer};
-use crate::maintenance::views::change::{ViewChange, ViewProposal};
 use crate::quorum::Context;
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
-use crate::types::{Key, NodeId, Sender};
-use crate::wire::{Invitation, Load, Merging, Message, NodeDescriptor, Reason};
+use crate::types::transitions::Transition;
+use crate::types::{Key, NodeId};
+use crate::wire::{Invitation, Merging, Message, NodeDescriptor, Reason};
 
-const MAX_HANDOFFS: usize = 32;
-/// Copies share the bandwidth and end together, so a node takes on only so many seconds' worth at once.
-const BACKLOG_SECONDS: u64 = 16;
-/// In probe intervals: how long a node that said no is left alone, and how long one that said
-/// nothing gets, beyond what its copy should take.
-const SHUN_FOR: u32 = 4;
+/// In probe intervals: how long a node that has declined gets no other offer.
+const UNWILLING_FOR: u32 = 4;
+/// In probe intervals: how long a silent candidate is waited for, beyond the time that its copy should take.
 const OFFER_TIMEOUT: u32 = 20;
 
 impl Maintenance {
-    /// Once a beat: repairs, then changes of shape, then this node's own balance.
+    /// Runs at every tick. This node's own balance is seen to only if its groups need nothing more urgent.
     pub(super) fn make_offers(&mut self, cx: &mut Context, server: &Server, ring: &mut Ring) {
-        self.shunned.retain(|_, until| cx.io.now < *until);
+        self.unwilling.retain(|_, until| cx.io.now < *until);
         let contacts = ring.contacts.snapshot(cx);
-        let live: Vec<&Arc<NodeDescriptor>> = contacts.iter().collect();
-        let willing = live
-            .iter()
-            .copied()
-            .filter(|descriptor| !descriptor.leaving && !self.shunned.contains_key(&descriptor.peer.id))
-            .collect();
-        let scale = Scale::new(
-            &cx.io.tuning,
-            contacts.iter().chain([&ring.descriptor]).map(|descriptor| &**descriptor),
-        );
-        let known = || ring.contacts.all().chain([&ring.descriptor]);
-        let restarting = known()
-            .filter(|descriptor| descriptor.keeps_restarting)
-            .map(|descriptor| descriptor.peer.id)
-            .collect();
-        let restarted = known()
-            .filter(|descriptor| descriptor.has_restarted_lately)
-            .map(|descriptor| descriptor.peer.id)
-            .collect();
-        let candidates = Candidates { live, willing, restarting, restarted, scale };
+        let candidates = self.candidates(&cx.io, &contacts, ring);
         let terms = self.balancer.terms(cx, &server.replicas, &candidates);
         ring.update_descriptor(&mut cx.io, |descriptor| descriptor.terms = terms);
-        let leaving: Vec<NodeId> = contacts
-            .iter()
-            .chain([&ring.descriptor])
-            .filter(|descriptor| descriptor.leaving)
-            .map(|descriptor| descriptor.peer.id)
-            .collect();
 
-        let (mut proposals, is_cluttered) = (Vec::new(), scale.is_cluttered(&cx.io, &server.replicas));
-        for replica in server.replicas.iter() {
-            let key = &replica.range.start;
-            let Some(reconciler) = self
-                .reconcilers
-                .get(key)
-                .filter(|reconciler| is_steward(cx, replica, reconciler, &candidates))
-            else {
-                continue;
-            };
-            if let Some(proposal) =
-                vacancy(cx, replica, reconciler, &candidates, |node| leaving.contains(&node))
-            {
-                let is_free =
-                    reconciler.offer.is_none() && matches!(reconciler.job, None | Some(Job::AntiEntropy(_)));
-                match scale.border_before_copying(&cx.io, replica).filter(|_| is_free) {
-                    Some(border) => self.propose(cx, server, replica, ViewProposal::Split(border)),
-                    None => proposals.push(proposal),
-                }
-            } else if matches!(reconciler.job, None | Some(Job::AntiEntropy(_)))
-                && reconciler.offer.is_none()
-                && (reconciler.all_healthy(cx, &replica.view)
-                    || replica.view.merging != Merging::No
-                    || replica.stats.bytes > cx.io.tuning.max_segment_bytes)
-                && let Some(proposal) =
-                    scale.reshaping(cx, &server.replicas, replica, |key| self.reconcilers.get(key))
-            {
-                self.propose(cx, server, replica, proposal);
-            } else if is_cluttered && reconciler.is_calm(cx, &replica.view) {
-                proposals.extend(gathering(cx, replica, reconciler, &candidates, ring));
-            }
-        }
-        if proposals.iter().all(|proposal| proposal.reason == Reason::Balance) && !ring.descriptor.leaving {
-            proposals.extend(self.balancer.proposals(
-                cx,
-                &server.replicas,
-                &self.reconcilers,
-                (&ring.descriptor, &candidates),
-            ));
+        let mut offers = self.act_as_steward(cx, server, ring, &candidates);
+        if offers.iter().all(|offer| offer.reason == Reason::Balance) && !ring.descriptor.leaving {
+            let me = &ring.descriptor;
+            offers.extend(self.balancer.offers(cx, &server.replicas, &self.reconcilers, me, &candidates));
         }
 
         for (key, reconciler) in &mut self.reconcilers {
-            reconciler
-                .offer
-                .take_if(|_| proposals.iter().all(|proposal| proposal.replica.range.start != key));
+            if reconciler.offer.is_some() && offers.iter().all(|offer| offer.replica.range.start != key) {
+                reconciler.offer = None;
+            }
         }
-        for proposal in proposals {
-            ring.watch(proposal.to);
-            self.invite(cx, proposal, &candidates);
+        for offer in offers {
+            ring.watch(offer.to);
+            self.invite(cx, offer, &candidates);
         }
+    }
+
+    fn candidates<'a>(&self, io: &Io, live: &'a [Arc<NodeDescriptor>], ring: &Ring) -> Candidates<'a> {
+        let is_willing = |descriptor: &&Arc<NodeDescriptor>| {
+            !descriptor.leaving && !self.unwilling.contains_key(&descriptor.peer.id)
+        };
+        let live_and_me = || live.iter().chain([&ring.descriptor]);
+        let known = || ring.contacts.all().chain([&ring.descriptor]);
+        let id = |descriptor: &Arc<NodeDescriptor>| descriptor.peer.id;
+        Candidates {
+            live: live.iter().collect(),
+            willing: live.iter().filter(is_willing).collect(),
+            leaving: live_and_me().filter(|descriptor| descriptor.leaving).map(id).collect(),
+            restarting: known().filter(|descriptor| descriptor.keeps_restarting).map(id).collect(),
+            restarted: known().filter(|descriptor| descriptor.has_restarted_lately).map(id).collect(),
+            scale: Scale::new(&io.tuning, live_and_me().map(|descriptor| &**descriptor)),
+        }
+    }
+
+    /// Does one thing for each segment whose steward this node is: fills a vacancy, or else splits or merges it, or
+    /// else aligns it with its neighbour. Returns the seats that are to be offered for that.
+    fn act_as_steward<'a>(
+        &mut self,
+        cx: &mut Context,
+        server: &'a Server,
+        ring: &mut Ring,
+        candidates: &Candidates,
+    ) -> Vec<SeatOffer<'a>> {
+        let scale = candidates.scale;
+        let is_fragmented = scale.is_fragmented(&cx.io, &server.replicas);
+        let mut offers = Vec::new();
+        for replica in server.replicas.iter() {
+            let Some(reconciler) = self.reconcilers.get(&replica.range.start) else { continue };
+            if !is_steward(cx, replica, reconciler, candidates) {
+                continue;
+            }
+            let is_free =
+                reconciler.offer.is_none() && matches!(reconciler.job, None | Some(Job::AntiEntropy(_)));
+            if let Some(offer) = vacancy(cx, replica, reconciler, candidates) {
+                match scale.border_before_copying(&cx.io, replica) {
+                    Some(border) if is_free => self.propose(cx, server, replica, ViewProposal::Split(border)),
+                    _ => offers.push(offer),
+                }
+            } else if is_free
+                && (reconciler.all_healthy(cx, &replica.view)
+                    || replica.view.merging != Merging::No
+                    || replica.stats.bytes > cx.io.tuning.max_segment_bytes)
+                && let Some(proposal) = scale.reshaping(cx, &server.replicas, replica, &self.reconcilers)
+            {
+                self.propose(cx, server, replica, proposal);
+            } else if is_fragmented && reconciler.is_calm(cx, &replica.view) {
+                offers.extend(alignment(cx, replica, reconciler, candidates, ring));
+            }
+        }
+        offers
     }
 
     fn propose(&mut self, cx: &mut Context, server: &Server, replica: &Replica, proposal: ViewProposal) {
@@ -122,40 +120,44 @@ impl Maintenance {
         }
     }
 
-    fn invite(&mut self, cx: &mut Context, proposal: SeatOffer, candidates: &Candidates) {
-        let SeatOffer { replica, arc, reason, ceiling, to: candidate } = proposal;
+    fn invite(&mut self, cx: &mut Context, seat_offer: SeatOffer, candidates: &Candidates) {
+        let SeatOffer { replica, arc, to: candidate, reason, cause, ceiling } = seat_offer;
         let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { return };
-        let renewed = reconciler.offer.filter(|offer| (offer.arc, offer.candidate) == (arc, candidate));
-        let replica_id = replica.view.members[arc].replica_id;
+        let member = replica.view.members[arc].peer;
         let run = candidates.descriptor_of(candidate).map(|descriptor| descriptor.incarnation);
-        let offer = *reconciler.offer.insert(renewed.unwrap_or(Offer {
-            arc,
-            replica_id,
-            candidate,
-            run,
-            since: cx.io.now,
-        }));
-        // A restart has cost the candidate its copy, and the next one may do so again.
-        if offer.run != run {
-            return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
+        let earlier = reconciler.offer.filter(|offer| offer.arc == arc && offer.candidate == candidate);
+        if earlier.is_none_or(|earlier| earlier.cause != cause) {
+            cx.io.log(Transition::SeatOffered { view: view_name(&replica.view), member, candidate, cause });
         }
+        let offer = match earlier {
+            Some(earlier) => Offer { cause, ..earlier },
+            None => {
+                let replica_id = replica.view.members[arc].replica_id;
+                Offer { arc, member, replica_id, candidate, run, cause, since: cx.io.now }
+            }
+        };
+        reconciler.offer = Some(offer);
+
+        // A restart has cost the candidate its copy, and the next one may do so again.
+        let has_restarted = offer.run != run;
         let slowest_copy = Duration::from_secs(
             MAX_HANDOFFS as u64 * replica.stats.bytes / cx.io.tuning.copy_bandwidth.max(1),
         );
-        if cx.io.now - offer.since > cx.io.tuning.probe_interval * OFFER_TIMEOUT + slowest_copy {
+        let is_overdue = cx.io.now - offer.since > cx.io.tuning.probe_interval * OFFER_TIMEOUT + slowest_copy;
+        if has_restarted || is_overdue {
             return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
         }
-        // The sources take turns, so that no single survivor has to send everything. For balance it is
-        // the giver, whose seat is the only one that is sure to outlast the copy.
+        // The source is drawn at random, so that no single survivor has to send everything. For balance it is
+        // this node, whose seat is the only one that is sure to outlast the copy.
         let mut healthy = reconciler.healthy(cx);
         healthy.retain(|(member, _)| candidates.is_steady(member.peer.id));
-        let in_turn = cx.io.rng.choice(&healthy).filter(|_| reason != Reason::Balance);
-        let source = in_turn.map_or(cx.io.me, |&(source, _)| source);
-        let (view, load) = (replica.view.clone(), replica.load());
-        cx.io.send(
-            candidate,
-            Message::Invite(Invitation { view, arc: arc as u8, reason, load, ceiling, source }),
-        );
+        let source = match cx.io.rng.choice(&healthy) {
+            Some(&(source, _)) if reason != Reason::Balance => source,
+            _ => cx.io.me,
+        };
+        let view = replica.view.clone();
+        let invitation = Invitation { view, arc: arc as u8, reason, load: replica.load(), ceiling, source };
+        cx.io.send(candidate, Message::Invite(invitation));
     }
 
     /// How long a copy takes cannot be told from the segment's size, which leaves out old versions. So an offer
@@ -169,51 +171,12 @@ impl Maintenance {
         }
     }
 
-    /// The node gets no new offers for a while. Those that it has taken up stand, or their copies would be lost.
+    /// The node gets no new offers for a while. Others that it has taken up stand, or their copies would be lost.
     pub fn withdraw_offer(&mut self, io: &Io, key: &Key, node: NodeId) {
-        self.reconcilers
-            .get_mut(key)
-            .and_then(|reconciler| reconciler.offer.take_if(|offer| offer.candidate.id == node));
+        if let Some(reconciler) = self.reconcilers.get_mut(key) {
+            reconciler.offer.take_if(|offer| offer.candidate.id == node);
+        }
         self.balancer.withdraw(key, node);
-        self.shunned.insert(node, io.now + io.tuning.probe_interval * SHUN_FOR);
-    }
-
-    /// The view must have been adopted already.
-    pub fn on_invite(
-        &mut self,
-        io: &mut Io,
-        server: &mut Server,
-        descriptor: &Arc<NodeDescriptor>,
-        from: Sender,
-        invitation: Invitation,
-    ) {
-        let (key, arc) = (invitation.view.range.start.clone(), usize::from(invitation.arc));
-        let Some(replica) = server.replicas.get(&key) else { return };
-        if replica.view != invitation.view || !replica.is_intact() {
-            return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
-        }
-        let others = self.handoffs().map(|handoff| &handoff.invitation);
-        let ahead: Load =
-            others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).sum();
-        let is_wanted = self.handoffs().count() < MAX_HANDOFFS
-            && ahead.bytes / BACKLOG_SECONDS < io.tuning.copy_bandwidth
-            && self.balancer.welcomes(io, &server.replicas, &key, invitation.load, invitation.ceiling);
-        let is_possible = arc < replica.view.members.len() && replica.view.arc_of(io.me.peer.id).is_none();
-        let reconciler =
-            self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
-        match &mut reconciler.job {
-            Some(Job::Handoff(handoff)) if handoff.invitation.arc == invitation.arc => {
-                if handoff.has_advanced_since_renewal() {
-                    io.send(from.peer, Message::StillCopying(key.clone()));
-                }
-                handoff.renew(io.now, invitation.reason)
-            }
-            None if is_wanted && is_possible && !descriptor.leaving => {
-                reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))
-            }
-            _ => return io.send(from.peer, Message::Decline(key, descriptor.clone())),
-        }
-        self.balancer.expect(io, key.clone(), invitation.load);
-        server.replicas.expect_traffic(&key, invitation.load.work);
+        self.unwilling.insert(node, io.now + io.tuning.probe_interval * UNWILLING_FOR);
     }
 }

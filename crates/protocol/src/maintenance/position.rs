@@ -1,5 +1,7 @@
-//! Ties a node's seats to the ring. One run of them is its home, and gives it its position. The others it
-//! announces to whoever owns their positions, so that a lookup finds them there.
+//! Ties a node's seats to the ring, so that a lookup finds them.
+//!
+//! One seat gives the node its position, and lookups for that seat and those that directly follow it end here anyway.
+//! The node announces each of its other seats to whoever owns that seat's position.
 
 use super::state::Maintenance;
 use crate::io::Io;
@@ -8,21 +10,26 @@ use crate::replica::{Replica, Replicas};
 use crate::ring::Ring;
 use crate::wire::Position;
 
-/// In probe intervals: how long a node lets pass between announcements, and for how long a view is news.
+/// In ticks: how often a seat is announced. It is three times as long while the segment is quiescent.
 const ANNOUNCE_EVERY: u64 = 8;
+/// In probe intervals: how long a new view is announced at every tick.
 const NEWS_FOR: u32 = 2;
 
 impl Maintenance {
-    /// A node keeps its position for as long as it can, since pointers count on it.
+    /// A node keeps its position for as long as it can, since other nodes' pointers count on it.
     pub(super) fn update_descriptor(&self, io: &mut Io, replicas: &Replicas, ring: &mut Ring) {
         let kept = ring.descriptor.position.as_ref().and_then(|position| replicas.seat_at(io, &position.key));
-        let home = kept.or_else(|| replicas.seats(io).max_by_key(|(seat, _)| seat.stats.bytes));
-        let (position, load) = (home.map(position_of), replicas.load_of_seats(io));
-        ring.update_descriptor(io, |descriptor| (descriptor.position, descriptor.load) = (position, load));
+        let seat = kept.or_else(|| replicas.seats(io).max_by_key(|(seat, _)| seat.stats.bytes));
+        let position = seat.map(|(seat, arc)| position_of(seat, arc));
+        let load = replicas.load_of_seats(io);
+        ring.update_descriptor(io, |descriptor| {
+            descriptor.position = position;
+            descriptor.load = load;
+        });
     }
 
     pub(super) fn announce_seats(&self, cx: &mut Context, replicas: &Replicas, ring: &Ring) {
-        let mut next_at_home = ring.descriptor.position.clone();
+        let mut next_owned = ring.descriptor.position.clone();
         for (index, (seat, arc)) in replicas.seats(&cx.io).enumerate().collect::<Vec<_>>() {
             let reconciler = self.reconcilers.get(&seat.range.start);
             let is_news = reconciler.is_some_and(|reconciler| {
@@ -30,8 +37,8 @@ impl Maintenance {
             });
             let every = ANNOUNCE_EVERY
                 * if reconciler.is_some_and(|reconciler| reconciler.is_quiescent) { 3 } else { 1 };
-            if next_at_home == Some(position_of((seat, arc))) {
-                next_at_home = seat.range.end.key().map(|end| Position { arc: arc as u8, key: end.clone() });
+            if next_owned == Some(position_of(seat, arc)) {
+                next_owned = seat.range.end.key().map(|end| Position { arc: arc as u8, key: end.clone() });
             } else if is_news || (self.ticks + index as u64).is_multiple_of(every) {
                 ring.announce(cx, seat.view.clone(), arc as u8, 0);
             }
@@ -39,6 +46,6 @@ impl Maintenance {
     }
 }
 
-fn position_of((seat, arc): (&Replica, usize)) -> Position {
+fn position_of(seat: &Replica, arc: usize) -> Position {
     Position { arc: arc as u8, key: seat.range.start.clone() }
 }

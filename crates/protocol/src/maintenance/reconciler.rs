@@ -1,24 +1,28 @@
 //! What a node is doing about one segment, and what it has heard from the other members.
-//! A desk lasts for one epoch. A new view cancels whatever was under way, except a handoff: views may change
-//! more often than a copy takes.
+//!
+//! A reconciler lasts for one epoch. A new view cancels whichever job was under way, except a handoff, because views
+//! may change more often than a copy takes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::job::Job;
+use super::transfer::catch_up::DiskVerdict;
+use super::transfer::handoff::Handoff;
+use super::views::summary::view_name;
 use crate::io::Io;
-use crate::maintenance::transfer::catch_up::PastStatus;
-use crate::maintenance::transfer::handoff::Handoff;
 use crate::quorum::Context;
 use crate::replica::{GarbageCollector, Replica};
 use crate::ring::QUIESCENT_TICKS;
+use crate::types::transitions::{OfferCause, Transition};
 use crate::types::{Bug, Incarnation, Instant, NodeId, Peer, ReplicaId, Sender, Timestamp};
 use crate::wire::{Ballot, Heartbeat, Merging, NodeDescriptor, View};
 
-/// In probe intervals: how long a standing says something about its sender's health.
+/// In probe intervals: how long a heartbeat says something about its sender's health.
 const HEARTBEAT_LIFETIME: u32 = 4;
-/// In probe intervals: how long a view lasts before its members may rest.
+/// In probe intervals: how old a view must be before its segment may quiesce.
 const WATCHFUL_FOR: u32 = 8;
+/// How long a pin outlasts its peer's last pull.
 const PIN_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
@@ -28,35 +32,43 @@ struct Heard {
     heartbeat: Heartbeat,
 }
 
+/// A seat that this node has on offer.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Offer {
     pub arc: usize,
-    /// Of the member who is to be replaced.
+    /// The member that is to be replaced, and its replica id.
+    pub member: Peer,
     pub replica_id: ReplicaId,
     pub candidate: Peer,
-    /// The candidate's, when the offer was made.
+    /// The run of the candidate to which the offer was first made.
     pub run: Option<Incarnation>,
-    /// When it was made, or when its candidate last said that its copy advances.
+    pub cause: OfferCause,
+    /// When the offer was made, or when its candidate last said that its copy advances.
     pub since: Instant,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Reconciler {
+    /// When this node began the epoch.
     pub opened: Instant,
-    /// When a chore last ended here.
+    /// When a job last ended here.
     pub last_busy: Instant,
     pub job: Option<Job>,
+    /// The earliest start of the next job.
     pub not_before: Instant,
+    /// The highest ballot that has beaten one of this node's.
     pub rival: Ballot,
     pub offer: Option<Offer>,
     pub collector: GarbageCollector,
-    pub past: PastStatus,
-    /// What this node's last standing said.
+    pub disk_verdict: DiskVerdict,
+    /// Whether this node's last heartbeat said that the segment is quiescent.
     pub is_quiescent: bool,
+    /// Each member's last heartbeat in this epoch, this node's own included.
     heard: BTreeMap<NodeId, Heard>,
-    /// When each member last sent a standing, in this epoch or an earlier one, or else when it was first expected to.
+    /// When each member last sent a heartbeat, in this epoch or an earlier one, or else when it was first expected to.
     last_heard: BTreeMap<NodeId, Instant>,
-    /// Those who are copying from here, and the level beyond which sweeping would set them back.
+    /// The nodes that are copying from here. Each has the time of its last pull, and the timestamp above which it
+    /// still needs the tombstones.
     pins: BTreeMap<NodeId, (Instant, Timestamp)>,
 }
 
@@ -67,7 +79,7 @@ impl Reconciler {
     }
 
     /// Begins the epoch of the view that `replica` has just adopted, and keeps what a repair needs to go on.
-    pub fn carry_over(&mut self, cx: &Context, replica: &Replica, descriptor: &NodeDescriptor) {
+    pub fn carry_over(&mut self, cx: &mut Context, replica: &Replica, descriptor: &NodeDescriptor) {
         let view = &replica.view;
         let old = std::mem::replace(self, Self::new(cx.io.now, view));
         // If this node was out of touch itself, the others' silence says nothing about them.
@@ -77,6 +89,16 @@ impl Reconciler {
             }
         }
         self.pins = old.pins;
+        if let Some(Offer { arc, member, candidate, cause: OfferCause::Repair(absence), .. }) = old.offer
+            && view.members[arc].peer.id == candidate.id
+        {
+            cx.io.log(Transition::MemberEvicted {
+                view: view_name(view),
+                member,
+                newcomer: candidate,
+                absence,
+            });
+        }
         self.offer = old.offer.filter(|offer| {
             view.members[offer.arc].replica_id == offer.replica_id
                 && view.arc_of(offer.candidate.id).is_none()
@@ -87,6 +109,11 @@ impl Reconciler {
         {
             self.job = Some(Job::Handoff(handoff));
         }
+    }
+
+    /// Puts the next job off for a random while, so that rival proposers do not keep meeting.
+    pub fn back_off(&mut self, io: &mut Io) {
+        self.not_before = io.now + io.tuning.probe_interval / 8 + io.jitter(io.tuning.probe_interval);
     }
 
     pub fn handoff(&self) -> Option<&Handoff> {
@@ -105,7 +132,7 @@ impl Reconciler {
         self.last_heard.get(&node).copied().unwrap_or(self.opened)
     }
 
-    /// Whether the member said lately that it votes.
+    /// Whether the member has lately said that it votes, and is not suspected.
     pub fn is_healthy(&self, cx: &Context, node: NodeId) -> bool {
         self.is_talking(&cx.io, node) && self.has_voted(node) && !cx.peers.detector.suspects(node)
     }
@@ -139,14 +166,14 @@ impl Reconciler {
         self.healthy(cx).iter().any(|(_, heartbeat)| heartbeat.is_offering)
     }
 
-    /// Whether nothing is amiss or afoot, so that a seat may move for balance.
+    /// Whether every member is healthy and no change is under way, so that a seat may move for balance.
     pub fn is_calm(&self, cx: &Context, view: &View) -> bool {
         view.merging == Merging::No
             && self.all_healthy(cx, view)
             && !matches!(self.job, Some(Job::ViewChange(_)))
     }
 
-    /// Whether nobody is waiting for news of the segment.
+    /// Whether nobody is waiting for news of the segment, so that it may quiesce.
     pub fn is_uneventful(&self, cx: &Context, view: &View) -> bool {
         cx.io.now - self.opened > cx.io.tuning.probe_interval * WATCHFUL_FOR
             && self.is_calm(cx, view)
@@ -154,7 +181,7 @@ impl Reconciler {
             && !self.hears_of_an_offer(cx)
     }
 
-    /// Every member's standing in this epoch, if each was voting when it spoke.
+    /// Every member's last heartbeat in this epoch, if each of them was a voter when it sent it.
     pub fn everyone(&self, view: &View) -> Option<Vec<&Heartbeat>> {
         view.peers()
             .map(|peer| {
@@ -171,6 +198,8 @@ impl Reconciler {
         self.pins.insert(puller, (now, resolved_ts));
     }
 
+    /// The highest resolved timestamp that this node may report. Reporting more would let the group collect
+    /// tombstones that a copy still needs.
     pub fn pinned_resolved_ts(&mut self, now: Instant) -> Timestamp {
         self.pins.retain(|_, (at, _)| now - *at < PIN_LIFETIME);
         self.pins.values().map(|&(_, resolved_ts)| resolved_ts).fold(Timestamp::MAX, Timestamp::min)

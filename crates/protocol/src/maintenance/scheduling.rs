@@ -1,34 +1,41 @@
-//! The one thing at a time that a node does about a segment: which comes next, and what follows its end.
+//! Decides which job a segment needs next, runs it, and acts on how it ends.
 
 use std::collections::BTreeSet;
 use std::task::Poll;
 
-use super::job::Job;
+use super::job::{Job, JobEnd};
+use super::placement::spread::Shortfall;
 use super::reconciler::Reconciler;
 use super::state::Maintenance;
-use crate::maintenance::placement::spread::Shortfall;
-use crate::maintenance::transfer::anti_entropy::AntiEntropy;
-use crate::maintenance::transfer::catch_up::{CatchUp, PastStatus};
-use crate::maintenance::transfer::destination::Destination;
-use crate::maintenance::views::change::{ViewChange, ViewProposal};
+use super::transfer::anti_entropy::AntiEntropy;
+use super::transfer::catch_up::{CatchUp, DiskVerdict};
+use super::transfer::destination::Destination;
+use super::transfer::handoff::{Handoff, HandoffEnd};
+use super::views::change::{ViewChange, ViewChangeEnd};
+use super::views::newcomer::newcomer;
+use super::views::proposal::ViewProposal;
 use crate::quorum::Context;
-use crate::replica::{Replica, Server};
+use crate::replica::{Failed, Replica, Server};
 use crate::ring::Ring;
 use crate::types::{Key, NodeId};
-use crate::wire::{Member, Origin, Reason};
+use crate::wire::{Ballot, Member, Origin, Reason};
+
+/// In probe intervals: how long a new reconciler listens before it draws conclusions from silence.
+const LISTEN_FOR: u32 = 3;
 
 impl Maintenance {
-    /// Moves every chore along, and starts those that are due.
+    /// Moves every job along, and starts those that are due.
     pub(super) fn advance_jobs(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring) {
         // The weakest groups get all the bandwidth first.
         let copying = self.handoffs().filter(|handoff| handoff.is_copying());
         let most_urgent = copying.map(|handoff| handoff.invitation.reason).min();
         for key in self.keys() {
-            while self.advance_job(cx, server, ring, &key, most_urgent) {}
+            while let Poll::Ready(end) = self.advance_job(cx, server, ring, &key, most_urgent) {
+                self.end_job(cx, server, ring, &key, end);
+            }
         }
     }
 
-    /// Returns whether a chore has ended, so that the next may start.
     fn advance_job(
         &mut self,
         cx: &mut Context,
@@ -36,47 +43,80 @@ impl Maintenance {
         ring: &Ring,
         key: &Key,
         most_urgent: Option<Reason>,
-    ) -> bool {
-        let Some(reconciler) = self.reconcilers.get_mut(key) else { return false };
+    ) -> Poll<JobEnd> {
+        let Some(reconciler) = self.reconcilers.get_mut(key) else { return Poll::Pending };
         if reconciler.job.is_none() && cx.io.sleep_until(reconciler.not_before).is_ready() {
             reconciler.job = next_job(cx, server, ring, key, reconciler, &self.lost);
         }
         let destination = &mut Destination { server, key, throttle: &mut self.downlink };
-        // An error holds the ballot that won, if that is why the chore ended.
-        let polled = match &mut reconciler.job {
-            None => return false,
-            Some(Job::ViewChange(change)) => change.advance(cx).map(Err),
-            Some(Job::CatchUp(merge)) => {
-                merge.advance(cx, destination, &mut reconciler.past).map_err(|_| None)
+        match &mut reconciler.job {
+            None => Poll::Pending,
+            Some(Job::ViewChange(change)) => change.advance(cx).map(JobEnd::ViewChange),
+            Some(Job::CatchUp(catch_up)) => {
+                catch_up.advance(cx, destination, &mut reconciler.disk_verdict).map(|result| match result {
+                    Ok(()) => JobEnd::CaughtUp,
+                    Err(Failed) => JobEnd::TransferFailed,
+                })
             }
-            Some(Job::AntiEntropy(anti_entropy)) => anti_entropy.advance(cx, destination).map_err(|_| None),
-            Some(Job::Handoff(handoff)) if handoff.poll_lapse(&mut cx.io).is_ready() => {
-                Poll::Ready(Err(None))
-            }
-            Some(Job::Handoff(handoff))
-                if handoff.is_copying() && Some(handoff.invitation.reason) > most_urgent =>
-            {
-                Poll::Pending
+            Some(Job::AntiEntropy(anti_entropy)) => {
+                anti_entropy.advance(cx, destination).map(|result| match result {
+                    Ok(()) => JobEnd::Synchronized,
+                    Err(Failed) => JobEnd::TransferFailed,
+                })
             }
             Some(Job::Handoff(handoff)) => {
-                handoff.advance(cx, destination, &ring.descriptor, reconciler.rival).map(Err)
+                advance_handoff(cx, handoff, destination, ring, reconciler.rival, most_urgent)
             }
-        };
-        let Poll::Ready(result) = polled else { return false };
-        let was_catch_up = matches!(reconciler.job.take(), Some(Job::CatchUp(_)));
-        reconciler.last_busy = cx.io.now;
-        if let Err(rival) = result {
-            reconciler.rival = reconciler.rival.max(rival.unwrap_or_default());
-            reconciler.not_before =
-                cx.io.now + cx.io.tuning.probe_interval / 8 + cx.io.jitter(cx.io.tuning.probe_interval);
-        } else if let Some(replica) = server.replicas.get(key).filter(|_| was_catch_up) {
-            self.send_heartbeats(cx, server, ring, &replica.range);
         }
-        true
+    }
+
+    fn end_job(&mut self, cx: &mut Context, server: &Server, ring: &Ring, key: &Key, end: JobEnd) {
+        let Some(reconciler) = self.reconcilers.get_mut(key) else { return };
+        reconciler.job = None;
+        reconciler.last_busy = cx.io.now;
+        match end {
+            JobEnd::Synchronized => {}
+            JobEnd::CaughtUp => {
+                // The others should know at once that this member votes.
+                if let Some(replica) = server.replicas.get(key) {
+                    self.send_heartbeats(cx, server, ring, &replica.range);
+                }
+            }
+            JobEnd::ViewChange(ViewChangeEnd::Outbid(rival)) => {
+                reconciler.rival = reconciler.rival.max(rival);
+                reconciler.back_off(&mut cx.io);
+            }
+            // A chosen view needs the pause too. It is still on its way to this node, and until it is adopted,
+            // which replaces the reconciler, the same change would seem to be needed again.
+            JobEnd::ViewChange(_) | JobEnd::TransferFailed | JobEnd::InvitationLapsed | JobEnd::Pledged => {
+                reconciler.back_off(&mut cx.io)
+            }
+        }
     }
 }
 
-/// What a member owes its segment next, most pressing first.
+fn advance_handoff(
+    cx: &mut Context,
+    handoff: &mut Handoff,
+    destination: &mut Destination,
+    ring: &Ring,
+    rival: Ballot,
+    most_urgent: Option<Reason>,
+) -> Poll<JobEnd> {
+    if handoff.poll_lapse(&mut cx.io).is_ready() {
+        return Poll::Ready(JobEnd::InvitationLapsed);
+    }
+    if handoff.is_copying() && Some(handoff.invitation.reason) > most_urgent {
+        return Poll::Pending;
+    }
+    handoff.advance(cx, destination, &ring.descriptor, rival).map(|end| match end {
+        HandoffEnd::CopyFailed => JobEnd::TransferFailed,
+        HandoffEnd::Pledged => JobEnd::Pledged,
+        HandoffEnd::ViewChange(end) => JobEnd::ViewChange(end),
+    })
+}
+
+/// The most pressing job that a member owes its segment, if there is one.
 fn next_job(
     cx: &mut Context,
     server: &Server,
@@ -86,28 +126,20 @@ fn next_job(
     lost: &BTreeSet<NodeId>,
 ) -> Option<Job> {
     let replica = server.replicas.get(key)?;
-    let view = &replica.view;
-    let seat = view.member(cx.io.me.peer.id)?;
+    let seat = replica.view.member(cx.io.me.peer.id)?;
     let healthy = reconciler.healthy(cx);
-    let is_stranded = |node: &NodeId| {
-        let is_member = view.member(*node).is_some_and(|member| !member.is_lost());
-        is_member || view.relievers_of(*node).any(|arc| !reconciler.is_complete(view.members[arc].peer.id))
-    };
-    let has_had_time = cx.io.now - reconciler.opened > 3 * cx.io.tuning.probe_interval;
-    let is_short = has_had_time && healthy.len() < view.majority();
-    // With a majority given up and nobody to take their seats at the time, the recovery is not over.
-    let is_unfinished = view.members.iter().filter(|member| member.is_lost()).count() > view.slack();
-    let stand_ins = if is_short { stand_ins(cx, ring, replica, lost) } else { Vec::new() };
-    let is_declared = lost.iter().any(is_stranded) || reconciler.past == PastStatus::GivenUp;
-    let proposal = if is_short && (is_declared || is_unfinished && !stand_ins.is_empty()) {
-        ViewProposal::Recover { lost: lost.clone(), stand_ins }
+    let has_listened = cx.io.now - reconciler.opened > LISTEN_FOR * cx.io.tuning.probe_interval;
+    let lacks_majority = has_listened && healthy.len() < replica.view.majority();
+    let proposal = if lacks_majority && let Some(recovery) = recovery(cx, ring, replica, reconciler, lost) {
+        recovery
     } else if !replica.is_intact() {
+        // Part of the range has moved on, so a next view has been chosen for the rest as well.
         ViewProposal::Learn
-    } else if seat.peer.address != cx.io.me.peer.address && !has_had_time {
-        // The run at that address may be alive, and has been asked.
+    } else if seat.peer.address != cx.io.me.peer.address && !has_listened {
+        // Another run of this disk may be alive at that address. It has been asked, and gets time to answer.
         return None;
     } else if seat.incarnation != cx.io.me.incarnation {
-        ViewProposal::Reseat
+        ViewProposal::Reseat { proposer: cx.io.me }
     } else if !replica.is_voter(cx.io.me) {
         return Some(Job::CatchUp(CatchUp::begin(cx, replica)));
     } else {
@@ -115,9 +147,29 @@ fn next_job(
         return AntiEntropy::begin(&mut cx.io, replica, &server.participant, others, reconciler.is_quiescent)
             .map(Job::AntiEntropy);
     };
-    ViewChange::begin(cx, &server.replicas, key, reconciler.rival, proposal)
-        .map(Box::new)
-        .map(Job::ViewChange)
+    let change = ViewChange::begin(cx, &server.replicas, key, reconciler.rival, proposal)?;
+    Some(Job::ViewChange(Box::new(change)))
+}
+
+/// For a segment without a healthy majority: the recovery that an operator has allowed, if it is still to be done.
+fn recovery(
+    cx: &mut Context,
+    ring: &Ring,
+    replica: &Replica,
+    reconciler: &Reconciler,
+    lost: &BTreeSet<NodeId>,
+) -> Option<ViewProposal> {
+    let view = &replica.view;
+    let is_waited_for = |node: &NodeId| {
+        let is_member = view.member(*node).is_some_and(|member| !member.is_lost());
+        is_member || view.relievers_of(*node).any(|arc| !reconciler.is_complete(view.members[arc].peer.id))
+    };
+    let is_requested = lost.iter().any(is_waited_for) || reconciler.disk_verdict == DiskVerdict::Accepted;
+    // An earlier recovery gave up a majority, and found nobody to take their seats.
+    let is_unfinished = view.members.iter().filter(|member| member.is_lost()).count() > view.slack();
+    let stand_ins = stand_ins(cx, ring, replica, lost);
+    let is_due = is_requested || is_unfinished && !stand_ins.is_empty();
+    is_due.then(|| ViewProposal::Recover { lost: lost.clone(), stand_ins, range: replica.range.clone() })
 }
 
 /// Live nodes for the seats of lost members, as far as there are any.
@@ -132,15 +184,13 @@ fn stand_ins(
     let is_given_up = |member: &Member| member.is_lost() || lost.contains(&member.peer.id);
     for arc in (0..view.members.len()).filter(|&arc| is_given_up(&replica.view.members[arc])) {
         let is_free = |node| !lost.contains(&node) && view.arc_of(node).is_none();
-        let free = ring
-            .contacts
-            .live(cx)
-            .into_iter()
-            .filter(|descriptor| !descriptor.leaving && is_free(descriptor.peer.id));
-        if let Some(descriptor) = free.min_by_key(|descriptor| {
+        let live = ring.contacts.live(cx).into_iter();
+        let free = live.filter(|descriptor| !descriptor.leaving && is_free(descriptor.peer.id));
+        let best = free.min_by_key(|descriptor| {
             (Shortfall::with(&view, arc, &descriptor.location), descriptor.load.bytes)
-        }) {
-            view.members[arc] = Member::new(&mut cx.io, descriptor, Origin::Excused);
+        });
+        if let Some(descriptor) = best {
+            view.members[arc] = newcomer(&mut cx.io, descriptor, Origin::Excused);
             chosen.push((arc, view.members[arc].clone()));
         }
     }

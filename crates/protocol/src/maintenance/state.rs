@@ -1,26 +1,61 @@
-//! What a node keeps in order to look after its segments.
+//! What a node keeps in order to look after its segments. All of it is lost in a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::balance::balancer::Balancer;
 use super::reconciler::Reconciler;
+use super::transfer::catch_up::DiskVerdict;
+use super::transfer::handoff::Handoff;
 use crate::io::Throttle;
-use crate::maintenance::balance::balancer::Balancer;
-use crate::types::{Instant, Key, NodeId};
+use crate::replica::Replicas;
+use crate::types::{Instant, Key, KeyRange, NodeId};
 
 #[derive(Debug, Default)]
 pub(crate) struct Maintenance {
-    /// By the start of the holding's range.
+    /// By the first key of the replica's range.
     pub(super) reconcilers: BTreeMap<Key, Reconciler>,
+    /// These keep all the copies to and from this node within its bandwidth.
     pub(super) downlink: Throttle,
     pub(super) uplink: Throttle,
     pub(super) balancer: Balancer,
-    /// Nodes that have declined an offer, and until when they get no other.
-    pub(super) shunned: BTreeMap<NodeId, Instant>,
+    /// Nodes that have declined or ignored an offer, and until when they get no other.
+    pub(super) unwilling: BTreeMap<NodeId, Instant>,
     /// Nodes that an operator has given up.
-    pub lost: BTreeSet<NodeId>,
-    /// The last sign that a leave is getting anywhere.
+    pub(super) lost: BTreeSet<NodeId>,
+    /// When a view last changed or a peer last copied from here. A leave that stands still is given up.
     pub(super) last_progress: Instant,
     pub(super) next_collection: Instant,
     pub(super) ticks: u64,
     pub(super) last_tick: Instant,
+}
+
+impl Maintenance {
+    /// Takes an operator's word that these disks are gone for good.
+    pub fn declare_lost(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.lost.extend(nodes);
+    }
+
+    /// A node that is heard from is not lost, whatever an operator has said.
+    pub fn note_alive(&mut self, node: NodeId) {
+        self.lost.remove(&node);
+    }
+
+    /// Takes an operator's word that the outdated segments in `range` are to go on with the data that they have.
+    pub fn accept_outdated(&mut self, replicas: &Replicas, range: &KeyRange) {
+        for replica in replicas.overlapping(range) {
+            if let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
+                && reconciler.disk_verdict == DiskVerdict::Outdated
+            {
+                reconciler.disk_verdict = DiskVerdict::Accepted;
+            }
+        }
+    }
+
+    pub(super) fn handoffs(&self) -> impl Iterator<Item = &Handoff> {
+        self.reconcilers.values().filter_map(Reconciler::handoff)
+    }
+
+    pub(super) fn keys(&self) -> Vec<Key> {
+        self.reconcilers.keys().cloned().collect()
+    }
 }

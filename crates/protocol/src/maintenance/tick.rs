@@ -1,25 +1,21 @@
-//! Looks after the node's segments: changes their views, catches up, repairs, balances and sweeps.
-//!
-//! Nothing here is on the path of a client's request. All of it is one task, which compares what
-//! each view says with what the node has, and starts whichever chore closes the gap.
+//! The entry points of maintenance: the periodic tick, a change of view, a peer's pull, and the task's own step.
 
 use std::time::Duration;
 
 use super::reconciler::Reconciler;
 use super::state::Maintenance;
 use crate::io::Io;
-use crate::maintenance::transfer::catch_up::PastStatus;
-use crate::maintenance::transfer::handoff::Handoff;
 use crate::quorum::Context;
-use crate::replica::{Contents, Replica, Replicas, Server, next_chunk};
+use crate::replica::{Contents, Replica, Server, next_chunk};
 use crate::ring::Ring;
-use crate::types::{Bug, CopyReport, Key, KeyRange, NodeId, Peer, Timestamp};
+use crate::types::{Bug, KeyRange, NodeId, Timestamp};
 use crate::wire::{PullCursor, Reply};
 
+/// Garbage is collected in small steps with this pause between them, so that requests are not held up.
 const GC_PAUSE: Duration = Duration::from_millis(4);
 
 impl Maintenance {
-    /// Once every probe interval.
+    /// Runs about once in every probe interval.
     pub fn tick(&mut self, cx: &mut Context, server: &mut Server, ring: &mut Ring) {
         self.ticks += 1;
         if cx.io.planted(Bug::TakeFromSuspects) {
@@ -38,6 +34,7 @@ impl Maintenance {
         self.announce_seats(cx, &server.replicas, ring);
     }
 
+    /// Starts a new epoch for the replicas in `touched`, which have just adopted a view.
     pub fn on_view_change(
         &mut self,
         cx: &mut Context,
@@ -59,20 +56,24 @@ impl Maintenance {
         self.last_progress = cx.io.now;
     }
 
+    /// Serves the next chunk of a peer's pull.
     pub fn on_pull(&mut self, io: &mut Io, replica: &Replica, puller: NodeId, cursor: &PullCursor) -> Reply {
-        if let Some(reconciler) =
-            self.reconcilers.get_mut(&replica.range.start).filter(|_| cursor.until == Timestamp::MAX)
+        // A pull without an upper bound may take long. The tombstones that it has yet to fetch must not go meanwhile.
+        if cursor.until == Timestamp::MAX
+            && let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
         {
+            let watermarks = &replica.watermarks;
             reconciler.pin(
                 io.now,
                 puller,
-                cursor.after.min(replica.watermarks.resolved_ts).max(replica.watermarks.tombstone_gc_ts),
+                cursor.after.min(watermarks.resolved_ts).max(watermarks.tombstone_gc_ts),
             );
             self.last_progress = io.now;
         }
         next_chunk(io, replica, cursor, &mut self.uplink)
     }
 
+    /// The step of the maintenance task.
     pub fn advance(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring) {
         self.advance_jobs(cx, server, ring);
         if cx.io.sleep_until(self.next_collection).is_ready() && self.collect_a_little(&mut cx.io, server) {
@@ -81,49 +82,7 @@ impl Maintenance {
         }
     }
 
-    pub fn healthy_members(&self, cx: &Context, replica: &Replica) -> usize {
-        self.reconcilers.get(&replica.range.start).map_or(0, |reconciler| reconciler.healthy(cx).len())
-    }
-
-    /// For each member.
-    pub fn silences(&self, io: &Io, replica: &Replica) -> Vec<Duration> {
-        let reconciler = self.reconcilers.get(&replica.range.start);
-        let silence = |peer: Peer| {
-            reconciler.map_or(Duration::ZERO, |reconciler| io.now - reconciler.last_heard(peer.id))
-        };
-        replica.view.peers().map(silence).collect()
-    }
-
-    pub fn misses_past(&self, replica: &Replica) -> bool {
-        self.reconcilers
-            .get(&replica.range.start)
-            .is_some_and(|reconciler| reconciler.past != PastStatus::Undoubted)
-    }
-
-    pub fn give_up_past(&mut self, replicas: &Replicas, range: &KeyRange) {
-        for replica in replicas.overlapping(range) {
-            if let Some(reconciler) = self
-                .reconcilers
-                .get_mut(&replica.range.start)
-                .filter(|reconciler| reconciler.past == PastStatus::Missing)
-            {
-                reconciler.past = PastStatus::GivenUp;
-            }
-        }
-    }
-
-    pub fn copies(&self) -> Vec<CopyReport> {
-        self.handoffs().map(Handoff::report).collect()
-    }
-
-    pub(super) fn handoffs(&self) -> impl Iterator<Item = &Handoff> {
-        self.reconcilers.values().filter_map(Reconciler::handoff)
-    }
-
-    pub(super) fn keys(&self) -> Vec<Key> {
-        self.reconcilers.keys().cloned().collect()
-    }
-
+    /// Keeps a reconciler for each segment in which this node has a seat, data or a job, and for no other.
     fn open_reconcilers(&mut self, io: &Io, server: &Server) {
         let matters = |replica: &Replica| {
             replica.contents != Contents::Nothing || replica.view.arc_of(io.me.peer.id).is_some()
@@ -146,8 +105,8 @@ impl Maintenance {
     }
 
     fn measure_traffic(&mut self, io: &Io, server: &mut Server) {
-        let elapsed =
-            (io.now - std::mem::replace(&mut self.last_tick, io.now)).max(io.tuning.probe_interval / 2);
+        let elapsed = (io.now - self.last_tick).max(io.tuning.probe_interval / 2);
+        self.last_tick = io.now;
         for key in self.reconcilers.keys() {
             server.replicas.measure_traffic(io, key, elapsed);
         }

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::Output;
+use crate::maintenance::{seat_changes, view_name};
 use crate::read::SharedSnapshots;
 use crate::replica::PassedOn;
 use crate::request::{ClientRequest, SharedPage};
+use crate::types::transitions::Transition;
 use crate::types::{Event, KeyRange, Peer, Read, RefusalReason, Sender};
 use crate::wire::{Caller, Message, Origin, Reply, Request, SegmentRef, View};
 
@@ -98,20 +100,25 @@ impl Node {
             std::mem::take(&mut cx.peers.views.waiting).into_iter().for_each(|task| self.tasks.wake(task));
         }
         let me = cx.io.me.peer.id;
-        let mut held = server.replicas.overlapping(&view.range).peekable();
-        let concerns_us = is_invited || view.mentions(me) || held.peek().is_some();
-        let was_voting = held.any(|replica| replica.is_voter(cx.io.me));
-        drop(held);
-        if concerns_us && let Some(touched) = server.adopt(&mut cx.io, view) {
-            let was_given_away =
-                |arc: usize| matches!(view.members[arc].origin, Origin::Relieves { evicted: false, .. });
-            if was_voting && view.arc_of(me).is_none() && !view.relievers_of(me).any(was_given_away) {
-                cx.io.count(Event::EvictedAlive);
-            }
-
-            self.maintenance.on_view_change(cx, server, &mut self.ring, &touched);
-            self.tasks.wake(self.maintenance_task);
+        let held = || server.replicas.overlapping(&view.range);
+        if !is_invited && !view.mentions(me) && held().next().is_none() {
+            return;
         }
+        let was_voting = held().any(|replica| replica.is_voter(cx.io.me));
+        let previous =
+            held().find(|replica| replica.view.epoch < view.epoch).map(|replica| replica.view.clone());
+        let Some(touched) = server.adopt(&mut cx.io, view) else { return };
+
+        let changes = previous.map(|previous| seat_changes(&previous, view)).unwrap_or_default();
+        cx.io.log(Transition::ViewAdopted { view: view_name(view), changes });
+        let was_given_away =
+            |arc: usize| matches!(view.members[arc].origin, Origin::Relieves { evicted: false, .. });
+        if was_voting && view.arc_of(me).is_none() && !view.relievers_of(me).any(was_given_away) {
+            cx.io.count(Event::EvictedAlive);
+            cx.io.log(Transition::EvictedAlive { view: view_name(view) });
+        }
+        self.maintenance.on_view_change(cx, server, &mut self.ring, &touched);
+        self.tasks.wake(self.maintenance_task);
     }
 
     fn serve(&mut self, caller: Caller, segment: &SegmentRef, request: Request) {

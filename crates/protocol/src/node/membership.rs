@@ -9,8 +9,9 @@ use std::sync::Arc;
 use super::identity::Founding;
 use super::state_machine::Node;
 use crate::io::{Output, Stop};
-use crate::maintenance::{first_view, view_anew};
+use crate::maintenance::{first_view, view_anew, view_name};
 use crate::replica::Replica;
+use crate::types::transitions::{Transition, ViewCause};
 use crate::types::{Event, Instant, KeyRange, NodeId, RingConfig, RingId};
 use crate::wire::{Message, Packet};
 
@@ -70,6 +71,8 @@ impl Node {
             && let Some(view) = view_anew(&mut self.cx, &self.ring, replicas.into(), range, survivors)
         {
             self.cx.io.count(Event::RecoveredByOperator);
+            let cause = ViewCause::OperatorRecovery;
+            self.cx.io.log(Transition::ViewChosen { view: view_name(&view), cause, changes: Vec::new() });
             self.learn(&Arc::new(view), false);
         }
     }
@@ -91,6 +94,8 @@ impl Node {
             let wall = cx.io.wall_clock.read(cx.io.now);
             server.participant.mark(&mut cx.io, wall);
             ring_config.ring = Some(RingId(cx.io.me.incarnation.0));
+            let cause = ViewCause::Founding;
+            cx.io.log(Transition::ViewChosen { view: view_name(&view), cause, changes: Vec::new() });
             identity.founding = Founding::Proclaimed(Arc::new(view));
             identity.proclaimed = identity.save(&mut cx.io.disk);
         }

@@ -46,7 +46,7 @@ impl Node {
             complete: replica.is_complete(cx.io.me) && replica.is_catch_up_durable(&cx.io),
             healthy: maintenance.healthy_members(cx, replica),
             silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
-            outdated: maintenance.misses_past(replica),
+            outdated: maintenance.is_outdated(replica),
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,
         });

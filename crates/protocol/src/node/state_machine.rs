@@ -136,7 +136,7 @@ impl Node {
             self.relays.note_packet(now, &packet, through);
             self.cx.io.holds.hear(packet.holds);
             self.cx.peers.detector.note_packet(now, packet.from, packet.clock, packet.health);
-            self.maintenance.lost.remove(&packet.from.peer.id);
+            self.maintenance.note_alive(packet.from.peer.id);
             for message in packet.messages {
                 match message {
                     Message::Relayed(inner) if through.is_none() => {
@@ -195,13 +195,13 @@ impl Node {
     /// An operator's word that these disks are gone for good, so segments need not wait for them.
     pub fn declare_lost(&mut self, now: Instant, lost: Vec<NodeId>) {
         self.cx.io.now = now;
-        self.maintenance.lost.extend(lost.into_iter().filter(|&node| node != self.identity.id));
+        self.maintenance.declare_lost(lost.into_iter().filter(|&node| node != self.identity.id));
     }
 
     /// An operator's word that the disks which have these keys' past are gone for good, although all their members run.
     pub fn declare_outdated(&mut self, now: Instant, range: &KeyRange) {
         self.cx.io.now = now;
-        self.maintenance.give_up_past(&self.server.replicas, range);
+        self.maintenance.accept_outdated(&self.server.replicas, range);
     }
 
     /// Asks the whole ring to keep `at` readable for another [`HOLD_LASTS`].

@@ -16,7 +16,7 @@ pub enum Transition {
     /// This node has invited `candidate` to copy the segment and then take `member`'s seat.
     SeatOffered { view: ViewName, member: Peer, candidate: Peer, cause: OfferCause },
     /// An offer of this node's has ended in an eviction. Only this node knows what was wrong with the member.
-    MemberEvicted { view: ViewName, member: Peer, successor: Peer, absence: Absence },
+    MemberEvicted { view: ViewName, member: Peer, newcomer: Peer, absence: Absence },
     /// A quorum has accepted a view that this node proposed. A split is reported once for each half.
     ViewChosen { view: ViewName, cause: ViewCause, changes: Vec<SeatChange> },
     /// This node has moved on to a view. The changes are since the last view that it knew, if it knew one.
@@ -166,12 +166,8 @@ impl fmt::Display for Transition {
             Self::SeatOffered { view, member, candidate, cause } => {
                 write!(f, "offered {}'s seat in {view} to {}: {cause}", member.address, candidate.address)
             }
-            Self::MemberEvicted { view, member, successor, absence } => {
-                write!(
-                    f,
-                    "evicted {} in favour of {} in {view}: {absence}",
-                    member.address, successor.address
-                )
+            Self::MemberEvicted { view, member, newcomer, absence } => {
+                write!(f, "evicted {} in favour of {} in {view}: {absence}", member.address, newcomer.address)
             }
             Self::ViewChosen { view, cause, changes } => {
                 write!(f, "chose {view} because of {cause}")?;

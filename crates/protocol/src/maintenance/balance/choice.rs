@@ -1,20 +1,21 @@
 //! Which seat a node should give away, and to whom.
 //!
-//! There are three motives, in order of rank. A move for one never gives anybody a higher one, and
-//! leaves the taker better off than the giver was, so under steady load the moves end.
+//! There are three motives for a move, listed from the most urgent down. A move never gives its recipient a more
+//! urgent motive, and leaves it better off than the giver was. So under a steady load the moves come to an end.
 
 use super::scale::{Scale, Weight};
 use crate::maintenance::placement::spread::fits;
 use crate::replica::Replica;
 use crate::wire::{Load, NodeDescriptor, Position};
 
-/// In shares of bytes: no move fills a node beyond the first, and from the second on it is overfull.
+/// In shares of bytes: no move fills a node beyond this.
 const FULL: f64 = 1.6;
+/// In shares of bytes: above this a node gives seats away before it considers its work.
 pub(super) const OVERFULL: f64 = 1.75;
-/// In shares of bytes: beyond these a node is worth a copy, by which the fuller of the two must gain
-/// the margin.
+/// In shares of bytes: a move is worth its copy if the giver is above `LARGE` or the recipient below `SMALL`.
 const LARGE: f64 = 1.25;
 const SMALL: f64 = 0.7;
+/// In shares of bytes: how far below the giver's present load the recipient must stay.
 const BYTES_MARGIN: f64 = 0.08;
 /// In shares: a seat with less is not worth a change of view, which costs as much as copying that much.
 const SLIGHT: f64 = 0.02;
@@ -25,53 +26,60 @@ pub(super) enum Motive {
     Room,
     /// The busiest node sets the capacity of the whole ring.
     Work,
+    /// The giver holds more bytes than its share.
     Bytes,
 }
 
 pub(super) struct Choice<'a> {
     pub motive: Motive,
     pub seat: &'a Replica,
-    pub taker: &'a NodeDescriptor,
-    /// The most that the taker may have with the seat. Others may have had the same idea.
+    pub recipient: &'a NodeDescriptor,
+    /// The most that the recipient may have with the seat. Other givers may have picked it too.
     pub ceiling: Load,
 }
 
 /// A node that has `load`, and whatever it could give: each seat with its arc.
 pub(super) struct Giver<'a> {
     pub scale: Scale,
-    pub home: Option<&'a Position>,
+    pub position: Option<&'a Position>,
     pub load: Load,
     pub seats: Vec<(&'a Replica, usize)>,
     pub is_disk_crowded: bool,
-    /// A spot needs all its time, so even idle seats are worth moving.
+    /// A hot spot needs all of the node's time, so even idle seats are worth moving.
     pub sheds_all: bool,
 }
 
 impl<'a> Giver<'a> {
-    /// The seat that helps most for what it costs, among those that one of the `takers` could have.
+    /// The seat that helps most for what it costs, among those that one of the `recipients` could have.
     /// Each of them comes with the load that it is heading for.
-    pub fn choose(&self, motive: Motive, takers: &[(&'a NodeDescriptor, Load)]) -> Option<Choice<'a>> {
+    pub fn choose(&self, motive: Motive, recipients: &[(&'a NodeDescriptor, Load)]) -> Option<Choice<'a>> {
         let merits = self.seats.iter().filter_map(|seat| Some((self.merit(motive, seat.0)?, seat)));
         let mut seats: Vec<_> = merits.collect();
-        // A node that gives its home away changes its place on the ring, which upsets many pointers.
-        let is_home = |seat: &Replica| self.home.is_some_and(|home| seat.range.contains(&home.key));
-        seats.sort_by(|(a, (x, _)), (b, (y, _))| is_home(x).cmp(&is_home(y)).then(b.total_cmp(a)));
+        // The seat that gives the node its position goes last, since a new position upsets many pointers.
+        let gives_position =
+            |seat: &Replica| self.position.is_some_and(|position| seat.range.contains(&position.key));
+        seats.sort_by(|(a, (x, _)), (b, (y, _))| {
+            gives_position(x).cmp(&gives_position(y)).then(b.total_cmp(a))
+        });
         seats.into_iter().find_map(|(_, &(seat, arc))| {
-            let offers = takers.iter().filter_map(|&(taker, load)| {
+            let offers = recipients.iter().filter_map(|&(recipient, load)| {
                 let after = self.scale.weigh(load + seat.load());
                 let ceiling = self.ceiling(motive, self.scale.weigh(load), after)?;
-                let is_possible = seat.stats.bytes < taker.terms.room && fits(seat, arc, taker);
+                let is_possible = seat.stats.bytes < recipient.terms.room && fits(seat, arc, recipient);
                 let fullness = after.work.powi(2) + after.bytes.powi(2) / 2.0;
-                is_possible
-                    .then(|| (fullness, Choice { motive, seat, taker, ceiling: self.scale.load_of(ceiling) }))
+                is_possible.then(|| {
+                    (fullness, Choice { motive, seat, recipient, ceiling: self.scale.load_of(ceiling) })
+                })
             });
             offers.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, choice)| choice)
         })
     }
 
-    /// What counts is the part of a seat that is in excess here. For work, small busy seats go first.
+    /// How much moving the seat would help, if at all. Only the part of its load that is in excess here counts.
+    /// For work, small busy seats come first.
     fn merit(&self, motive: Motive, seat: &Replica) -> Option<f64> {
-        let (mine, seat) = (self.scale.weigh(self.load), self.scale.weigh(seat.load()));
+        let mine = self.scale.weigh(self.load);
+        let seat = self.scale.weigh(seat.load());
         let relief = |part: f64, whole: f64| part.min(2.0 * (whole - 1.0) - part);
         match motive {
             Motive::Work => (seat.work > SLIGHT || self.sheds_all)
@@ -81,9 +89,11 @@ impl<'a> Giver<'a> {
         }
     }
 
-    /// Nothing, unless the move is a good one.
+    /// The most that a recipient may end up with, given its load `before` and `after` the move. Returns nothing if the
+    /// move is not a good one.
     fn ceiling(&self, motive: Motive, before: Weight, after: Weight) -> Option<Weight> {
-        let (mine, slack) = (self.scale.weigh(self.load), self.scale.work_slack);
+        let mine = self.scale.weigh(self.load);
+        let slack = self.scale.work_slack;
         let easy = Weight { bytes: LARGE, work: 1.0 + slack / 2.0 };
         let most = match motive {
             Motive::Room if self.is_disk_crowded => Weight { bytes: f64::INFINITY, work: f64::INFINITY },

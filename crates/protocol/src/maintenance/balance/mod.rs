@@ -1,7 +1,11 @@
-//! Keeps segments in proportion, and spreads bytes and work over the nodes.
+//! Splits and merges segments, and spreads bytes and work over the nodes.
+//!
+//! A node's *share* is the mean load of the nodes that it knows. A *hot spot* is a narrow range that has much of a
+//! segment's work: either one key, or a *tail*, such as the end of a log that is being appended to.
 
+pub(super) mod alignment;
 pub(super) mod balancer;
-pub(super) mod choice;
-pub(super) mod profile;
+mod choice;
+mod profile;
 pub(super) mod scale;
-pub(super) mod shape;
+mod shape;

@@ -1,4 +1,4 @@
-//! Finds the key at which to cut a segment, from a sample of its bytes or of its traffic.
+//! Finds the key at which to split a segment, from a sample of its bytes or of its traffic.
 //!
 //! Of the borders that divide the weight well enough, the shortest wins. Keys that share a long prefix
 //! tend to be read together, so that keeps listings whole without knowing anything about them.
@@ -9,7 +9,7 @@ use crate::io::Io;
 use crate::replica::{HotSpot, Replica, scan_sample};
 use crate::types::Key;
 
-/// In bytes.
+/// In bytes: a common prefix that is this much shorter probably belongs to another listing.
 const FAR_SHORTER: usize = 6;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,14 +42,16 @@ impl Profile {
         self.0.iter().map(|(_, weight)| weight).sum()
     }
 
-    /// A border with a share of the weight in `wanted` on its `side`.
+    /// The shortest border that has a `wanted` fraction of the weight on its `side`.
     fn border(&self, side: Side, wanted: RangeInclusive<f64>) -> Option<Key> {
-        let (total, middle) = (self.weight(), wanted.start().midpoint(*wanted.end()));
+        let total = self.weight();
+        let middle = wanted.start().midpoint(*wanted.end());
         let mut below = 0.0;
         let borders = self.0.windows(2).filter_map(|pair| {
             below += pair[0].1;
             let share = if side == Side::Below { below / total } else { 1.0 - below / total };
-            let (lower, upper) = (&pair[0].0, &pair[1].0);
+            let lower = &pair[0].0;
+            let upper = &pair[1].0;
             let common = common_prefix(lower, upper);
             (lower < upper && wanted.contains(&share)).then(|| (&upper[..=common], (share - middle).abs()))
         });
@@ -69,7 +71,7 @@ impl Profile {
         stranger.max(&tail.first).get(..=common).map(Key::copy_from_slice)
     }
 
-    /// A border that parts a spot from most of what lies on its heavier side, if that weighs `enough`.
+    /// A border that separates a hot spot from most of what lies on its heavier side, if that weighs `enough`.
     pub fn border_beside(&self, spot: &HotSpot, enough: f64) -> Option<Key> {
         let flank = |side| {
             let (edge, beyond) = match side {
@@ -83,7 +85,9 @@ impl Profile {
         let flanks =
             [Side::Below, Side::Above].into_iter().map(flank).filter(|(_, flank)| flank.weight() > enough);
         let (side, flank) = flanks.max_by(|a, b| a.1.weight().total_cmp(&b.1.weight()))?;
-        let (near, any) = (flank.border(side, 0.6..=1.4)?, flank.border(side, 0.1..=1.9)?);
+        // Both ranges are centred on 1, so that of two equally short borders the one nearer the hot spot wins.
+        let near = flank.border(side, 0.6..=1.4)?;
+        let any = flank.border(side, 0.1..=1.9)?;
         // A far shorter border is probably where the spot's own listing begins.
         Some(if any.len() + FAR_SHORTER <= near.len() { any } else { near })
     }

@@ -1,19 +1,19 @@
-//! A node's fair share of the bytes and of the work, from the cards of the nodes that this one knows.
+//! A node's fair share of the bytes and of the work, from the descriptors of the nodes that this one knows.
 
 use crate::replica::{HotSpot, Replica};
 use crate::types::Tuning;
 use crate::wire::{Load, NodeDescriptor};
 
-/// A segment is split when it has more than one such part of a share, in bytes or in work.
+/// A segment is split when its bytes or its work exceed a share divided by this.
 const SEGMENTS_PER_SHARE: u64 = 3;
-/// Nor may it have more than one such part of a disk, or a nearly full ring would have no room to move it.
+/// Nor may it exceed a disk's limit divided by this, or a nearly full ring would have no room to move it.
 const SEGMENTS_PER_DISK: u64 = 8;
 /// How far above its share a node's work may be before anything moves for its sake.
 const WORK_SLACK: f64 = 0.1;
-/// Measured work wavers by about its square root.
+/// Measured work varies by about its square root, and the slack grows by this multiple of that.
 const NOISE_SLACK: f64 = 2.0;
 
-/// A load in shares: the mean node's is 1 and 1.
+/// A load in shares, so that the mean node has 1 in both.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Weight {
     pub bytes: f64,
@@ -21,37 +21,35 @@ pub(super) struct Weight {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Scale {
-    /// The mean, but no less than a load that is worth a node.
+pub(in crate::maintenance) struct Scale {
+    /// The mean load, but no less than a minimum below which balancing is not worth its cost.
     pub(super) share: Load,
     /// The most that one segment should have.
     pub(super) segment: Load,
-    /// In shares.
+    /// In shares: how far above its share a node's work may be.
     pub(super) work_slack: f64,
     mean_work: u64,
 }
 
 impl Scale {
     pub fn new<'a>(tuning: &Tuning, descriptors: impl Iterator<Item = &'a NodeDescriptor> + Clone) -> Self {
-        let (total, count) = (
-            descriptors.clone().map(|descriptor| descriptor.load).sum::<Load>(),
-            descriptors.clone().count() as u64,
-        );
+        let total: Load = descriptors.clone().map(|descriptor| descriptor.load).sum();
+        let count = descriptors.clone().count() as u64;
         let least_work = tuning.light_work.max(1);
         let mean_work = (total.work / count).max(least_work);
-        // A spot that is too much for one node cannot be shared out, so it is no part of the others' due.
-        // What its node has shed for it is.
-        let pinned = descriptors.filter(|descriptor| descriptor.terms.spot_work > mean_work);
-        let unshared = pinned
+        // A hot spot that is too much for one node cannot be shared out, so it does not count towards the others'
+        // shares. The bytes that its node has given away to make room for it do count.
+        let saturated = descriptors.filter(|descriptor| descriptor.terms.spot_work > mean_work);
+        let unshared = saturated
             .clone()
             .map(|descriptor| descriptor.terms.spot_work.min(descriptor.load.work))
             .fold(0, u64::saturating_add);
         let emptied =
-            pinned.clone().filter(|descriptor| descriptor.load.bytes < total.bytes / count).count() as u64;
-        let pinned = pinned.count() as u64;
+            saturated.clone().filter(|descriptor| descriptor.load.bytes < total.bytes / count).count() as u64;
+        let saturated = saturated.count() as u64;
         let share = Load {
             bytes: (total.bytes / (count - emptied).max(1)).max(tuning.min_segment_bytes).max(1),
-            work: ((total.work - unshared) / (count - pinned).max(1)).max(least_work),
+            work: ((total.work - unshared) / (count - saturated).max(1)).max(least_work),
         };
         let segment = Load {
             bytes: (share.bytes / SEGMENTS_PER_SHARE)
@@ -77,12 +75,13 @@ impl Scale {
         self.share.work as f64 * (1.0 + self.work_slack)
     }
 
-    /// Whether one spot gives the node all the work that it should have.
-    pub(super) fn is_pinned(&self, descriptor: &NodeDescriptor) -> bool {
+    /// Whether one hot spot gives the node all the work that it should have.
+    pub(super) fn is_saturated(&self, descriptor: &NodeDescriptor) -> bool {
         descriptor.terms.spot_work > self.mean_work
     }
 
-    /// Well beyond pinned, so that a node which wavers does not shed seats and take them back by turns.
+    /// This is well beyond saturated, so that a node whose load varies does not keep giving seats away and taking
+    /// them back.
     pub(super) fn is_swamped_by(&self, spot_work: u64) -> bool {
         spot_work / 3 > self.mean_work / 2
     }
@@ -93,7 +92,7 @@ impl Scale {
         weight.bytes.max(weight.work) > 1.0 + self.work_slack / 2.0
     }
 
-    /// The segment's spot, if it is busy enough to deserve a segment of its own.
+    /// The segment's hot spot, if it is busy enough to deserve a segment of its own.
     pub(super) fn hot_spot<'a>(&self, replica: &'a Replica) -> Option<&'a HotSpot> {
         replica
             .stats

@@ -1,27 +1,26 @@
-//! Splits and joins segments, so that a node's share is a handful of them and a hot spot has one to itself.
+//! Splits and merges segments, so that a node's share is a handful of them and a hot spot has one to itself.
+
+use std::collections::BTreeMap;
 
 use super::profile::Profile;
 use super::scale::Scale;
 use crate::io::Io;
-use crate::maintenance::placement::candidates::Candidates;
-use crate::maintenance::placement::spread::fits;
 use crate::maintenance::reconciler::Reconciler;
-use crate::maintenance::transfer::handoff::SeatOffer;
-use crate::maintenance::views::change::ViewProposal;
+use crate::maintenance::views::proposal::ViewProposal;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
-use crate::ring::Ring;
 use crate::types::{Key, Timestamp};
-use crate::wire::{Heartbeat, Load, Merging, Reason};
+use crate::wire::{Heartbeat, Load, Merging, View};
 
-/// In probe intervals: how long a segment keeps its view before it may join, and how long it then tries.
+/// In probe intervals: how old a segment's view must be before it may merge, and how long it then tries.
 const MERGE_TIMEOUT: u32 = 20;
 /// In probe intervals: how long a split may take.
 const SPLIT_TIMEOUT: u32 = 4;
-/// In parts of the most that a segment should have: two may join if they come to less than the first, and
-/// one below the second is a crumb, which seeks its neighbour out.
+/// As a fraction of the most that a segment should have: two segments may merge if together they have less.
 const MERGEABLE: f64 = 0.6;
-const CRUMB: f64 = 0.125;
+/// In the same unit: a segment with less is worth moving to its neighbour's nodes, in order to merge with it.
+pub(super) const TINY: f64 = 0.125;
+/// A segment counts as quickly copied if the bandwidth suffices for this many of it in a second.
 const QUICK_COPIES_PER_SECOND: u64 = 8;
 
 impl Scale {
@@ -32,21 +31,24 @@ impl Scale {
             || self.is_known(replica) && io.now - reconciler.opened > io.tuning.probe_interval * SPLIT_TIMEOUT
     }
 
-    /// A few crumbs do less harm than moving them would.
-    pub(crate) fn is_cluttered(&self, io: &Io, replicas: &Replicas) -> bool {
-        let crumbs = replicas.seats(io).filter(|(seat, _)| self.is_below(seat.load(), CRUMB));
-        4 * crumbs.count() > 3 * replicas.seats(io).count()
+    /// Whether most of this node's segments are tiny. A few do less harm than moving them would.
+    pub(in crate::maintenance) fn is_fragmented(&self, io: &Io, replicas: &Replicas) -> bool {
+        let tiny = replicas.seats(io).filter(|(seat, _)| self.is_below(seat.load(), TINY));
+        4 * tiny.count() > 3 * replicas.seats(io).count()
     }
 
-    fn is_below(&self, load: Load, part: f64) -> bool {
+    pub(super) fn is_below(&self, load: Load, part: f64) -> bool {
         (load.bytes as f64) < self.segment.bytes as f64 * part
             && (load.work as f64) < self.segment.work as f64 * part
     }
 
-    /// Every reader of a log's end must visit all its segments, so one with a spot may grow as large as
-    /// a whole share. Then the past is cut off in one piece.
+    /// Where to split the segment, if it should be split.
+    ///
+    /// Every reader of a log's end must visit all of the log's segments. So one with a hot spot may grow as large as
+    /// a whole share, and its older entries are then split off in one piece.
     fn border(&self, io: &Io, replica: &Replica) -> Option<Key> {
-        let (load, by_bytes) = (replica.load(), || Profile::of_bytes(io, replica));
+        let load = replica.load();
+        let by_bytes = || Profile::of_bytes(io, replica);
         let spares_pages = |border: &Key| !replica.stats.traffic.is_read_across(border);
         let spares_listing = |border: &Key| {
             replica.stats.traffic.listing.range().is_none_or(|range| !range.is_divided_by(border))
@@ -55,12 +57,15 @@ impl Scale {
             Some(spot) if load.bytes > self.share.bytes.min(io.tuning.max_segment_bytes) => {
                 let profile = by_bytes();
                 let is_too_large = load.bytes > io.tuning.max_segment_bytes;
-                profile.border_beside(spot, 0.0).or_else(|| profile.middle().filter(|_| is_too_large))
+                profile
+                    .border_beside(spot, 0.0)
+                    .or_else(|| if is_too_large { profile.middle() } else { None })
             }
             Some(spot) => {
                 let profile = Profile::of_work(replica);
                 let beside = profile.border_beside(spot, replica.stats.traffic.rate() / 5.0);
-                (profile.border_of_listing(spot).filter(|_| self.has_tail(replica)))
+                let of_listing = if self.has_tail(replica) { profile.border_of_listing(spot) } else { None };
+                of_listing
                     .or(beside.filter(|border| replica.stats.traffic.straddles(border)).filter(spares_pages))
                     .filter(spares_listing)
             }
@@ -74,149 +79,94 @@ impl Scale {
         }
     }
 
-    /// A tail's rows are small and many, and its dockets pile up for as long as a member is missing. So its
-    /// past is cut off before a seat is handed on, and the end is whole again in a moment.
-    pub(crate) fn border_before_copying(&self, io: &Io, replica: &Replica) -> Option<Key> {
+    /// A tail's rows are small and many, and its transaction records pile up for as long as a member is missing.
+    /// So its older entries are split off before a seat is handed on, and the busy end is repaired in a moment.
+    pub(in crate::maintenance) fn border_before_copying(&self, io: &Io, replica: &Replica) -> Option<Key> {
         let quickly_copied =
             (io.tuning.copy_bandwidth / QUICK_COPIES_PER_SECOND).max(io.tuning.min_segment_bytes);
         let is_due = self.has_tail(replica)
             && replica.stats.bytes > quickly_copied
             && replica.view.merging == Merging::No;
-        let tail = self.hot_spot(replica).filter(|_| is_due)?;
+        if !is_due {
+            return None;
+        }
+        let tail = self.hot_spot(replica)?;
         Profile::of_bytes(io, replica).border_beside(tail, quickly_copied as f64 / 2.0)
     }
 
-    /// A join takes three changes of view, which busy keys are better off without.
-    fn are_slight(&self, left: &Replica, right: &Replica) -> bool {
+    /// A merge takes three changes of view, which busy keys are better off without.
+    fn are_worth_merging(&self, left: &Replica, right: &Replica) -> bool {
         self.is_below(left.load() + right.load(), MERGEABLE)
-            || self.is_below(right.load(), CRUMB) && self.is_below(left.load(), 1.0)
+            || self.is_below(right.load(), TINY) && self.is_below(left.load(), 1.0)
     }
 
-    /// The change of shape, if any, that the steward of a healthy segment should propose.
-    pub(crate) fn reshaping<'a>(
+    /// The split, or the step of a merge, that the segment's steward should propose now.
+    pub(in crate::maintenance) fn reshaping(
         &self,
         cx: &Context,
         replicas: &Replicas,
         replica: &Replica,
-        reconciler_of: impl Fn(&Key) -> Option<&'a Reconciler>,
+        reconcilers: &BTreeMap<Key, Reconciler>,
     ) -> Option<ViewProposal> {
-        let reconciler = reconciler_of(&replica.range.start)?;
-        let is_twin = |other: &&Replica| {
-            let runs = |replica: &Replica| {
-                replica
-                    .view
-                    .members
-                    .iter()
-                    .map(|member| (member.peer, member.incarnation))
-                    .collect::<Vec<_>>()
-            };
-            other.is_serving(cx.io.me) && runs(other) == runs(replica)
-        };
-        let left = replicas.below(&replica.range.start).filter(is_twin);
-        let right = replica.range.end.key().and_then(|end| replicas.get(end)).filter(is_twin);
+        let reconciler = reconcilers.get(&replica.range.start)?;
+        let is_aligned =
+            |other: &&Replica| other.is_serving(cx.io.me) && have_same_runs(&other.view, &replica.view);
+        let left = replicas.below(&replica.range.start).filter(is_aligned);
+        let right = replica.range.end.key().and_then(|end| replicas.get(end)).filter(is_aligned);
         match replica.view.merging {
+            // A split would make another member's copy start again, so it waits unless it is long overdue.
             Merging::No if reconciler.hears_of_an_offer(cx) && self.is_below(replica.load(), 2.0) => None,
             Merging::No if let Some(border) = self.border(&cx.io, replica) => {
                 Some(ViewProposal::Split(border))
             }
             Merging::No if let Some(left) = left.filter(|left| left.view.merging == Merging::Absorbing) => {
-                Some(ViewProposal::Mark(Merging::Pledged(left.view.epoch)))
+                Some(ViewProposal::SetMerging(Merging::Pledged(left.view.epoch)))
             }
             Merging::No => {
                 let right = right.filter(|right| right.view.merging == Merging::No)?;
-                let is_ready = reconciler_of(&right.range.start)
-                    .is_some_and(|theirs| is_settled(&cx.io, theirs) && theirs.all_healthy(cx, &right.view));
-                (is_ready && is_settled(&cx.io, reconciler) && self.are_slight(replica, right))
-                    .then_some(ViewProposal::Mark(Merging::Absorbing))
+                let theirs = reconcilers.get(&right.range.start)?;
+                let is_ready = is_settled(&cx.io, reconciler)
+                    && is_settled(&cx.io, theirs)
+                    && theirs.all_healthy(cx, &right.view);
+                (is_ready && self.are_worth_merging(replica, right))
+                    .then_some(ViewProposal::SetMerging(Merging::Absorbing))
             }
             Merging::Absorbing => {
-                let right = right.filter(|right| right.view.merging == Merging::Pledged(replica.view.epoch));
-                // Nothing less than everyone will do: a member that misses the join keeps its vote on the strength of this.
-                let heartbeats = |right: &Replica| {
-                    Some(
-                        [
-                            reconciler.everyone(&replica.view)?,
-                            reconciler_of(&right.range.start)?.everyone(&right.view)?,
-                        ]
-                        .concat(),
-                    )
-                };
-                match right.filter(|right| heartbeats(right).is_some_and(|all| floors_hold_for_both(&all))) {
-                    Some(right) => Some(ViewProposal::Merge(right.view.clone())),
-                    None => (cx.io.now - reconciler.opened
-                        > cx.io.tuning.probe_interval * MERGE_TIMEOUT + cx.io.tuning.max_lateness)
-                        .then_some(ViewProposal::Mark(Merging::No)),
+                // Every member must vote in both halves, because one that misses the merge keeps its vote.
+                if let Some(right) = right
+                    && right.view.merging == Merging::Pledged(replica.view.epoch)
+                    && let Some(ours) = reconciler.everyone(&replica.view)
+                    && let Some(theirs) =
+                        reconcilers.get(&right.range.start).and_then(|it| it.everyone(&right.view))
+                    && watermarks_allow_merge(&[ours, theirs].concat())
+                {
+                    return Some(ViewProposal::Merge(right.view.clone()));
                 }
+                let timeout = cx.io.tuning.probe_interval * MERGE_TIMEOUT + cx.io.tuning.max_lateness;
+                (cx.io.now - reconciler.opened > timeout).then_some(ViewProposal::SetMerging(Merging::No))
             }
-            Merging::Pledged(_) => Some(ViewProposal::Mark(Merging::No)),
+            // `ViewChange::begin` holds this back until the pledge has lapsed.
+            Merging::Pledged(_) => Some(ViewProposal::SetMerging(Merging::No)),
         }
     }
 }
 
-fn is_settled(io: &Io, reconciler: &Reconciler) -> bool {
+fn have_same_runs(one: &View, other: &View) -> bool {
+    let mut pairs = one.members.iter().zip(&other.members);
+    pairs.all(|(ours, theirs)| ours.peer == theirs.peer && ours.incarnation == theirs.incarnation)
+}
+
+pub(super) fn is_settled(io: &Io, reconciler: &Reconciler) -> bool {
     io.now - reconciler.opened > io.tuning.probe_interval * MERGE_TIMEOUT
 }
 
-/// Only segments with the same members can join, so a crumb's seats go one by one to those who hold the
-/// segment below it. Where they are in each other's way, one steps aside.
-pub(crate) fn gathering<'a>(
-    cx: &mut Context,
-    replica: &'a Replica,
-    reconciler: &Reconciler,
-    candidates: &Candidates,
-    ring: &mut Ring,
-) -> Option<SeatOffer<'a>> {
-    let scale = &candidates.scale;
-    if !scale.is_below(replica.load(), CRUMB) || !is_settled(&cx.io, reconciler) {
-        return None;
-    }
-    let proposal = |arc, to| SeatOffer { replica, arc, reason: Reason::Balance, ceiling: None, to };
-    if let Some(offer) = reconciler.offer.filter(|offer| candidates.descriptor_of(offer.candidate).is_some())
-    {
-        return Some(proposal(offer.arc, offer.candidate));
-    }
-    // A crumb that cannot be gathered should cost little.
-    if cx.io.rng.u8(..4) > 0 {
-        return None;
-    }
-    cx.peers.views.look_up(cx.io.now, &replica.range.just_below()?);
-    let below = cx.peers.views.view_below(&replica.range.start)?;
-    let mut strays = Vec::new();
-    for (arc, (ours, theirs)) in replica.view.peers().zip(below.peers()).enumerate() {
-        let descriptor =
-            if theirs == cx.io.me.peer { Some(&ring.descriptor) } else { candidates.descriptor_of(theirs) }
-                .cloned();
-        ring.watch(theirs);
-        strays.extend((ours != theirs).then_some((arc, descriptor)));
-    }
-    let strays: Vec<_> =
-        strays.into_iter().map(|(arc, descriptor)| Some((arc, descriptor?))).collect::<Option<_>>()?;
-    if strays.iter().any(|(_, descriptor)| {
-        scale.is_pinned(descriptor)
-            || descriptor.keeps_restarting
-            || descriptor.terms.room <= replica.stats.bytes
-    }) {
-        return None;
-    }
-    let direct = strays.iter().find(|(arc, descriptor)| fits(replica, *arc, descriptor));
-    direct.map(|(arc, descriptor)| proposal(*arc, descriptor.peer)).or_else(|| {
-        let &(arc, _) = cx.io.rng.choice(&strays)?;
-        let others = candidates
-            .steady()
-            .filter(|descriptor| fits(replica, arc, descriptor) && !scale.is_pinned(descriptor));
-        Some(proposal(arc, cx.io.rng.choice(others.collect::<Vec<_>>())?.peer))
-    })
-}
-
-/// A joined segment has one set of floors, so each half must have passed the other's.
-fn floors_hold_for_both(heartbeats: &[&Heartbeat]) -> bool {
-    let highest = |floor: fn(&Heartbeat) -> Timestamp| {
-        heartbeats.iter().map(|heartbeat| floor(heartbeat)).max().unwrap_or_default()
+/// A merged segment has one set of watermarks, so each half must be resolved up to what the other has collected.
+fn watermarks_allow_merge(heartbeats: &[&Heartbeat]) -> bool {
+    let highest = |watermark: fn(&Heartbeat) -> Timestamp| {
+        heartbeats.iter().map(|heartbeat| watermark(heartbeat)).max().unwrap_or_default()
     };
-    let (tombstone_gc_ts, txn_gc_ts) = (
-        highest(|heartbeat| heartbeat.watermarks.tombstone_gc_ts),
-        highest(|heartbeat| heartbeat.watermarks.txn_gc_ts),
-    );
+    let tombstone_gc_ts = highest(|heartbeat| heartbeat.watermarks.tombstone_gc_ts);
+    let txn_gc_ts = highest(|heartbeat| heartbeat.watermarks.txn_gc_ts);
     heartbeats.iter().all(|heartbeat| {
         heartbeat.watermarks.resolved_ts >= tombstone_gc_ts && heartbeat.txn_resolved_ts >= txn_gc_ts
     })

@@ -1,12 +1,13 @@
-//! Which machines a group should be spread over. Symmetric replication alone says nothing of that.
+//! Measures how well a group is spread over sites and hosts, which symmetric replication does not see to by itself.
 
 use crate::replica::Replica;
 use crate::types::Location;
 use crate::wire::{NodeDescriptor, View};
 
-/// How far a group falls short, worst first. Distinct nodes are not a goal but a rule, and not counted.
+/// How far a group is from a good spread. Sites weigh more than hosts. That no node sits twice in a group is a rule
+/// of every view, so it is not counted here.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Shortfall {
+pub(in crate::maintenance) struct Shortfall {
     /// Replicas at a site beyond as many as the group can afford to lose together.
     pub sites: usize,
     /// Replicas on a host that has one already.
@@ -29,6 +30,7 @@ impl Shortfall {
         Self::of(view.members.iter().map(|member| &member.location), view.slack())
     }
 
+    /// The shortfall that the group would have with a node at `newcomer` on `arc`.
     pub fn with(view: &View, arc: usize, newcomer: &Location) -> Self {
         let locations = view
             .members
@@ -40,7 +42,7 @@ impl Shortfall {
 }
 
 /// Whether a node could have a seat without the group being placed any worse.
-pub(crate) fn fits(replica: &Replica, arc: usize, descriptor: &NodeDescriptor) -> bool {
+pub(in crate::maintenance) fn fits(replica: &Replica, arc: usize, descriptor: &NodeDescriptor) -> bool {
     let view = &replica.view;
     view.arc_of(descriptor.peer.id).is_none()
         && Shortfall::with(view, arc, &descriptor.location) <= Shortfall::of_view(view)

@@ -1,22 +1,25 @@
-//! Keeps a group at full strength and well placed. The first healthy member takes this on. That is a
-//! convenience, not an office: two stewards only make rival proposals, and Paxos picks one.
+//! Decides which seat of a group should go to another node, to repair the group, for a leave or for its spread.
+//!
+//! The first healthy member takes this on, and is called the steward. It is not elected and has no special rights:
+//! two stewards only make rival proposals, of which Paxos picks one.
 
 use std::sync::Arc;
 
 use super::candidates::Candidates;
+use super::seat_offer::SeatOffer;
 use super::spread::Shortfall;
 use crate::maintenance::reconciler::Reconciler;
-use crate::maintenance::transfer::handoff::SeatOffer;
 use crate::quorum::Context;
 use crate::replica::Replica;
-use crate::types::{Instant, NodeId};
-use crate::wire::{Merging, NodeDescriptor, Reason, View};
+use crate::types::transitions::{Absence, OfferCause};
+use crate::types::{Instant, Peer};
+use crate::wire::{Merging, NodeDescriptor, Reason};
 
-/// In probe intervals: how long a view lasts at least before a member who still talks is evicted.
-const RESPITE: u32 = 40;
+/// In probe intervals: how old a view must be before a suspect that still sends heartbeats is evicted from it.
+const SETTLED_AFTER: u32 = 40;
 
-/// Those who have restarted come last, since an offer lapses when nobody renews it, and its copy is lost.
-pub(crate) fn is_steward(
+/// Members that have restarted come last, because an offer lapses when nobody renews it, and its copy is then lost.
+pub(in crate::maintenance) fn is_steward(
     cx: &Context,
     replica: &Replica,
     reconciler: &Reconciler,
@@ -30,84 +33,131 @@ pub(crate) fn is_steward(
 }
 
 /// The seat that most needs a new holder, why, and who should have it.
-pub(crate) fn vacancy<'a>(
+pub(in crate::maintenance) fn vacancy<'a>(
     cx: &Context,
     replica: &'a Replica,
     reconciler: &Reconciler,
     candidates: &Candidates,
-    is_leaving: impl Fn(NodeId) -> bool,
 ) -> Option<SeatOffer<'a>> {
     let view = &replica.view;
     let healthy = reconciler.healthy(cx).len();
-    // A pledge must be withdrawn first: an heir may not know enough to see that it has lapsed.
+    // A pledge to merge must be withdrawn first, since a candidate may not know enough to see that it has lapsed.
     if healthy < view.majority() || matches!(view.merging, Merging::Pledged(_)) {
         return None;
     }
-    // Whoever has begun to copy keeps the offer, even if someone better has turned up.
-    let heir_to = |arc| {
-        let begun = reconciler.offer.filter(|offer| offer.arc == arc);
-        begun
-            .and_then(|offer| candidates.descriptor_of(offer.candidate))
-            .or_else(|| candidates.heir(&cx.io, replica, arc))
-    };
-    let arcs = || 0..view.members.len();
-    // If most of a group keep restarting, the cause is something that they share, such as their power or their operator.
-    let is_mostly_steady =
-        view.peers().filter(|peer| candidates.is_steady(peer.id)).count() >= view.majority();
-    let restarting_since = |arc: usize| {
-        let is_worth_replacing = is_mostly_steady
-            && !candidates.is_steady(view.members[arc].peer.id)
-            && !heir_to(arc)?.keeps_restarting;
-        is_worth_replacing.then_some(cx.io.now)
-    };
-    let mut absent: Vec<_> = arcs()
-        .filter_map(|arc| {
-            Some((absent_since(cx, view, reconciler, arc).or_else(|| restarting_since(arc))?, arc))
-        })
-        .collect();
-    // The one that is being copied comes first, so that a second failure does not undo that, and then the longest absent.
-    absent.sort_by_key(|&(since, arc)| (reconciler.offer.is_none_or(|offer| offer.arc != arc), since));
-    let repair = absent.into_iter().find_map(|(absent_since, arc)| {
-        let heir = heir_to(arc)?;
-        // A whole site that is away usually comes back, and copying it all elsewhere is not free.
-        let site = &view.members[arc].location.site;
-        let site_is_away = *site != view.member(cx.io.me.peer.id)?.location.site
-            && candidates.live.iter().all(|descriptor| descriptor.location.site != *site);
-        let would_crowd = Shortfall::with(view, arc, &heir.location).sites > Shortfall::of_view(view).sites;
-        let waits = site_is_away && would_crowd && cx.io.now - absent_since < cx.io.tuning.site_grace;
-        (!waits).then_some((arc, Reason::Repair { healthy: healthy as u8 }, heir))
-    });
-    let leave = || {
-        let arc = arcs().find(|&arc| is_leaving(view.members[arc].peer.id))?;
-        Some((arc, Reason::Leave, heir_to(arc)?))
-    };
-    let placement = || {
-        let shortfall = Some(Shortfall::of_view(view))
-            .filter(|now| *now != Shortfall::default() && healthy == view.members.len())?;
-        let moves = arcs().filter_map(|arc| Some((arc, heir_to(arc).filter(|heir| !heir.keeps_restarting)?)));
-        let rate = |(arc, heir): &(usize, &Arc<NodeDescriptor>)| {
-            (Shortfall::with(view, *arc, &heir.location), !heir.is_spare())
-        };
-        let (arc, heir) = moves.min_by_key(rate).filter(|best| rate(best).0 < shortfall)?;
-        Some((arc, Reason::Placement, heir))
-    };
-    let (arc, reason, heir) = repair.or_else(leave).or_else(placement)?;
-    Some(SeatOffer { replica, arc, reason, ceiling: None, to: heir.peer })
+    let group = Group { cx, replica, reconciler, candidates, healthy };
+    group.repair().or_else(|| group.leave()).or_else(|| group.placement())
 }
 
-/// Since when a member has been gone, if that is long enough to replace it. One that answers probes
-/// but sends no standings has a disk that no longer syncs.
-fn absent_since(cx: &Context, view: &View, reconciler: &Reconciler, arc: usize) -> Option<Instant> {
-    let member = &view.members[arc];
-    // A suspect who still talks may well be alive. Evicting one after another, each change of view
-    // cutting short the last newcomer's merge, could keep a group weak, and wide reads starting over, for ever.
-    let is_settled = cx.io.now - reconciler.opened >= cx.io.tuning.probe_interval * RESPITE
-        && view.peers().all(|peer| peer == member.peer || reconciler.has_voted(peer.id));
-    let suspected = cx.peers.detector.suspected_since(member.peer.id).filter(|&since| {
-        cx.io.now - since >= cx.io.tuning.repair_after
-            && (is_settled || !reconciler.is_talking(&cx.io, member.peer.id))
-    });
-    let timeout = 2 * cx.io.tuning.repair_after + 6 * cx.io.tuning.probe_interval;
-    let silent = Some(reconciler.last_heard(member.peer.id)).filter(|&since| cx.io.now - since >= timeout);
-    member.is_lost().then_some(Instant(0)).or(suspected).or(silent)
+/// What a steward knows of one group.
+struct Group<'a, 'b> {
+    cx: &'b Context,
+    replica: &'a Replica,
+    reconciler: &'b Reconciler,
+    candidates: &'b Candidates<'b>,
+    healthy: usize,
+}
+
+impl<'a, 'b> Group<'a, 'b> {
+    fn repair(&self) -> Option<SeatOffer<'a>> {
+        let mut absent: Vec<_> = self.arcs().filter_map(|arc| Some((arc, self.absence(arc)?))).collect();
+        // The seat that is being copied comes first, so that a second failure does not waste that copy.
+        // Then comes the member that has been away longest.
+        let is_being_copied = |arc| self.reconciler.offer.is_some_and(|offer| offer.arc == arc);
+        absent.sort_by_key(|&(arc, (_, since))| (!is_being_copied(arc), since));
+        absent.into_iter().find_map(|(arc, (absence, since))| {
+            let candidate = self.candidate_for(arc)?;
+            if self.waits_for_site(arc, candidate, since) {
+                return None;
+            }
+            let reason = Reason::Repair { healthy: self.healthy as u8 };
+            Some(self.offer(arc, candidate.peer, reason, OfferCause::Repair(absence)))
+        })
+    }
+
+    fn leave(&self) -> Option<SeatOffer<'a>> {
+        let arc = self.replica.view.peers().position(|peer| self.candidates.leaving.contains(&peer.id))?;
+        Some(self.offer(arc, self.candidate_for(arc)?.peer, Reason::Leave, OfferCause::Leave))
+    }
+
+    /// The move that improves the spread most, in a group in which nobody is missing.
+    fn placement(&self) -> Option<SeatOffer<'a>> {
+        let view = &self.replica.view;
+        let shortfall = Shortfall::of_view(view);
+        if shortfall == Shortfall::default() || self.healthy != view.members.len() {
+            return None;
+        }
+        let moves = self.arcs().filter_map(|arc| {
+            let candidate = self.candidate_for(arc).filter(|candidate| !candidate.keeps_restarting)?;
+            Some((Shortfall::with(view, arc, &candidate.location), arc, candidate))
+        });
+        let (after, arc, candidate) =
+            moves.min_by_key(|(after, _, candidate)| (*after, !candidate.is_spare()))?;
+        (after < shortfall).then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Placement))
+    }
+
+    /// What is wrong with a member and since when, if that is bad enough to replace it.
+    fn absence(&self, arc: usize) -> Option<(Absence, Instant)> {
+        let io = &self.cx.io;
+        let member = &self.replica.view.members[arc];
+        if member.is_lost() {
+            return Some((Absence::Lost, Instant(0)));
+        }
+        if let Some(since) = self.cx.peers.detector.suspected_since(member.peer.id)
+            && io.now - since >= io.tuning.repair_after
+            && (self.is_settled_without(member.peer) || !self.reconciler.is_talking(io, member.peer.id))
+        {
+            return Some((Absence::Suspected, since));
+        }
+        // A member that answers probes but sends no heartbeats has a disk that no longer syncs.
+        let last_heard = self.reconciler.last_heard(member.peer.id);
+        if io.now - last_heard >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval {
+            return Some((Absence::Silent, last_heard));
+        }
+        self.restarts_too_often(arc).then_some((Absence::Restarting, io.now))
+    }
+
+    /// A suspect that still talks may well be alive. Evicting one such after another would cut each newcomer's
+    /// catch-up short, and could keep the group weak, and wide reads starting over, for ever.
+    fn is_settled_without(&self, suspect: Peer) -> bool {
+        self.cx.io.now - self.reconciler.opened >= self.cx.io.tuning.probe_interval * SETTLED_AFTER
+            && self.replica.view.peers().all(|peer| peer == suspect || self.reconciler.has_voted(peer.id))
+    }
+
+    fn restarts_too_often(&self, arc: usize) -> bool {
+        let view = &self.replica.view;
+        // If most of a group keep restarting, the cause is something that they share, such as their power or their
+        // operator, and replacing them would not help.
+        view.peers().filter(|peer| self.candidates.is_steady(peer.id)).count() >= view.majority()
+            && !self.candidates.is_steady(view.members[arc].peer.id)
+            && self.candidate_for(arc).is_some_and(|candidate| !candidate.keeps_restarting)
+    }
+
+    /// A whole site that is away usually comes back. So a repair that would crowd another site waits for a while.
+    fn waits_for_site(&self, arc: usize, candidate: &NodeDescriptor, absent_since: Instant) -> bool {
+        let io = &self.cx.io;
+        let view = &self.replica.view;
+        let site = &view.members[arc].location.site;
+        let is_site_away = view.member(io.me.peer.id).is_some_and(|steward| steward.location.site != *site)
+            && self.candidates.live.iter().all(|descriptor| descriptor.location.site != *site);
+        let would_crowd =
+            Shortfall::with(view, arc, &candidate.location).sites > Shortfall::of_view(view).sites;
+        is_site_away && would_crowd && io.now - absent_since < io.tuning.site_grace
+    }
+
+    /// A node that has begun to copy keeps the offer, even if a better one has turned up.
+    fn candidate_for(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let begun = self.reconciler.offer.filter(|offer| offer.arc == arc);
+        begun
+            .and_then(|offer| self.candidates.descriptor_of(offer.candidate))
+            .or_else(|| self.candidates.best_for(&self.cx.io, self.replica, arc))
+    }
+
+    fn arcs(&self) -> impl Iterator<Item = usize> {
+        0..self.replica.view.members.len()
+    }
+
+    fn offer(&self, arc: usize, to: Peer, reason: Reason, cause: OfferCause) -> SeatOffer<'a> {
+        SeatOffer { replica: self.replica, arc, to, reason, cause, ceiling: None }
+    }
 }

@@ -1,7 +1,8 @@
-//! Brings a voter level with its group in the background, and so proves how far it is complete.
+//! Fetches in the background the writes that a voter has missed, and so raises its resolved timestamp.
 //!
-//! Every commit was prepared at a majority. If each of a majority has applied all that it has voted
-//! for up to some timestamp, and will only propose later ones, they have every such write between them.
+//! Every commit was prepared at a majority. A member's closed timestamp says that it has applied all that it has voted
+//! for up to there, and will only propose later timestamps. So a majority of the members, this one included, have
+//! between them every write up to the lowest of their closed timestamps.
 
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -14,19 +15,20 @@ use crate::replica::{Failed, Participant, Replica, whole_buckets};
 use crate::types::{Sender, Timestamp};
 use crate::wire::{Heartbeat, TxnId};
 
-/// A resting segment has few writes, and levelling after each would take as many packets as its commit.
+/// A quiescent segment has few writes, and anti-entropy after each would take as many packets as the commit did.
 const LEAST_GAIN_WHILE_QUIESCENT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
-pub(crate) struct AntiEntropy {
+pub(in crate::maintenance) struct AntiEntropy {
     pulls: Vec<Pull>,
     resolved_ts: Timestamp,
-    /// If one of these committed, a majority has applied it, and the pulls will bring its writes.
+    /// Intents whose transactions the managers have forgotten. They are released after the pulls: if one of them
+    /// committed, a majority has applied it, and the pulls will bring its writes.
     expired: Vec<TxnId>,
 }
 
 impl AntiEntropy {
-    /// `others` are the other voters that seem alive. Gives nothing if there is nothing to gain.
+    /// `others` are the other voters that seem alive. Returns nothing if there is nothing to gain.
     pub fn begin(
         io: &mut Io,
         replica: &Replica,

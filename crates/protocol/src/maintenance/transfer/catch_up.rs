@@ -1,8 +1,7 @@
-//! How a new or restarted member earns its vote: it takes over everything that its seat might be
-//! counted on for, from members who have sealed the epochs before its own.
+//! How a learner, which is a new or restarted member, earns its vote.
 //!
-//! The sources are a majority of voters, with the member's predecessor standing for its own seat.
-//! Failing that they are everyone, since any two of five disks may be old copies.
+//! It takes over everything that its seat might be counted on for, from members that have sealed the epochs before
+//! its own. `replica/transfer/sources.rs` has the rule for which members suffice.
 
 use std::collections::BTreeSet;
 use std::task::{Poll, ready};
@@ -12,29 +11,35 @@ use super::destination::Destination;
 use super::pull::Pull;
 use super::txn_state::TxnStateTransfer;
 use crate::io::Io;
+use crate::maintenance::views::summary::view_name;
 use crate::quorum::{Call, Context};
 use crate::replica::{Contents, Failed, Replica, SourceChoice, Sources, choose_sources};
+use crate::types::transitions::Transition;
 use crate::types::{Bug, Instant, Sender, Timestamp};
 use crate::wire::{Reply, Request, SourceStatus};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
-pub(crate) enum Step {
-    /// Comes first because it may wipe the range, and with it a commit that an inherited intent led to.
-    HeadStart(Pull),
-    /// Intents come before versions, or a commit could slip between the two. A hot home's ledger is long, so
-    /// all the sources are asked at once.
-    TxnStates(Vec<TxnStateTransfer>),
-    Versions(Pull),
+pub(in crate::maintenance) struct CatchUp(Stage);
+
+#[derive(Debug)]
+enum Stage {
+    /// Asks the members and their predecessors what they have.
+    Asking { call: Call, deadline: Instant },
+    /// The next step is the last in the list.
+    Copying { sources: Sources, steps: Vec<Step> },
 }
 
 #[derive(Debug)]
-pub(crate) enum CatchUp {
-    /// With its deadline.
-    Asking(Call, Instant),
-    /// The steps are listed last first.
-    Copying(Sources, Vec<Step>),
+enum Step {
+    /// Copies the bulk. This comes first because it may wipe the range, and with it any commit that an inherited
+    /// intent had led to.
+    HeadStart(Pull),
+    /// Intents come before versions, or a commit could slip between the two. A segment that anchors many
+    /// transactions has a long state, so all the sources are asked at once.
+    TxnStates(Vec<TxnStateTransfer>),
+    Versions(Pull),
 }
 
 impl CatchUp {
@@ -48,18 +53,19 @@ impl CatchUp {
             &replica.range.start,
             asked.into_iter().map(|peer| (peer, Request::SourceStatus)),
         );
-        Self::Asking(call, cx.io.now + TIMEOUT)
+        Self(Stage::Asking { call, deadline: cx.io.now + TIMEOUT })
     }
 
+    /// Sets `verdict` if it finds that the catch-up cannot succeed without an operator.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         destination: &mut Destination,
-        past: &mut PastStatus,
+        verdict: &mut DiskVerdict,
     ) -> Poll<Result<(), Failed>> {
         loop {
-            match self {
-                Self::Asking(call, deadline) => {
+            match &mut self.0 {
+                Stage::Asking { call, deadline } => {
                     if call.poll(cx).is_err() || cx.io.sleep_until(*deadline).is_ready() {
                         return Poll::Ready(Err(Failed));
                     }
@@ -68,28 +74,36 @@ impl CatchUp {
                         match choose_sources(call.view(), cx.io.me.peer.id, statuses_in(call), needed) {
                             SourceChoice::Found(sources) => sources,
                             SourceChoice::Outdated => {
-                                *past = PastStatus::Missing.max(*past);
+                                *verdict = DiskVerdict::Outdated.max(*verdict);
                                 return Poll::Pending;
                             }
                             SourceChoice::TooFewAnswers => return Poll::Pending,
                         };
                     let steps = plan(&mut cx.io, destination, &sources)?;
-                    *self = Self::Copying(sources, steps);
+                    self.0 = Stage::Copying { sources, steps };
                 }
-                Self::Copying(sources, steps) => {
+                Stage::Copying { sources, steps } => {
                     while let Some(step) = steps.last_mut() {
                         ready!(step.advance(cx, destination))?;
                         steps.pop();
                     }
-                    return Poll::Ready(destination.server.finish_catch_up(
-                        &mut cx.io,
-                        destination.key,
-                        sources,
-                    ));
+                    return Poll::Ready(finish(&mut cx.io, destination, sources));
                 }
             }
         }
     }
+}
+
+fn finish(io: &mut Io, destination: &mut Destination, sources: &Sources) -> Result<(), Failed> {
+    destination.server.finish_catch_up(io, destination.key, sources)?;
+    if let Some(replica) = destination.server.replicas.get(destination.key) {
+        io.log(Transition::CaughtUp {
+            view: view_name(&replica.view),
+            sources: sources.iter().map(|(source, _)| source.peer).collect(),
+            by_roll_call: sources.is_roll_call(),
+        });
+    }
+    Ok(())
 }
 
 impl Step {
@@ -116,13 +130,14 @@ fn statuses_in(call: &Call) -> Vec<(Sender, SourceStatus)> {
     statuses.collect()
 }
 
-/// Gives the steps, last first.
+/// Returns the steps in reverse order.
 fn plan(io: &mut Io, destination: &mut Destination, sources: &Sources) -> Result<Vec<Step>, Failed> {
     let replica = destination.server.replicas.get(destination.key).ok_or(Failed)?;
     let mut others: Vec<_> =
         sources.iter().filter(|(from, status)| status.whole && from.peer.id != io.me.peer.id).collect();
-    // Once this replica has all that the best one has, a rolled-back source cannot slip it a key that was deleted.
+    // The most complete source comes first. After it, a source with an old disk cannot bring back a deleted key.
     others.sort_by_key(|(_, status)| std::cmp::Reverse(status.watermarks.resolved_ts));
+    // A source has collected tombstones that this replica never saw, so only a full copy shows what is deleted.
     let is_stale =
         others.iter().any(|(_, status)| status.watermarks.tombstone_gc_ts > replica.watermarks.resolved_ts);
     let is_whole = replica.contents == Contents::Whole;
@@ -140,13 +155,13 @@ fn plan(io: &mut Io, destination: &mut Destination, sources: &Sources) -> Result
     Ok(steps)
 }
 
-/// What a roll call has shown of a segment's past.
+/// What a roll call has shown about the disks of a segment's members.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum PastStatus {
+pub(in crate::maintenance) enum DiskVerdict {
     #[default]
     Undoubted,
-    /// Too few disks have it, and waiting will not change that.
-    Missing,
-    /// An operator has said to go on with what there is.
-    GivenUp,
+    /// Most of them are from before their nodes held these seats, and waiting will not change that.
+    Outdated,
+    /// They are outdated, and an operator has said to go on with what they have.
+    Accepted,
 }

@@ -1,11 +1,11 @@
-//! What every chore that copies from other nodes works with.
+//! What every job that copies from other nodes works with.
 
 use crate::io::Throttle;
 use crate::replica::Server;
 use crate::types::Key;
 
-/// Where a copy goes: into the holding at `key`, as fast as the throttle allows.
-pub(crate) struct Destination<'a> {
+/// Where a copy goes: into the replica at `key`, as fast as the throttle allows.
+pub(in crate::maintenance) struct Destination<'a> {
     pub server: &'a mut Server,
     pub key: &'a Key,
     pub throttle: &'a mut Throttle,

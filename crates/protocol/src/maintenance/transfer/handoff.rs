@@ -1,6 +1,7 @@
-//! A newcomer's way into a seat: it is invited, copies the bulk while the old view still serves, and
-//! then proposes the view that names it. An invitation that is not renewed lapses, so a suspect who
-//! turns out to be alive keeps its seat.
+//! How a node takes over a seat: it is invited, copies the bulk while the old view still serves, and then proposes
+//! the view that names it. The copy is only a head start, and the node catches up once it is seated.
+//!
+//! An invitation that is not renewed lapses, so a suspect that turns out to be alive keeps its seat.
 
 use std::task::{Poll, ready};
 
@@ -8,43 +9,32 @@ use super::destination::Destination;
 use super::pull::Pull;
 use crate::io::Io;
 use crate::maintenance::placement::spread::fits;
-use crate::maintenance::views::change::{ViewChange, ViewProposal};
+use crate::maintenance::views::change::{ViewChange, ViewChangeEnd};
+use crate::maintenance::views::newcomer::newcomer;
+use crate::maintenance::views::proposal::ViewProposal;
 use crate::quorum::Context;
 use crate::replica::Replica;
-use crate::types::{CopyReport, Instant, Peer, Purpose, ReplicaId};
-use crate::wire::{Ballot, Invitation, Load, Member, NodeDescriptor, Origin, Reason, View};
+use crate::types::{CopyReport, Instant, Purpose};
+use crate::wire::{Ballot, Invitation, Member, NodeDescriptor, Origin, Reason, View};
 
-/// In probe intervals.
-pub(crate) const INVITATION_LIFETIME: u32 = 5;
-
-/// A seat that this node means to invite somebody to.
-pub(crate) struct SeatOffer<'a> {
-    pub replica: &'a Replica,
-    pub arc: usize,
-    pub reason: Reason,
-    pub ceiling: Option<Load>,
-    pub to: Peer,
-}
+/// In probe intervals: how long an invitation holds unless it is renewed.
+pub(in crate::maintenance) const INVITATION_LIFETIME: u32 = 5;
 
 #[derive(Debug)]
-pub(crate) struct Handoff {
+pub(in crate::maintenance) struct Handoff {
     pub invitation: Invitation,
     renewed: Instant,
     pull: Pull,
+    /// Begins when the copy is done.
     change: Option<ViewChange>,
 }
 
-impl Member {
-    pub fn new(io: &mut Io, descriptor: &NodeDescriptor, origin: Origin) -> Self {
-        let replica_id = ReplicaId(io.rng.u64(..));
-        Self {
-            peer: descriptor.peer,
-            location: descriptor.location.clone(),
-            incarnation: descriptor.incarnation,
-            replica_id,
-            origin,
-        }
-    }
+#[derive(Debug)]
+pub(in crate::maintenance) enum HandoffEnd {
+    CopyFailed,
+    /// The segment is pledged to a merge, and may choose no view.
+    Pledged,
+    ViewChange(ViewChangeEnd),
 }
 
 impl Handoff {
@@ -59,16 +49,18 @@ impl Handoff {
     }
 
     pub fn renew(&mut self, now: Instant, reason: Reason) {
-        (self.renewed, self.invitation.reason) = (now, reason);
+        self.renewed = now;
+        self.invitation.reason = reason;
         self.pull.is_leisurely = reason == Reason::Balance;
     }
 
     /// Whether the copy goes on under the segment's next view. The seat must still be the one that was offered, and
-    /// the source still in the same tenure and run, so that its copy is the one that this began with. Whatever the
-    /// copy misses, the merge makes up for.
+    /// the source must have the same replica id and run, so that its data is what the copy began with. The catch-up
+    /// fetches whatever the copy misses.
     pub fn carry_over(&mut self, replica: &Replica, descriptor: &NodeDescriptor) -> bool {
         let Invitation { view: old, arc, reason, source, .. } = &self.invitation;
-        let (new, arc) = (&replica.view, usize::from(*arc));
+        let new = &replica.view;
+        let arc = usize::from(*arc);
         let source_in = |view: &View| view.member(source.peer.id).map(Member::as_predecessor);
         let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
         self.pull.ask_again();
@@ -104,24 +96,28 @@ impl Handoff {
         CopyReport { start: view.range.start.clone(), arc: *arc, purpose }
     }
 
-    /// Ends like a [`ViewChange`].
     pub fn advance(
         &mut self,
         cx: &mut Context,
         destination: &mut Destination,
         descriptor: &NodeDescriptor,
         rival: Ballot,
-    ) -> Poll<Option<Ballot>> {
-        if self.change.is_none() && ready!(self.pull.advance(cx, destination)).is_ok() {
-            let evicted = matches!(self.invitation.reason, Reason::Repair { .. });
+    ) -> Poll<HandoffEnd> {
+        if self.change.is_none() {
+            if ready!(self.pull.advance(cx, destination)).is_err() {
+                return Poll::Ready(HandoffEnd::CopyFailed);
+            }
             let proposal = ViewProposal::Replace {
                 arc: self.invitation.arc.into(),
-                newcomer: Member::new(&mut cx.io, descriptor, Origin::Excused),
-                evicted,
+                newcomer: newcomer(&mut cx.io, descriptor, Origin::Excused),
+                reason: self.invitation.reason,
             };
             self.change =
                 ViewChange::begin(cx, &destination.server.replicas, destination.key, rival, proposal);
         }
-        self.change.as_mut().map_or(Poll::Ready(None), |change| change.advance(cx))
+        match &mut self.change {
+            Some(change) => change.advance(cx).map(HandoffEnd::ViewChange),
+            None => Poll::Ready(HandoffEnd::Pledged),
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Brings a segment's data to this node.
+//! Brings a segment's data to this node. The source's side, and the writing of what arrives, are in `replica/transfer`.
 
 pub(super) mod anti_entropy;
 pub(super) mod catch_up;

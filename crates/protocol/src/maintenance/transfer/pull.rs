@@ -11,27 +11,28 @@ use crate::wire::{MAX_SCALE, Reply, Request, Row};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(700);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
-/// A leisurely copy counts so many more bytes for each row that is written: rows are what takes CPU.
-/// Its bytes count twice as well.
+/// A leisurely copy is charged its bytes twice, and this many more for each row, since it is rows that take CPU.
 const LEISURE_PER_ROW: u64 = 1500;
 
 #[derive(Debug)]
-pub(crate) struct Pull {
+pub(in crate::maintenance) struct Pull {
     source: Sender,
     ingest: Ingest,
-    /// Nothing is at risk while a node is merely heavy, so such a copy leaves time for clients.
+    /// Set for a move for balance. No data is at risk then, so the copy leaves more time for clients.
     pub is_leisurely: bool,
     pub last_chunk_at: Instant,
     not_before: Instant,
+    /// The request that is out, and when it was sent.
     call: Option<(Call, Instant)>,
 }
 
 impl Pull {
-    /// Only adds to what is here.
+    /// Adds the versions up to `until` that this replica lacks, and removes nothing.
     pub fn recent(source: Sender, until: Timestamp) -> Self {
         Self::new(source, Ingest::recent(until))
     }
 
+    /// May replace what is on this disk, if that is too old to build on.
     pub fn everything(source: Sender) -> Self {
         Self::new(source, Ingest::everything())
     }
@@ -73,20 +74,20 @@ impl Pull {
                 return Poll::Ready(Err(Failed));
             }
             ready!(polled).map_err(|_| Failed)?;
-            let (answered, asked_at) = self
-                .call
-                .take()
-                .and_then(|(call, at)| Some((call.into_answers().next()?, at)))
-                .ok_or(Failed)?;
+            let (call, asked_at) = self.call.take().ok_or(Failed)?;
+            let answered = call.into_answers().next().ok_or(Failed)?;
+            // A source that has restarted may be running on an older disk.
+            if answered.from.incarnation != self.source.incarnation {
+                return Poll::Ready(Err(Failed));
+            }
             match answered.reply {
-                _ if answered.from.incarnation != self.source.incarnation => return Poll::Ready(Err(Failed)),
                 Reply::Chunk(chunk) => {
                     let bytes = Row::weigh(&chunk.rows) as u64;
                     cx.io.events.add(Event::BytesCopied, bytes);
                     self.last_chunk_at = cx.io.now;
                     let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
                     throttle.spend(&cx.io, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
-                    // The way there and back is part of the source's rest.
+                    // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(GIVE_UP_AFTER);
                     if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
                         return Poll::Ready(Ok(()));
@@ -102,10 +103,12 @@ impl Pull {
     fn scale(&self, cx: &Context, unused: Duration) -> u8 {
         // Several copies usually share the bandwidth. One that leaves it idle has it to itself, or has small rows.
         let round_trip = cx.peers.detector.timeout(cx.io.now, self.source.peer.id);
-        let sharers = match self.is_leisurely {
-            true => 16,
-            false if self.ingest.until == Timestamp::MAX && unused > round_trip / 4 => 1,
-            false => 4,
+        let sharers = if self.is_leisurely {
+            16
+        } else if self.ingest.until == Timestamp::MAX && unused > round_trip / 4 {
+            1
+        } else {
+            4
         };
         let in_flight = round_trip.as_secs_f64() * (cx.io.tuning.copy_bandwidth / sharers) as f64;
         ((in_flight / cx.io.tuning.chunk_bytes as f64) as u8).clamp(1, MAX_SCALE)

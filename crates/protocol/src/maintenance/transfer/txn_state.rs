@@ -1,5 +1,5 @@
-//! A segment's ledger is its commit state: the intents and the dockets. A member that merges takes over
-//! each source's, page by page.
+//! Fetches one source's transaction state for a learner, page by page: its intents, transaction records and
+//! retained commits.
 
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -12,12 +12,11 @@ use crate::wire::{IntentKey, Reply, Request, TxnStateCursor, TxnStatePage};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The heir's side, for one source.
 #[derive(Debug)]
-pub(crate) struct TxnStateTransfer {
+pub(in crate::maintenance) struct TxnStateTransfer {
     source: Sender,
     cursor: TxnStateCursor,
-    /// With its deadline.
+    /// The request that is out, and its deadline.
     call: Option<(Call, Instant)>,
 }
 

@@ -1,9 +1,12 @@
-//! Views without a past: the first one, for all keys, and that of a range whose every replica an operator has given up.
-//! Each seats the node that draws it, and any others: placement is corrected later.
+//! Views that follow no other: a ring's first view, and that of a range whose every replica an operator has given up.
+//!
+//! One node draws such a view without Paxos. It seats itself and the best spread of the nodes that it knows, and
+//! placement improves on that later.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::newcomer::newcomer;
 use crate::maintenance::placement::spread::Shortfall;
 use crate::quorum::Context;
 use crate::replica::whole_buckets;
@@ -11,14 +14,16 @@ use crate::ring::Ring;
 use crate::types::{KeyRange, NodeId};
 use crate::wire::{Epoch, Member, Merging, NodeDescriptor, Origin, View};
 
-/// Both give nothing until enough nodes have been heard from first-hand.
+/// Returns nothing until enough nodes have been heard from first-hand.
 pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Option<View> {
-    let members = gather(cx, ring, replicas, Origin::Founder, |_| true)?;
+    let members = choose_members(cx, ring, replicas, Origin::Founder, |_| true)?;
     Some(View { range: KeyRange::ALL, epoch: Epoch::default().next(), members, merging: Merging::No })
 }
 
-/// The lost views' epochs are lost with them, yet this one must be higher. Epochs rise by one with each change, and no
-/// segment keeps up a change a millisecond, so the ring's time in milliseconds is above them all.
+/// Returns nothing until enough of the `survivors` have been heard from first-hand.
+///
+/// Nobody knows the epochs of the lost views, yet this one must be higher. Epochs rise by one with each change, and no
+/// segment sustains a change every millisecond, so the ring's time in milliseconds is above them all.
 pub(crate) fn view_anew(
     cx: &mut Context,
     ring: &Ring,
@@ -29,12 +34,12 @@ pub(crate) fn view_anew(
     // The ring's time may have fallen back in an outage, to the last that the survivors had logged.
     let now = cx.io.timestamp() + Duration::from_micros(ring.median_wall_lead(cx).try_into().unwrap_or(0));
     let origin = Origin::Refounder { since: whole_buckets(now) };
-    // The lost nodes may have been heard from only a moment ago.
-    let members = gather(cx, ring, replicas, origin, |node| survivors.contains(&node))?;
+    // The lost nodes may have been heard from only a moment ago, so being heard from is not enough.
+    let members = choose_members(cx, ring, replicas, origin, |node| survivors.contains(&node))?;
     Some(View { range, epoch: Epoch(now.0 / 1000), members, merging: Merging::No })
 }
 
-fn gather(
+fn choose_members(
     cx: &mut Context,
     ring: &Ring,
     replicas: usize,
@@ -58,5 +63,5 @@ fn gather(
         let best = (0..free.len()).min_by_key(|&index| shortfall(free[index]))?;
         chosen.push(free.swap_remove(best));
     }
-    Some(chosen.into_iter().map(|descriptor| Member::new(&mut cx.io, descriptor, origin.clone())).collect())
+    Some(chosen.into_iter().map(|descriptor| newcomer(&mut cx.io, descriptor, origin.clone())).collect())
 }

@@ -1,0 +1,57 @@
+//! The candidate's side of an offer: whether to take a seat to which this node is invited.
+
+use std::sync::Arc;
+
+use super::job::Job;
+use super::reconciler::Reconciler;
+use super::state::Maintenance;
+use super::transfer::handoff::Handoff;
+use crate::io::Io;
+use crate::replica::Server;
+use crate::types::Sender;
+use crate::wire::{Invitation, Load, Message, NodeDescriptor};
+
+pub(super) const MAX_HANDOFFS: usize = 32;
+/// Copies share the bandwidth and so end together. A node therefore takes on only so many seconds' worth at once.
+const QUEUED_SECONDS: u64 = 16;
+
+impl Maintenance {
+    /// Starts or renews a handoff, or declines. The invitation's view must have been adopted already.
+    pub fn on_invite(
+        &mut self,
+        io: &mut Io,
+        server: &mut Server,
+        descriptor: &Arc<NodeDescriptor>,
+        from: Sender,
+        invitation: Invitation,
+    ) {
+        let (key, arc) = (invitation.view.range.start.clone(), usize::from(invitation.arc));
+        let Some(replica) = server.replicas.get(&key) else { return };
+        if replica.view != invitation.view || !replica.is_intact() {
+            return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
+        }
+        let others = self.handoffs().map(|handoff| &handoff.invitation);
+        let ahead: Load =
+            others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).sum();
+        let is_wanted = self.handoffs().count() < MAX_HANDOFFS
+            && ahead.bytes / QUEUED_SECONDS < io.tuning.copy_bandwidth
+            && self.balancer.welcomes(io, &server.replicas, &key, invitation.load, invitation.ceiling);
+        let is_possible = arc < replica.view.members.len() && replica.view.arc_of(io.me.peer.id).is_none();
+        let reconciler =
+            self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
+        match &mut reconciler.job {
+            Some(Job::Handoff(handoff)) if handoff.invitation.arc == invitation.arc => {
+                if handoff.has_advanced_since_renewal() {
+                    io.send(from.peer, Message::StillCopying(key.clone()));
+                }
+                handoff.renew(io.now, invitation.reason)
+            }
+            None if is_wanted && is_possible && !descriptor.leaving => {
+                reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))
+            }
+            _ => return io.send(from.peer, Message::Decline(key, descriptor.clone())),
+        }
+        self.balancer.expect(io, key.clone(), invitation.load);
+        server.replicas.expect_traffic(&key, invitation.load.work);
+    }
+}

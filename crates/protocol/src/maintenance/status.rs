@@ -1,0 +1,37 @@
+//! What maintenance contributes to a node's report. No decision depends on it.
+
+use std::time::Duration;
+
+use super::state::Maintenance;
+use super::transfer::catch_up::DiskVerdict;
+use super::transfer::handoff::Handoff;
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::replica::Replica;
+use crate::types::{CopyReport, Peer};
+
+impl Maintenance {
+    pub fn healthy_members(&self, cx: &Context, replica: &Replica) -> usize {
+        self.reconcilers.get(&replica.range.start).map_or(0, |reconciler| reconciler.healthy(cx).len())
+    }
+
+    /// The time since each member's last heartbeat, in the order of the arcs.
+    pub fn silences(&self, io: &Io, replica: &Replica) -> Vec<Duration> {
+        let reconciler = self.reconcilers.get(&replica.range.start);
+        let silence = |peer: Peer| {
+            reconciler.map_or(Duration::ZERO, |reconciler| io.now - reconciler.last_heard(peer.id))
+        };
+        replica.view.peers().map(silence).collect()
+    }
+
+    /// Whether a roll call has found most of the segment's disks too old to catch up from.
+    pub fn is_outdated(&self, replica: &Replica) -> bool {
+        self.reconcilers
+            .get(&replica.range.start)
+            .is_some_and(|reconciler| reconciler.disk_verdict != DiskVerdict::Undoubted)
+    }
+
+    pub fn copies(&self) -> Vec<CopyReport> {
+        self.handoffs().map(Handoff::report).collect()
+    }
+}

@@ -1,0 +1,130 @@
+//! The rules that derive a segment's next view from the present one, the members' promises and a proposal.
+//!
+//! Most of the care goes into each member's [`Origin`], which says where a learner can find what its seat may have
+//! voted for. An origin that claims too much would let a member vote without an acknowledged write.
+
+use super::proposal::ViewProposal;
+use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender};
+use crate::wire::{Member, Merging, Origin, Reason, View, ViewPromise};
+
+/// A promise, and the run of the member that made it.
+pub(super) type Promise<'a> = (Sender, &'a ViewPromise);
+
+/// Returns the view that follows `view`, or two views after a split. The promises must be a quorum.
+///
+/// Returns nothing if these promises do not allow the proposal, although further ones may.
+pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewProposal) -> Option<Vec<View>> {
+    let mut next = View { epoch: view.epoch.next(), merging: Merging::No, ..view.clone() };
+    // A voter has caught up, so its predecessors' data is no longer needed.
+    for voter in voters(promises) {
+        next.members[view.arc_of(voter.peer.id)?].origin = Origin::Established;
+    }
+    match proposal {
+        ViewProposal::Learn => return None,
+        ViewProposal::Reseat { proposer } => {
+            // Without the proposer's own promise the view would not seat it, and it would only ask for another.
+            if promises.iter().all(|(from, _)| from != proposer) {
+                return None;
+            }
+            reseat(&mut next, promises)?;
+        }
+        ViewProposal::Recover { stand_ins, range, .. } => {
+            reseat(&mut next, promises)?;
+            give_up(&mut next, promises, stand_ins, proposal);
+            next.range = range.clone();
+        }
+        // After a mere roll call nothing else may change, because that could leave the only copies behind.
+        _ if voters(promises).count() < view.majority() => return None,
+        ViewProposal::Replace { arc, newcomer, reason } => {
+            let incumbent = &next.members[*arc];
+            // The voters that stay must be a majority by themselves, since the newcomer does not vote yet.
+            let staying = voters(promises).filter(|voter| voter.peer.id != incumbent.peer.id);
+            if staying.count() < view.majority() {
+                return None;
+            }
+            let origin = origin_after(incumbent, matches!(reason, Reason::Repair { .. }));
+            next.members[*arc] = Member { origin, ..newcomer.clone() };
+        }
+        ViewProposal::Split(border) => return Some(split(next, border)),
+        ViewProposal::SetMerging(merging) => next.merging = *merging,
+        ViewProposal::Merge(right) => merge(&mut next, right),
+    }
+    Some(vec![next])
+}
+
+fn voters(promises: &[Promise]) -> impl Iterator<Item = Sender> {
+    promises.iter().filter(|(_, promise)| promise.voter).map(|&(from, _)| from)
+}
+
+/// The origin of a member that takes `incumbent`'s seat. The incumbent may never have caught up, so its own
+/// predecessors stay on the list.
+fn origin_after(incumbent: &Member, evicted: bool) -> Origin {
+    if incumbent.is_lost() {
+        return Origin::excused(incumbent.predecessors().to_vec());
+    }
+    Origin::Relieves {
+        predecessors: [&[incumbent.as_predecessor()], incumbent.predecessors()].concat(),
+        evicted,
+        has_gap: false,
+        is_excused: matches!(incumbent.origin, Origin::Relieves { is_excused: true, .. }),
+    }
+}
+
+/// Gives the seat of each member that has restarted to its new run, at its present address and location.
+fn reseat(next: &mut View, promises: &[Promise]) -> Option<()> {
+    for (from, promise) in promises {
+        let arc = next.arc_of(from.peer.id)?;
+        let member = &mut next.members[arc];
+        if member.incarnation == from.incarnation {
+            continue;
+        }
+        member.peer = from.peer;
+        member.incarnation = from.incarnation;
+        member.location = promise.location.clone();
+        match &mut member.origin {
+            origin if promise.complete => *origin = Origin::Established,
+            // The earlier run may have caught up and voted, so the predecessor no longer speaks for the seat.
+            Origin::Relieves { has_gap, .. } => *has_gap = true,
+            Origin::Established => {}
+            // Only the run that founded a segment may vote without catching up, and a lost member is back.
+            Origin::Founder | Origin::Refounder { .. } | Origin::Excused | Origin::Lost { .. } => {
+                member.origin = Origin::excused(member.predecessors().to_vec())
+            }
+        }
+    }
+    Some(())
+}
+
+/// Strikes the nodes that `recovery` gives up from the seats and from the lists of predecessors.
+fn give_up(next: &mut View, promises: &[Promise], stand_ins: &[(usize, Member)], recovery: &ViewProposal) {
+    for (arc, member) in next.members.iter_mut().enumerate() {
+        let mut predecessors = member.predecessors().to_vec();
+        predecessors.retain(|former| !recovery.gives_up(former.peer.id));
+        if let Some((_, promise)) = promises.iter().find(|(from, _)| from.peer.id == member.peer.id) {
+            member.origin =
+                if promise.complete { Origin::Established } else { Origin::excused(predecessors) };
+        } else if let Some((_, stand_in)) = stand_ins.iter().find(|(seat, _)| *seat == arc) {
+            *member = Member { origin: Origin::excused(predecessors), ..stand_in.clone() };
+        } else if member.is_lost() || recovery.gives_up(member.peer.id) {
+            member.origin = Origin::Lost { predecessors };
+            member.incarnation = Incarnation::default();
+        }
+        // Any other member is only slower than the majority of voters that has answered, and stays as it is.
+    }
+}
+
+fn split(whole: View, border: &Key) -> Vec<View> {
+    let lower = KeyRange::new(whole.range.start.clone(), border.clone());
+    let upper = KeyRange { start: border.clone(), end: whole.range.end.clone() };
+    vec![View { range: lower, ..whole.clone() }, View { range: upper, ..whole }]
+}
+
+/// A merge is proposed only when every member votes in both halves, so all of them are established.
+fn merge(next: &mut View, right: &View) {
+    next.range.end = right.range.end.clone();
+    next.epoch = next.epoch.max(right.epoch.next());
+    for (member, theirs) in next.members.iter_mut().zip(&right.members) {
+        member.replica_id = ReplicaId::merged(member.replica_id, theirs.replica_id);
+        member.origin = Origin::Established;
+    }
+}

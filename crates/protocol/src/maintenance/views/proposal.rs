@@ -1,0 +1,38 @@
+//! The changes that a node may propose for a segment.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::types::{Key, KeyRange, NodeId, Sender};
+use crate::wire::{Member, Merging, Reason, View};
+
+/// What a proposer asks for, unless Paxos obliges it to finish an earlier proposal.
+#[derive(Debug)]
+pub(in crate::maintenance) enum ViewProposal {
+    /// Asks for nothing. The proposer only wants to learn what has been chosen.
+    Learn,
+    /// Seats the current runs of the members that have restarted, of which the proposer is one.
+    Reseat { proposer: Sender },
+    /// Gives one seat to another node. The rules decide the newcomer's origin.
+    Replace { arc: usize, newcomer: Member, reason: Reason },
+    /// Splits the segment at this key.
+    Split(Key),
+    /// Takes a step towards a merge, or calls the merge off.
+    SetMerging(Merging),
+    /// Merges the segment with its right neighbour, which has pledged itself in this view.
+    Merge(Arc<View>),
+    /// Goes on without the nodes that an operator has given up.
+    Recover {
+        lost: BTreeSet<NodeId>,
+        /// Live nodes for the seats of the lost ones, each with its arc. There may be too few.
+        stand_ins: Vec<(usize, Member)>,
+        /// The part of the view's range for which the proposer knows of no later view.
+        range: KeyRange,
+    },
+}
+
+impl ViewProposal {
+    pub(super) fn gives_up(&self, node: NodeId) -> bool {
+        matches!(self, Self::Recover { lost, .. } if lost.contains(&node))
+    }
+}

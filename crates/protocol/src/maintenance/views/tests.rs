@@ -1,0 +1,346 @@
+//! Tables for the rules of a change of view.
+//!
+//! Nodes are numbered, and in the view that every test starts from, node `i` sits on arc `i` in its run 1.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::next_view::next_views;
+use super::proposal::ViewProposal;
+use super::quorum::{Answer, is_quorum};
+use super::summary::seat_changes;
+use crate::types::transitions::SeatChange;
+use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Sender, Timestamp};
+use crate::wire::{Epoch, Member, Merging, Origin, Reason, View, ViewPromise};
+
+const REPAIR: Reason = Reason::Repair { healthy: 4 };
+
+fn member(node: u64) -> Member {
+    Member {
+        peer: Peer { id: NodeId(node), address: SocketAddr::from(([10, 0, 0, node as u8], 1)) },
+        location: Location::default(),
+        incarnation: Incarnation(1),
+        replica_id: ReplicaId(100 + node),
+        origin: Origin::Established,
+    }
+}
+
+/// Node 0 has this origin, and the other four are established.
+fn view(origin: Origin) -> View {
+    let mut members: Vec<Member> = (0..5).map(member).collect();
+    members[0].origin = origin;
+    View { range: KeyRange::new("a", "m"), epoch: Epoch(7), members, merging: Merging::No }
+}
+
+fn relieves(nodes: &[u64], evicted: bool, has_gap: bool, is_excused: bool) -> Origin {
+    let predecessors = nodes.iter().map(|&node| member(node).as_predecessor()).collect();
+    Origin::Relieves { predecessors, evicted, has_gap, is_excused }
+}
+
+fn relieves_plainly(nodes: &[u64]) -> Origin {
+    relieves(nodes, false, false, false)
+}
+
+fn relieves_excused(nodes: &[u64]) -> Origin {
+    relieves(nodes, true, true, true)
+}
+
+fn lost(nodes: &[u64]) -> Origin {
+    Origin::Lost { predecessors: nodes.iter().map(|&node| member(node).as_predecessor()).collect() }
+}
+
+fn every_origin() -> Vec<Origin> {
+    let refounder = Origin::Refounder { since: Timestamp(5) };
+    vec![Origin::Founder, refounder, relieves_plainly(&[8]), Origin::Established, Origin::Excused, lost(&[8])]
+}
+
+/// The run that a node is in after a restart. It has moved to another port.
+fn second_run(node: u64) -> Sender {
+    let mut peer = member(node).peer;
+    peer.address.set_port(2);
+    Sender { peer, incarnation: Incarnation(2) }
+}
+
+/// One letter for each node says how it has promised: `V` as a voter, `l` as a learner, `R` after a restart with a
+/// complete copy, `r` after a restart without one, and `-` not at all.
+fn next(view: &View, pattern: &str, proposal: &ViewProposal) -> Option<Vec<View>> {
+    let mut promises = Vec::new();
+    for (node, letter) in (0..).zip(pattern.chars()).filter(|&(_, letter)| letter != '-') {
+        let first_run = Sender { peer: member(node).peer, incarnation: Incarnation(1) };
+        let promise = ViewPromise {
+            voter: letter == 'V',
+            complete: letter.is_uppercase(),
+            location: Location { site: "new site".into(), host: "new host".into() },
+            accepted: None,
+        };
+        promises.push((if "Rr".contains(letter) { second_run(node) } else { first_run }, promise));
+    }
+    let promises: Vec<_> = promises.iter().map(|(from, promise)| (*from, promise)).collect();
+    next_views(view, &promises, proposal)
+}
+
+fn next_one(view: &View, pattern: &str, proposal: &ViewProposal) -> View {
+    let [next] = next(view, pattern, proposal).expect("the proposal is allowed").try_into().unwrap();
+    next
+}
+
+/// Node 9 takes node 0's seat.
+fn replace(reason: Reason) -> ViewProposal {
+    ViewProposal::Replace { arc: 0, newcomer: member(9), reason }
+}
+
+fn reseat(proposer: u64) -> ViewProposal {
+    ViewProposal::Reseat { proposer: second_run(proposer) }
+}
+
+fn recover(lost: &[u64], stand_in_for_0: Option<u64>) -> ViewProposal {
+    ViewProposal::Recover {
+        lost: lost.iter().map(|&node| NodeId(node)).collect(),
+        stand_ins: stand_in_for_0.map(|node| (0, member(node))).into_iter().collect(),
+        range: KeyRange::new("a", "m"),
+    }
+}
+
+fn merge(right_epoch: u64) -> ViewProposal {
+    let mut right =
+        View { range: KeyRange::new("m", "z"), epoch: Epoch(right_epoch), ..view(Origin::Founder) };
+    right.members.iter_mut().for_each(|member| member.replica_id.0 += 100);
+    ViewProposal::Merge(Arc::new(right))
+}
+
+#[test]
+fn a_quorum_is_a_majority_of_voters_or_a_roll_call() {
+    let plain = view(Origin::Established);
+    let with_lost = view(lost(&[]));
+    let of_three = View { members: (0..3).map(member).collect(), ..plain.clone() };
+    let of_seven = View { members: (0..7).map(member).collect(), ..plain.clone() };
+    let table = [
+        (&plain, "VVV--", ViewProposal::Learn, true),
+        (&plain, "VV---", ViewProposal::Learn, false),
+        (&plain, "VVll-", ViewProposal::Learn, false),
+        (&plain, "VVlll", ViewProposal::Learn, true),
+        (&plain, "lllll", ViewProposal::Learn, true),
+        (&plain, "-llll", ViewProposal::Learn, false),
+        (&with_lost, "-llll", ViewProposal::Learn, true),
+        (&with_lost, "--lll", ViewProposal::Learn, false),
+        (&plain, "---ll", recover(&[0, 1, 2], None), true),
+        (&plain, "----l", recover(&[0, 1, 2], None), false),
+        (&plain, "---ll", recover(&[0, 1, 9], None), false),
+        (&with_lost, "--lll", recover(&[1], None), true),
+        (&of_three, "VV-", ViewProposal::Learn, true),
+        (&of_three, "Vl-", ViewProposal::Learn, false),
+        (&of_seven, "VVVV---", ViewProposal::Learn, true),
+        (&of_seven, "VVVlll-", ViewProposal::Learn, false),
+    ];
+    for (view, pattern, proposal, expected) in table {
+        let answered = (0..).zip(pattern.chars()).filter(|&(_, letter)| letter != '-');
+        let answers: Vec<_> =
+            answered.map(|(node, letter)| Answer { node: NodeId(node), is_voter: letter == 'V' }).collect();
+        assert_eq!(is_quorum(view, &answers, &proposal), expected, "{pattern} for {proposal:?}");
+    }
+}
+
+#[test]
+fn each_proposal_needs_its_own_promises() {
+    let split = || ViewProposal::Split(Key::from("f"));
+    let table = [
+        ("VVVVV", ViewProposal::Learn, false),
+        // A roll call is enough to reseat and to recover, and for nothing else.
+        ("RRRRR", reseat(0), true),
+        ("---rr", recover(&[0, 1, 2], None), true),
+        ("llVVl", split(), false),
+        ("llVVl", ViewProposal::SetMerging(Merging::Absorbing), false),
+        ("llVVl", merge(3), false),
+        ("llVVl", replace(REPAIR), false),
+        ("VVV--", split(), true),
+        ("VVV--", ViewProposal::SetMerging(Merging::Absorbing), true),
+        ("VVV--", merge(3), true),
+        // The member that goes does not count towards the majority that stays.
+        ("VVV--", replace(Reason::Balance), false),
+        ("VVVll", replace(Reason::Balance), false),
+        ("VVVV-", replace(Reason::Balance), true),
+        ("-VVV-", replace(REPAIR), true),
+        // Only a promise from the proposer's present run can seat it.
+        ("-VVVV", reseat(0), false),
+        ("lVVVV", reseat(0), false),
+        ("RVVV-", reseat(0), true),
+    ];
+    for (pattern, proposal, is_allowed) in table {
+        let next = next(&view(Origin::Established), pattern, &proposal);
+        assert_eq!(next.is_some(), is_allowed, "{pattern} for {proposal:?}");
+    }
+}
+
+#[test]
+fn only_a_promise_as_a_voter_establishes_a_member() {
+    let proposal = ViewProposal::SetMerging(Merging::No);
+    for origin in every_origin() {
+        let before = view(origin.clone());
+        for (pattern, expected) in [
+            ("VVVV-", Origin::Established),
+            ("lVVV-", origin.clone()),
+            ("RVVV-", origin.clone()),
+            ("-VVV-", origin),
+        ] {
+            assert_eq!(
+                next_one(&before, pattern, &proposal),
+                View { epoch: Epoch(8), ..view(expected) },
+                "{pattern}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_step_towards_a_merge_lasts_for_one_view() {
+    let absorbing = View { merging: Merging::Absorbing, ..view(Origin::Established) };
+    assert_eq!(next_one(&absorbing, "-VVVV", &replace(REPAIR)).merging, Merging::No);
+    let pledged = Merging::Pledged(Epoch(3));
+    assert_eq!(next_one(&absorbing, "VVV--", &ViewProposal::SetMerging(pledged)).merging, pledged);
+}
+
+#[test]
+fn a_newcomer_relieves_all_who_may_have_its_seats_data() {
+    let table = [
+        (Origin::Established, "-VVVV", REPAIR, relieves(&[0], true, false, false)),
+        (Origin::Established, "VVVVV", Reason::Leave, relieves_plainly(&[0])),
+        (Origin::Established, "VVVVV", Reason::Placement, relieves_plainly(&[0])),
+        (Origin::Founder, "-VVVV", Reason::Balance, relieves_plainly(&[0])),
+        (Origin::Refounder { since: Timestamp(5) }, "-VVVV", Reason::Leave, relieves_plainly(&[0])),
+        (Origin::Excused, "-VVVV", Reason::Leave, relieves_plainly(&[0])),
+        // The incumbent may not have caught up, unless it has promised as a voter.
+        (relieves_plainly(&[8, 7]), "lVVVV", Reason::Leave, relieves_plainly(&[0, 8, 7])),
+        (relieves_plainly(&[8, 7]), "VVVVV", Reason::Leave, relieves_plainly(&[0])),
+        // A gap concerns only the first predecessor, but an operator's excuse stays with the seat.
+        (relieves(&[8], true, true, false), "-VVVV", Reason::Leave, relieves_plainly(&[0, 8])),
+        (relieves_excused(&[8]), "-VVVV", REPAIR, relieves(&[0, 8], true, false, true)),
+        (relieves_excused(&[8]), "VVVVV", Reason::Leave, relieves_plainly(&[0])),
+        // Nobody waits for a lost member, but its predecessors still count.
+        (lost(&[]), "-VVVV", REPAIR, Origin::Excused),
+        (lost(&[8]), "-VVVV", REPAIR, relieves_excused(&[8])),
+    ];
+    for (before, pattern, reason, origin) in table {
+        let mut expected = View { epoch: Epoch(8), ..view(Origin::Established) };
+        expected.members[0] = Member { origin, ..member(9) };
+        assert_eq!(
+            next_one(&view(before.clone()), pattern, &replace(reason)),
+            expected,
+            "{pattern} after {before:?}"
+        );
+    }
+}
+
+#[test]
+fn a_restarted_member_keeps_its_replica_id_and_claims_no_more_than_it_has() {
+    let mut table = vec![
+        (Origin::Established, "rVVV-", Origin::Established),
+        (relieves_plainly(&[8]), "rVVV-", relieves(&[8], false, true, false)),
+        (relieves(&[8], true, false, true), "rVVV-", relieves_excused(&[8])),
+        (Origin::Founder, "rVVV-", Origin::Excused),
+        (Origin::Refounder { since: Timestamp(5) }, "rVVV-", Origin::Excused),
+        (Origin::Excused, "rVVV-", Origin::Excused),
+        (lost(&[]), "rVVV-", Origin::Excused),
+        (lost(&[8]), "rVVV-", relieves_excused(&[8])),
+    ];
+    table.extend(every_origin().into_iter().map(|origin| (origin, "RVVV-", Origin::Established)));
+    for (before, pattern, origin) in table {
+        let mut expected = View { epoch: Epoch(8), ..view(Origin::Established) };
+        expected.members[0] = Member {
+            peer: second_run(0).peer,
+            location: Location { site: "new site".into(), host: "new host".into() },
+            incarnation: Incarnation(2),
+            replica_id: member(0).replica_id,
+            origin,
+        };
+        assert_eq!(
+            next_one(&view(before.clone()), pattern, &reseat(0)),
+            expected,
+            "{pattern} after {before:?}"
+        );
+    }
+}
+
+#[test]
+fn reseating_takes_in_every_restart_and_leaves_the_other_members_alone() {
+    let before = view(relieves_plainly(&[8]));
+    for proposal in [reseat(1), recover(&[], None)] {
+        let runs: Vec<u64> =
+            next_one(&before, "lRrVR", &proposal).members.iter().map(|it| it.incarnation.0).collect();
+        assert_eq!(runs, [1, 2, 2, 1, 2]);
+    }
+    assert_eq!(next_one(&before, "lRrVR", &reseat(1)).members[0], before.members[0]);
+}
+
+#[test]
+fn a_recovery_gives_up_the_named_nodes_and_no_others() {
+    let seated = |node, origin| Member { origin, ..member(node) };
+    let vacant = |nodes| Member { origin: lost(nodes), incarnation: Incarnation::default(), ..member(0) };
+    let chain = || relieves_plainly(&[8, 7]);
+    let table = [
+        (Origin::Established, "-llll", recover(&[0], Some(9)), seated(9, Origin::Excused)),
+        (Origin::Established, "-llll", recover(&[0], None), vacant(&[])),
+        (chain(), "-llll", recover(&[0], Some(9)), seated(9, relieves_excused(&[8, 7]))),
+        (chain(), "-llll", recover(&[0, 8], Some(9)), seated(9, relieves_excused(&[7]))),
+        (chain(), "-llll", recover(&[0, 7], None), vacant(&[8])),
+        // A member that was given up earlier stays lost until there is a stand-in.
+        (lost(&[8]), "-llll", recover(&[], None), vacant(&[8])),
+        (lost(&[8]), "-llll", recover(&[8], None), vacant(&[])),
+        (lost(&[8]), "-llll", recover(&[], Some(9)), seated(9, relieves_excused(&[8]))),
+        // A member that answers keeps its seat, even if it was named.
+        (Origin::Established, "Vllll", recover(&[0], Some(9)), member(0)),
+        (Origin::Established, "lllll", recover(&[], None), seated(0, Origin::Excused)),
+        (chain(), "lllll", recover(&[8], None), seated(0, relieves_excused(&[7]))),
+        (chain(), "lllll", recover(&[8, 7], None), seated(0, Origin::Excused)),
+        // One that is merely slower than a majority of voters is left as it is.
+        (chain(), "-VVV-", recover(&[4, 8], None), seated(0, chain())),
+    ];
+    for (before, pattern, proposal, expected) in table {
+        let next = next_one(&view(before.clone()), pattern, &proposal);
+        assert_eq!(next.members[0], expected, "{pattern} after {before:?} for {proposal:?}");
+    }
+}
+
+#[test]
+fn a_recovery_leaves_out_the_keys_that_have_moved_on() {
+    let range = KeyRange::new("f", "m");
+    let proposal = ViewProposal::Recover { lost: [].into(), stand_ins: Vec::new(), range: range.clone() };
+    assert_eq!(next_one(&view(Origin::Established), "lllll", &proposal).range, range);
+}
+
+#[test]
+fn both_halves_of_a_split_have_the_same_members_and_epoch() {
+    let before = view(relieves_plainly(&[8]));
+    let half = |range| View { range, epoch: Epoch(8), ..before.clone() };
+    let halves = next(&before, "lVVV-", &ViewProposal::Split(Key::from("f"))).unwrap();
+    assert_eq!(halves, [half(KeyRange::new("a", "f")), half(KeyRange::new("f", "m"))]);
+}
+
+#[test]
+fn a_merged_view_is_later_than_both_halves_and_shows_both_replica_ids() {
+    for (right_epoch, epoch) in [(3, 8), (7, 8), (20, 21)] {
+        let merged = next_one(&view(relieves_plainly(&[8])), "-VVV-", &merge(right_epoch));
+        assert_eq!(merged.range, KeyRange::new("a", "z"));
+        assert_eq!(merged.epoch, Epoch(epoch));
+        for (node, seat) in (0..).zip(&merged.members) {
+            let replica_id = ReplicaId::merged(ReplicaId(100 + node), ReplicaId(200 + node));
+            assert_eq!(*seat, Member { replica_id, ..member(node) });
+        }
+    }
+}
+
+#[test]
+fn the_log_tells_who_came_and_went() {
+    let [from, to] = [0, 9].map(|node| member(node).peer);
+    let table = [
+        ("-VVVV", replace(REPAIR), vec![SeatChange::Evicted { from, to }]),
+        ("VVVVV", replace(Reason::Leave), vec![SeatChange::Moved { from, to }]),
+        ("RVVV-", reseat(0), vec![SeatChange::Restarted(second_run(0).peer)]),
+        ("-llll", recover(&[0], None), vec![SeatChange::GivenUp(from)]),
+        ("-llll", recover(&[0], Some(9)), vec![SeatChange::Evicted { from, to }]),
+        ("VVVVV", merge(3), vec![]),
+    ];
+    let before = view(Origin::Established);
+    for (pattern, proposal, expected) in table {
+        assert_eq!(seat_changes(&before, &next_one(&before, pattern, &proposal)), expected, "{proposal:?}");
+    }
+}

@@ -5,7 +5,7 @@ use rand_distr::{Exp1, StandardNormal};
 
 use crate::fleet::{Event, Fleet, Status};
 use crate::segment::Presence;
-use crate::{MachineId, Seconds, SegmentId};
+use crate::{MachineId, Seconds};
 
 /// Down times are log-normal: one in ten is under 9 s, and one in ten over 7 minutes.
 const MEDIAN_DOWN_TIME: f64 = 60.0;
@@ -25,7 +25,7 @@ impl Fleet {
         if self.machines[machine].status == Status::Down {
             return;
         }
-        let touched = [&self.machines[machine].holds[..], &self.links.bound_for(machine)].concat();
+        let touched = [self.machines[machine].segments(), self.links.bound_for(machine)].concat();
         let (mix, lot, since) = (self.scenario.mix, self.rng.random_range(0..100), self.now);
         self.machines[machine].status = if lot < mix.graceful {
             Status::Leaving
@@ -38,12 +38,16 @@ impl Fleet {
         } else {
             self.mark_seats(machine, Presence::Lost { since });
             self.machines[machine].holds.clear();
+            self.machines[machine].thin_seats.clear();
             Status::Up
         };
         self.links.bound_for(machine).into_iter().for_each(|segment| self.withdraw_offer(segment));
         self.light.insert(machine);
         self.finish_leave(machine);
         self.review_all(&touched);
+        if let Some(delay) = self.scenario.seat_delay {
+            self.schedule(delay, Event::Review(touched.clone()));
+        }
         self.schedule(self.scenario.repair_delay(), Event::Review(touched));
     }
 
@@ -52,7 +56,7 @@ impl Fleet {
         let catching_up = REJOIN + (f64::from(down_for) * MISSED_WRITES / self.scenario.link()) as Seconds;
         self.machines[machine].status = Status::Up;
         self.mark_seats(machine, Presence::Restarted { caught_up_at: self.now + catching_up });
-        let kept: Vec<SegmentId> = self.machines[machine].holds.clone();
+        let kept = self.machines[machine].segments();
         self.review_all(&kept);
         self.schedule(catching_up, Event::Review(kept));
     }
@@ -66,8 +70,8 @@ impl Fleet {
     }
 
     fn mark_seats(&mut self, machine: MachineId, presence: Presence) {
-        for &segment in &self.machines[machine].holds {
-            let seats = self.segments[segment].seats.iter_mut();
+        for segment in self.machines[machine].segments() {
+            let seats = self.segments[segment].everyone_mut();
             seats.filter(|seat| seat.is_held_by(machine)).for_each(|seat| seat.presence = presence);
         }
     }

@@ -26,6 +26,13 @@ pub(crate) enum Status {
 pub(crate) struct Machine {
     pub status: Status,
     pub holds: Vec<SegmentId>,
+    pub thin_seats: Vec<SegmentId>,
+}
+
+impl Machine {
+    pub fn segments(&self) -> Vec<SegmentId> {
+        [&self.holds[..], &self.thin_seats[..]].concat()
+    }
 }
 
 #[derive(Debug)]
@@ -40,6 +47,17 @@ pub(crate) struct Incident {
     pub lost_majority: bool,
     pub operator_call: bool,
     pub data_at_risk: bool,
+    pub lost_range: bool,
+}
+
+/// What else hangs on a machine whose vote some segment cannot spare.
+#[derive(Debug, Default)]
+struct Stake {
+    /// A member is gone for good, so even a restart would need an operator.
+    no_roll_call: bool,
+    /// Its loss would be that of a majority of the disks.
+    recent_writes: bool,
+    last_full_copy: bool,
 }
 
 #[derive(Debug)]
@@ -77,7 +95,7 @@ impl Fleet {
                 machines[machine].holds.push(id);
                 Seat { machine, presence: Presence::Voting }
             };
-            Segment { seats: (0..scenario.replicas).map(seat).collect(), offer: None, is_stalled: false }
+            Segment::new((0..scenario.replicas).map(seat).collect())
         };
         Self {
             scenario,
@@ -119,6 +137,7 @@ impl Fleet {
         self.outcome.lost_majorities += u32::from(incident.lost_majority);
         self.outcome.operator_calls += u32::from(incident.operator_call);
         self.outcome.calls_with_data_at_risk += u32::from(incident.data_at_risk);
+        self.outcome.lost_ranges += u32::from(incident.lost_range);
         if self.now.is_multiple_of(SAMPLE_RISK_EVERY) {
             self.sample_risk();
         }
@@ -127,18 +146,28 @@ impl Fleet {
     /// Adds the chance that a machine stops now whose vote some majority cannot spare. Near misses
     /// are far more common than lost majorities, so this sum settles long before their count does.
     fn sample_risk(&mut self) {
-        // For each such machine, whether a roll call is already out of the question.
-        let mut pivotal: BTreeMap<MachineId, bool> = BTreeMap::new();
+        let mut pivotal: BTreeMap<MachineId, Stake> = BTreeMap::new();
         for segment in self.on_the_brink.iter().map(|&id| &self.segments[id]) {
-            segment.voters().for_each(|voter| *pivotal.entry(voter).or_default() |= segment.lost_disks() > 0);
+            for voter in segment.voters() {
+                let stake = pivotal.entry(voter).or_default();
+                stake.no_roll_call |= segment.lost_disks() > 0;
+                stake.recent_writes |= segment.lost_disks() + 1 >= segment.majority();
+                stake.last_full_copy |= segment.full_copies().eq([voter]);
+            }
         }
         let chance = |percent: u8| {
             f64::from(percent) / 100.0 * self.scenario.departure_rate() * f64::from(SAMPLE_RISK_EVERY)
         };
         let (restart, loss) = (chance(self.scenario.mix.restart), chance(self.scenario.mix.loss));
-        for has_lost_a_disk in pivotal.into_values() {
+        for stake in pivotal.into_values() {
             self.outcome.expected_lost_majorities += loss + restart;
-            self.outcome.expected_operator_calls += if has_lost_a_disk { loss + restart } else { loss };
+            self.outcome.expected_operator_calls += if stake.no_roll_call { loss + restart } else { loss };
+            if stake.recent_writes {
+                self.outcome.expected_calls_with_data_at_risk += loss;
+            }
+            if stake.last_full_copy {
+                self.outcome.expected_lost_ranges += loss;
+            }
         }
     }
 

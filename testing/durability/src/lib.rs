@@ -11,6 +11,7 @@ mod outcome;
 mod scenario;
 mod segment;
 mod steward;
+mod thin;
 
 pub use fleet::simulate;
 pub use outcome::{Estimate, Outcome};

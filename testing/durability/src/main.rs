@@ -7,11 +7,13 @@ use rayon::prelude::*;
 use torc_durability::{Estimate, Mix, Outcome, Scenario, simulate};
 
 const DAYS_A_MONTH: u32 = 30;
-const MEASURES: [&str; 7] = [
+const MEASURES: [&str; 9] = [
     "repair p50 / p99, s",
     "lost majorities a year",
     "calls a year",
-    "seen: lost / calls / data at risk",
+    "of those, with data at risk",
+    "with no full copy left",
+    "seen: lost / calls / data at risk / no copy",
     "Mbit/s used",
     "groups",
     "heaviest, GB",
@@ -43,6 +45,9 @@ struct Args {
     /// In seconds.
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=86400))]
     repair_after: Vec<u32>,
+    /// Adds thin voters, which are not built yet: the seconds from a member's stop until one votes in its place.
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..=86400))]
+    seat_delay: Vec<u32>,
 }
 
 fn replicas(text: &str) -> Result<usize, &'static str> {
@@ -83,11 +88,14 @@ fn measures(runs: &[Outcome]) -> [String; MEASURES.len()] {
         format!("{} / {}", repairs.value_at_quantile(0.5), repairs.value_at_quantile(0.99)),
         Estimate::of(runs, |run| run.a_year(run.expected_lost_majorities)).to_string(),
         Estimate::of(runs, |run| run.a_year(run.expected_operator_calls)).to_string(),
+        Estimate::of(runs, |run| run.a_year(run.expected_calls_with_data_at_risk)).to_string(),
+        Estimate::of(runs, |run| run.a_year(run.expected_lost_ranges)).to_string(),
         format!(
-            "{} / {} / {}",
+            "{} / {} / {} / {}",
             seen(|run| run.lost_majorities),
             seen(|run| run.operator_calls),
-            seen(|run| run.calls_with_data_at_risk)
+            seen(|run| run.calls_with_data_at_risk),
+            seen(|run| run.lost_ranges)
         ),
         format!("{:.1}", mean(Outcome::mean_mbit)),
         format!("{:.0}", mean(|run| run.distinct_groups as f64)),
@@ -104,7 +112,8 @@ fn main() {
         .vary("mix", &args.mix, |scenario, value| scenario.mix = value)
         .vary("segment, MiB", &args.max_segment_mib, |scenario, value| scenario.max_segment_mib = value)
         .vary("chunk, KiB", &args.chunk_kib, |scenario, value| scenario.chunk_kib = Some(value))
-        .vary("repair after, s", &args.repair_after, |scenario, value| scenario.repair_after = value);
+        .vary("repair after, s", &args.repair_after, |scenario, value| scenario.repair_after = value)
+        .vary("seat delay, s", &args.seat_delay, |scenario, value| scenario.seat_delay = Some(value));
 
     let headings = [table.headings, MEASURES.map(String::from).to_vec()].concat();
     println!("| {} |\n|{}", headings.join(" | "), "---|".repeat(headings.len()));

@@ -6,7 +6,7 @@ use hdrhistogram::Histogram;
 pub struct Outcome {
     pub days: u32,
     pub machines: usize,
-    /// For each repaired seat, from its holder's stop until another votes in it.
+    /// For each repaired seat, from its holder's stop until another votes in it with a full copy.
     pub repair_seconds: Histogram<u64>,
     /// Repairs, leaves and returns, abandoned ones included.
     pub bytes_copied: f64,
@@ -16,10 +16,14 @@ pub struct Outcome {
     pub operator_calls: u32,
     /// Those calls at which a majority of the disks were gone.
     pub calls_with_data_at_risk: u32,
+    /// Those calls at which no full copy of some segment was left.
+    pub lost_ranges: u32,
     /// The mean of `lost_majorities`, worked out from the near misses.
     pub expected_lost_majorities: f64,
     /// Likewise, but a little low: it leaves out disks that are lost while a roll call waits.
     pub expected_operator_calls: f64,
+    pub expected_calls_with_data_at_risk: f64,
+    pub expected_lost_ranges: f64,
     /// At the end of the run.
     pub distinct_groups: usize,
     pub heaviest_bytes: f64,
@@ -35,8 +39,11 @@ impl Default for Outcome {
             lost_majorities: 0,
             operator_calls: 0,
             calls_with_data_at_risk: 0,
+            lost_ranges: 0,
             expected_lost_majorities: 0.0,
             expected_operator_calls: 0.0,
+            expected_calls_with_data_at_risk: 0.0,
+            expected_lost_ranges: 0.0,
             distinct_groups: 0,
             heaviest_bytes: 0.0,
         }

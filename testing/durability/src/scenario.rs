@@ -31,6 +31,8 @@ pub struct Scenario {
     /// What one copy fetches in a round trip, if not as the protocol scales it.
     pub chunk_kib: Option<u32>,
     pub repair_after: Seconds,
+    /// Switches thin voters on, which the protocol does not have: how long after a member stops one votes in its place.
+    pub seat_delay: Option<Seconds>,
 }
 
 /// How machines depart, in percent. Written `graceful/restart/loss`.
@@ -77,6 +79,7 @@ impl Default for Scenario {
             mix: Mix { graceful: 0, restart: 50, loss: 50 },
             max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,
             chunk_kib: None,
+            seat_delay: None,
             repair_after: tuning.repair_after.as_secs() as Seconds,
         }
     }

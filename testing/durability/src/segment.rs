@@ -61,32 +61,67 @@ pub(crate) struct Offer {
 
 #[derive(Debug)]
 pub(crate) struct Segment {
+    /// By arc: who has the full copy, or had it last.
     pub seats: Vec<Seat>,
+    /// By arc: the thin member that the view has in that holder's place.
+    pub thin: Vec<Option<Seat>>,
     /// One at a time.
     pub offer: Option<Offer>,
     pub is_stalled: bool,
 }
 
 impl Segment {
+    pub fn new(seats: Vec<Seat>) -> Self {
+        Self { thin: vec![None; seats.len()], seats, offer: None, is_stalled: false }
+    }
+
+    pub fn member(&self, arc: usize) -> Seat {
+        self.thin[arc].unwrap_or(self.seats[arc])
+    }
+
+    fn members(&self) -> impl Iterator<Item = Seat> {
+        (0..self.seats.len()).map(|arc| self.member(arc))
+    }
+
+    /// The full holders, evicted or not, and the thin members.
+    pub fn everyone_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
+        self.seats.iter_mut().chain(self.thin.iter_mut().flatten())
+    }
+
     pub fn majority(&self) -> usize {
         self.seats.len() / 2 + 1
     }
 
     pub fn voters(&self) -> impl Iterator<Item = MachineId> {
+        self.members().filter(Seat::is_voting).map(|seat| seat.machine)
+    }
+
+    pub fn full_voters(&self) -> impl Iterator<Item = MachineId> {
         self.seats.iter().filter(|seat| seat.is_voting()).map(|seat| seat.machine)
     }
 
     pub fn lost_disks(&self) -> usize {
-        self.seats.iter().filter(|seat| seat.is_lost()).count()
+        self.members().filter(Seat::is_lost).count()
+    }
+
+    /// The machines that have a full copy on disk, running or not.
+    pub fn full_copies(&self) -> impl Iterator<Item = MachineId> {
+        self.seats.iter().filter(|seat| !seat.is_lost()).map(|seat| seat.machine)
+    }
+
+    /// A majority must vote, and a majority of the seats must stay full.
+    pub fn may_seat_thin(&self, arc: usize) -> bool {
+        let others = || (0..self.seats.len()).filter(|&other| other != arc);
+        others().filter(|&other| self.member(other).is_voting()).count() >= self.majority()
+            && others().filter(|&other| self.thin[other].is_none()).count() >= self.majority()
     }
 
     /// Restarted members catch up from a majority of voters, or else from a roll call of everyone.
     pub fn readmit(&mut self, now: Seconds) {
         let is_ready = |seat: &Seat| matches!(seat.presence, Presence::Restarted { caught_up_at } if caught_up_at <= now);
-        let all_answer = self.seats.iter().all(|seat| seat.is_voting() || is_ready(seat));
+        let all_answer = self.members().all(|seat| seat.is_voting() || is_ready(&seat));
         if all_answer || self.voters().count() >= self.majority() {
-            self.seats
-                .iter_mut()
+            self.everyone_mut()
                 .filter(|seat| is_ready(seat))
                 .for_each(|seat| seat.presence = Presence::Voting);
         }
@@ -102,7 +137,7 @@ mod tests {
     fn a_restart_needs_a_majority_of_voters_or_everyone() {
         let voters_after = |presences: [Presence; 5]| {
             let seats = presences.map(|presence| Seat { machine: 0, presence }).to_vec();
-            let mut segment = Segment { seats, offer: None, is_stalled: false };
+            let mut segment = Segment::new(seats);
             segment.readmit(0);
             segment.voters().count()
         };

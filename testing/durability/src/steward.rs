@@ -23,8 +23,9 @@ impl Fleet {
     }
 
     fn review(&mut self, id: SegmentId) {
+        self.segments[id].readmit(self.now);
+        self.review_thin_seats(id);
         let segment = &mut self.segments[id];
-        segment.readmit(self.now);
         let (voters, majority) = (segment.voters().count(), segment.majority());
         self.incident.lost_majority |= voters < majority && !segment.is_stalled;
         segment.is_stalled = voters < majority;
@@ -46,8 +47,8 @@ impl Fleet {
     fn update_offer(&mut self, id: SegmentId) {
         let (segment, vacancy) = (&self.segments[id], self.vacancy(id));
         if let Some(offer) = segment.offer {
-            let is_intact = segment.voters().next() == Some(offer.steward)
-                && segment.voters().any(|voter| voter == offer.source);
+            let is_intact = segment.full_voters().next() == Some(offer.steward)
+                && segment.full_voters().any(|voter| voter == offer.source);
             match vacancy {
                 Some((arc, reason)) if is_intact && arc == offer.arc => return self.links.renew(id, reason),
                 None if offer.reason == Reason::Balance && self.may_move(id, offer.arc, offer.candidate) => {
@@ -67,10 +68,16 @@ impl Fleet {
         let segment = &self.segments[id];
         let absences =
             segment.seats.iter().enumerate().filter_map(|(arc, seat)| Some((seat.absent_since()?, arc)));
-        let empty = absences.filter(|(since, _)| self.now - since >= self.scenario.repair_delay()).min();
+        // A seat without a vote comes before a thin one, unless the thin one's copy has begun.
+        let can_wait = |arc: usize| {
+            segment.member(arc).is_voting() && segment.offer.is_none_or(|offer| offer.arc != arc)
+        };
+        let overdue = absences.filter(|(since, _)| self.now - since >= self.scenario.repair_delay());
+        let empty = overdue.min_by_key(|&(since, arc)| (can_wait(arc), since, arc));
         let is_leaving =
             |seat: &Seat| !seat.is_lost() && self.machines[seat.machine].status == Status::Leaving;
-        let repair = empty.map(|(_, arc)| (arc, Reason::Repair { voters: segment.voters().count() as u8 }));
+        let repair =
+            empty.map(|(_, arc)| (arc, Reason::Repair { voters: segment.full_voters().count() as u8 }));
         repair.or_else(|| Some((segment.seats.iter().position(is_leaving)?, Reason::Leave)))
     }
 
@@ -87,14 +94,16 @@ impl Fleet {
         None
     }
 
-    /// Distinct machines, and no majority at one site.
-    fn may_hold(&self, id: SegmentId, arc: usize, machine: MachineId) -> bool {
+    /// Distinct machines, and no majority at one site, whether thin members stay or their holders return.
+    pub fn may_hold(&self, id: SegmentId, arc: usize, machine: MachineId) -> bool {
         let segment = &self.segments[id];
-        let others = segment.seats.iter().enumerate().filter(|(at, _)| *at != arc).map(|(_, seat)| seat);
-        let site = self.scenario.site(machine);
+        let is_at_same_site = |seat: Seat| self.scenario.site(seat.machine) == self.scenario.site(machine);
+        let crowds = |&other: &usize| {
+            other != arc && (is_at_same_site(segment.seats[other]) || is_at_same_site(segment.member(other)))
+        };
         self.machines[machine].status == Status::Up
-            && !segment.seats.iter().any(|seat| seat.is_held_by(machine))
-            && others.filter(|seat| self.scenario.site(seat.machine) == site).count() + 1 < segment.majority()
+            && !segment.seats.iter().chain(segment.thin.iter().flatten()).any(|seat| seat.is_held_by(machine))
+            && (0..segment.seats.len()).filter(crowds).count() + 1 < segment.majority()
     }
 
     /// For balance, which waits for a whole group.
@@ -135,8 +144,9 @@ impl Fleet {
 
     fn offer(&mut self, id: SegmentId, arc: usize, candidate: MachineId, reason: Reason) {
         let segment = &mut self.segments[id];
-        let source = segment.voters().choose(&mut self.rng);
-        let (source, steward) = source.zip(segment.voters().next()).expect("only a majority makes offers");
+        let source = segment.full_voters().choose(&mut self.rng);
+        let (source, steward) =
+            source.zip(segment.full_voters().next()).expect("every majority has a full member");
         self.links.begin(id, *segment.offer.insert(Offer { arc, candidate, source, reason, steward }));
     }
 
@@ -156,6 +166,7 @@ impl Fleet {
     }
 
     fn reseat(&mut self, id: SegmentId, arc: usize, candidate: MachineId) {
+        self.dismiss_thin_member(id, arc);
         let seat = &mut self.segments[id].seats[arc];
         let before = std::mem::replace(seat, Seat { machine: candidate, presence: Presence::Voting });
         if !before.is_lost() {
@@ -170,8 +181,9 @@ impl Fleet {
     fn recover(&mut self, id: SegmentId) {
         self.incident.operator_call = true;
         self.incident.data_at_risk |= self.segments[id].lost_disks() >= self.segments[id].majority();
+        self.incident.lost_range |= self.segments[id].full_copies().next().is_none();
         for arc in 0..self.scenario.replicas {
-            if !self.segments[id].seats[arc].is_voting()
+            if !self.segments[id].member(arc).is_voting()
                 && let Some(candidate) = self.candidate(id, arc)
             {
                 self.reseat(id, arc, candidate);

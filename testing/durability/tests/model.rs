@@ -39,6 +39,22 @@ fn lost_majorities_match_the_closed_form() {
 }
 
 #[test]
+fn with_thin_voters_the_window_is_the_seat_delay() {
+    let today = Scenario { data_gb: 8.0, repair_after: 240, ..slow_to_notice("0/0/100") };
+    let calls = |seat_delay| simulate(Scenario { seat_delay, ..today }, 20 * DAYS, 1).expected_operator_calls;
+    // The chance of two more deaths within the window goes with its square.
+    assert_near("a delay of half the repair", calls(Some(120)), calls(None) / 4.0, 0.3);
+}
+
+#[test]
+fn only_thin_voters_can_outlive_every_full_copy() {
+    let today = Scenario { departing_percent_an_hour: 50.0, ..slow_to_notice("0/0/100") };
+    assert_eq!(simulate(today, 3, 7).lost_ranges, 0);
+    let outcome = simulate(Scenario { seat_delay: Some(3), ..today }, 3, 7);
+    assert_near("lost ranges", outcome.lost_ranges.into(), outcome.expected_lost_ranges, 0.3);
+}
+
+#[test]
 fn a_loss_costs_a_repair_and_the_filling_of_its_replacement() {
     let lost_mbit = 5.0 * 40e3 * 8.0 * 0.1 / 3600.0 / 100.0;
     let scenario = Scenario { repair_after: 4, ..slow_to_notice("0/0/100") };

@@ -6,14 +6,23 @@ use std::process::ExitCode;
 use clap::Parser;
 use torc_models::choice::Choice;
 use torc_models::commit::Commit;
-use torc_models::exhaust;
 use torc_models::handover::Handover;
+use torc_models::thin::Thin;
+use torc_models::{exhaust, walk};
 
 #[derive(Parser)]
 enum Command {
     Choice(Choice),
     Handover(Handover),
     Commit(Commit),
+    Thin(Thin),
+    /// Random walks through the model of thin voters, for configurations that are too large to exhaust.
+    WalkThin {
+        #[command(flatten)]
+        model: Thin,
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -21,9 +30,11 @@ fn main() -> ExitCode {
         Command::Choice(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
+        Command::Thin(model) => exhaust(model),
+        Command::WalkThin { model, seeds } => walk(&model, 0..seeds),
     };
     match &result {
-        Ok(states) => println!("every property holds in all {states} states"),
+        Ok(states) => println!("every property holds in all {states} states that were reached"),
         Err(refutation) => println!("{refutation}"),
     }
     ExitCode::from(u8::from(result.is_err()))

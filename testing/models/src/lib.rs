@@ -2,7 +2,8 @@
 //!
 //! - [`choice`]: one view never gets two successors, though members restart and disks roll back;
 //! - [`handover`]: given that, an acknowledged write is seen in every later view;
-//! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting.
+//! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
+//! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
 //!
 //! Each model can be given a flaw, one rule weakened, which the checker must then refute.
 //! A request and its reply are one step: a lost or late reply tells its asker no more than one that
@@ -11,11 +12,19 @@
 pub mod choice;
 pub mod commit;
 pub mod handover;
+pub mod thin;
 
 mod exhaust;
 mod set;
+mod walk;
 
 pub use exhaust::{Refutation, exhaust};
+pub use walk::walk;
+
+/// With `?`, ends an action that is not possible.
+fn demand(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
 
 fn majority(members: u8) -> u8 {
     members / 2 + 1

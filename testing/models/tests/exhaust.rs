@@ -2,11 +2,11 @@
 
 use std::fmt::Debug;
 
-use clap::ValueEnum;
 use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
 use torc_models::handover::{self, Handover};
-use torc_models::{Refutation, exhaust};
+use torc_models::thin::{self, Thin};
+use torc_models::{Refutation, exhaust, walk};
 
 fn check<F: Copy + Debug>(flaws: &[F], run: impl Fn(Option<F>) -> Result<usize, Refutation>) {
     let states = run(None).unwrap_or_else(|refutation| panic!("{refutation}"));
@@ -19,8 +19,27 @@ fn check<F: Copy + Debug>(flaws: &[F], run: impl Fn(Option<F>) -> Result<usize, 
 
 #[test]
 fn a_view_has_one_successor() {
-    check(choice::Flaw::value_variants(), |flaw| exhaust(Choice { members: 3, proposers: 2, flaw }));
+    use choice::Flaw::*;
+    let flaws = [RestartedMembersVote, RollCallExcusesOne, MajorityRollsBack];
+    check(&flaws, |flaw| exhaust(Choice { members: 3, proposers: 2, token_starts: None, flaw }));
 }
+
+#[test]
+fn a_view_has_one_successor_when_tokens_attest_restarts() {
+    use choice::Flaw::*;
+    let flaws = [
+        TokenWithoutRun,
+        TokenWithoutPosition,
+        TokenKeptOnDisk,
+        TokenNotedAfterReply,
+        TokenNotLocked,
+        FailedStartForgotten,
+    ];
+    check(&flaws, |flaw| exhaust(Choice { members: 3, proposers: 2, token_starts: Some(2), flaw }));
+}
+
+const HANDOVER: Handover =
+    Handover { members: 3, spares: 1, changes: 2, restarts: 2, tokens: false, flaw: None };
 
 #[test]
 fn a_write_survives_two_view_changes_and_two_restarts() {
@@ -33,13 +52,21 @@ fn a_write_survives_two_view_changes_and_two_restarts() {
         PredecessorCountsAcrossGap,
         RollCallExcusesOne,
     ];
-    check(&flaws, |flaw| exhaust(Handover { members: 3, spares: 1, changes: 2, restarts: 2, flaw }));
+    check(&flaws, |flaw| exhaust(Handover { flaw, ..HANDOVER }));
+}
+
+#[test]
+fn a_write_survives_when_attested_members_are_sources() {
+    use handover::Flaw::*;
+    check(&[AttestedDespiteAnotherRun, AttestedWithoutCatchUp], |flaw| {
+        exhaust(Handover { tokens: true, flaw, ..HANDOVER })
+    });
 }
 
 #[test]
 fn a_write_survives_a_seat_that_passes_from_successor_to_successor() {
     let flaws = [handover::Flaw::OnlyLatestPredecessor];
-    check(&flaws, |flaw| exhaust(Handover { members: 3, spares: 2, changes: 2, restarts: 1, flaw }));
+    check(&flaws, |flaw| exhaust(Handover { spares: 2, restarts: 1, flaw, ..HANDOVER }));
 }
 
 const PLAIN: Commit =
@@ -80,4 +107,40 @@ fn stamped_votes_have_one_timestamp_whoever_proposes_them() {
     check(&[ProposeTwice, TakeoverIgnoresChain], |flaw| exhaust(Commit { recoveries: 2, flaw, ..STAMPED }));
     check(&[InheritFromOne], |flaw| exhaust(Commit { handoff: true, flaw, ..STAMPED }));
     check(&[TakeoverBelowFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..STAMPED }));
+}
+
+#[test]
+fn one_thin_voter_of_three_changes_no_answer() {
+    use thin::Flaw::*;
+    let flaws = [
+        ThinSeatsVouch,
+        EvictedMemberVouches,
+        ResolvedInPulls,
+        ResolvedInPointReads,
+        ResolvedInPages,
+        CollectedUpToBase,
+        ThinIsNoSource,
+        PullsFromBaseOnly,
+        ClearsAtEveryCatchUp,
+        NeverClears,
+        TakesLateWritesBelowBase,
+        BackfillsWhileVoting,
+        CollectsWhileThin,
+        EvictedHolderLetsGo,
+    ];
+    check(&flaws, |flaw| exhaust(Thin { members: 3, writes: 2, failures: 1, restarts: true, flaw }));
+}
+
+#[test]
+fn two_thin_voters_of_five_change_no_answer() {
+    use thin::Flaw::*;
+    let flaws = [ThinSeatsVouch, LearnersVouch, BaseIgnoresSilentMembers];
+    check(&flaws, |flaw| exhaust(Thin { members: 5, writes: 1, failures: 0, restarts: false, flaw }));
+}
+
+#[test]
+fn two_thin_voters_of_five_survive_two_failures_on_random_walks() {
+    use thin::Flaw::*;
+    let flaws = [BaseIgnoresSilentMembers, ResolvedInPulls, ClearsAtEveryCatchUp, CollectsWhileThin];
+    check(&flaws, |flaw| walk(&Thin { members: 5, writes: 12, failures: 2, restarts: true, flaw }, 0..3000));
 }

@@ -3,10 +3,13 @@
 //! A quorum is a majority of members that have not restarted, or a roll call, in which every member answers.
 //! Proposer `p` has ballot `p + 1`, and proposes a view of its own, which is also called `p`.
 
+mod token;
+
 use stateright::{Model, Property};
+use token::{Machine, Start};
 
 use crate::set::Set;
-use crate::{majority, minority};
+use crate::{demand, majority, minority};
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Choice {
@@ -14,6 +17,9 @@ pub struct Choice {
     pub members: u8,
     #[arg(long, default_value_t = 2)]
     pub proposers: u8,
+    /// Gives the members same-boot tokens, and allows this many starts in all.
+    #[arg(long)]
+    pub token_starts: Option<u8>,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -24,16 +30,30 @@ pub enum Flaw {
     RollCallExcusesOne,
     /// No rule is weakened, but the promise's limit is exceeded by one disk.
     MajorityRollsBack,
+    TokenWithoutRun,
+    TokenWithoutPosition,
+    /// So it is copied with the disk. The record of a clean stop, or a snapshot of the memory, fails in the same way.
+    TokenKeptOnDisk,
+    TokenNotedAfterReply,
+    TokenNotLocked,
+    FailedStartForgotten,
 }
 
 /// A proposer, and the view that it proposed.
 type Proposal = (u8, u8);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Member {
+struct Acceptor {
     promised: Option<u8>,
     accepted: Option<Proposal>,
+    /// Whether it may have forgotten something. A start that a token attests does not count.
     restarted: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Member {
+    acceptor: Acceptor,
+    machine: Machine,
     rolled_back: bool,
     /// The proposers that have its answer to their present phase, and those that have it as a voter's.
     answered: Set,
@@ -59,6 +79,14 @@ pub enum Action {
         proposer: u8,
         member: usize,
     },
+    AskTwin {
+        proposer: u8,
+        member: usize,
+    },
+    Start {
+        member: usize,
+        start: Start,
+    },
     Propose {
         proposer: u8,
     },
@@ -73,6 +101,10 @@ pub enum Action {
 }
 
 impl Choice {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
     fn voters(state: &State, proposer: u8) -> u8 {
         state.members.iter().filter(|member| member.voted.has(proposer)).count() as u8
     }
@@ -80,7 +112,7 @@ impl Choice {
     fn has_quorum(&self, state: &State, proposer: u8) -> bool {
         let silent = state.members.iter().filter(|member| !member.answered.has(proposer)).count();
         Self::voters(state, proposer) >= majority(self.members)
-            || silent <= usize::from(self.flaw == Some(Flaw::RollCallExcusesOne))
+            || silent <= usize::from(self.has(Flaw::RollCallExcusesOne))
     }
 
     fn chosen(&self, state: &State) -> impl Iterator<Item = Proposal> {
@@ -90,18 +122,25 @@ impl Choice {
         })
     }
 
-    fn ask(&self, member: &mut Member, proposer: u8, phase: &mut Phase) -> Option<()> {
-        (member.promised <= Some(proposer)).then_some(())?;
-        member.promised = Some(proposer);
+    /// Has one of the member's processes answer, and gives that acceptor's next state.
+    fn ask(
+        &self,
+        member: &mut Member,
+        mut acceptor: Acceptor,
+        proposer: u8,
+        phase: &mut Phase,
+    ) -> Option<Acceptor> {
+        demand(acceptor.promised <= Some(proposer))?;
+        acceptor.promised = Some(proposer);
         match phase {
-            Phase::Promise { found } => *found = member.accepted.max(*found),
-            Phase::Accept { view } => member.accepted = Some((proposer, *view)),
+            Phase::Promise { found } => *found = acceptor.accepted.max(*found),
+            Phase::Accept { view } => acceptor.accepted = Some((proposer, *view)),
         }
         member.answered.add(proposer);
-        if !member.restarted || self.flaw == Some(Flaw::RestartedMembersVote) {
+        if !acceptor.restarted || self.has(Flaw::RestartedMembersVote) {
             member.voted.add(proposer);
         }
-        Some(())
+        Some(acceptor)
     }
 }
 
@@ -110,17 +149,34 @@ impl Model for Choice {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let members = vec![Member::default(); self.members.into()];
+        let mut members = vec![Member::default(); self.members.into()];
+        for member in members.iter_mut().rev().take(minority(self.members).into()) {
+            member.machine.is_copied = self.token_starts.is_some();
+        }
         vec![State { members, proposers: vec![Phase::Promise { found: None }; self.proposers.into()] }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend((0..self.proposers).map(|proposer| Action::Propose { proposer }));
-        for (member, Member { answered, .. }) in state.members.iter().enumerate() {
+        let starts: u8 = state.members.iter().map(|member| member.machine.starts).sum();
+        for (member, Member { answered, machine, .. }) in state.members.iter().enumerate() {
             actions.extend((0..self.proposers).map(|proposer| Action::Ask { proposer, member }));
-            actions.push(Action::Restart { member });
-            let pasts = answered.iter().map(Some).chain([None]);
-            actions.extend(pasts.map(|to| Action::RollBack { member, to }));
+            if machine.twin.is_some() {
+                actions.extend((0..self.proposers).map(|proposer| Action::AskTwin { proposer, member }));
+            }
+            match self.token_starts {
+                None => {
+                    actions.push(Action::Restart { member });
+                    let pasts = answered.iter().map(Some).chain([None]);
+                    actions.extend(pasts.map(|to| Action::RollBack { member, to }));
+                }
+                Some(allowed) if starts < allowed => {
+                    actions.extend(
+                        machine.possible_starts().into_iter().map(|start| Action::Start { member, start }),
+                    );
+                }
+                Some(_) => {}
+            }
         }
     }
 
@@ -128,8 +184,25 @@ impl Model for Choice {
         let mut next = state.clone();
         match action {
             Action::Ask { proposer, member } => {
-                self.ask(&mut next.members[member], proposer, &mut next.proposers[usize::from(proposer)])?
+                let member = &mut next.members[member];
+                let acceptor =
+                    self.ask(member, member.acceptor, proposer, &mut next.proposers[usize::from(proposer)])?;
+                if self.token_starts.is_some() && acceptor != member.acceptor {
+                    self.log(member, acceptor);
+                }
+                member.acceptor = acceptor;
             }
+            Action::AskTwin { proposer, member } => {
+                let member = &mut next.members[member];
+                let twin = self.ask(
+                    member,
+                    member.machine.twin?,
+                    proposer,
+                    &mut next.proposers[usize::from(proposer)],
+                )?;
+                member.machine.twin = Some(twin);
+            }
+            Action::Start { member, start } => self.start(&mut next.members[member], start),
             Action::Propose { proposer } => {
                 let phase = &mut next.proposers[usize::from(proposer)];
                 let Phase::Promise { found } = *phase else { return None };
@@ -141,7 +214,7 @@ impl Model for Choice {
                     }
                 }
             }
-            Action::Restart { member } => next.members[member].restarted = true,
+            Action::Restart { member } => next.members[member].acceptor.restarted = true,
             Action::RollBack { member, to } => {
                 let accepted = match to.map(|proposer| (proposer, state.proposers[usize::from(proposer)])) {
                     None => None,
@@ -149,8 +222,9 @@ impl Model for Choice {
                     Some((_, Phase::Promise { .. })) => return None,
                 };
                 let member = &mut next.members[member];
-                *member = Member { promised: to, accepted, restarted: true, rolled_back: true, ..*member };
-                let allowed = minority(self.members) + u8::from(self.flaw == Some(Flaw::MajorityRollsBack));
+                member.acceptor = Acceptor { promised: to, accepted, restarted: true };
+                member.rolled_back = true;
+                let allowed = minority(self.members) + u8::from(self.has(Flaw::MajorityRollsBack));
                 let rolled_back = next.members.iter().filter(|member| member.rolled_back).count();
                 (rolled_back <= allowed.into()).then_some(())?;
             }
@@ -160,15 +234,26 @@ impl Model for Choice {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always("a view has one successor", |model: &Self, state: &State| {
-                model.chosen(state).map(|(_, view)| view).collect::<Set>().count() <= 1
-            }),
+        let one_successor = Property::always("a view has one successor", |model: &Self, state: &State| {
+            model.chosen(state).map(|(_, view)| view).collect::<Set>().count() <= 1
+        });
+        let hoped_for = if self.token_starts.is_some() {
+            Property::sometimes("a restarted member makes up a majority", |model: &Self, state: &State| {
+                let has_restarted = |member: &Member| {
+                    member.machine.starts > 0 && !member.acceptor.restarted && member.machine.twin.is_none()
+                };
+                let is_needed = |member: &Member| has_restarted(member) && member.voted.has(0);
+                model.has_quorum(state, 0)
+                    && Self::voters(state, 0) == majority(model.members)
+                    && state.members.iter().any(is_needed)
+            })
+        } else {
             Property::sometimes("a roll call confirms another's view", |model: &Self, state: &State| {
                 model
                     .chosen(state)
                     .any(|(proposer, view)| proposer != view && Self::voters(state, proposer) == 0)
-            }),
-        ]
+            })
+        };
+        vec![one_successor, hoped_for]
     }
 }

@@ -1,8 +1,8 @@
 //! A commit that the other segment has not applied may be closed once a majority of the managers retains it.
 //! It then takes a majority to say that it is forgotten.
 
-use super::steps::demand;
 use super::{Commit, Decision, Flaw, MAJORITY, State, TxnRecord};
+use crate::demand;
 
 impl Commit {
     pub(super) fn retain(&self, state: &mut State, manager: u8) -> Option<()> {

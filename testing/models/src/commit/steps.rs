@@ -4,11 +4,8 @@ use super::{
     Action, Commit, Decision, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, PROPOSER, Recovery, State,
     TxnRecord,
 };
+use crate::demand;
 use crate::set::Set;
-
-pub(super) fn demand(condition: bool) -> Option<()> {
-    condition.then_some(())
-}
 
 impl State {
     pub(super) fn manager(&self, manager: u8) -> &Manager {

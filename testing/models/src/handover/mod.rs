@@ -10,7 +10,7 @@ use std::sync::Arc;
 use stateright::{Model, Property};
 
 use crate::set::Set;
-use crate::{majority, minority};
+use crate::{demand, majority, minority};
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Handover {
@@ -24,6 +24,9 @@ pub struct Handover {
     /// In all, with and without a rollback.
     #[arg(long, default_value_t = 2)]
     pub restarts: u8,
+    /// Whether a same-boot token attests restarts on intact disks. This is a design, and not built yet.
+    #[arg(long)]
+    pub tokens: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -38,6 +41,10 @@ pub enum Flaw {
     PredecessorCountsAcrossGap,
     RollCallExcusesOne,
     OnlyLatestPredecessor,
+    /// A disk stays attested after it has learned that a copy of it has held its seat.
+    AttestedDespiteAnotherRun,
+    /// A token vouches for a disk that had not caught up since it was last in doubt.
+    AttestedWithoutCatchUp,
 }
 
 /// A view's place in the order of views.
@@ -65,6 +72,8 @@ struct Node {
     run: u8,
     /// Whether it caught up during this run.
     fresh: bool,
+    /// The earlier runs that tokens link to this one without a break, back to the one that caught up.
+    attested_runs: Set,
     rolled_back: bool,
 }
 
@@ -80,6 +89,8 @@ enum Write {
 pub struct State {
     views: Arc<Vec<View>>,
     nodes: Vec<Node>,
+    /// A node whose first machine is stopped, with its disk and its token, while a copy runs elsewhere.
+    original: Option<(u8, Node)>,
     write: Write,
 }
 
@@ -110,6 +121,14 @@ pub enum Action {
     Restart {
         node: u8,
     },
+    RestartAttested {
+        node: u8,
+    },
+    /// A copy of its disk is started on another machine, which counts as an old disk.
+    MoveToCopy {
+        node: u8,
+    },
+    ReturnToOriginal,
     /// The worst of old disks: it lacks the write, though it may claim to have caught up.
     RollBack {
         node: u8,
@@ -152,12 +171,34 @@ impl Handover {
         newcomers.flat_map(move |newcomer| (0..arcs.into()).map(move |arc| (arc, newcomer)))
     }
 
+    fn restart_attested(&self, state: &mut State, node: u8, before: Node) -> Option<()> {
+        let mut attested_runs = before.attested_runs;
+        if before.fresh || attested_runs.count() > 0 || self.has(Flaw::AttestedWithoutCatchUp) {
+            attested_runs.add(before.run);
+        }
+        self.restart(state, node)?;
+        let node = state.node_mut(node);
+        *node = Node { run: node.run, fresh: false, attested_runs, ..before };
+        Some(())
+    }
+
+    fn adopt(&self, state: &mut State, node: u8, epoch: Epoch) {
+        state.node_mut(node).epoch = epoch;
+        let Node { run, attested_runs, .. } = *state.node(node);
+        let seats_another_run =
+            state.seat_of(node).is_some_and(|seat| seat.run != run && !attested_runs.has(seat.run));
+        if seats_another_run && !self.has(Flaw::AttestedDespiteAnotherRun) {
+            state.node_mut(node).attested_runs = Set::default();
+        }
+    }
+
     fn restart(&self, state: &mut State, node: u8) -> Option<()> {
         let runs: u8 = state.nodes.iter().map(|node| node.run).sum();
         let rolled_back = state.nodes.iter().filter(|node| node.rolled_back).count();
         let node = state.node_mut(node);
         node.run += 1;
         node.fresh = false;
+        node.attested_runs = Set::default();
         (runs < self.restarts && rolled_back <= minority(self.members).into()).then_some(())
     }
 }
@@ -174,6 +215,7 @@ impl Model for Handover {
         vec![State {
             views: Arc::new(vec![(0..self.members).map(seat).collect()]),
             nodes,
+            original: None,
             write: Write::Unsent,
         }]
     }
@@ -184,8 +226,14 @@ impl Model for Handover {
             actions.extend([Action::Write { node }, Action::LetGo { node }, Action::Restart { node }]);
             actions.extend([false, true].map(|keeps_replica_id| Action::RollBack { node, keeps_replica_id }));
             actions.extend((state.node(node).epoch + 1..=latest).map(|epoch| Action::Adopt { node, epoch }));
+            if self.tokens {
+                actions.extend([Action::RestartAttested { node }, Action::MoveToCopy { node }]);
+            }
             let catch_ups = sets().filter(|&sources| self.may_catch_up(state, node, sources));
             actions.extend(catch_ups.map(|sources| Action::CatchUp { node, sources }));
+        }
+        if state.original.is_some() {
+            actions.push(Action::ReturnToOriginal);
         }
         for quorum in sets().filter(|&quorum| latest < self.changes && self.is_quorum(state, quorum)) {
             actions.push(Action::Reseat { quorum });
@@ -202,7 +250,7 @@ impl Model for Handover {
             Action::Replace { quorum, arc, newcomer } => {
                 next.choose(self.replaced(state, quorum, arc, newcomer)?)
             }
-            Action::Adopt { node, epoch } => next.node_mut(node).epoch = epoch,
+            Action::Adopt { node, epoch } => self.adopt(&mut next, node, epoch),
             Action::CatchUp { node, sources } => {
                 let replica_id = state.seat_of(node).map(|seat| seat.replica_id);
                 let found = sources.iter().any(|source| state.node(source).has_write);
@@ -212,9 +260,26 @@ impl Model for Handover {
             Action::LetGo { node } => {
                 state.is_unneeded(node).then_some(())?;
                 let node = next.node_mut(node);
-                *node = Node { replica_id: None, fresh: false, has_write: false, ..*node };
+                *node = Node {
+                    replica_id: None,
+                    fresh: false,
+                    attested_runs: Set::default(),
+                    has_write: false,
+                    ..*node
+                };
             }
             Action::Restart { node } => self.restart(&mut next, node)?,
+            Action::RestartAttested { node } => self.restart_attested(&mut next, node, *state.node(node))?,
+            Action::MoveToCopy { node } => {
+                demand(state.original.is_none())?;
+                next.node_mut(node).rolled_back = true;
+                next.original = Some((node, *next.node(node)));
+                self.restart(&mut next, node)?
+            }
+            Action::ReturnToOriginal => {
+                let (node, original) = next.original.take()?;
+                self.restart_attested(&mut next, node, original)?
+            }
             Action::RollBack { node, keeps_replica_id } => {
                 let disk = next.node_mut(node);
                 let replica_id = disk.replica_id.filter(|_| keeps_replica_id);

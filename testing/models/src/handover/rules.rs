@@ -50,7 +50,7 @@ impl State {
 }
 
 impl Handover {
-    fn has(&self, flaw: Flaw) -> bool {
+    pub(super) fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
 
@@ -60,8 +60,16 @@ impl Handover {
         state.seat_of(node).is_some_and(|seat| state.is_complete(seat) && is_trusted(seat))
     }
 
+    /// Whether it counts as a voter in the choice of a view and as a source, though perhaps not for clients.
+    fn remembers_all(&self, state: &State, node: u8) -> bool {
+        let has_caught_up = |seat: &Seat| state.is_complete(seat) || self.has(Flaw::AttestedWithoutCatchUp);
+        let is_attested =
+            state.node(node).attested_runs.count() > 0 && state.seat_of(node).is_some_and(has_caught_up);
+        is_attested || self.is_voter(state, node)
+    }
+
     fn are_majority_of_voters(&self, state: &State, nodes: impl Iterator<Item = u8>) -> bool {
-        nodes.filter(|&node| self.is_voter(state, node)).count() >= majority(self.members).into()
+        nodes.filter(|&node| self.remembers_all(state, node)).count() >= majority(self.members).into()
     }
 
     pub(super) fn is_quorum(&self, state: &State, quorum: Set) -> bool {
@@ -72,7 +80,9 @@ impl Handover {
 
     fn draft(&self, state: &State, quorum: Set) -> View {
         let mut view = state.latest().1.clone();
-        for seat in view.iter_mut().filter(|seat| quorum.has(seat.node) && self.is_voter(state, seat.node)) {
+        for seat in
+            view.iter_mut().filter(|seat| quorum.has(seat.node) && self.remembers_all(state, seat.node))
+        {
             seat.predecessors.clear();
             seat.has_gap = false;
         }
@@ -126,7 +136,7 @@ impl Handover {
         };
         let needed = if self.has(Flaw::CatchUpFromOne) { 1 } else { majority(self.members) };
         sources.count() == needed
-            && sources.iter().all(|source| self.is_voter(state, source) || stands_for_seat(source))
+            && sources.iter().all(|source| self.remembers_all(state, source) || stands_for_seat(source))
     }
 
     fn are_roll_call(&self, state: &State, view: &View, sources: Set) -> bool {

@@ -22,7 +22,7 @@ use rand::prelude::*;
 
 pub use args::Args;
 use args::Phase;
-use check::Ledger;
+use check::Oracle;
 pub use phases::Progress;
 use report::Report;
 use site::{Mix, Site};
@@ -54,19 +54,19 @@ fn measure(args: &Args, csv: Option<impl Write>) -> Result<Report> {
         args.sharing.data_set.clone().unwrap_or_else(|| format!("tallgrass-{:08x}", rand::random::<u32>()));
     let key_prefix = format!("{name}/");
     let share = args.sharing.share;
-    let ledger = Arc::new(Ledger::new(Site::new(key_prefix.clone(), rng.random(), args.shape), share));
-    let mix = Mix::new(&ledger.site, args.habits, share, rng);
+    let oracle = Arc::new(Oracle::new(Site::new(key_prefix.clone(), rng.random(), args.shape), share));
+    let mix = Mix::new(&oracle.site, args.habits, share, rng);
     // Up to here, all shares have drawn the same.
     let rng = &mut SmallRng::seed_from_u64(rng.random::<u64>() ^ u64::from(share.index()));
 
     let started = Instant::now();
     phases::expect_a_store(args)?;
-    if args.has(Phase::Load) { phases::load(args, &ledger, rng) } else { phases::recall(args, &ledger) }?;
+    if args.has(Phase::Load) { phases::load(args, &oracle, rng) } else { phases::recall(args, &oracle) }?;
     let load_seconds = started.elapsed().as_secs_f64();
 
     let mut traffic = None;
     if args.has(Phase::Traffic) {
-        let (tally, cpu) = phases::traffic(args, &ledger, &mix, rng)?;
+        let (tally, cpu) = phases::traffic(args, &oracle, &mix, rng)?;
         csv.map(|file| tally.write_csv(file)).transpose().context("cannot write the CSV file")?;
         // No file means that no node was disturbed.
         let set_apart =
@@ -87,7 +87,7 @@ fn measure(args: &Args, csv: Option<impl Write>) -> Result<Report> {
     if args.has(Phase::Audit) {
         // A long run's figures should not be lost with an audit that is cut short.
         save(args, &report)?;
-        report.audit = Some(phases::audit(args, &ledger));
+        report.audit = Some(phases::audit(args, &oracle));
     }
     Ok(report)
 }

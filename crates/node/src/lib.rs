@@ -6,12 +6,12 @@
 mod addresses;
 mod client_history;
 mod client_port;
-mod door;
 mod drill_file;
 mod driver;
 mod error;
+mod gate;
+mod health_log;
 mod listener;
-mod lookout;
 mod meters;
 mod pace;
 mod reachability;

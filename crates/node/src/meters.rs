@@ -16,7 +16,7 @@ use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
 use torc_protocol::report::{ClientTraffic, DiskSpace};
 
 use crate::client_history::ClientHistory;
-use crate::door::Trust;
+use crate::gate::Trust;
 
 pub type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 

@@ -8,13 +8,13 @@ use tokio::time::{sleep, sleep_until};
 use torc_protocol::config::Config;
 use torc_storage::{DiskStore, Folder, Syncer};
 
-use crate::door::{Door, Port, Trust};
 use crate::driver::{Driver, Handle};
+use crate::gate::{ConnectionGate, Port, Trust};
 use crate::listener::Listener;
 use crate::meters::Meters;
 use crate::seeds::Seeds;
 use crate::transport::Transport;
-use crate::{Error, Settings, client_port, drill_file, lookout};
+use crate::{Error, Settings, client_port, drill_file, health_log};
 
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
@@ -42,17 +42,20 @@ pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Erro
     let syncer = store.syncer();
     let is_joining = store.is_blank() && config.found_with_replicas.is_none();
     let transport =
-        Transport::start(Door::new(peers, Port::Peers, trust.clone()), advertised.peer, is_joining);
+        Transport::start(ConnectionGate::new(peers, Port::Peers, trust.clone()), advertised.peer, is_joining);
     let meters = Arc::new(Meters::new(settings.data.clone(), trust.clone()));
     let (driver, node) = Driver::start(config, settings.wall_clock(), store, transport, meters)?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
-    tokio::spawn(client_port::serve(Door::new(clients, Port::Clients, trust.clone()), node.clone()));
+    tokio::spawn(client_port::serve(
+        ConnectionGate::new(clients, Port::Clients, trust.clone()),
+        node.clone(),
+    ));
     tokio::spawn(seeds.follow(node.clone()));
     if let Some(file) = settings.drill_file.clone() {
         tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));
     }
-    tokio::spawn(lookout::keep_watch(node.clone()));
+    tokio::spawn(health_log::run(node.clone()));
     tokio::spawn(keep_tidy(node.clone(), settings.release_memory));
     tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
     tokio::spawn(keep_vitals_fresh(node.clone()));

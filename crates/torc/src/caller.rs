@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use torc_node::Loss;
 use torc_protocol::report::{ContactReport, Report};
-use torc_survey::Survey;
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
+use torc_topology::Topology;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A client port that has been silent for this long is probably behind a firewall.
@@ -44,11 +44,11 @@ impl Caller {
     }
 
     /// Asks every node itself, so the picture is fresh and does not depend on what one node can reach.
-    pub async fn survey(&self, endpoints: &[String]) -> Result<Survey> {
+    pub async fn topology(&self, endpoints: &[String]) -> Result<Topology> {
         self.look(endpoints, false).await
     }
 
-    pub async fn look(&self, endpoints: &[String], only_once: bool) -> Result<Survey> {
+    pub async fn look(&self, endpoints: &[String], only_once: bool) -> Result<Topology> {
         let (entrance, first) = self.choose_entrance(endpoints).await?;
         let relayed = Arc::new(Mutex::new(HashSet::new()));
         let ask = |contact: &ContactReport| {
@@ -64,11 +64,11 @@ impl Caller {
                 Some(report)
             }
         };
-        let mut survey =
-            if only_once { Survey::glance(first, ask).await } else { Survey::take(first, ask).await };
-        survey.endpoint = Some(entrance.clone());
-        survey.relayed.clone_from(&relayed.lock().expect("nothing panics with it"));
-        Ok(survey)
+        let mut topology =
+            if only_once { Topology::glance(first, ask).await } else { Topology::take(first, ask).await };
+        topology.endpoint = Some(entrance.clone());
+        topology.relayed.clone_from(&relayed.lock().expect("nothing panics with it"));
+        Ok(topology)
     }
 
     /// The first endpoint whose node is in touch with its ring, or else the first that answers at all.

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use torc_protocol::identity::NodeId;
-use torc_survey::{Standing, Survey, abridge};
+use torc_topology::{ReplicaStatus, Topology, abridge};
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
@@ -51,20 +51,20 @@ pub async fn run(args: Args) -> Result<()> {
 async fn check(caller: &Caller, endpoints: &[String]) -> Result<()> {
     let reports = try_join_all(endpoints.iter().map(|endpoint| caller.report_at(endpoint))).await?;
     let stopping = Vec::from_iter(reports.iter().map(|report| report.peer.id));
-    judge(&caller.survey(endpoints).await?, &stopping)
+    judge(&caller.topology(endpoints).await?, &stopping)
 }
 
-fn judge(survey: &Survey, stopping: &[NodeId]) -> Result<()> {
-    ensure!(!survey.segments.is_empty(), "the node has not reached its ring");
-    let has_answered = |id: &NodeId| survey.nodes.iter().any(|node| node.peer.id == *id);
+fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<()> {
+    ensure!(!topology.segments.is_empty(), "the node has not reached its ring");
+    let has_answered = |id: &NodeId| topology.nodes.iter().any(|node| node.peer.id == *id);
     ensure!(stopping.iter().all(has_answered), "these nodes are not all in touch with one ring");
-    for segment in &survey.segments {
+    for segment in &topology.segments {
         let peers = segment.members.iter().map(|member| &member.peer).chain(&segment.relieved);
         let affected: BTreeSet<_> = peers.map(|peer| peer.id).filter(|id| stopping.contains(id)).collect();
         if affected.is_empty() {
             continue;
         }
-        let voting = segment.count(Standing::Voting);
+        let voting = segment.count(ReplicaStatus::Voting);
         let members = segment.members.len();
         let keys = abridge::range(&segment.range);
         ensure!(
@@ -80,7 +80,7 @@ fn judge(survey: &Survey, stopping: &[NodeId]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use torc_protocol::report::SeatReport;
-    use torc_survey::fixtures::{node, seat, survey};
+    use torc_topology::fixtures::{node, seat, topology};
 
     use super::*;
 
@@ -91,7 +91,7 @@ mod tests {
             let short = SeatReport { relieved: vec![(0, node(2, []).peer)], ..seat("m", "", 1, [3, 4, 5]) };
             let nodes =
                 [node(1, [whole()]), node(2, [whole()]), node(6, [whole()]), node(3, [short]), node(7, [])];
-            judge(&survey(nodes), &Vec::from_iter(stopping.iter().copied().map(NodeId))).is_ok()
+            judge(&topology(nodes), &Vec::from_iter(stopping.iter().copied().map(NodeId))).is_ok()
         };
         assert_eq!([1, 2, 3].map(|number| is_safe(&[number])), [true, false, false]);
         assert!(is_safe(&[1, 7]) && !is_safe(&[1, 6]) && !is_safe(&[1, 9]));

@@ -11,8 +11,8 @@ use indicatif::HumanBytes;
 use serde_json::{Value, json};
 use torc_protocol::keys::Key;
 use torc_protocol::report::{ContactReport, Report, UnreachablePeer};
-use torc_survey::{
-    Gravity, Member, Move, Segment, Standing, Survey, Verdict, abridge, client_ops_per_second,
+use torc_topology::{
+    Member, Move, ReplicaStatus, Segment, Severity, Topology, Verdict, abridge, client_ops_per_second,
 };
 
 use crate::caller::Caller;
@@ -34,11 +34,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let survey = Caller::new(&args.entrance.certificates)?.look(&args.entrance.endpoint, args.once).await?;
+    let topology = Caller::new(&args.entrance.certificates)?.look(&args.entrance.endpoint, args.once).await?;
     let text = match args.locate {
-        Some(key) => format!("{}\n\n{}", verdict(&survey), replicas_of(&survey, &key.into_vec().into())),
-        None if args.json => format!("{:#}", as_json(&survey)),
-        None => as_text(&survey),
+        Some(key) => format!("{}\n\n{}", verdict(&topology), replicas_of(&topology, &key.into_vec().into())),
+        None if args.json => format!("{:#}", as_json(&topology)),
+        None => as_text(&topology),
     };
     match writeln!(io::stdout(), "{text}") {
         // A reader such as `head` has seen all that it wants.
@@ -47,12 +47,12 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-fn as_json(survey: &Survey) -> Value {
+fn as_json(topology: &Topology) -> Value {
     let node = |node: &Report| {
         json!({
             "id": format!("{:016x}", node.peer.id.0),
             "client": node.client_address,
-            "client_reachable": !survey.relayed.contains(&node.peer.id),
+            "client_reachable": !topology.relayed.contains(&node.peer.id),
             "peer": node.peer.address,
             "site": node.location.site,
             "host": node.location.host,
@@ -72,43 +72,43 @@ fn as_json(survey: &Survey) -> Value {
             "end": segment.range.end.key().map(|end| BASE64_STANDARD.encode(end)).unwrap_or_default(),
             "epoch": segment.epoch,
             "bytes": segment.bytes,
-            "members": Vec::from_iter(segment.with(Standing::Voting).filter_map(|member| member.client)),
+            "members": Vec::from_iter(segment.with(ReplicaStatus::Voting).filter_map(|member| member.client)),
         })
     };
     let unreachable = |node: &UnreachablePeer| json!({ "peer": node.address, "site": node.location.site, "host": node.location.host, "reason": node.reason });
-    let verdict = survey.verdict();
+    let verdict = topology.verdict();
     json!({
-        "needs_person": verdict.gravity == Gravity::NeedsPerson,
+        "needs_person": verdict.severity == Severity::NeedsPerson,
         "concerns": Vec::from_iter(verdict.concerns.iter().map(|concern| &concern.text)),
-        "nodes": Vec::from_iter(survey.nodes.iter().map(node)),
-        "segments": Vec::from_iter(survey.segments.iter().map(segment)),
-        "silent": Vec::from_iter(survey.silent.iter().map(|contact| contact.client_address)),
-        "keeps_restarting": survey.restarting(),
-        "unreachable": Vec::from_iter(survey.unreachable().iter().map(unreachable)),
+        "nodes": Vec::from_iter(topology.nodes.iter().map(node)),
+        "segments": Vec::from_iter(topology.segments.iter().map(segment)),
+        "silent": Vec::from_iter(topology.silent.iter().map(|contact| contact.client_address)),
+        "keeps_restarting": topology.restarting(),
+        "unreachable": Vec::from_iter(topology.unreachable().iter().map(unreachable)),
     })
 }
 
-fn as_text(survey: &Survey) -> String {
-    let mut parts = vec![verdict(survey), nodes(survey), segments(survey)];
-    parts.extend(moves(survey));
+fn as_text(topology: &Topology) -> String {
+    let mut parts = vec![verdict(topology), nodes(topology), segments(topology)];
+    parts.extend(moves(topology));
     parts.join("\n\n")
 }
 
-fn verdict(survey: &Survey) -> String {
-    let Verdict { headline, concerns, .. } = survey.verdict();
+fn verdict(topology: &Topology) -> String {
+    let Verdict { headline, concerns, .. } = topology.verdict();
     let mut lines = vec![headline.to_owned()];
     lines.extend(concerns.iter().map(|concern| format!("  - {}", concern.text)));
-    if !survey.silent.is_empty() {
+    if !topology.silent.is_empty() {
         let name =
             |contact: &ContactReport| format!("{} ({})", contact.location.host, contact.client_address);
-        let silent = Vec::from_iter(survey.silent.iter().map(name));
+        let silent = Vec::from_iter(topology.silent.iter().map(name));
         lines.push(format!("No answer from {}.", silent.join(", ")));
     }
     lines.join("\n")
 }
 
-fn nodes(survey: &Survey) -> String {
-    let rows = survey.nodes.iter().map(|node| {
+fn nodes(topology: &Topology) -> String {
+    let rows = topology.nodes.iter().map(|node| {
         let gift = node.max_bytes.map(|most| format!(" of {}", HumanBytes(most))).unwrap_or_default();
         [
             format!("{:?}{}", node.peer.id, if node.leaving { "(leaving)" } else { "" }),
@@ -142,8 +142,8 @@ fn nodes(survey: &Survey) -> String {
     )
 }
 
-fn segments(survey: &Survey) -> String {
-    let rows = survey.segments.iter().map(|segment| {
+fn segments(topology: &Topology) -> String {
+    let rows = topology.segments.iter().map(|segment| {
         [
             abridge::start(&segment.range),
             segment.epoch.to_string(),
@@ -155,21 +155,21 @@ fn segments(survey: &Survey) -> String {
     table(["SEGMENT FROM", "EPOCH", "SIZE", "WORK/S", "MEMBERS"], rows)
 }
 
-fn moves(survey: &Survey) -> Option<String> {
-    let moves = survey.moves();
+fn moves(topology: &Topology) -> Option<String> {
+    let moves = topology.moves();
     let rows = moves.iter().map(|Move { segment, arc, from, to, purpose }| {
-        let start = abridge::start(&survey.segments[*segment].range);
+        let start = abridge::start(&topology.segments[*segment].range);
         [start, (arc + 1).to_string(), format!("{from:?} → {to:?}"), <&str>::from(purpose).to_owned()]
     });
     (!moves.is_empty()).then(|| table(["MOVING SEGMENT FROM", "ARC", "NODES", "FOR"], rows))
 }
 
-fn replicas_of(survey: &Survey, key: &Key) -> String {
-    let Some(segment) = survey.segment_at(key).map(|index| &survey.segments[index]) else {
+fn replicas_of(topology: &Topology, key: &Key) -> String {
+    let Some(segment) = topology.segment_at(key).map(|index| &topology.segments[index]) else {
         return "No reachable node holds this key.".to_owned();
     };
     let rows = (0..).zip(&segment.members).map(|(arc, member)| {
-        let route = survey.route(arc, key).into_iter().map(|hop| format!("{hop:?}"));
+        let route = topology.route(arc, key).into_iter().map(|hop| format!("{hop:?}"));
         [
             (arc + 1).to_string(),
             describe(member),
@@ -183,10 +183,10 @@ fn replicas_of(survey: &Survey, key: &Key) -> String {
 }
 
 fn describe(member: &Member) -> String {
-    let remark = match member.standing {
-        Standing::Voting => "",
-        Standing::Complete | Standing::Incomplete => "(catching up)",
-        Standing::Unreachable => "(unreachable)",
+    let remark = match member.status {
+        ReplicaStatus::Voting => "",
+        ReplicaStatus::Complete | ReplicaStatus::Incomplete => "(catching up)",
+        ReplicaStatus::Unreachable => "(unreachable)",
     };
     format!("{:?}{remark}", member.peer.id)
 }
@@ -200,13 +200,13 @@ fn table<const COLUMNS: usize>(
 
 #[cfg(test)]
 mod tests {
-    use torc_survey::fixtures::{node, seat, survey};
+    use torc_topology::fixtures::{node, seat, topology};
 
     use super::*;
 
     #[test]
     fn json_has_base64_keys_and_only_the_members_that_vote() {
-        let json = as_json(&survey([node(1, [seat("m", "", 7, [1, 2, 3])]), node(2, [])]));
+        let json = as_json(&topology([node(1, [seat("m", "", 7, [1, 2, 3])]), node(2, [])]));
         let segment =
             json!({ "start": "bQ==", "end": "", "epoch": 7, "bytes": 0, "members": ["127.0.0.1:1"] });
         assert_eq!(json["segments"], json!([segment]));

@@ -8,7 +8,7 @@ use torc_protocol::identity::NodeId;
 
 use crate::clients::Clients;
 use crate::spread::Spread;
-use crate::survey::{EveryKey, Survey};
+use crate::topology::{EveryKey, Topology};
 use crate::world::{MachineId, World};
 
 /// How long a group must wait for a destroyed disk before an operator is called.
@@ -20,9 +20,9 @@ const TOLERABLE_SUSPICIONS: f64 = 0.5;
 
 /// How long the ring gets for each thing that is demanded of it.
 pub fn patience(world: &World) -> Duration {
-    let tuning = &world.blueprint.tuning;
+    let tuning = &world.spec.tuning;
     let seconds = if tuning.suspect_rate > 0.01 { 600 } else { 120 };
-    Duration::from_secs(seconds + world.blueprint.nodes as u64) + tuning.site_grace
+    Duration::from_secs(seconds + world.spec.nodes as u64) + tuning.site_grace
 }
 
 #[derive(Default)]
@@ -47,15 +47,15 @@ impl Healing {
         })?;
         let mut replicated = EveryKey::new();
         world.await_that(patience, |world| {
-            let survey = self.tend(world);
-            replicated.demand(&survey, |group| survey.demand_replicas(group, world.blueprint.replicas))
+            let topology = self.tend(world);
+            replicated.demand(&topology, |group| topology.demand_replicas(group, world.spec.replicas))
         })?;
-        if world.blueprint.tuning.suspect_rate * world.running().len() as f64 <= TOLERABLE_SUSPICIONS {
+        if world.spec.tuning.suspect_rate * world.running().len() as f64 <= TOLERABLE_SUSPICIONS {
             world.await_that(patience, |world| self.tend(world).demand_one_ring())?;
             let mut placed = EveryKey::new();
             world.await_that(patience, |world| {
-                let (survey, best) = (self.tend(world), Spread::best(world));
-                placed.demand(&survey, |group| best.demand_of(group, world))
+                let (topology, best) = (self.tend(world), Spread::best(world));
+                placed.demand(&topology, |group| best.demand_of(group, world))
             })?;
         }
 
@@ -91,14 +91,14 @@ impl Healing {
     }
 
     /// Does what the ring's keepers would: starts machines, replaces lost ones, and answers for lost disks.
-    pub fn tend(&mut self, world: &mut World) -> Survey {
+    pub fn tend(&mut self, world: &mut World) -> Topology {
         for id in world.machines() {
             if !world.has_yielded(id) {
                 world.start(id);
             }
         }
         let staying = world.machines().into_iter().filter(|&id| !world.is_leaving(id)).count();
-        (staying..world.blueprint.nodes).for_each(|_| _ = world.add_machine());
+        (staying..world.spec.nodes).for_each(|_| _ = world.add_machine());
         for id in world.running() {
             if !world.is_in_ring(id) && world.has_only_dead_seeds(id) {
                 world.crash(id);
@@ -106,14 +106,14 @@ impl Healing {
             }
         }
 
-        let survey = Survey::of(world);
-        let awaited = survey.groups.iter().flat_map(|group| survey.awaited_in_vain(group, world));
+        let topology = Topology::of(world);
+        let awaited = topology.groups.iter().flat_map(|group| topology.awaited_in_vain(group, world));
         self.awaited = awaited.map(|disk| (disk, *self.awaited.get(&disk).unwrap_or(&world.now()))).collect();
         if self.awaited.values().any(|&since| world.now() >= since + OPERATOR_DELAY) {
             world.declare_lost(std::mem::take(&mut self.awaited).into_keys().collect());
             self.operator_calls += 1;
         }
-        survey
+        topology
     }
 }
 
@@ -128,7 +128,7 @@ fn demand_no_rivalry(world: &World, id: MachineId) -> Result<(), String> {
 
 pub fn await_no_leftovers(world: &mut World) -> Result<(), String> {
     world.await_that(patience(world), |world| match world.open_calls() {
-        0 => Survey::of(world).demand_no_leftovers(),
+        0 => Topology::of(world).demand_no_leftovers(),
         open => Err(format!("{open} calls are still open")),
     })
 }

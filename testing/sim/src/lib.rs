@@ -4,7 +4,6 @@
 //! hash order or draws from an unseeded source, and tracing a run does not change it.
 
 mod balance;
-mod character;
 mod clients;
 pub mod days;
 mod dice;
@@ -15,11 +14,12 @@ mod lookups;
 mod options;
 mod ordeals;
 mod panics;
+mod profile;
 mod run;
 mod scenario;
 pub mod script;
 mod spread;
-mod survey;
+mod topology;
 mod world;
 
 pub use balance::{Reading, Trial, Workload};
@@ -29,5 +29,5 @@ pub use options::Options;
 pub use run::{Tally, Verdict, simulate};
 pub use scenario::{Layout, Scenario};
 pub use spread::Spread;
-pub use survey::{Group, Survey};
+pub use topology::{Group, Topology};
 pub use world::{CallId, Envelope, Fate, Image, MachineId, Trace, Turn, World};

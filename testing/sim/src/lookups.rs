@@ -52,7 +52,7 @@ impl Lookups {
     }
 
     fn measure(ring: &mut Scenario, dice: &mut Dice, keys: &[String]) -> Self {
-        let nodes = ring.blueprint.nodes;
+        let nodes = ring.spec.nodes;
         await_rest(ring);
         // Each beat mends one pointer.
         ring.run_for(2 * SECOND * nodes.ilog2());
@@ -106,7 +106,7 @@ fn await_rest(ring: &mut Scenario) {
     loop {
         ring.run_for(5 * SECOND);
         let views = ring.events().get(Event::ViewChosen);
-        if views - std::mem::replace(&mut earlier, views) <= ring.blueprint.nodes as u64 / 10 {
+        if views - std::mem::replace(&mut earlier, views) <= ring.spec.nodes as u64 / 10 {
             return;
         }
     }

@@ -41,7 +41,7 @@ enum Command {
         #[command(flatten)]
         options: Options,
     },
-    /// Runs one seed, and prints its character, faults, calls and changes of view
+    /// Runs one seed, and prints its profile, faults, calls and changes of view
     Replay {
         seed: u64,
         /// Prints every turn and packet too

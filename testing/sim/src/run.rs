@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
 
-use crate::character::Character;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::{Fault, Nemesis};
 use crate::healing::{self, Healing};
 use crate::options::Options;
-use crate::survey::{EveryKey, Survey};
+use crate::profile::Profile;
+use crate::topology::{EveryKey, Topology};
 use crate::world::{Trace, World};
 use crate::{ordeals, panics};
 
@@ -45,9 +45,9 @@ pub fn simulate(seed: u64, options: &Options, trace: Trace) -> Verdict {
     Verdict { failure, digest: run.world.digest(), tally: run.tally() }
 }
 
-/// Adds the blueprint's machines one after another.
+/// Adds the spec's machines one after another.
 pub(crate) fn add_machines(world: &mut World) {
-    for _ in 0..world.blueprint.nodes {
+    for _ in 0..world.spec.nodes {
         world.add_machine();
         world.run_for(Duration::from_millis(10));
     }
@@ -56,14 +56,14 @@ pub(crate) fn add_machines(world: &mut World) {
 pub(crate) fn await_founding(world: &mut World) -> Result<(), String> {
     let mut replicated = EveryKey::new();
     let founded = world.await_that(healing::patience(world), |world| {
-        let survey = Survey::of(world);
-        replicated.demand(&survey, |group| survey.demand_replicas(group, world.blueprint.replicas))
+        let topology = Topology::of(world);
+        replicated.demand(&topology, |group| topology.demand_replicas(group, world.spec.replicas))
     });
     founded.map_err(|complaint| format!("never founded: {complaint}"))
 }
 
 struct Run {
-    character: Character,
+    profile: Profile,
     world: World,
     clients: Clients,
     nemesis: Nemesis,
@@ -74,40 +74,40 @@ struct Run {
 impl Run {
     fn new(seed: u64, options: &Options, trace: Trace) -> Self {
         let mut dice = Dice::new(seed);
-        let character = Character::draw(&mut dice.fork(), options);
-        let mut world = World::new(character.blueprint.clone(), dice.fork(), trace);
+        let profile = Profile::draw(&mut dice.fork(), options);
+        let mut world = World::new(profile.spec.clone(), dice.fork(), trace);
         if options.no_invariants {
             world.ignore_invariants();
         }
         Self {
             world,
-            clients: Clients::new(character.load, dice.fork()),
-            nemesis: Nemesis::new(&character, dice.fork()),
+            clients: Clients::new(profile.load, dice.fork()),
+            nemesis: Nemesis::new(&profile, dice.fork()),
             healing: Healing::default(),
-            character,
+            profile,
             dice,
         }
     }
 
     fn live(&mut self) -> Result<(), String> {
-        let Self { character, world, clients, nemesis, healing, dice } = self;
-        world.note(format_args!("{character:#?}"));
-        if !character.faults.contains(&Fault::Clock) {
+        let Self { profile, world, clients, nemesis, healing, dice } = self;
+        world.note(format_args!("{profile:#?}"));
+        if !profile.faults.contains(&Fault::Clock) {
             world.watch_ring_time();
         }
         add_machines(world);
-        if !character.troubled_founding {
+        if !profile.troubled_founding {
             await_founding(world)?;
         }
-        if character.holds_a_revision {
+        if profile.holds_a_revision {
             let first = healing::insist(world, "the first read", |_| clients.final_read())?;
             world.hold_everywhere(first.revision);
             clients.skip_ended_calls(world);
         }
 
         world.note(format_args!("=== load and faults begin"));
-        world.weather = character.weather;
-        let end = world.now() + character.faults_last;
+        world.weather = profile.weather;
+        let end = world.now() + profile.faults_last;
         while world.now() < end {
             if let Some(turn) = world.step(end.min(clients.next_at()).min(nemesis.next_at())) {
                 nemesis.watch(world, &turn);
@@ -117,11 +117,11 @@ impl Run {
         }
         healing.run(world, clients)?;
 
-        if character.ordeals.contains(&Fault::Stranding) {
+        if profile.ordeals.contains(&Fault::Stranding) {
             ordeals::strand_a_participant(world, clients, dice)?;
         }
         healing::await_no_leftovers(world)?;
-        if character.ordeals.contains(&Fault::CrashLoop) {
+        if profile.ordeals.contains(&Fault::CrashLoop) {
             ordeals::repair_beside_a_crash_loop(world, healing, &mut nemesis.budget, dice)?;
         }
 

@@ -10,8 +10,8 @@ use torc_protocol::config::Tuning;
 
 use crate::dice::Dice;
 use crate::run::{add_machines, await_founding};
-use crate::survey::Survey;
-use crate::world::{Blueprint, MachineId, Trace, World};
+use crate::topology::Topology;
+use crate::world::{MachineId, RingSpec, Trace, World};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
@@ -45,7 +45,7 @@ impl Scenario {
     /// Without any machine yet. The first that the script adds is the founder.
     pub fn deserted(seed: u64, layout: Layout, tuning: Tuning) -> Self {
         let Layout { nodes, replicas, sites, nodes_per_host, clock_lag } = layout;
-        let blueprint = Blueprint {
+        let spec = RingSpec {
             replicas,
             nodes,
             sites,
@@ -58,23 +58,23 @@ impl Scenario {
             batching: 0.0,
             tuning,
         };
-        Self(World::new(blueprint, Dice::new(seed), Trace::Silent))
+        Self(World::new(spec, Dice::new(seed), Trace::Silent))
     }
 
     /// Runs until every group is fully replicated and none has changed for a few seconds.
-    pub fn settle(&mut self) -> Survey {
+    pub fn settle(&mut self) -> Topology {
         let (mut groups, mut changed_at) = (Vec::new(), self.now());
         let settled = self.await_that(Duration::from_secs(300), |world| {
-            let survey = Survey::of(world);
-            let is_whole = |group| survey.voters(group).len() == usize::from(world.blueprint.replicas);
-            if survey.groups != groups || !survey.groups.iter().all(is_whole) {
-                (groups, changed_at) = (survey.groups, world.now());
+            let topology = Topology::of(world);
+            let is_whole = |group| topology.voters(group).len() == usize::from(world.spec.replicas);
+            if topology.groups != groups || !topology.groups.iter().all(is_whole) {
+                (groups, changed_at) = (topology.groups, world.now());
             }
             let is_still = world.now() >= changed_at + Duration::from_secs(5);
             is_still.then_some(()).ok_or_else(|| "the ring has not settled".into())
         });
         settled.unwrap_or_else(|complaint| panic!("{complaint}"));
-        Survey::of(self)
+        Topology::of(self)
     }
 
     /// Stops right after the turn that makes `is_done` true. Returns whether one did in time.

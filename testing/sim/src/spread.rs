@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::survey::Group;
+use crate::topology::Group;
 use crate::world::{MachineId, World};
 
 /// The machines and the distinct hosts at each site.
@@ -24,7 +24,7 @@ pub struct Spread {
 
 impl Spread {
     pub fn best(world: &World) -> Self {
-        let replicas = usize::from(world.blueprint.replicas);
+        let replicas = usize::from(world.spec.replicas);
         let (slack, sites) = (replicas / 2, census(world, world.running()));
         let uncrowded: usize = sites.iter().map(|&(machines, _)| machines.min(slack)).sum();
         let hosts: usize = sites.iter().map(|&(_, hosts)| hosts.min(slack)).sum();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
-use torc_sim::{Layout, Lookups, MachineId, Reading, Scenario, Survey, Trial, Workload};
+use torc_sim::{Layout, Lookups, MachineId, Reading, Scenario, Topology, Trial, Workload};
 
 const NODES: usize = 25;
 const MINUTE: Duration = Duration::from_secs(60);
@@ -49,10 +49,10 @@ fn a_tail_stays_in_one_segment_on_nodes_that_shed_the_rest() {
     let mut trial = loaded(Workload::HotTail, Trial::tuning(NODES));
     trial.rest(MINUTE);
     trial.serve(MINUTE / 4);
-    let before = Survey::of(&trial.ring).group_of("recent/9").members.clone();
+    let before = Topology::of(&trial.ring).group_of("recent/9").members.clone();
     trial.serve(MINUTE / 2);
-    let survey = Survey::of(&trial.ring);
-    let tail = survey.group_of("recent/9");
+    let topology = Topology::of(&trial.ring);
+    let tail = topology.group_of("recent/9");
     assert!(tail.range.covers(&KeyRange::new("recent/0000", "recent0")), "{tail:?}");
     assert_eq!(tail.members, before);
     let hosts = trial.reports().into_iter().filter(|report| tail.members.contains(&report.peer));

@@ -125,9 +125,9 @@ fn writes_that_also_touch_a_dead_segment_hold_up_no_others() {
         Request::of(keys.iter().map(|key| put(key, format!("{attempt} {key:50}"))))
     });
     ring.run_for(3 * PROMISE);
-    let survey = ring.settle();
-    let live = survey.group_of("a").machines();
-    let others = |key: &str| survey.group_of(key).machines().into_iter().filter(|it| !live.contains(it));
+    let topology = ring.settle();
+    let live = topology.group_of("a").machines();
+    let others = |key: &str| topology.group_of(key).machines().into_iter().filter(|it| !live.contains(it));
     let dead = keys.iter().find(|key| others(key).count() >= 3).expect("the segments have spread");
     others(dead).take(3).for_each(|machine| ring.crash(machine));
 

@@ -11,8 +11,8 @@ fn ring() -> Scenario {
         Tuning { sample_bytes: 16, min_segment_bytes: 256, max_segment_bytes: 2048, ..Tuning::default() };
     let mut ring = Scenario::calm(1, Layout::even(9, 5), tuning);
     write(&mut ring, MachineId(0), filler);
-    let survey = ring.settle();
-    assert_ne!(survey.group_of("a").range, survey.group_of("z").range);
+    let topology = ring.settle();
+    assert_ne!(topology.group_of("a").range, topology.group_of("z").range);
     ring
 }
 

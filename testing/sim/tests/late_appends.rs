@@ -9,7 +9,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_sim::script::{PROMISE, SECOND, put};
-use torc_sim::{Layout, MachineId, Scenario, Survey};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 const NODES: usize = 9;
 const PER_SECOND: u32 = 200;
@@ -54,7 +54,7 @@ impl Log {
 
     fn pieces(&self) -> usize {
         let log = KeyRange::new("log/", "log0");
-        Survey::of(&self.ring).groups.iter().filter(|group| group.range.overlaps(&log)).count()
+        Topology::of(&self.ring).groups.iter().filter(|group| group.range.overlaps(&log)).count()
     }
 }
 

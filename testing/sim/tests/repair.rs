@@ -9,7 +9,7 @@ use std::time::Duration;
 use torc_checker::{Request, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Survey};
+use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Topology};
 
 const SECOND: Duration = Duration::from_secs(1);
 const KEYS: u64 = 800;
@@ -82,7 +82,7 @@ fn large_segments_are_copied_to_several_heirs_at_once() {
 fn a_source_keeps_to_its_bandwidth_however_many_copy_from_it() {
     const SECONDS: u64 = 30;
     let mut ring = ring_with_many_heirs();
-    let groups = Survey::of(&ring).groups.len() as u64;
+    let groups = Topology::of(&ring).groups.len() as u64;
     let source = vec![MachineId(0)];
     watch_copies(&mut ring, source.clone(), 15 * SECOND);
     let (bytes, heirs) = watch_copies(&mut ring, source, Duration::from_secs(SECONDS));
@@ -95,7 +95,7 @@ fn a_source_keeps_to_its_bandwidth_however_many_copy_from_it() {
 #[test]
 fn each_heir_repairs_its_weakest_groups_first() {
     let mut ring = filled_ring(8);
-    let mut groups = Survey::of(&ring).groups;
+    let mut groups = Topology::of(&ring).groups;
     let strength = |group: &Group, dead: [MachineId; 2]| {
         group.machines().into_iter().filter(|member| !dead.contains(member)).count()
     };
@@ -108,9 +108,9 @@ fn each_heir_repairs_its_weakest_groups_first() {
     // For each heir, the strength of the groups that it joins, in that order.
     let mut joined = BTreeMap::<MachineId, Vec<usize>>::new();
     let repaired = ring.await_that(300 * SECOND, |world| {
-        let survey = Survey::of(world);
+        let topology = Topology::of(world);
         for group in groups.iter_mut().filter(|group| strength(group, dead) < 5) {
-            let next = survey.groups.iter().find(|next| next.range.contains(&group.range.start)).unwrap();
+            let next = topology.groups.iter().find(|next| next.range.contains(&group.range.start)).unwrap();
             for heir in next.machines().into_iter().filter(|node| !group.machines().contains(node)) {
                 joined.entry(heir).or_default().push(strength(group, dead));
             }
@@ -128,13 +128,13 @@ fn each_heir_repairs_its_weakest_groups_first() {
 fn a_lone_heir_takes_more_segments_than_it_can_copy_at_once_and_copies_each_once() {
     const SECONDS: u64 = KEYS * VALUE_BYTES / BANDWIDTH;
     let mut ring = filled_ring_of(5, 2 * BANDWIDTH);
-    assert!(Survey::of(&ring).groups.len() > 40);
+    assert!(Topology::of(&ring).groups.len() > 40);
     let before = ring.events().get(Event::BytesCopied);
     ring.destroy(VICTIM);
     ring.add_machine();
     let repaired = ring.await_that(Duration::from_secs(SECONDS * 10 / 7 + 10), |world| {
-        let survey = Survey::of(world);
-        survey.groups.iter().try_for_each(|group| survey.demand_replicas(group, 5))
+        let topology = Topology::of(world);
+        topology.groups.iter().try_for_each(|group| topology.demand_replicas(group, 5))
     });
     repaired.unwrap();
     assert!(ring.events().get(Event::BytesCopied) - before < KEYS * VALUE_BYTES * 11 / 10);
@@ -154,6 +154,6 @@ fn a_newcomer_catches_up_with_a_segment_that_commits_all_the_time() {
         ring.submit(MachineId(0), number as usize, Request::of([put]), SECOND);
         ring.run_for(SECOND / COMMITS_PER_SECOND);
     }
-    let survey = Survey::of(&ring);
-    assert_eq!(survey.demand_replicas(survey.group_of("k"), 5), Ok(()));
+    let topology = Topology::of(&ring);
+    assert_eq!(topology.demand_replicas(topology.group_of("k"), 5), Ok(()));
 }

@@ -2,10 +2,10 @@
 
 use torc_etcd_api::pb::{KeyValue, RangeResponse};
 
-use super::{Anomaly, Flaw, Ledger, Snapshot};
+use super::{Anomaly, Flaw, Oracle, Snapshot};
 use crate::site::{Listing, PAGE_ENTRIES, Page, Record, Stamp};
 
-impl Ledger {
+impl Oracle {
     /// Checks the answer to a read of `article`, and returns the version read with its `mod_revision`.
     pub fn check_read(
         &self,

@@ -4,10 +4,10 @@ use std::collections::btree_map::Entry;
 use std::time::Instant;
 
 use super::versions::Commit;
-use super::{Anomaly, Flaw, Ledger};
+use super::{Anomaly, Flaw, Oracle};
 use crate::site::{Listing, Record, Stamp};
 
-impl Ledger {
+impl Oracle {
     /// Stamps an append. It names an `article` only to belong to this share.
     pub fn begin_append(&self, article: u32) -> Record {
         let stamp = Stamp::appended(article, self.next_edit());

@@ -1,4 +1,4 @@
-//! The final audit. With no article in doubt the ledger knows every byte that the store must hold, so a
+//! The final audit. With no article in doubt the oracle knows every byte that the store must hold, so a
 //! lost edit, a partial one and the trace of a refused one are all plain differences.
 
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use itertools::{EitherOrBoth, Itertools};
 use torc_etcd_api::pb::KeyValue;
 
-use super::{Anomaly, Flaw, Ledger};
+use super::{Anomaly, Flaw, Oracle};
 use crate::site::{Listing, Record};
 
 const STRETCH_ENTRIES: usize = 1_000;
@@ -18,7 +18,7 @@ pub struct Stretch {
     pub records: Vec<Record>,
 }
 
-impl Ledger {
+impl Oracle {
     /// Stretches that cover the site's key range without a gap, so that a stray key falls in one, except for
     /// those that lie wholly among other processes' keys.
     pub fn stretches(&self) -> Vec<Stretch> {

@@ -9,14 +9,14 @@
 mod answers;
 mod appends;
 mod audit;
-mod ledger;
+mod oracle;
 #[cfg(test)]
 mod tests;
 mod versions;
 
 use std::time::Instant;
 
-pub use ledger::Ledger;
+pub use oracle::Oracle;
 
 /// What is known of the one instant that a read shows.
 #[derive(Clone, Copy, Debug)]

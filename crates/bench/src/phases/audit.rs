@@ -9,28 +9,28 @@ use parking_lot::Mutex;
 use super::visitor::Visitor;
 use super::{in_bulk, scan};
 use crate::Args;
-use crate::check::{Anomaly, Ledger};
+use crate::check::{Anomaly, Oracle};
 use crate::client::Failure;
 use crate::report::{Audit, Miss};
 
-pub fn audit(args: &Args, ledger: &Ledger) -> Audit {
+pub fn audit(args: &Args, oracle: &Oracle) -> Audit {
     let audit = Mutex::new(Audit::default());
-    let outcome = settle_all(args, ledger, &audit).and_then(|()| compare_all(args, ledger, &audit));
+    let outcome = settle_all(args, oracle, &audit).and_then(|()| compare_all(args, oracle, &audit));
     audit.into_inner().concluded(outcome)
 }
 
-fn settle_all(args: &Args, ledger: &Ledger, audit: &Mutex<Audit>) -> Result<()> {
-    let in_doubt: Vec<_> = ledger.site.articles().filter(|&article| ledger.is_in_doubt(article)).collect();
+fn settle_all(args: &Args, oracle: &Oracle, audit: &Mutex<Audit>) -> Result<()> {
+    let in_doubt: Vec<_> = oracle.site.articles().filter(|&article| oracle.is_in_doubt(article)).collect();
     audit.lock().articles_in_doubt = in_doubt.len();
     in_bulk(args, "settle", &in_doubt, async |pool, &article| {
-        let anomaly = pool.persist(async |node| settle(Visitor { node, ledger }, article).await).await;
+        let anomaly = pool.persist(async |node| settle(Visitor { node, oracle }, article).await).await;
         audit.lock().anomalies.extend(anomaly.context("cannot settle an unanswered edit")?);
         Ok(())
     })
 }
 
 async fn settle(visitor: Visitor<'_>, article: u32) -> Result<Option<Anomaly>, Failure> {
-    while visitor.ledger.is_in_doubt(article) {
+    while visitor.oracle.is_in_doubt(article) {
         match visitor.edit(article).await {
             Ok(_) => {}
             Err(Miss::Failed(failure)) => return Err(failure),
@@ -40,10 +40,10 @@ async fn settle(visitor: Visitor<'_>, article: u32) -> Result<Option<Anomaly>, F
     Ok(None)
 }
 
-fn compare_all(args: &Args, ledger: &Ledger, audit: &Mutex<Audit>) -> Result<()> {
-    in_bulk(args, "audit", &ledger.stretches(), async |pool, stretch| {
+fn compare_all(args: &Args, oracle: &Oracle, audit: &Mutex<Audit>) -> Result<()> {
+    in_bulk(args, "audit", &oracle.stretches(), async |pool, stretch| {
         let found = scan(pool, &stretch.keys).await.context("cannot read the data back")?;
-        let anomalies = ledger.audit(stretch, &found);
+        let anomalies = oracle.audit(stretch, &found);
         let mut audit = audit.lock();
         audit.keys += stretch.records.len();
         audit.anomalies.extend(anomalies);

@@ -6,21 +6,21 @@ use rand::prelude::*;
 
 use super::in_bulk;
 use crate::Args;
-use crate::check::Ledger;
+use crate::check::Oracle;
 
 /// Within what etcd takes unless told otherwise: 128 operations and 1.5 MiB.
 const BATCH_ENTRIES: usize = 128;
 const BATCH_BYTES: usize = 1 << 20;
 
-pub fn load(args: &Args, ledger: &Ledger, rng: &mut impl Rng) -> Result<()> {
-    let mut records = ledger.records();
-    records.retain(|record| ledger.owns(record.stamp));
-    let mut batches = ledger.site.batches(&records, BATCH_ENTRIES, BATCH_BYTES);
+pub fn load(args: &Args, oracle: &Oracle, rng: &mut impl Rng) -> Result<()> {
+    let mut records = oracle.records();
+    records.retain(|record| oracle.owns(record.stamp));
+    let mut batches = oracle.site.batches(&records, BATCH_ENTRIES, BATCH_BYTES);
     // In key order, every batch in flight would land on the same few nodes.
     batches.shuffle(rng);
     in_bulk(args, "load", &batches, async |pool, batch| {
         // A false compare means that an earlier attempt got through.
-        let request = ledger.site.write_request(batch, 0);
+        let request = oracle.site.write_request(batch, 0);
         pool.persist(async |node| node.call(&request).await).await.context("cannot load the site")?;
         Ok(())
     })

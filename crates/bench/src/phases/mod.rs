@@ -1,5 +1,5 @@
 //! The phases of a run: load or recall, traffic and audit. Each runs on several single-threaded runtimes
-//! with connections of their own, which share nothing but the ledger and the tally.
+//! with connections of their own, which share nothing but the oracle and the tally.
 
 mod audit;
 mod load;

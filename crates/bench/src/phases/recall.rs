@@ -1,32 +1,32 @@
 //! Picks up a data set where earlier runs have left it. Recent changes lists every edit with its stamp and
-//! its revision, so reading that listing tells the ledger all that the store must hold.
+//! its revision, so reading that listing tells the oracle all that the store must hold.
 
 use anyhow::{Context, Result, ensure};
 use torc_etcd_api::pb::RangeRequest;
 
 use super::{block_on, connect, in_bulk, scan};
 use crate::Args;
-use crate::check::Ledger;
+use crate::check::Oracle;
 use crate::client::Pool;
 use crate::site::{Listing, Page};
 
 /// Many, because edits are numbered by the clock and the pauses between runs hold none.
 const PIECES: u64 = 2_048;
 
-pub fn recall(args: &Args, ledger: &Ledger) -> Result<()> {
-    let site = &ledger.site;
+pub fn recall(args: &Args, oracle: &Oracle) -> Result<()> {
+    let site = &oracle.site;
     let listing = site.page_request(&Page { limit: 1, ..Page::RECENT }, None);
     let (oldest, newest) = block_on(async {
         let pool = connect(args, 0, 1).await?;
         for article in [0, site.articles().end - 1] {
-            let found = first_edit(&pool, ledger, Listing::Articles, &site.read_request(article)).await?;
+            let found = first_edit(&pool, oracle, Listing::Articles, &site.read_request(article)).await?;
             ensure!(
                 found.is_some(),
                 "the data set is not loaded, or was loaded with another seed or other data flags"
             );
         }
         let ascending = RangeRequest { sort_order: 0, ..listing.clone() };
-        let edit = async |request| first_edit(&pool, ledger, Listing::Recent, request).await;
+        let edit = async |request| first_edit(&pool, oracle, Listing::Recent, request).await;
         Ok((edit(&ascending).await?, edit(&listing).await?))
     })?;
     let (Some(oldest), Some(newest)) = (oldest, newest) else { return Ok(()) };
@@ -36,19 +36,19 @@ pub fn recall(args: &Args, ledger: &Ledger) -> Result<()> {
     let pieces: Vec<_> = (0..PIECES).map(|piece| border(piece)..border(piece + 1)).collect();
     in_bulk(args, "recall", &pieces, async |pool, keys| {
         let entries = scan(pool, keys).await.context("cannot read recent changes")?;
-        Ok(entries.iter().try_for_each(|entry| ledger.recall(entry))?)
+        Ok(entries.iter().try_for_each(|entry| oracle.recall(entry))?)
     })
 }
 
 /// The number of the edit that wrote the first entry of an answer, if that is one of this site's.
 async fn first_edit(
     pool: &Pool,
-    ledger: &Ledger,
+    oracle: &Oracle,
     listing: Listing,
     request: &RangeRequest,
 ) -> Result<Option<u64>> {
     let answer = pool.persist(async |node| node.call(request).await).await?;
     let record =
-        answer.kvs.first().and_then(|entry| ledger.site.recognize(listing, &entry.key, &entry.value));
+        answer.kvs.first().and_then(|entry| oracle.site.recognize(listing, &entry.key, &entry.value));
     Ok(record.map(|record| record.stamp.edit))
 }

@@ -19,7 +19,7 @@ use super::observer::observe;
 use super::visitor::{Bookmark, Visitor};
 use super::{block_on, connect, on_threads};
 use crate::Args;
-use crate::check::Ledger;
+use crate::check::Oracle;
 use crate::client::{Node, Pool};
 use crate::report::{Answer, Attempt, Cpu, Miss, Tally};
 use crate::site::{Mix, Operation, Page};
@@ -32,7 +32,7 @@ const FOLLOW_UP_EVERY: Duration = Duration::from_millis(50);
 
 pub fn traffic(
     args: &Args,
-    ledger: &Arc<Ledger>,
+    oracle: &Arc<Oracle>,
     mix: &Mix,
     rng: &mut impl Rng,
 ) -> Result<(Arc<Tally>, Cpu)> {
@@ -54,7 +54,7 @@ pub fn traffic(
             let worker = Worker {
                 tally: start_clock().clone(),
                 pool: pool?,
-                ledger: ledger.clone(),
+                oracle: oracle.clone(),
                 bookmarks: RefCell::default(),
                 follow_ups: Cell::new(0),
             };
@@ -77,7 +77,7 @@ fn instant_of(unix_time: u32) -> Result<Instant> {
 /// One thread's part of the traffic.
 struct Worker {
     pool: Rc<Pool>,
-    ledger: Arc<Ledger>,
+    oracle: Arc<Oracle>,
     tally: Arc<Tally>,
     bookmarks: RefCell<VecDeque<Bookmark>>,
     follow_ups: Cell<usize>,
@@ -105,7 +105,7 @@ impl Worker {
                 done.expect("an operation does not panic");
             }
             let (operation, node) =
-                (mix.draw(&self.ledger.site, args.is_hot(elapsed), &mut rng), self.pool.choose());
+                (mix.draw(&self.oracle.site, args.is_hot(elapsed), &mut rng), self.pool.choose());
             let attempt = Attempt { kind: operation.kind(), node: &node.address, due };
             self.tally.arrived(attempt);
             if in_flight.len() >= max_in_flight {
@@ -142,7 +142,7 @@ impl Worker {
     }
 
     async fn perform(&self, operation: &Operation, node: &Node) -> Result<Answer, Miss> {
-        let visitor = Visitor { node, ledger: &self.ledger };
+        let visitor = Visitor { node, oracle: &self.oracle };
         let (page, snapshot) = match operation {
             Operation::Read { article } => return visitor.read(*article).await.map(|_| Answer::Served),
             Operation::Edit { article } => return visitor.edit(*article).await,

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use torc_etcd_api::pb::{RangeRequest, RangeResponse, ResponseHeader};
 
-use crate::check::{Ledger, Snapshot};
+use crate::check::{Oracle, Snapshot};
 use crate::client::{Failure, Node};
 use crate::report::{Answer, Miss};
 use crate::site::{Page, Stamp};
@@ -17,42 +17,42 @@ pub struct Bookmark {
 
 pub struct Visitor<'a> {
     pub node: &'a Node,
-    pub ledger: &'a Ledger,
+    pub oracle: &'a Oracle,
 }
 
 impl Visitor<'_> {
     /// Returns the version read, and its `mod_revision`.
     pub async fn read(&self, article: u32) -> Result<(Stamp, i64), Miss> {
-        let (answer, snapshot) = self.range(self.ledger.site.read_request(article)).await?;
-        Ok(self.ledger.check_read(article, &answer, snapshot)?)
+        let (answer, snapshot) = self.range(self.oracle.site.read_request(article)).await?;
+        Ok(self.oracle.check_read(article, &answer, snapshot)?)
     }
 
     /// Reads a page as of an `earlier` page's snapshot, or else as of now.
     pub async fn page(&self, page: &Page, earlier: Option<Snapshot>) -> Result<Option<Bookmark>, Miss> {
-        let request = self.ledger.site.page_request(page, earlier.map(|snapshot| snapshot.revision));
+        let request = self.oracle.site.page_request(page, earlier.map(|snapshot| snapshot.revision));
         let (answer, snapshot) = self.range(request).await?;
         let snapshot = earlier.unwrap_or(snapshot);
-        Ok(self.ledger.check_page(page, &answer, snapshot)?.map(|page| Bookmark { page, snapshot }))
+        Ok(self.oracle.check_page(page, &answer, snapshot)?.map(|page| Bookmark { page, snapshot }))
     }
 
     pub async fn edit(&self, article: u32) -> Result<Answer, Miss> {
-        let site = &self.ledger.site;
+        let site = &self.oracle.site;
         let (read, mod_revision) = self.read(article).await?;
-        let stamp = self.ledger.begin_edit(read);
+        let stamp = self.oracle.begin_edit(read);
         let answer = self.node.call(&site.write_request(&site.edit(stamp), mod_revision)).await?;
         if answer.succeeded {
-            self.ledger.edit_won(stamp, revision(answer.header))?;
+            self.oracle.edit_won(stamp, revision(answer.header))?;
             Ok(Answer::Served)
         } else {
-            self.ledger.edit_lost(stamp)?;
+            self.oracle.edit_lost(stamp)?;
             Ok(Answer::Conflict)
         }
     }
 
     pub async fn append(&self, article: u32) -> Result<Answer, Miss> {
-        let record = self.ledger.begin_append(article);
-        let answer = self.node.call(&self.ledger.site.put_request(record)).await?;
-        self.ledger.append_done(record, revision(answer.header))?;
+        let record = self.oracle.begin_append(article);
+        let answer = self.node.call(&self.oracle.site.put_request(record)).await?;
+        self.oracle.append_done(record, revision(answer.header))?;
         Ok(Answer::Served)
     }
 

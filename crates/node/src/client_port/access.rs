@@ -16,7 +16,7 @@ use torc_etcd_api::{Rights, prefix_range};
 use torc_protocol::keys::KeyRange;
 use torc_tls::{Certificate, Role};
 
-use crate::door::Trust;
+use crate::gate::Trust;
 
 const OPEN_TO_ALL: [&str; 4] = [
     // etcd's API judges each call by the keys in it.
@@ -101,7 +101,7 @@ async fn admit(State(routes): State<Routes>, request: Request, next: Next) -> Re
 }
 
 pub fn revocations(trust: Arc<Trust>) -> Router {
-    let show = async |State(trust): State<Arc<Trust>>| trust.papers().revocations.pem().to_owned();
+    let show = async |State(trust): State<Arc<Trust>>| trust.tls().revocations.pem().to_owned();
     Router::new().route("/revocations", get(show).post(adopt)).with_state(trust)
 }
 

@@ -67,7 +67,7 @@ fn describe_meters(registry: &mut Registry, meters: &Meters) {
         gauge(registry, "disk_size_bytes", "The size of its file system", total);
     }
     if let Some(trust) = &meters.trust {
-        let expiry = trust.papers().certificate.expires.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let expiry = trust.tls().certificate.expires.duration_since(UNIX_EPOCH).unwrap_or_default();
         gauge(registry, "certificate_expiry_timestamp_seconds", "When its invitation ends", expiry.as_secs());
         registry.register("handshakes_refused", "Callers without a good certificate", trust.refusals.clone());
     }

@@ -32,8 +32,8 @@ use tokio::time::timeout;
 use torc_etcd_api::{Backend, Tab, json};
 use torc_tls::Stream;
 
-use crate::door::{Door, Guest, Slot};
 use crate::driver::Handle;
+use crate::gate::{Admitted, ConnectionGate, Slot};
 use access::Access;
 pub use operator::Loss;
 
@@ -46,14 +46,14 @@ const LONGEST_STALL: Duration = Duration::from_secs(600);
 /// After this long without a sign of life from the client's machine, the connection is broken.
 const LONGEST_SILENCE_MS: u32 = 60_000;
 
-pub async fn serve(door: Door, node: Handle) {
+pub async fn serve(gate: ConnectionGate, node: Handle) {
     let pages = operator::routes(node.clone())
         .merge(ring::routes(node.clone()))
-        .merge(door.trust().map(access::revocations).unwrap_or_default());
+        .merge(gate.trust().map(access::revocations).unwrap_or_default());
     let parting = node.parting();
     // There are only as many kinds of access as the authority has certified.
     let by_access = Mutex::new(BTreeMap::new());
-    let host = move |Guest { stream, certificate, slot, .. }| {
+    let host = move |Admitted { stream, certificate, slot, .. }| {
         let access = Access::of(certificate.as_ref());
         let node = node.on_behalf_of(access.rights.clone());
         let routes = access.routes;
@@ -64,7 +64,7 @@ pub async fn serve(door: Door, node: Handle) {
         Client { node, routes, slot, tab }.attend(stream, parting)
     };
     tokio::select! {
-        () = door.serve(host) => {}
+        () = gate.serve(host) => {}
         () = parting => {}
     }
 }

@@ -4,8 +4,8 @@
 //! requests share a packet, a write and a sync.
 
 mod disk;
-mod enquiries;
 mod handle;
+mod report_requests;
 mod timer;
 mod transition_log;
 
@@ -28,9 +28,9 @@ use torc_storage::DiskStore;
 use crate::meters::Meters;
 use crate::transport::{Route, Transport};
 use disk::Disk;
-use enquiries::Enquiries;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
+use report_requests::ReportRequests;
 use timer::Timer;
 use transition_log::TransitionLog;
 
@@ -48,7 +48,7 @@ pub struct Driver {
     /// The protocol answers every request, and bounds how many it takes on.
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,
-    enquiries: Enquiries,
+    report_requests: ReportRequests,
     transition_log: TransitionLog,
     /// Set once requests are refused, to say when none is left.
     winding_down: Option<watch::Sender<bool>>,
@@ -73,7 +73,7 @@ impl Driver {
         })?;
         let timer = Timer::new();
         let node = Node::start(config, Box::new(store), fastrand::u64(..), timer.now(), wall);
-        let (replies, requests_made, enquiries, identity, is_parting) = Default::default();
+        let (replies, requests_made, report_requests, identity, is_parting) = Default::default();
         let driver = Self {
             node,
             timer,
@@ -84,7 +84,7 @@ impl Driver {
             commands,
             replies,
             requests_made,
-            enquiries,
+            report_requests,
             transition_log: TransitionLog::default(),
             winding_down: None,
             identity,
@@ -167,7 +167,7 @@ impl Driver {
                 _ = reply.send(self.snapshot());
             }
             Command::Enquire(peer, reply) => {
-                self.enquiries.expect(peer, reply);
+                self.report_requests.expect(peer, reply);
                 self.node.enquire(now, peer);
             }
         }
@@ -184,7 +184,7 @@ impl Driver {
                     let _ = reply.send(result);
                 }
                 Output::Sync(ticket) => self.disk.request(ticket),
-                Output::Report(report) => self.enquiries.deliver(*report),
+                Output::Report(report) => self.report_requests.deliver(*report),
                 Output::Transition(transition) => self.transition_log.log(self.timer.now(), &transition),
                 Output::Stop(why) => stop = Some(why),
             }

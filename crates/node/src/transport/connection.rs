@@ -14,7 +14,7 @@ use super::outbox::Outbox;
 use super::slack::unless_wasteful;
 use super::wire::{self, Frame, Hello};
 use super::{Payload, Traffic};
-use crate::door::Trust;
+use crate::gate::Trust;
 
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(5);

@@ -2,7 +2,7 @@
 //! delivered soon is dropped. Nothing that a peer sends can harm more than its own connection.
 //!
 //! A connection is dialled when first needed and then carries both directions. `socket` makes TCP
-//! connections, the door makes them TLS on a ring that has it, and `connection` works on either.
+//! connections, the gate makes them TLS on a ring that has it, and `connection` works on either.
 //!
 //! Replies go back on a caller's connection only if it comes from the address that the caller advertises. Behind a
 //! proxy or on a machine with several addresses it may not, and then each direction gets a connection of its own.
@@ -36,7 +36,7 @@ use torc_protocol::Packet;
 use torc_protocol::formats::Versioned;
 use torc_tls::{Certificate, Stream};
 
-use crate::door::{Door, Guest, HANDSHAKE_PATIENCE, Trust, log_failure, while_valid};
+use crate::gate::{Admitted, ConnectionGate, HANDSHAKE_PATIENCE, Trust, log_failure, while_valid};
 pub use call_back::CallBack;
 use call_back::CallBacks;
 use connection::Side;
@@ -98,25 +98,29 @@ pub struct Transport<P> {
 impl<P: Payload> Transport<P> {
     /// A node that `is_joining` hears nothing until a peer has dialled it. So one that peers cannot reach never
     /// gets into the ring, where it would be given data that most of them could not ask for.
-    pub fn start(door: Door, advertised: SocketAddr, is_joining: bool) -> (Arc<Self>, mpsc::Receiver<P>) {
+    pub fn start(
+        gate: ConnectionGate,
+        advertised: SocketAddr,
+        is_joining: bool,
+    ) -> (Arc<Self>, mpsc::Receiver<P>) {
         let (inbox, arrivals) = mpsc::channel(INBOX_PACKETS);
         let transport = Arc::new(Self {
-            listening_ip: door.address().ip(),
+            listening_ip: gate.address().ip(),
             advertised,
             awaits_first_caller: is_joining.into(),
             recently_dialled: Mutex::default(),
-            trust: door.trust(),
+            trust: gate.trust(),
             outboxes: Mutex::default(),
             inbox,
             traffic: Traffic::default(),
             strangers: Strangers::default(),
             call_backs: CallBacks::new(),
         });
-        if let Some(trust) = door.trust() {
+        if let Some(trust) = gate.trust() {
             tokio::spawn(transport.clone().follow(trust.clone()));
         }
         let host = transport.clone();
-        tokio::spawn(door.serve(move |guest| host.clone().answer(guest)));
+        tokio::spawn(gate.serve(move |guest| host.clone().answer(guest)));
         (transport, arrivals)
     }
 
@@ -197,7 +201,7 @@ impl<P: Payload> Transport<P> {
         Ok((stream, Some(certificate)))
     }
 
-    async fn answer(self: Arc<Self>, Guest { mut stream, from, .. }: Guest) -> io::Result<()> {
+    async fn answer(self: Arc<Self>, Admitted { mut stream, from, .. }: Admitted) -> io::Result<()> {
         socket::limit_stalls(stream.socket())?;
         let hello = timeout(HANDSHAKE_PATIENCE, Hello::read(&mut stream)).await??;
         let peer = SocketAddr::new(from.ip().to_canonical(), hello.port);
@@ -222,7 +226,7 @@ impl<P: Payload> Transport<P> {
                 self.adopt(route, &outbox);
             }
         };
-        // The door may end this conversation at any point.
+        // The gate may end this conversation at any point.
         scopeguard::defer!(self.retire(route, &outbox));
         self.converse(stream, Side::Answering { version, on_first_packet: &on_first_packet }, route, &outbox)
             .await

@@ -14,21 +14,21 @@ use tokio::time::sleep;
 use super::outbox::Outbox;
 use super::wire::Notice;
 use super::{Payload, Transport};
-use crate::door::Trust;
+use crate::gate::Trust;
 
 /// After a renewal, connections are replaced one at a time, so that the handshakes stall nothing.
 const REPLACE_EVERY: Duration = Duration::from_millis(5);
 
 impl Notice {
     pub fn edition(trust: &Trust) -> Self {
-        Self::Edition(trust.papers().revocations.edition())
+        Self::Edition(trust.tls().revocations.edition())
     }
 
     pub fn heed(self, trust: &Trust, replies: &Outbox) -> io::Result<()> {
-        let ours = trust.papers().revocations.edition();
+        let ours = trust.tls().revocations.edition();
         match self {
             Self::Edition(theirs) => match theirs.cmp(&ours) {
-                Ordering::Less => replies.notify(&Self::List(trust.papers().revocations.pem().into())),
+                Ordering::Less => replies.notify(&Self::List(trust.tls().revocations.pem().into())),
                 Ordering::Greater => replies.notify(&Self::Edition(ours)),
                 Ordering::Equal => {}
             },
@@ -45,11 +45,11 @@ impl<P: Payload> Transport<P> {
     /// certificate, without losing a packet, so that nothing is cut when the old one ends.
     pub(super) async fn follow(self: Arc<Self>, trust: Arc<Trust>) {
         let mut changes = trust.changes();
-        let mut serial = trust.papers().certificate.serial;
+        let mut serial = trust.tls().certificate.serial;
         while changes.changed().await.is_ok() {
             let routes = self.outboxes.lock().clone();
             routes.values().for_each(|outbox| outbox.notify(&Notice::edition(&trust)));
-            let renewed = trust.papers().certificate.serial;
+            let renewed = trust.tls().certificate.serial;
             if std::mem::replace(&mut serial, renewed) != renewed {
                 for (route, outbox) in routes {
                     self.retire(route, &outbox);

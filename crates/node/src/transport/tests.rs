@@ -5,7 +5,7 @@ use tokio::net::TcpStream;
 use torc_protocol::formats::Versions;
 
 use super::*;
-use crate::door::Port;
+use crate::gate::Port;
 use crate::listener::Listener;
 
 /// A packet in a release that has only one version.
@@ -41,9 +41,9 @@ impl<const OLDEST: u8, const NEWEST: u8> Payload for Witness<OLDEST, NEWEST> {
 }
 
 fn start<P: Payload>(address: SocketAddr) -> (Arc<Transport<P>>, mpsc::Receiver<P>) {
-    let door = Door::new(Listener::bind(address).unwrap(), Port::Peers, None);
-    let advertised = door.address();
-    Transport::start(door, advertised, false)
+    let gate = ConnectionGate::new(Listener::bind(address).unwrap(), Port::Peers, None);
+    let advertised = gate.address();
+    Transport::start(gate, advertised, false)
 }
 
 fn anywhere() -> SocketAddr {
@@ -123,9 +123,9 @@ async fn a_call_back_tells_this_node_from_another_and_from_none() {
         (Some(other.address()), Some("found another node there")),
         (Some(closed), Some("was refused")),
     ] {
-        let door = Door::new(Listener::bind(anywhere()).unwrap(), Port::Peers, None);
-        let advertised = advertised.unwrap_or(door.address());
-        let (asker, _) = Transport::<Plain>::start(door, advertised, false);
+        let gate = ConnectionGate::new(Listener::bind(anywhere()).unwrap(), Port::Peers, None);
+        let advertised = advertised.unwrap_or(gate.address());
+        let (asker, _) = Transport::<Plain>::start(gate, advertised, false);
         let answer = asker.ask_for_call_back(witness.address(), &Default::default()).await.unwrap();
         assert_eq!(answer.failure.as_deref(), failure);
     }

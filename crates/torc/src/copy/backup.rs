@@ -21,7 +21,7 @@ use tonic::Status;
 use torc_bench::Progress;
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::keys::{End, KeyRange};
-use torc_survey::Segment;
+use torc_topology::Segment;
 
 use super::Page;
 use super::archive::{Origin, Summary, Writer};
@@ -76,8 +76,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn copy(args: &Args, range: &KeyRange, file: File) -> Result<Summary> {
-    let (ring, survey) = Store::of_ring(&args.entrance).await?;
-    let segments = survey.iter().flat_map(|survey| &survey.segments);
+    let (ring, topology) = Store::of_ring(&args.entrance).await?;
+    let segments = topology.iter().flat_map(|topology| &topology.segments);
     let segments = Vec::from_iter(segments.filter(|segment| segment.range.overlaps(range)));
     let tiles = tiles(range, &segments);
     let snapshot = choose_revision(&ring, range, &tiles).await;

@@ -11,8 +11,8 @@ use tonic::transport::{Channel, Endpoint};
 use torc_etcd_api::pb::cluster_client::ClusterClient;
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::{MemberListRequest, MemberListResponse};
-use torc_survey::Survey;
 use torc_tls::Connector;
+use torc_topology::Topology;
 
 use super::store::MAX_PAGE_BYTES;
 use crate::flags;
@@ -74,13 +74,13 @@ impl Nodes {
     pub async fn of_ring(
         connector: Connector,
         entrances: &[String],
-        survey: Option<&Survey>,
+        topology: Option<&Topology>,
     ) -> Result<Self> {
         let mut addresses = of_one_ring(&connector, entrances).await?;
-        if let Some(survey) = survey {
-            let mut nodes = Vec::from_iter(survey.nodes.iter().filter(|node| !survey.is_cut_off(node)));
+        if let Some(topology) = topology {
+            let mut nodes = Vec::from_iter(topology.nodes.iter().filter(|node| !topology.is_cut_off(node)));
             ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
-            nodes.retain(|node| !survey.relayed.contains(&node.peer.id));
+            nodes.retain(|node| !topology.relayed.contains(&node.peer.id));
             // Ids are random, so the first few are spread over hosts and sites.
             nodes.sort_by_key(|node| node.peer.id);
             addresses.extend(nodes.iter().take(MOST_NODES).map(|node| node.client_address.to_string()));
@@ -89,7 +89,7 @@ impl Nodes {
         addresses.dedup();
         let known = addresses.into_iter().map(|address| Node::reach(&connector, address));
         let nodes = Self::new(known.collect::<Result<_>>()?, Some(connector));
-        nodes.wants_search.set(survey.is_none());
+        nodes.wants_search.set(topology.is_none());
         Ok(nodes)
     }
 

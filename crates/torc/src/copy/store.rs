@@ -13,8 +13,8 @@ use tonic::transport::Channel;
 use tonic::{Code, Request, Status};
 use torc_etcd_api::pb;
 use torc_protocol::api::HOLD_LASTS;
-use torc_survey::Survey;
 use torc_tls::Forbidden;
+use torc_topology::Topology;
 
 use super::nodes::{Node, Nodes};
 use crate::caller::Caller;
@@ -40,16 +40,16 @@ impl Store {
         Self { nodes: Nodes::fixed(members), patience: Cell::new(CALL_PATIENCE), ring: OnceCell::new() }
     }
 
-    /// Also gives a survey of the ring, unless the certificate is limited to prefixes and so may not have one.
-    pub async fn of_ring(entrance: &Entrance) -> Result<(Self, Option<Survey>)> {
+    /// Also gives a topology of the ring, unless the certificate is limited to prefixes and so may not have one.
+    pub async fn of_ring(entrance: &Entrance) -> Result<(Self, Option<Topology>)> {
         let caller = Caller::new(&entrance.certificates)?;
-        let survey = match caller.survey(&entrance.endpoint).await {
-            Ok(survey) => Some(survey),
+        let topology = match caller.topology(&entrance.endpoint).await {
+            Ok(topology) => Some(topology),
             Err(error) if error.is::<Forbidden>() => None,
             Err(error) => return Err(error),
         };
-        let nodes = Nodes::of_ring(caller.0, &entrance.endpoint, survey.as_ref()).await?;
-        Ok((Self { nodes, patience: Cell::new(HOLD_LASTS), ring: OnceCell::new() }, survey))
+        let nodes = Nodes::of_ring(caller.0, &entrance.endpoint, topology.as_ref()).await?;
+        Ok((Self { nodes, patience: Cell::new(HOLD_LASTS), ring: OnceCell::new() }, topology))
     }
 
     pub async fn range(&self, range: &pb::RangeRequest) -> Result<pb::RangeResponse, Status> {

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::keys::KeyRange;
-use torc_survey::{Segment, Standing, Survey, abridge};
+use torc_topology::{ReplicaStatus, Segment, Topology, abridge};
 
 /// Its paragraphs each end in an empty line.
-pub fn of(survey: &Survey, stuck: &[&Segment]) -> String {
-    let mut text = paragraph("These nodes do not answer:", missing_nodes(survey, stuck));
+pub fn of(topology: &Topology, stuck: &[&Segment]) -> String {
+    let mut text = paragraph("These nodes do not answer:", missing_nodes(topology, stuck));
     text += &paragraph(
         "These nodes run, but their client ports are out of reach. If recovery stalls, run it at each of them too:",
-        out_of_reach(survey, stuck),
+        out_of_reach(topology, stuck),
     );
 
     let mut by_stakes = BTreeMap::<_, Vec<_>>::new();
@@ -24,10 +24,10 @@ pub fn of(survey: &Survey, stuck: &[&Segment]) -> String {
         text += &paragraph(&heading, describe(ranges));
     }
     let heading = "No reachable node holds these keys, so there is nothing to recover them from:";
-    text + &paragraph(heading, describe(&survey.uncovered))
+    text + &paragraph(heading, describe(&topology.uncovered))
 }
 
-fn missing_nodes(survey: &Survey, stuck: &[&Segment]) -> Vec<String> {
+fn missing_nodes(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
     let mut needed_by = BTreeMap::<Peer, usize>::new();
     for segment in stuck {
         for peer in segment.missing().collect::<BTreeSet<_>>() {
@@ -35,7 +35,7 @@ fn missing_nodes(survey: &Survey, stuck: &[&Segment]) -> Vec<String> {
         }
     }
     let describe = |(peer, count): (Peer, usize)| {
-        let name = match location_of(survey, peer) {
+        let name = match location_of(topology, peer) {
             Some(Location { host, site }) => format!("{host} (site {site})"),
             None => "a node that was being replaced".to_owned(),
         };
@@ -46,16 +46,16 @@ fn missing_nodes(survey: &Survey, stuck: &[&Segment]) -> Vec<String> {
     lines
 }
 
-fn location_of(survey: &Survey, peer: Peer) -> Option<&Location> {
-    let members = survey.segments.iter().flat_map(|segment| &segment.members);
+fn location_of(topology: &Topology, peer: Peer) -> Option<&Location> {
+    let members = topology.segments.iter().flat_map(|segment| &segment.members);
     let members = members.map(|member| (member.peer, &member.location));
-    let silent = survey.silent.iter().map(|contact| (contact.peer, &contact.location));
+    let silent = topology.silent.iter().map(|contact| (contact.peer, &contact.location));
     members.chain(silent).find(|(other, _)| other.id == peer.id).map(|(_, location)| location)
 }
 
-fn out_of_reach(survey: &Survey, stuck: &[&Segment]) -> Vec<String> {
+fn out_of_reach(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
     let members = stuck.iter().flat_map(|segment| &segment.members);
-    let relayed = members.filter(|member| survey.relayed.contains(&member.peer.id));
+    let relayed = members.filter(|member| topology.relayed.contains(&member.peer.id));
     let names = relayed.map(|member| format!("{} (site {})", member.location.host, member.location.site));
     names.collect::<BTreeSet<_>>().into_iter().collect()
 }
@@ -73,7 +73,7 @@ fn paragraph(heading: &str, lines: Vec<String>) -> String {
 }
 
 fn stakes(segment: &Segment) -> &'static str {
-    let whole_disks = segment.count(Standing::Voting) + segment.count(Standing::Complete);
+    let whole_disks = segment.count(ReplicaStatus::Voting) + segment.count(ReplicaStatus::Complete);
     if segment.is_outdated {
         "Most of the disks are older than their seats. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
     } else if segment.missing().next().is_none() {
@@ -90,15 +90,15 @@ fn stakes(segment: &Segment) -> &'static str {
 #[cfg(test)]
 mod tests {
     use torc_protocol::report::SeatReport;
-    use torc_survey::fixtures::{node, seat, survey};
+    use torc_topology::fixtures::{node, seat, topology};
 
     use super::*;
 
     #[test]
     fn names_each_missing_machine_once_and_neighbouring_segments_as_one_range() {
         let seats = [seat("", "g", 1, [1, 2, 3]), seat("g", "m", 1, [1, 2, 3]), seat("m", "t", 1, [1, 2, 4])];
-        let survey = survey([node(1, seats)]);
-        let text = of(&survey, &Vec::from_iter(&survey.segments));
+        let topology = topology([node(1, seats)]);
+        let text = of(&topology, &Vec::from_iter(&topology.segments));
         assert_eq!(
             ["host-2", "host-3", "host-4"].map(|host| text.matches(host).count()),
             [1, 1, 1],
@@ -115,7 +115,7 @@ mod tests {
             node(number, [SeatReport { voting: false, complete, ..seat("", "", 1, [1, 2, 3]) }])
         };
         let with_second_disk =
-            |complete| stakes(&survey([restarted(1, true), restarted(2, complete)]).segments[0]);
+            |complete| stakes(&topology([restarted(1, true), restarted(2, complete)]).segments[0]);
         assert!(with_second_disk(true).contains("Nothing is lost"));
         assert!(with_second_disk(false).contains("MAY BE LOST"));
     }
@@ -128,7 +128,7 @@ mod tests {
                 let (relieved, complete) = (vec![(2, replaced)], number != 3 || heir_is_complete);
                 node(number, [SeatReport { voting: false, complete, relieved, ..seat("", "", 1, [1, 2, 3]) }])
             };
-            Vec::from_iter(survey([1, 2, 3].map(restarted)).segments[0].missing())
+            Vec::from_iter(topology([1, 2, 3].map(restarted)).segments[0].missing())
         };
         assert_eq!(missing(false), [replaced]);
         assert_eq!(missing(true), []);
@@ -141,6 +141,6 @@ mod tests {
             let relieved = vec![(0, unrelated), (2, replaced)];
             node(number, [SeatReport { voting: false, relieved, ..seat("", "", 1, [1, 2, 3]) }])
         };
-        assert_eq!(Vec::from_iter(survey([1, 2].map(restarted)).segments[0].missing()), [heir, replaced]);
+        assert_eq!(Vec::from_iter(topology([1, 2].map(restarted)).segments[0].missing()), [heir, replaced]);
     }
 }

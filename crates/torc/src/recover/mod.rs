@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use torc_node::Loss;
 use torc_protocol::keys::KeyRange;
-use torc_survey::{Segment, Survey};
+use torc_topology::{Segment, Topology};
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
@@ -37,9 +37,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
-    let survey = caller.survey(&args.entrance.endpoint).await?;
-    let stuck: Vec<_> = survey.segments.iter().filter(|segment| !segment.serves()).collect();
-    print!("{}", explanation::of(&survey, &stuck));
+    let topology = caller.topology(&args.entrance.endpoint).await?;
+    let stuck: Vec<_> = topology.segments.iter().filter(|segment| !segment.serves()).collect();
+    print!("{}", explanation::of(&topology, &stuck));
 
     let lost: BTreeSet<_> = stuck.iter().flat_map(|segment| segment.missing()).map(|peer| peer.id).collect();
     let outdated = stuck.iter().filter(|segment| segment.is_outdated);
@@ -53,12 +53,12 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if !losses.is_empty() {
         confirm(args.yes)?;
-        declare_until_served(&caller, &args, &survey, &stuck, &losses).await?;
+        declare_until_served(&caller, &args, &topology, &stuck, &losses).await?;
         println!("These segments serve again.");
-    } else if stuck.is_empty() && survey.uncovered.is_empty() {
+    } else if stuck.is_empty() && topology.uncovered.is_empty() {
         println!("Every segment has a majority. There is nothing to recover.");
     }
-    if !survey.uncovered.is_empty() {
+    if !topology.uncovered.is_empty() {
         ensure!(
             args.found_anew,
             "some keys stay unavailable until one of their nodes returns; if none ever will, --found-anew gives them up"
@@ -68,7 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
         println!("No node that does not answer now may ever run with its data again.");
         confirm(args.yes)?;
-        found_anew(&caller, &args, &survey.uncovered).await?;
+        found_anew(&caller, &args, &topology.uncovered).await?;
         println!("These ranges serve again, empty.");
     }
     Ok(())
@@ -85,13 +85,13 @@ fn confirm(already_confirmed: bool) -> Result<()> {
 async fn declare_until_served(
     caller: &Caller,
     args: &Args,
-    survey: &Survey,
+    topology: &Topology,
     stuck: &[&Segment],
     losses: &[Loss],
 ) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     let was_stuck = |range: &KeyRange| stuck.iter().any(|segment| segment.range.overlaps(range));
-    let mut survivors = reachable_members(survey, stuck.iter().copied());
+    let mut survivors = reachable_members(topology, stuck.iter().copied());
     loop {
         for survivor in &survivors {
             for loss in losses {
@@ -102,16 +102,16 @@ async fn declare_until_served(
         }
         sleep(POLL_INTERVAL).await;
 
-        let survey = caller.survey(&args.entrance.endpoint).await?;
+        let topology = caller.topology(&args.entrance.endpoint).await?;
         let waiting: Vec<_> =
-            survey.segments.iter().filter(|it| !it.serves() && was_stuck(&it.range)).collect();
-        if waiting.is_empty() && !survey.uncovered.iter().any(was_stuck) {
+            topology.segments.iter().filter(|it| !it.serves() && was_stuck(&it.range)).collect();
+        if waiting.is_empty() && !topology.uncovered.iter().any(was_stuck) {
             return Ok(());
         }
         if Instant::now() >= deadline {
             bail!("the loss is declared, but some segments do not serve yet; `torc status` shows which");
         }
-        survivors = reachable_members(&survey, waiting.into_iter());
+        survivors = reachable_members(&topology, waiting.into_iter());
     }
 }
 
@@ -120,26 +120,30 @@ async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Res
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     let is_confirmed = |range: &KeyRange| confirmed.iter().any(|it| it.covers(range));
     loop {
-        let survey = caller.survey(&args.entrance.endpoint).await?;
-        let empty: Vec<_> = survey.uncovered.iter().filter(|range| is_confirmed(range)).collect();
-        if empty.is_empty() && survey.segments.iter().all(|it| it.serves() || !is_confirmed(&it.range)) {
+        let topology = caller.topology(&args.entrance.endpoint).await?;
+        let empty: Vec<_> = topology.uncovered.iter().filter(|range| is_confirmed(range)).collect();
+        if empty.is_empty() && topology.segments.iter().all(|it| it.serves() || !is_confirmed(&it.range)) {
             return Ok(());
         }
         ensure!(Instant::now() < deadline, "some ranges do not serve yet; does the ring have enough nodes?");
         // Two operators at once then turn to the same node, which acts only once.
-        let callable = survey.nodes.iter().map(|node| node.peer.id).filter(|id| !survey.relayed.contains(id));
+        let callable =
+            topology.nodes.iter().map(|node| node.peer.id).filter(|id| !topology.relayed.contains(id));
         let founder =
-            callable.min().and_then(|id| survey.client_port_of(id)).expect("the entrance has answered");
+            callable.min().and_then(|id| topology.client_port_of(id)).expect("the entrance has answered");
         for range in empty {
-            let survivors = survey.nodes.iter().map(|node| node.peer.id).collect();
+            let survivors = topology.nodes.iter().map(|node| node.peer.id).collect();
             caller.declare(&founder, &Loss::Abandoned { range: range.clone(), survivors }).await?;
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-fn reachable_members<'a>(survey: &Survey, segments: impl Iterator<Item = &'a Segment>) -> BTreeSet<String> {
+fn reachable_members<'a>(
+    topology: &Topology,
+    segments: impl Iterator<Item = &'a Segment>,
+) -> BTreeSet<String> {
     let members: BTreeSet<_> =
         segments.flat_map(|segment| &segment.members).map(|member| member.peer.id).collect();
-    members.into_iter().filter_map(|member| survey.client_port_of(member)).collect()
+    members.into_iter().filter_map(|member| topology.client_port_of(member)).collect()
 }

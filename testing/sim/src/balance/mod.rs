@@ -17,7 +17,7 @@ use workload::{BYTES_PER_NODE, Generator};
 
 use crate::dice::Dice;
 use crate::scenario::{Layout, Scenario};
-use crate::survey::Survey;
+use crate::topology::Topology;
 use crate::world::MachineId;
 
 const REPLICAS: u8 = 5;
@@ -68,7 +68,7 @@ impl Trial {
 
     pub fn load(&mut self) {
         while let Some(batch) = self.generator.next_batch() {
-            self.offer(batch, Generator::batches_per_second(self.ring.blueprint.tuning.copy_bandwidth));
+            self.offer(batch, Generator::batches_per_second(self.ring.spec.tuning.copy_bandwidth));
         }
     }
 
@@ -86,7 +86,7 @@ impl Trial {
     }
 
     fn offer(&mut self, request: Request, rate: f64) {
-        let via = MachineId(self.dice.among(0..=self.ring.blueprint.nodes - 1));
+        let via = MachineId(self.dice.among(0..=self.ring.spec.nodes - 1));
         self.ring.submit(via, 0, request, TIMEOUT);
         self.ring.run_for(Duration::from_secs_f64(self.dice.between(0.0, 2.0) / rate));
     }
@@ -106,7 +106,7 @@ impl Trial {
             peak_work: peak(|report| report.ops_per_second),
             copied: events.get(Event::BytesCopied) as f64 / total(|report| report.bytes),
             moves: events.get(Event::SeatMoved),
-            segments: Survey::of(&self.ring).groups.len(),
+            segments: Topology::of(&self.ring).groups.len(),
             spares: reports.iter().filter(|report| report.position.is_none()).count(),
             late: calls.clone().filter(|call| is_late(call)).count(),
             unanswered: calls.filter(|call| !matches!(call.outcome, Outcome::Answered(_))).count(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use torc_checker::{Kind, Request, Workload};
 
 use crate::dice::Dice;
-use crate::world::{Agenda, World};
+use crate::world::{Schedule, World};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
@@ -39,7 +39,7 @@ pub struct Clients {
     dice: Dice,
     workload: Workload,
     /// The clients that are not waiting for an answer.
-    idle: Agenda<usize>,
+    idle: Schedule<usize>,
     last_asked: Vec<Kind>,
     calls_seen: usize,
     never_answered: BTreeSet<Kind>,
@@ -47,7 +47,7 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(load: Load, mut dice: Dice) -> Self {
-        let mut idle = Agenda::default();
+        let mut idle = Schedule::default();
         (0..load.clients).for_each(|client| _ = idle.plan(Duration::ZERO, client));
         Self {
             load,

@@ -31,7 +31,7 @@ use crate::dice::Dice;
 use crate::panics;
 use crate::run::{add_machines, await_founding};
 use crate::scenario::{Layout, Scenario};
-use crate::survey::Survey;
+use crate::topology::Topology;
 use crate::world::{MachineId, World};
 
 const REPLICAS: u8 = 5;
@@ -154,13 +154,13 @@ impl<'a> Play<'a> {
 }
 
 fn describe_ring(world: &World) -> String {
-    let survey = Survey::of(world);
+    let topology = Topology::of(world);
     let recent = SiteKey::encode_range(&SiteKey::RECENT);
-    let in_recent = survey.groups.iter().filter(|group| group.range.overlaps(&recent)).count();
-    let seated = survey.reports.values().filter(|report| !report.seats.is_empty()).count();
+    let in_recent = topology.groups.iter().filter(|group| group.range.overlaps(&recent)).count();
+    let seated = topology.reports.values().filter(|report| !report.seats.is_empty()).count();
     format!(
         "At the start {seated} nodes hold {} segments, and recent changes lies in {in_recent}.",
-        survey.groups.len()
+        topology.groups.len()
     )
 }
 

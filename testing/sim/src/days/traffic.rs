@@ -13,7 +13,7 @@ use super::requests::Query;
 use super::site::Site;
 use super::visits::{Kind, Outcome, Visit};
 use crate::dice::Dice;
-use crate::world::{Agenda, MachineId, World};
+use crate::world::{MachineId, Schedule, World};
 
 /// The fleet's operations a second at peak.
 const PEAK: [(Kind, f64); 4] =
@@ -53,7 +53,7 @@ pub struct Traffic {
     pub visits: Vec<Visit>,
     day: Day,
     dice: Dice,
-    agenda: Agenda<Due>,
+    schedule: Schedule<Due>,
     takes_visits: bool,
     /// Later pages that readers may turn to.
     bookmarks: VecDeque<Query>,
@@ -64,8 +64,8 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new(world: &World, day: Day, site: Site, dice: Dice) -> Self {
-        let mut agenda = Agenda::default();
-        agenda.plan(world.now(), Due::Probes);
+        let mut schedule = Schedule::default();
+        schedule.plan(world.now(), Due::Probes);
         Self {
             client: Client::new(world.running()),
             site,
@@ -73,7 +73,7 @@ impl Traffic {
             visits: Vec::new(),
             day,
             dice,
-            agenda,
+            schedule,
             takes_visits: false,
             bookmarks: VecDeque::new(),
             hot_article: None,
@@ -85,14 +85,14 @@ impl Traffic {
     pub fn open(&mut self, world: &World, scale: f64) {
         self.takes_visits = true;
         for (kind, rate) in PEAK {
-            self.agenda.plan(world.now(), Due::Arrival(kind, rate * scale));
+            self.schedule.plan(world.now(), Due::Arrival(kind, rate * scale));
         }
         if self.day == Day::BreakingNews {
             self.site.rank_edits_as_reads();
-            self.agenda.plan(world.now(), Due::News);
+            self.schedule.plan(world.now(), Due::News);
         }
         if self.day == Day::Bots {
-            self.agenda.plan(world.now(), Due::Arrival(Kind::Bot, BOT_UPDATES_PER_SECOND * scale));
+            self.schedule.plan(world.now(), Due::Arrival(Kind::Bot, BOT_UPDATES_PER_SECOND * scale));
         }
     }
 
@@ -114,11 +114,11 @@ impl Traffic {
     pub fn run_for(&mut self, world: &mut World, span: Duration) -> Result<(), String> {
         let until = world.now() + span;
         while world.now() < until {
-            world.step(until.min(self.agenda.next_at()));
+            world.step(until.min(self.schedule.next_at()));
             while let Some((purpose, reply)) = self.client.next_reply(world)? {
                 self.on_reply(world, purpose, Some(reply));
             }
-            while let Some((_, due)) = self.agenda.take_due(world.now()) {
+            while let Some((_, due)) = self.schedule.take_due(world.now()) {
                 self.on_due(world, due);
             }
         }
@@ -131,18 +131,18 @@ impl Traffic {
             Due::Arrival(..) | Due::News if !self.takes_visits => {}
             Due::Arrival(kind, rate) => {
                 let gap: f64 = self.dice.sample(Exp1);
-                self.agenda.plan(now + Duration::from_micros((gap * 1e6 / rate).round() as u64), due);
+                self.schedule.plan(now + Duration::from_micros((gap * 1e6 / rate).round() as u64), due);
                 self.arrive(world, kind);
             }
             Due::News => {
-                self.agenda.plan(now + NEWS_INTERVAL, due);
+                self.schedule.plan(now + NEWS_INTERVAL, due);
                 self.hot_article = Some(self.site.any_article(&mut self.dice));
                 if self.hot_edit.is_none() {
                     self.edit_hot_article(world);
                 }
             }
             Due::Probes => {
-                self.agenda.plan(now + PROBE_INTERVAL, due);
+                self.schedule.plan(now + PROBE_INTERVAL, due);
                 self.client.probe_avoided(world);
                 while let Some(purpose) = self.client.next_timeout(now) {
                     self.on_reply(world, purpose, None);
@@ -227,7 +227,7 @@ impl Traffic {
         match (purpose, reply) {
             (Purpose::Job(_), _) if self.job.is_done() => {}
             (Purpose::Job(step), None | Some(Reply::Refused(_))) => {
-                self.agenda.plan(world.now() + RETRY_PAUSE, Due::Retry(step));
+                self.schedule.plan(world.now() + RETRY_PAUSE, Due::Retry(step));
             }
             (Purpose::Job(step), Some(reply)) => {
                 if let Some(next) = self.job.step_after(&step, &reply) {

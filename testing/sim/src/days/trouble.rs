@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::day::{Day, Setup, Sickness};
 use super::keys::SiteKey;
 use crate::dice::Dice;
-use crate::survey::Survey;
+use crate::topology::Topology;
 use crate::world::{MachineId, World};
 
 const PACKET_LOSS: f64 = 0.05;
@@ -46,7 +46,7 @@ pub fn revive(world: &mut World, struck: &[MachineId]) {
 /// The nodes of one machine that does or does not hold the end of recent changes. It is at the most central site that has
 /// one, where it is among the nearest replicas for the most clients, and it is of middling load there.
 fn sick_machine(world: &World, holds_the_tail: bool) -> Option<Vec<MachineId>> {
-    let tail = Survey::of(world).group_of(&SiteKey::recent(u32::MAX as usize).to_string()).machines();
+    let tail = Topology::of(world).group_of(&SiteKey::recent(u32::MAX as usize).to_string()).machines();
     let tail_hosts: Vec<_> = tail.iter().map(|&id| world.location(id)).collect();
     let mut candidates = world.running();
     candidates.retain(|&id| tail_hosts.contains(&world.location(id)) == holds_the_tail);

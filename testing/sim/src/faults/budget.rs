@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use torc_protocol::identity::NodeId;
 
-use crate::survey::{Group, Survey};
+use crate::topology::{Group, Topology};
 use crate::world::World;
 
 /// Even a casualty that no view names counts for this long, in case one is about to.
@@ -26,11 +26,11 @@ impl Budget {
     /// Counts `victim` as a casualty, if the ring can bear that.
     pub fn spend(&mut self, world: &World, victim: NodeId) -> bool {
         let machines = world.machines();
-        let on_disk = Survey::new(machines.iter().filter_map(|&id| world.report_from_disk(id)));
-        let survey = Survey::new(machines.iter().filter_map(|&id| world.last_report(id)));
+        let on_disk = Topology::new(machines.iter().filter_map(|&id| world.report_from_disk(id)));
+        let topology = Topology::new(machines.iter().filter_map(|&id| world.last_report(id)));
         let is_missed = |node, since: Duration| {
             world.now() < since + MOURNING
-                || survey.groups.iter().any(|group| group.names(node) && !survey.votes(group, node))
+                || topology.groups.iter().any(|group| group.names(node) && !topology.votes(group, node))
         };
         self.victims.retain(|&node, &mut since| is_missed(node, since));
 
@@ -48,7 +48,7 @@ impl Budget {
             let incomplete = others.filter(|member| !on_disk.is_complete(group, member.id)).count();
             2 * (casualties.len() + incomplete) < group.members.len()
         };
-        let affordable = survey.groups.iter().all(bears_it);
+        let affordable = topology.groups.iter().all(bears_it);
         if affordable {
             self.victims.insert(victim, world.now());
         }

@@ -1,7 +1,7 @@
 //! Strikes the world at random, and undoes each blow after a while.
 
 mod budget;
-mod lookout;
+mod triggers;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use torc_protocol::identity::NodeId;
 
-use crate::character::Character;
 use crate::clients::Load;
 use crate::dice::Dice;
-use crate::world::{Agenda, Grudge, Image, Links, MachineId, Partition, Turn, World};
+use crate::profile::Profile;
+use crate::world::{Image, Links, MachineId, MessageFault, Partition, Schedule, Turn, World};
 pub use budget::Budget;
-use lookout::Lookout;
+use triggers::Triggers;
 
-/// Of all disks at once, the oldest so many. To restore each takes a survey of the whole ring.
+/// Of all disks at once, the oldest so many. To restore each takes a topology of the whole ring.
 const MAX_BACKUPS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray, strum::Display)]
@@ -61,7 +61,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// The others are part of the weather or the blueprint and never let up, or come after the healing.
+    /// The others are part of the weather or the spec and never let up, or come after the healing.
     pub fn strikes(self) -> bool {
         !matches!(
             self,
@@ -70,7 +70,7 @@ impl Fault {
     }
 }
 
-enum Deed {
+enum Action {
     Strike,
     Crash(BTreeSet<MachineId>),
     CrashAndGarble(MachineId),
@@ -104,9 +104,9 @@ pub struct Nemesis {
     repertoire: Vec<Fault>,
     mean_gap: Duration,
     load: Load,
-    plans: Agenda<Deed>,
+    plans: Schedule<Action>,
     aimed: f64,
-    lookout: Lookout,
+    triggers: Triggers,
     pub budget: Budget,
     partitions: u64,
     /// How many more turns of coordinators pass before one of them is struck, and by what.
@@ -115,17 +115,17 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(character: &Character, dice: Dice) -> Self {
-        let mut plans = Agenda::default();
-        plans.plan(Duration::ZERO, Deed::Strike);
+    pub fn new(profile: &Profile, dice: Dice) -> Self {
+        let mut plans = Schedule::default();
+        plans.plan(Duration::ZERO, Action::Strike);
         Self {
             dice,
-            repertoire: character.faults.iter().copied().filter(|fault| fault.strikes()).collect(),
-            mean_gap: character.fault_gap,
-            load: character.load,
+            repertoire: profile.faults.iter().copied().filter(|fault| fault.strikes()).collect(),
+            mean_gap: profile.fault_gap,
+            load: profile.load,
             plans,
-            aimed: character.aimed,
-            lookout: Lookout::default(),
+            aimed: profile.aimed,
+            triggers: Triggers::default(),
             budget: Budget::default(),
             partitions: 0,
             ambush: None,
@@ -140,32 +140,32 @@ impl Nemesis {
     pub fn act(&mut self, world: &mut World) {
         while let Some((_, deed)) = self.plans.take_due(world.now()) {
             match deed {
-                Deed::Strike => self.strike(world),
-                Deed::Crash(victims) => self.crash(world, victims),
-                Deed::CrashAndGarble(machine) => {
+                Action::Strike => self.strike(world),
+                Action::Crash(victims) => self.crash(world, victims),
+                Action::CrashAndGarble(machine) => {
                     world.crash_and_garble(machine);
-                    self.later(world, Deed::Start(machine));
+                    self.later(world, Action::Start(machine));
                 }
-                Deed::Start(machine) => world.start(machine),
-                Deed::Resume(machine) => world.resume(machine),
-                Deed::Add { site } => _ = world.add_machine_at(site),
-                Deed::Mend(number) if number == self.partitions => world.partition(None),
-                Deed::Mend(_) => {}
-                Deed::RollBack { machine, node, copy } => self.roll_back(world, machine, node, copy),
-                Deed::StartTwin { original, node, copy } => self.start_twin(world, original, node, *copy),
-                Deed::DestroyTwin(machine) if world.twin_of(machine).is_some() => world.destroy(machine),
-                Deed::DestroyTwin(_) => {}
-                Deed::ClaimAddress(machine) => world.claim_address(machine),
-                Deed::Inflict(fault, victim) => self.attempt(world, fault, victim),
-                Deed::Kill(machine) => world.crash(machine),
+                Action::Start(machine) => world.start(machine),
+                Action::Resume(machine) => world.resume(machine),
+                Action::Add { site } => _ = world.add_machine_at(site),
+                Action::Mend(number) if number == self.partitions => world.partition(None),
+                Action::Mend(_) => {}
+                Action::RollBack { machine, node, copy } => self.roll_back(world, machine, node, copy),
+                Action::StartTwin { original, node, copy } => self.start_twin(world, original, node, *copy),
+                Action::DestroyTwin(machine) if world.twin_of(machine).is_some() => world.destroy(machine),
+                Action::DestroyTwin(_) => {}
+                Action::ClaimAddress(machine) => world.claim_address(machine),
+                Action::Inflict(fault, victim) => self.attempt(world, fault, victim),
+                Action::Kill(machine) => world.crash(machine),
             }
         }
     }
 
-    /// Springs the ambushes that were waiting for a turn like this one.
+    /// Springs the armed that were waiting for a turn like this one.
     pub fn watch(&mut self, world: &mut World, turn: &Turn) {
-        let mut sprung: Vec<_> =
-            world.sent_in(turn).filter_map(|sent| self.lookout.see(sent, &mut self.dice)).collect();
+        let mut fired: Vec<_> =
+            world.sent_in(turn).filter_map(|sent| self.triggers.see(sent, &mut self.dice)).collect();
         if let Some((turns_left, fault)) = self.ambush
             && turn.packets() > 0
             && world.is_coordinating_a_write(turn.machine)
@@ -173,17 +173,17 @@ impl Nemesis {
             self.ambush = turns_left.checked_sub(1).map(|turns_left| (turns_left, fault));
             match (turns_left, fault) {
                 (0, Fault::CoordinatorCrash) => self.crash_in_mid_turn(world, turn),
-                (0, _) => sprung.push((fault, turn.machine)),
+                (0, _) => fired.push((fault, turn.machine)),
                 _ => {}
             }
         }
-        sprung.into_iter().for_each(|(fault, victim)| self.attempt(world, fault, victim));
+        fired.into_iter().for_each(|(fault, victim)| self.attempt(world, fault, victim));
     }
 
     fn crash_in_mid_turn(&mut self, world: &mut World, turn: &Turn) {
         let share_out = self.dice.one_of([0.2, 0.5, 0.8, 1.0]);
         world.crash_during(turn, |_| self.dice.chance(share_out));
-        self.later(world, Deed::Start(turn.machine));
+        self.later(world, Action::Start(turn.machine));
         self.count(Fault::CoordinatorCrash);
     }
 
@@ -199,7 +199,7 @@ impl Nemesis {
         if fault == Fault::CoordinatorCrash || is_aimed && self.ambush.is_none() && self.dice.chance(0.4) {
             self.ambush = Some((self.dice.among(0..=8), fault));
         } else if is_aimed {
-            self.lookout.lie_in_wait(fault, &mut self.dice);
+            self.triggers.arm(fault, &mut self.dice);
         } else if let Some(victim) = self.dice.pick(&world.machines()) {
             self.attempt(world, fault, victim);
         }
@@ -208,7 +208,7 @@ impl Nemesis {
         if self.load.in_step && self.dice.chance(0.3) {
             next = self.load.next_beat(next) + self.dice.millis(0.1, 100.0);
         }
-        self.plans.plan(next, Deed::Strike);
+        self.plans.plan(next, Action::Strike);
     }
 
     /// Returns whether the fault has happened, rather than been planned or found too costly.
@@ -222,10 +222,10 @@ impl Nemesis {
                 victims.into_iter().for_each(|victim| world.overload(victim, turn_length, span));
             }
             Fault::Partition => self.partition(world, victim),
-            Fault::Grudge => (0..self.dice.among(1..=6)).for_each(|_| self.bear_grudge(world)),
+            Fault::Grudge => (0..self.dice.among(1..=6)).for_each(|_| self.start_message_fault(world)),
             Fault::Pause => {
                 world.pause(victim);
-                self.later(world, Deed::Resume(victim));
+                self.later(world, Action::Resume(victim));
             }
             Fault::Crash => {
                 let victims = match self.dice.among(1..=10) {
@@ -237,7 +237,7 @@ impl Nemesis {
                     // The disks fail first, so that there is more to lose.
                     let dying = self.dice.millis(50.0, 2e3);
                     victims.iter().for_each(|&victim| world.hang_disk(victim, 2 * dying));
-                    self.plans.plan(world.now() + dying, Deed::Crash(victims));
+                    self.plans.plan(world.now() + dying, Action::Crash(victims));
                 } else {
                     self.crash(world, victims);
                 }
@@ -247,25 +247,25 @@ impl Nemesis {
             // The founder of a ring that nobody has joined would take the ring with it.
             Fault::Leave if world.report(victim).is_some_and(|report| !report.contacts.is_empty()) => {
                 world.leave(victim);
-                if world.machines().len() <= world.blueprint.replicas.into() || self.dice.chance(0.5) {
-                    self.later(world, Deed::Add { site: world.site(victim) });
+                if world.machines().len() <= world.spec.replicas.into() || self.dice.chance(0.5) {
+                    self.later(world, Action::Add { site: world.site(victim) });
                 }
             }
             Fault::Replace if self.may_lose(world, victim) => {
                 world.destroy(victim);
-                self.later(world, Deed::Add { site: world.site(victim) });
+                self.later(world, Action::Add { site: world.site(victim) });
             }
             // Twins may share an address, which two different nodes must not.
             Fault::Wipe if world.twin_of(victim).is_none() && self.may_lose(world, victim) => {
                 world.wipe(victim);
-                self.later(world, Deed::Start(victim));
+                self.later(world, Action::Start(victim));
             }
 
             Fault::RollBack => {
                 let victims = if self.dice.chance(0.3) { world.machines() } else { vec![victim] };
                 for machine in victims.into_iter().take(MAX_BACKUPS) {
                     if let Some((node, copy)) = back_up(world, machine) {
-                        self.later(world, Deed::RollBack { machine, node, copy });
+                        self.later(world, Action::RollBack { machine, node, copy });
                     }
                 }
                 return false;
@@ -284,7 +284,7 @@ impl Nemesis {
     fn partition(&mut self, world: &mut World, victim: MachineId) {
         let side = match self.dice.among(1..=3) {
             1 => BTreeSet::from([victim]),
-            2 if world.blueprint.sites.len() > 1 => site_of(world, victim),
+            2 if world.spec.sites.len() > 1 => site_of(world, victim),
             _ => {
                 let machines = self.dice.shuffled(world.machines());
                 machines[..machines.len() / 2].iter().copied().collect()
@@ -297,13 +297,13 @@ impl Nemesis {
             _ => Partition::Apart(side),
         }));
         self.partitions += 1;
-        self.later(world, Deed::Mend(self.partitions));
+        self.later(world, Action::Mend(self.partitions));
     }
 
     fn crash(&mut self, world: &mut World, victims: BTreeSet<MachineId>) {
         for victim in victims {
             world.crash(victim);
-            self.later(world, Deed::Start(victim));
+            self.later(world, Action::Start(victim));
         }
     }
 
@@ -318,13 +318,13 @@ impl Nemesis {
         let dying = self.dice.millis(5.0, 1e3);
         for victim in victims {
             world.hang_disk(victim, 2 * dying);
-            self.plans.plan(world.now() + dying, Deed::CrashAndGarble(victim));
+            self.plans.plan(world.now() + dying, Action::CrashAndGarble(victim));
         }
     }
 
-    fn bear_grudge(&mut self, world: &mut World) {
-        let Some(kind) = self.lookout.any_kind(&mut self.dice) else { return };
-        world.bear(Grudge {
+    fn start_message_fault(&mut self, world: &mut World) {
+        let Some(kind) = self.triggers.any_kind(&mut self.dice) else { return };
+        world.add_message_fault(MessageFault {
             kind,
             links: Links { share: self.dice.one_of([0.3, 0.5, 0.7, 1.0]), salt: self.dice.seed() },
             delay: self.dice.chance(0.75).then(|| self.dice.millis(20.0, 4e3)),
@@ -337,8 +337,8 @@ impl Nemesis {
         let downtime = self.dice.millis(10.0, 2e3);
         for round in 0..self.dice.among(3..=10) as u32 {
             let at = world.now() + (uptime + downtime) * round;
-            self.plans.plan(at, Deed::Kill(victim));
-            self.plans.plan(at + downtime, Deed::Start(victim));
+            self.plans.plan(at, Action::Kill(victim));
+            self.plans.plan(at + downtime, Action::Start(victim));
         }
     }
 
@@ -360,10 +360,10 @@ impl Nemesis {
         }
         if self.budget.spend(world, node) {
             world.roll_back(machine, *copy);
-            self.later(world, Deed::Start(machine));
+            self.later(world, Action::Start(machine));
             self.count(Fault::RollBack);
         } else {
-            self.later(world, Deed::RollBack { machine, node, copy });
+            self.later(world, Action::RollBack { machine, node, copy });
         }
     }
 
@@ -372,7 +372,7 @@ impl Nemesis {
     }
 
     /// Sometimes within a round trip, sometimes after every timeout has run out.
-    fn later(&mut self, world: &World, deed: Deed) {
+    fn later(&mut self, world: &World, deed: Action) {
         let wait =
             if self.dice.chance(0.3) { self.dice.millis(1.0, 500.0) } else { self.dice.millis(500.0, 10e3) };
         self.plans.plan(world.now() + wait, deed);

@@ -2,7 +2,7 @@
 
 use torc_protocol::identity::NodeId;
 
-use super::{Deed, Fault, Nemesis, back_up};
+use super::{Action, Fault, Nemesis, back_up};
 use crate::world::{Image, MachineId, Partition, World};
 
 impl Nemesis {
@@ -12,7 +12,7 @@ impl Nemesis {
         if self.dice.chance(0.5) {
             self.start_twin(world, original, node, *copy);
         } else {
-            self.later(world, Deed::StartTwin { original, node, copy });
+            self.later(world, Action::StartTwin { original, node, copy });
         }
     }
 
@@ -34,27 +34,27 @@ impl Nemesis {
         match self.dice.among(1..=3) {
             1 => {
                 world.pause(original);
-                self.plans.plan(reunion, Deed::Resume(original));
+                self.plans.plan(reunion, Action::Resume(original));
             }
             2 => {
                 world.partition(Some(Partition::Apart([original].into())));
                 self.partitions += 1;
-                self.plans.plan(reunion, Deed::Mend(self.partitions));
+                self.plans.plan(reunion, Action::Mend(self.partitions));
             }
             _ => {}
         }
         let victim = self.dice.one_of([twin, twin, twin, original]);
         match self.dice.among(1..=4) {
-            1 => _ = self.plans.plan(mishap, Deed::DestroyTwin(victim)),
-            2 => _ = self.plans.plan(mishap, Deed::Crash([victim].into())),
-            3 => _ = self.plans.plan(mishap, Deed::Inflict(Fault::Pause, victim)),
+            1 => _ = self.plans.plan(mishap, Action::DestroyTwin(victim)),
+            2 => _ = self.plans.plan(mishap, Action::Crash([victim].into())),
+            3 => _ = self.plans.plan(mishap, Action::Inflict(Fault::Pause, victim)),
             _ => {}
         }
         // An address that the two share goes back and forth.
-        self.plans.plan(reunion, Deed::ClaimAddress(original));
+        self.plans.plan(reunion, Action::ClaimAddress(original));
         for machine in [twin, original] {
             let at = reunion + self.dice.millis(500.0, 20e3);
-            self.plans.plan(at, Deed::ClaimAddress(machine));
+            self.plans.plan(at, Action::ClaimAddress(machine));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The invariants that span nodes and restarts. After every turn a node checks its own state and reports
 //! what it has done, and this compares those facts with all that any node has reported before.
 
-mod levels;
+mod resolved;
 mod views;
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use torc_protocol::identity::RingId;
 use torc_protocol::invariants::{Ballot, Digest, Fact, Memory, Transaction};
 use torc_protocol::time::Timestamp;
 
-use levels::Levels;
+use resolved::ResolvedTimestamps;
 use views::{Views, Vouched};
 
 /// What is remembered of one run of one node.
@@ -38,7 +38,7 @@ impl Invariants {
 #[derive(Default)]
 struct RingRecord {
     views: Views,
-    levels: Levels,
+    resolved: ResolvedTimestamps,
     proposed_views: BTreeMap<Ballot, Digest>,
     proposed_votes: BTreeMap<(Transaction, Ballot), Digest>,
     decisions: BTreeMap<Transaction, Option<Timestamp>>,
@@ -60,9 +60,9 @@ impl RingRecord {
             Fact::Decided { transaction, at } => {
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
-            Fact::Committed { key, at, is_deletion } => self.levels.check_write(key, at, is_deletion),
+            Fact::Committed { key, at, is_deletion } => self.resolved.check_write(key, at, is_deletion),
             Fact::Resolved { range, from, to, history_gc_ts } => {
-                self.levels.check_level(node, range, from, to, history_gc_ts)
+                self.resolved.check_advance(node, range, from, to, history_gc_ts)
             }
             Fact::CaughtUp { range, epoch } => {
                 run.vouched.set(range, epoch);

@@ -10,7 +10,7 @@ use crate::dice::Dice;
 use crate::faults::Budget;
 use crate::healing::{self, Healing};
 use crate::script::put;
-use crate::survey::Survey;
+use crate::topology::Topology;
 use crate::world::{MachineId, World};
 
 /// Above all the keys of the workload.
@@ -30,13 +30,13 @@ pub fn repair_beside_a_crash_loop(
     let copy_time = (uptime + downtime).mul_f64(dice.between(1.5, 3.0));
     make_copies_slow(world, copy_time)?;
 
-    let members = dice.shuffled(Survey::of(world).group_of(BALLAST).machines());
+    let members = dice.shuffled(Topology::of(world).group_of(BALLAST).machines());
     let members: Vec<_> = members.into_iter().filter_map(|member| world.machine_at(member)).collect();
     let [looper, other, ..] = members[..] else { return Ok(()) };
     let other_node = world.node_on(other);
     let mut doomed = vec![(looper, world.node_on(looper))];
     // A group of three cannot do without two members, and would call the operator.
-    if world.blueprint.replicas > 3 && other_node.is_some_and(|node| budget.spend(world, node)) {
+    if world.spec.replicas > 3 && other_node.is_some_and(|node| budget.spend(world, node)) {
         world.destroy(other);
         doomed.push((other, other_node));
     }
@@ -45,16 +45,16 @@ pub fn repair_beside_a_crash_loop(
         world.add_machine_at(world.site(machine));
     }
 
-    let deadline = world.now() + healing::patience(world) + world.blueprint.tuning.steady_after;
+    let deadline = world.now() + healing::patience(world) + world.spec.tuning.steady_after;
     loop {
         world.crash(looper);
         world.run_for(downtime);
         world.start(looper);
         world.run_for(uptime);
-        let survey = healing.tend(world);
+        let topology = healing.tend(world);
         let seated = doomed.iter().rev().find_map(|&(machine, node)| {
             let node = node?;
-            Some((machine, survey.groups.iter().find(|group| group.names(node))?))
+            Some((machine, topology.groups.iter().find(|group| group.names(node))?))
         });
         match seated {
             None => return Ok(()),

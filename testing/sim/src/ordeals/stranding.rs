@@ -7,20 +7,20 @@ use std::time::Duration;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::healing;
-use crate::survey::Survey;
+use crate::topology::Topology;
 use crate::world::{MachineId, Partition, World};
 
 pub fn strand_a_participant(world: &mut World, clients: &mut Clients, dice: &mut Dice) -> Result<(), String> {
     world.note(format_args!("=== a segment loses its majority"));
     run_until_votes_are_relayed(world, clients);
-    let groups = Survey::of(world).groups;
+    let groups = Topology::of(world).groups;
     let group = &groups[dice.among(0..=groups.len() - 1)];
     let members = dice.shuffled(group.machines());
     let majority = members.iter().take(members.len() / 2 + 1);
     let cut_off: BTreeSet<_> = majority.filter_map(|&member| world.machine_at(member)).collect();
     world.partition(Some(Partition::Apart(cut_off.clone())));
     world.run_for(Duration::from_secs(1));
-    world.await_that(healing::patience(world), |world| demand_closed_dockets(world, &cut_off))?;
+    world.await_that(healing::patience(world), |world| demand_closed_records(world, &cut_off))?;
     world.partition(None);
     Ok(())
 }
@@ -38,10 +38,10 @@ fn run_until_votes_are_relayed(world: &mut World, clients: &mut Clients) {
     }
 }
 
-fn demand_closed_dockets(world: &World, cut_off: &BTreeSet<MachineId>) -> Result<(), String> {
-    let survey = Survey::of(world);
-    for group in &survey.groups {
-        let voters = survey.voters(group).into_iter().filter_map(|voter| world.machine_at(voter));
+fn demand_closed_records(world: &World, cut_off: &BTreeSet<MachineId>) -> Result<(), String> {
+    let topology = Topology::of(world);
+    for group in &topology.groups {
+        let voters = topology.voters(group).into_iter().filter_map(|voter| world.machine_at(voter));
         let managers: Vec<_> = voters.filter(|voter| !cut_off.contains(voter)).collect();
         if 2 * managers.len() <= group.members.len() {
             continue;

@@ -138,7 +138,7 @@ impl World {
         if let Some(ring_time) = &mut self.ring_time {
             ring_time.note_answer(&operation);
             if refusal == Some(Refusal::Collected) {
-                ring_time.check_compacted(self.now, self.blueprint.tuning.history, &operation);
+                ring_time.check_compacted(self.now, self.spec.tuning.history, &operation);
             }
         }
         self.calls.place_in_ended.insert(call, self.calls.ended.len());

@@ -112,7 +112,7 @@ impl World {
 
     /// Starts a new machine with an empty disk.
     pub fn add_machine(&mut self) -> MachineId {
-        let sites = self.blueprint.sites;
+        let sites = self.spec.sites;
         self.add_machine_at(sites[self.machines.len() % sites.len()])
     }
 
@@ -126,7 +126,7 @@ impl World {
         let id = MachineId(self.machines.len());
         self.machines.push(Machine {
             site,
-            host: id.0 / self.blueprint.nodes_per_host,
+            host: id.0 / self.spec.nodes_per_host,
             address: id,
             receiver: id,
             node: None,
@@ -145,7 +145,7 @@ impl World {
 
     /// Does nothing if the machine runs already, or is gone.
     pub fn start(&mut self, id: MachineId) {
-        let skew = self.blueprint.clock_skew.mul_f64(self.dice.between(0.0, 1.0));
+        let skew = self.spec.clock_skew.mul_f64(self.dice.between(0.0, 1.0));
         // The others begin behind the ring's time, as real nodes do.
         let forces_clock = !skew.is_zero() && self.dice.chance(0.7);
         self.start_with(id, skew, forces_clock);
@@ -163,12 +163,12 @@ impl World {
 
     fn start_with(&mut self, id: MachineId, skew: Duration, forces_clock: bool) {
         let Machine { disk: Some(disk), process: None, .. } = &self.machines[id.0] else { return };
-        if self.blueprint.has_wal {
+        if self.spec.has_wal {
             disk.use_wal();
         }
         let store = disk.mount();
         self.machines[id.0].seeds = self.choose_seeds(id);
-        let clock = Clock::draw(&mut self.dice, self.blueprint.clock_drift);
+        let clock = Clock::draw(&mut self.dice, self.spec.clock_drift);
         let wall = self.wall_clock(id) + skew;
 
         self.acting = Some(id);
@@ -345,9 +345,9 @@ impl World {
             address: address.address(1),
             client_address: address.address(2),
             location: self.location(id),
-            found_with_replicas: founder.then_some(self.blueprint.replicas),
+            found_with_replicas: founder.then_some(self.spec.replicas),
             seeds: seeds.iter().map(|seed| self.machines[seed.0].address.address(1)).collect(),
-            tuning: self.blueprint.tuning.clone(),
+            tuning: self.spec.tuning.clone(),
         }
     }
 

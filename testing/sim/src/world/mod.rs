@@ -3,7 +3,6 @@
 //! The world is a driver like any other: it keeps its side of the contract with [`torc_protocol::Node`],
 //! and panics when a node breaks the other side.
 
-mod agenda;
 mod calls;
 mod clock;
 mod disk;
@@ -12,6 +11,7 @@ mod machine;
 mod network;
 mod process;
 mod ring_time;
+mod schedule;
 mod tcp;
 mod trace;
 mod twins;
@@ -28,7 +28,6 @@ use torc_protocol::identity::NodeId;
 
 use crate::dice::Dice;
 use crate::invariants::Invariants;
-pub(crate) use agenda::Agenda;
 pub use calls::CallId;
 use calls::Calls;
 pub(crate) use calls::Ending;
@@ -37,10 +36,11 @@ use machine::Machine;
 pub use machine::MachineId;
 use network::Network;
 pub use network::{Envelope, Fate};
-pub(crate) use network::{Grudge, Links, Partition};
+pub(crate) use network::{Links, MessageFault, Partition};
 use process::Input;
 pub use process::Turn;
 use ring_time::RingTime;
+pub(crate) use schedule::Schedule;
 pub use trace::Trace;
 use twins::Twins;
 
@@ -51,7 +51,7 @@ const MAX_PACKETS_A_SECOND: usize = 20_000;
 
 /// What stays the same for the whole of a run.
 #[derive(Clone, Debug)]
-pub(crate) struct Blueprint {
+pub(crate) struct RingSpec {
     pub replicas: u8,
     pub nodes: usize,
     /// New machines are dealt to sites in this pattern, over and over.
@@ -83,19 +83,19 @@ pub(crate) struct Weather {
     pub slow_syncs: f64,
 }
 
-enum Happening {
+enum WorldEvent {
     Arrival(Envelope),
     Turn(MachineId),
     SyncDone { machine: MachineId, start: u32, ticket: SyncTicket, batches: usize },
 }
 
 pub struct World {
-    pub(crate) blueprint: Blueprint,
+    pub(crate) spec: RingSpec,
     pub(crate) weather: Weather,
     pub(crate) max_packets_a_second: usize,
     now: Duration,
     dice: Dice,
-    agenda: Agenda<Happening>,
+    schedule: Schedule<WorldEvent>,
     machines: Vec<Machine>,
     network: Network,
     calls: Calls,
@@ -118,16 +118,16 @@ pub struct World {
 
 impl World {
     /// A world without machines. The first to be added founds the ring.
-    pub(crate) fn new(blueprint: Blueprint, mut dice: Dice, trace: Trace) -> Self {
+    pub(crate) fn new(spec: RingSpec, mut dice: Dice, trace: Trace) -> Self {
         let mut network = Network::default();
         network.slow_link_salt = dice.seed();
         Self {
-            blueprint,
+            spec,
             weather: Weather::default(),
             max_packets_a_second: MAX_PACKETS_A_SECOND,
             now: Duration::ZERO,
             dice,
-            agenda: Agenda::default(),
+            schedule: Schedule::default(),
             machines: Vec::new(),
             network,
             calls: Calls::default(),
@@ -155,7 +155,7 @@ impl World {
 
     /// Changes the settings of every node, whether it runs now or starts later.
     pub(crate) fn retune(&mut self, change: impl Fn(&mut Tuning)) {
-        change(&mut self.blueprint.tuning);
+        change(&mut self.spec.tuning);
         for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
             change(process.node.tuning_mut());
         }
@@ -163,15 +163,15 @@ impl World {
 
     /// Runs until some node has taken one turn. Gives `None` once the time is `until`.
     pub fn step(&mut self, until: Duration) -> Option<Turn> {
-        assert!(self.agenda.backlog() <= MAX_BACKLOG * self.machines.len(), "a storm of packets");
-        while let Some((at, happening)) = self.agenda.take_due(until) {
+        assert!(self.schedule.backlog() <= MAX_BACKLOG * self.machines.len(), "a storm of packets");
+        while let Some((at, happening)) = self.schedule.take_due(until) {
             self.now = at;
             match happening {
-                Happening::Turn(machine) => return Some(self.take_turn(machine)),
-                Happening::Arrival(Envelope { from, to, packet, .. }) => {
+                WorldEvent::Turn(machine) => return Some(self.take_turn(machine)),
+                WorldEvent::Arrival(Envelope { from, to, packet, .. }) => {
                     self.feed(to, Input::Packet { from, packet });
                 }
-                Happening::SyncDone { machine, start, ticket, batches } => {
+                WorldEvent::SyncDone { machine, start, ticket, batches } => {
                     self.finish_sync(machine, start, ticket, batches);
                 }
             }

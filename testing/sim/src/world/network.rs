@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use torc_protocol::Packet;
 
-use super::agenda::Slot;
+use super::schedule::Slot;
 use super::tcp::Tcp;
-use super::{Happening, MachineId, Weather, World};
+use super::{MachineId, Weather, World, WorldEvent};
 use crate::dice::Dice;
 
 #[derive(Clone, Debug)]
@@ -72,7 +72,7 @@ impl Links {
 
 /// For a while, some links pick on the packets that carry one kind of message.
 #[derive(Clone, Copy, Debug)]
-pub struct Grudge {
+pub struct MessageFault {
     pub kind: &'static str,
     pub links: Links,
     /// Without one, the packets are lost.
@@ -86,7 +86,7 @@ type Rule = Box<dyn FnMut(&Envelope) -> Fate>;
 pub(super) struct Network {
     pub slow_link_salt: u64,
     partition: Option<Partition>,
-    grudges: Vec<Grudge>,
+    message_faults: Vec<MessageFault>,
     /// How long each kind of message may straggle, drawn when it is first sent in bad weather.
     straggling: BTreeMap<&'static str, Option<Duration>>,
     rule: Option<Rule>,
@@ -96,8 +96,8 @@ pub(super) struct Network {
 }
 
 impl Network {
-    fn grudge_against(&self, envelope: &Envelope, now: Duration) -> Option<&Grudge> {
-        self.grudges.iter().find(|Grudge { kind, links, until, .. }| {
+    fn message_fault_for(&self, envelope: &Envelope, now: Duration) -> Option<&MessageFault> {
+        self.message_faults.iter().find(|MessageFault { kind, links, until, .. }| {
             now < *until && envelope.carries(kind) && links.include(envelope.from, envelope.to)
         })
     }
@@ -117,10 +117,10 @@ impl World {
         }
     }
 
-    /// Ends the weather, the partition and every grudge.
+    /// Ends the weather, the partition and every fault.
     pub(crate) fn calm_down(&mut self) {
         self.weather = Weather::default();
-        self.network.grudges.clear();
+        self.network.message_faults.clear();
         self.partition(None);
     }
 
@@ -132,10 +132,10 @@ impl World {
         self.network.partition = partition;
     }
 
-    pub(crate) fn bear(&mut self, grudge: Grudge) {
-        self.note(format_args!("{grudge:?}"));
-        self.network.grudges.retain(|older| self.now < older.until);
-        self.network.grudges.push(grudge);
+    pub(crate) fn add_message_fault(&mut self, fault: MessageFault) {
+        self.note(format_args!("{fault:?}"));
+        self.network.message_faults.retain(|older| self.now < older.until);
+        self.network.message_faults.push(fault);
     }
 
     /// Returns when the packet, and any duplicate of it, will arrive.
@@ -146,7 +146,7 @@ impl World {
         let fate = self.network.rule.as_mut().map_or(Fate::Deliver, |rule| rule(&envelope));
         let is_cut = self.network.partition.as_ref().is_some_and(|it| it.cuts(envelope.from, envelope.to));
         let is_shunned =
-            self.network.grudge_against(&envelope, self.now).is_some_and(|it| it.delay.is_none());
+            self.network.message_fault_for(&envelope, self.now).is_some_and(|it| it.delay.is_none());
         let mut arrivals = [None, None];
         self.network.held.extend((fate == Fate::Echo).then(|| envelope.clone()));
         if fate == Fate::Hold {
@@ -164,17 +164,17 @@ impl World {
     }
 
     fn launch(&mut self, envelope: Envelope) -> Slot {
-        let spite = self.network.grudge_against(&envelope, self.now).and_then(|grudge| grudge.delay);
-        let at = self.now + self.delay(&envelope) + spite.unwrap_or_default();
+        let extra_delay = self.network.message_fault_for(&envelope, self.now).and_then(|fault| fault.delay);
+        let at = self.now + self.delay(&envelope) + extra_delay.unwrap_or_default();
         self.trace_packet(&envelope, format_args!("due {:.6}", at.as_secs_f64()));
-        self.agenda.plan(at, Happening::Arrival(envelope))
+        self.schedule.plan(at, WorldEvent::Arrival(envelope))
     }
 
     pub(super) fn least_delay(&self, from: MachineId, to: MachineId) -> Duration {
         let (here, there) = (self.site(from), self.site(to));
         // Sites 0, 1 and 2 lie one, two and three `site_latency` apart.
         let distance = if here == there { 0 } else { u32::from(here + there) };
-        Duration::from_micros(100) + self.blueprint.site_latency * distance
+        Duration::from_micros(100) + self.spec.site_latency * distance
     }
 
     fn delay(&mut self, &Envelope { from, to, bulk, ref packet }: &Envelope) -> Duration {

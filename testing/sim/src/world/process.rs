@@ -11,10 +11,10 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::time::{Instant, Timestamp};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop, SyncTicket};
 
-use super::agenda::Slot;
 use super::clock::Clock;
+use super::schedule::Slot;
 use super::trace::Shown;
-use super::{CallId, Envelope, Happening, MachineId, World};
+use super::{CallId, Envelope, MachineId, World, WorldEvent};
 use crate::invariants::RunRecord;
 
 /// Packets beyond this many are lost on a paused node, as in a full socket buffer.
@@ -152,7 +152,7 @@ impl World {
     pub fn crash_during(&mut self, turn: &Turn, mut left: impl FnMut(usize) -> bool) {
         for (number, &slot) in turn.arrivals.iter().enumerate() {
             if !left(number)
-                && let Some(Happening::Arrival(envelope)) = self.agenda.cancel(slot)
+                && let Some(WorldEvent::Arrival(envelope)) = self.schedule.cancel(slot)
             {
                 self.trace_packet(&envelope, format_args!("never left after all"));
             }
@@ -162,8 +162,8 @@ impl World {
 
     /// The packets that a turn has just put on their way.
     pub(crate) fn sent_in(&self, turn: &Turn) -> impl Iterator<Item = &Envelope> {
-        turn.arrivals.iter().filter_map(|&slot| match self.agenda.get(slot)? {
-            Happening::Arrival(envelope) => Some(envelope),
+        turn.arrivals.iter().filter_map(|&slot| match self.schedule.get(slot)? {
+            WorldEvent::Arrival(envelope) => Some(envelope),
             _ => None,
         })
     }
@@ -172,7 +172,7 @@ impl World {
         let Some(process) = &mut self.machines[id.0].process else { return };
         process.paused = true;
         if let Some(slot) = process.next_turn.take() {
-            self.agenda.cancel(slot);
+            self.schedule.cancel(slot);
         }
         self.note(format_args!("{id:?} is paused"));
     }
@@ -215,7 +215,7 @@ impl World {
         process.leaving |= matches!(input, Input::Leave);
         process.inbox.push(input);
         if process.inbox.len() == 1 {
-            let lingers = self.dice.chance(self.blueprint.batching);
+            let lingers = self.dice.chance(self.spec.batching);
             let wait = if lingers { self.dice.millis(0.01, 2.0) } else { Duration::ZERO };
             self.plan_turn(id, self.now + wait);
         }
@@ -227,9 +227,9 @@ impl World {
         let at = at.max(process.last_turn + process.turn_length(at));
         if !process.paused
             && process.next_turn.is_none_or(|planned| at < planned.at)
-            && let Some(later) = process.next_turn.replace(self.agenda.plan(at, Happening::Turn(id)))
+            && let Some(later) = process.next_turn.replace(self.schedule.plan(at, WorldEvent::Turn(id)))
         {
-            self.agenda.cancel(later);
+            self.schedule.cancel(later);
         }
     }
 
@@ -259,7 +259,7 @@ impl World {
                     if let Some(ring_time) = &self.ring_time {
                         ring_time.check_clock(self.now, packet.clock());
                     }
-                    packet.backdate(self.blueprint.clock_lag);
+                    packet.backdate(self.spec.clock_lag);
                     let address = self.machines.get(MachineId::at(to).0);
                     let to = address.expect("a packet to an address that nobody ever had").receiver;
                     let packet = self.take_in(id, to, packet);
@@ -324,8 +324,8 @@ impl World {
             Some(sync) => machine.disk_busy_until.max(self.now) + sync,
             None => machine.disk_busy_until.max(self.now + latency),
         };
-        let done = Happening::SyncDone { machine: id, start: machine.starts, ticket, batches };
-        self.agenda.plan(machine.disk_busy_until, done);
+        let done = WorldEvent::SyncDone { machine: id, start: machine.starts, ticket, batches };
+        self.schedule.plan(machine.disk_busy_until, done);
     }
 
     pub(super) fn finish_sync(&mut self, id: MachineId, start: u32, ticket: SyncTicket, batches: usize) {
@@ -341,7 +341,7 @@ impl World {
     /// Clears up after a process that has ended. Its clients never hear back.
     pub(super) fn bury(&mut self, process: Process) {
         if let Some(slot) = process.next_turn {
-            self.agenda.cancel(slot);
+            self.schedule.cancel(slot);
         }
         self.past_events.add_all(process.node.events());
         let unread = process.inbox.iter().filter_map(|input| match input {

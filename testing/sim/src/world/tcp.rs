@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::agenda::{Agenda, Slot};
-use super::{Envelope, Happening, MachineId, World};
+use super::schedule::{Schedule, Slot};
+use super::{Envelope, MachineId, World, WorldEvent};
 
 /// A retransmission timeout is this much longer than the round trip, and doubles each time.
 const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
@@ -60,7 +60,7 @@ struct HeldUp {
 
 impl Stream {
     /// Fast retransmission: the packets that have been lost once arrive by `latest`.
-    fn hasten(&mut self, latest: Duration, now: Duration, agenda: &mut Agenda<Happening>) {
+    fn hasten(&mut self, latest: Duration, now: Duration, schedule: &mut Schedule<WorldEvent>) {
         self.held_up.retain(|packet| packet.slot.at > now);
         let mut in_order = now;
         for packet in &mut self.held_up {
@@ -68,8 +68,8 @@ impl Stream {
                 packet.arrival = packet.arrival.min(latest);
             }
             in_order = in_order.max(packet.arrival);
-            if let Some(happening) = agenda.cancel(packet.slot) {
-                packet.slot = agenda.plan(in_order, happening);
+            if let Some(happening) = schedule.cancel(packet.slot) {
+                packet.slot = schedule.plan(in_order, happening);
             }
             self.last_arrival = in_order;
         }
@@ -145,15 +145,15 @@ impl World {
         }
         if losses == 0 {
             // The acknowledgement of this packet shows the gap, and then the retransmission crosses.
-            stream.hasten(arrival + 2 * one_way + one_way / 2, self.now, &mut self.agenda);
+            stream.hasten(arrival + 2 * one_way + one_way / 2, self.now, &mut self.schedule);
         }
         stream.last_arrival = stream.last_arrival.max(arrival);
         let at = stream.last_arrival;
-        let slot = self.agenda.plan(at, Happening::Arrival(envelope));
+        let slot = self.schedule.plan(at, WorldEvent::Arrival(envelope));
         if losses > 0 || !stream.held_up.is_empty() {
             stream.held_up.push(HeldUp { slot, arrival, was_lost_once: losses == 1 });
         }
-        if let Some(Happening::Arrival(envelope)) = self.agenda.get(slot) {
+        if let Some(WorldEvent::Arrival(envelope)) = self.schedule.get(slot) {
             self.trace_packet(envelope, format_args!("due {:.6}", at.as_secs_f64()));
         }
         Some(slot)

@@ -52,7 +52,7 @@ impl World {
             self.note(format_args!(
                 "{id:?} {} on {}, {ring_config:?}: {bytes} bytes, {intents} intents, {open_txn_records} open dockets, \
                  pointers {pointers:?}, {} contacts, suspects {suspected:?}",
-                standing(&report),
+                membership(&report),
                 location.host,
                 report.contacts.len(),
             ));
@@ -96,7 +96,7 @@ impl World {
         }
         let Some(process) = &mut self.machines[id.0].process else { return };
         let report = process.node.report();
-        let facts: BTreeSet<_> = report.seats.iter().map(describe).chain([standing(&report)]).collect();
+        let facts: BTreeSet<_> = report.seats.iter().map(describe).chain([membership(&report)]).collect();
         let events = process.node.events().clone();
         let before = mem::replace(&mut process.shown, Shown { facts: facts.clone(), events: events.clone() });
 
@@ -115,7 +115,7 @@ impl World {
     }
 }
 
-fn standing(report: &Report) -> String {
+fn membership(report: &Report) -> String {
     match (&report.ring_config, &report.position) {
         (None, _) => format!("is {:?}, outside the ring", report.peer.id),
         (_, None) => format!("is {:?}, a spare", report.peer.id),

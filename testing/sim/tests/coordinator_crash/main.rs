@@ -84,8 +84,8 @@ fn ring_with_keys_apart(sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2])
     ring.insist(MachineId(0), deadline, filler).expect("a calm ring takes writes");
     ring.insist(MachineId(0), deadline, |attempt| write_both(&format!("old{attempt}")))
         .expect("a calm ring takes writes");
-    let survey = ring.settle();
-    let groups = KEYS.map(|key| survey.group_of(key));
+    let topology = ring.settle();
+    let groups = KEYS.map(|key| topology.group_of(key));
     assert_ne!(groups[0].range, groups[1].range, "the filler should have split the keys' segment");
     (ring, groups.map(|group| group.machines()))
 }

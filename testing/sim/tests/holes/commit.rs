@@ -2,14 +2,14 @@ use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Survey};
+use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
     let tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
     let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
     write(&mut ring, MachineId(0), filler);
-    let groups_of = |survey: Survey| ["a", "z"].map(|key| survey.group_of(key).machines());
+    let groups_of = |topology: Topology| ["a", "z"].map(|key| topology.group_of(key).machines());
     let mut groups = groups_of(ring.settle());
     // Balance may well give one node a seat in both. It is replaced, once others have taken its seats.
     for _ in 0..12 {

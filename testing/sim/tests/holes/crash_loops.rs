@@ -5,7 +5,7 @@ use std::time::Duration;
 use torc_checker::Request;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Survey};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 /// One segment that takes about twenty seconds to copy, with its members, and three spares.
 pub fn ring_with_slow_copies() -> (Scenario, Vec<MachineId>) {
@@ -26,7 +26,7 @@ fn ring_with_slow_copies_and(tuning: Tuning) -> (Scenario, Vec<MachineId>) {
 }
 
 fn sits(ring: &Scenario, node: MachineId) -> bool {
-    Survey::of(ring).group_of("m").machines().contains(&node)
+    Topology::of(ring).group_of("m").machines().contains(&node)
 }
 
 /// It is down for `down` seconds of every `period`. Gives the time until `is_done`.

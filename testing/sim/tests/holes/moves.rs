@@ -3,10 +3,10 @@
 use torc_checker::{Request, Span};
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Survey};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 fn sits(ring: &Scenario, node: MachineId) -> bool {
-    Survey::of(ring).group_of("k").machines().contains(&node)
+    Topology::of(ring).group_of("k").machines().contains(&node)
 }
 
 #[test]

@@ -4,7 +4,7 @@ use torc_protocol::events::Event;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_sim::script::*;
-use torc_sim::{Envelope, Layout, MachineId, Scenario, Survey};
+use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
 
 /// Returns the ids that an operator would have to give up.
 fn destroy(ring: &mut Scenario, machines: &[MachineId]) -> Vec<NodeId> {
@@ -40,8 +40,8 @@ fn an_operator_recovers_the_half_of_a_split_that_the_survivors_never_learned() {
     (0..3).for_each(|_| _ = ring.add_machine());
     ring.run_for(PROMISE);
 
-    let survey = Survey::of(&ring);
-    assert_eq!(["a", "z"].map(|key| survey.group_of(key).epoch), [whole.epoch, whole.epoch + 1]);
+    let topology = Topology::of(&ring);
+    assert_eq!(["a", "z"].map(|key| topology.group_of(key).epoch), [whole.epoch, whole.epoch + 1]);
     let lower = Request::of([get("m00")]);
     assert!(!matches!(ring.call(survivor, lower, SECOND), Outcome::Answered(_)));
 
@@ -69,7 +69,7 @@ fn no_view_names_a_node_whose_disk_does_not_hold_its_id() {
         ring.declare_lost(lost);
         let deadline = ring.now() + PROMISE;
         while ring.step(deadline).is_some() {
-            assert!(!Survey::of(&ring).group_of("k").machines().contains(&newcomer));
+            assert!(!Topology::of(&ring).group_of("k").machines().contains(&newcomer));
         }
 
         ring.crash(newcomer);
@@ -113,7 +113,7 @@ fn giving_up_an_heir_does_not_give_up_its_predecessor() {
         ring.leave(leaver);
         run_until(&mut ring, Event::SeatMoved);
         ring.run_for(SECOND);
-        assert!(!Survey::of(&ring).group_of("k").machines().contains(&leaver));
+        assert!(!Topology::of(&ring).group_of("k").machines().contains(&leaver));
 
         let lost = destroy(&mut ring, &[heir.expect("a fourth node"), doomed]);
         heal(&mut ring);
@@ -140,7 +140,7 @@ fn a_range_whose_every_replica_is_lost_is_founded_anew() {
         });
         run_until(&mut ring, Event::SeatRepaired);
         ring.run_for(SECOND);
-        let members = Survey::of(&ring).group_of("k").machines();
+        let members = Topology::of(&ring).group_of("k").machines();
         lose(&mut ring, |envelope| envelope.carries("Survey"));
         ring.run_for(3 * SECOND);
         destroy(&mut ring, &members);
@@ -149,7 +149,7 @@ fn a_range_whose_every_replica_is_lost_is_founded_anew() {
 
         let survivors = ring.running();
         let founder = survivors[seed as usize % survivors.len()];
-        assert!(Survey::of(&ring).group_of("k").members.is_empty());
+        assert!(Topology::of(&ring).group_of("k").members.is_empty());
         for attempt in ["first", "second"] {
             ring.found_anew(founder, KeyRange::ALL);
             write(&mut ring, founder, |number| Request::of([put(attempt, number.to_string())]));
@@ -180,7 +180,7 @@ fn a_range_is_founded_anew_beside_those_that_serve() {
         ring.declare_lost(lost);
         ring.run_for(PROMISE);
 
-        let mut gone = Survey::of(&ring).groups;
+        let mut gone = Topology::of(&ring).groups;
         gone.retain(|group| group.members.is_empty());
         let founder = ring.running()[0];
         gone.iter().for_each(|group| ring.found_anew(founder, group.range.clone()));

@@ -4,7 +4,7 @@ use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Envelope, Layout, MachineId, Scenario, Survey};
+use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
 
 /// Gives the ring and the cut-off members of `z`'s group, if the coordinator has made `a`'s segment the home.
 fn strand(seed: u64) -> Option<(Scenario, Vec<MachineId>)> {
@@ -12,8 +12,8 @@ fn strand(seed: u64) -> Option<(Scenario, Vec<MachineId>)> {
     let mut ring = Scenario::calm(seed, Layout::even(30, 5), tuning);
     write(&mut ring, MachineId(0), filler);
     ring.run_for(PROMISE);
-    let survey = ring.settle();
-    let [home, other] = ["a", "z"].map(|key| survey.group_of(key).machines());
+    let topology = ring.settle();
+    let [home, other] = ["a", "z"].map(|key| topology.group_of(key).machines());
     let absent: Vec<_> = other.into_iter().filter(|node| !home.contains(node)).collect();
 
     lose(&mut ring, |it| it.carries("Decide"));
@@ -33,7 +33,7 @@ fn the_home_goes_on_forgetting_and_the_commit_outlasts_all_its_managers() {
     let via = ring
         .running()
         .into_iter()
-        .find(|node| !absent.contains(node) && !Survey::of(&ring).group_of("a").machines().contains(node))
+        .find(|node| !absent.contains(node) && !Topology::of(&ring).group_of("a").machines().contains(node))
         .unwrap();
     let write_for_a_while = |ring: &mut Scenario| {
         let forgotten = ring.events().get(Event::DecisionsForgotten);
@@ -47,7 +47,7 @@ fn the_home_goes_on_forgetting_and_the_commit_outlasts_all_its_managers() {
     write_for_a_while(&mut ring);
     assert!(write_for_a_while(&mut ring) >= 5 * 10, "the five managers should forget about a run a second");
 
-    let managers = Survey::of(&ring).group_of("a").machines();
+    let managers = Topology::of(&ring).group_of("a").machines();
     for manager in managers.into_iter().filter(|&manager| manager != via) {
         ring.leave(manager);
         ring.run_for(2 * PROMISE);
@@ -63,7 +63,7 @@ fn the_home_goes_on_forgetting_and_the_commit_outlasts_all_its_managers() {
 #[test]
 fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
     let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
-    let managers = Survey::of(&ring).group_of("a").machines();
+    let managers = Topology::of(&ring).group_of("a").machines();
     let keeper = managers[4];
     let lose_besides = |ring: &mut Scenario, is_lost: fn(&Envelope) -> bool| {
         let absent = absent.clone();
@@ -90,7 +90,7 @@ fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
 #[test]
 fn two_managers_that_missed_a_retained_commit_do_not_make_it_forgotten() {
     let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
-    let managers = Survey::of(&ring).group_of("a").machines();
+    let managers = Topology::of(&ring).group_of("a").machines();
     let ignorant = [managers[3], managers[4]];
     lose(&mut ring, move |it| {
         let is_cut_off = absent.contains(&it.from) || absent.contains(&it.to);
@@ -110,7 +110,7 @@ fn two_managers_that_missed_a_retained_commit_do_not_make_it_forgotten() {
 #[test]
 fn a_retained_commit_outlasts_a_restart_of_all_its_managers() {
     let (mut ring, _) = (1..20).find_map(strand).expect("some seed makes that segment the home");
-    let managers = Survey::of(&ring).group_of("a").machines();
+    let managers = Topology::of(&ring).group_of("a").machines();
     ring.run_for(3 * PROMISE);
     for &manager in &managers {
         ring.crash(manager);

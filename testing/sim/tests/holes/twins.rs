@@ -6,7 +6,7 @@ use torc_checker::{Outcome, Request};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Survey};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 use crate::crash_loops::ring_with_slow_copies;
 
@@ -108,7 +108,7 @@ fn two_runs_that_cannot_talk_do_not_stop_repairs() {
     lose(&mut ring, move |it| [it.from, it.to].iter().all(|end| [original, copy].contains(end)));
     ring.destroy(dead);
     ring.run_for(90 * SECOND);
-    assert!(!Survey::of(&ring).group_of("m").machines().contains(&dead));
+    assert!(!Topology::of(&ring).group_of("m").machines().contains(&dead));
 }
 
 /// No view names either of them, so they can only hear of each other from their peers.

@@ -2,7 +2,7 @@ use torc_checker::{Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Survey};
+use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// A laggard pulls the whole segment from members who have just heard of its upper half's next view.
 /// If they answered for the lower half alone, it would believe itself level without the write.
@@ -104,7 +104,7 @@ fn an_evicted_member_keeps_its_data_while_its_seat_passes_from_heir_to_heir() {
     ring.pause(evicted);
     run_until(&mut ring, Event::ViewChosen);
     ring.run_for(SECOND);
-    let heir = Survey::of(&ring).group_of("k").machines()[4];
+    let heir = Topology::of(&ring).group_of("k").machines()[4];
     ring.pause(heir);
     run_until(&mut ring, Event::ViewChosen);
     [evicted, heir].into_iter().for_each(|node| ring.resume(node));

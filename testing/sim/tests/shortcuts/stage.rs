@@ -10,7 +10,7 @@ use torc_checker::{Request, Response, Span, Step};
 use torc_protocol::config::{Bug, Tuning};
 pub use torc_sim::script::{SECOND, get};
 use torc_sim::script::{put, range};
-use torc_sim::{CallId, Envelope, Fate, Layout, MachineId, Scenario, Survey};
+use torc_sim::{CallId, Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// How long a story waits for its next cue.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -51,9 +51,9 @@ impl Casting {
         });
         let filler: Vec<_> = (0..64).map(|n| stage.write(&format!("m{n:02}"))).collect();
         stage.ask(MachineId(0), Request::of(filler));
-        let survey = stage.settle();
+        let topology = stage.settle();
         let [k, z]: [[MachineId; 3]; 2] =
-            ["k", "z"].map(|key| survey.group_of(key).machines().try_into().expect("three members"));
+            ["k", "z"].map(|key| topology.group_of(key).machines().try_into().expect("three members"));
         let is_outside = |node: &MachineId| !k.contains(node) && !z.contains(node);
         let outsiders: Vec<_> = stage.running().into_iter().filter(is_outside).collect();
         let [fast, stamping, p, q, r, ..] = outsiders[..] else { unreachable!("two groups leave six over") };
@@ -132,7 +132,7 @@ pub fn scan_z() -> Step {
 impl Stage {
     /// The members of the only group, by arc, and the other nodes.
     pub fn cast<const M: usize, const S: usize>(&self) -> ([MachineId; M], [MachineId; S]) {
-        let members = Survey::of(self).group_of("").machines();
+        let members = Topology::of(self).group_of("").machines();
         let spares: Vec<_> = self.running().into_iter().filter(|node| !members.contains(node)).collect();
         (members.try_into().expect("so many members"), spares.try_into().expect("so many spares"))
     }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use torc_etcd_api::pb::{KeyValue, RangeResponse};
 
 use super::audit::Stretch;
-use super::{Anomaly, Flaw, Ledger, Snapshot};
+use super::{Anomaly, Flaw, Oracle, Snapshot};
 use crate::site::{Listing, Page, Record, Shape, Site, Stamp};
 
 /// It has a long history.
@@ -25,7 +25,7 @@ struct Store {
 }
 
 struct World {
-    ledger: Ledger,
+    oracle: Oracle,
     store: Store,
 }
 
@@ -36,9 +36,9 @@ impl World {
     }
 
     fn shaped(shape: Shape) -> Self {
-        let ledger = ledger(shape, "1/1");
-        let records = ledger.records();
-        let mut world = Self { ledger, store: Store { entries: BTreeMap::new(), revision: 0 } };
+        let oracle = oracle(shape, "1/1");
+        let records = oracle.records();
+        let mut world = Self { oracle, store: Store { entries: BTreeMap::new(), revision: 0 } };
         world.write(&records);
         world
     }
@@ -46,28 +46,28 @@ impl World {
     fn write(&mut self, records: &[Record]) {
         self.store.revision += 10;
         for &record in records {
-            let key = self.ledger.site.key(record);
+            let key = self.oracle.site.key(record);
             let entry = self.store.entries.entry(key.clone()).or_default();
             entry.key = key.into();
-            entry.value = self.ledger.site.value(record).into();
+            entry.value = self.oracle.site.value(record).into();
             entry.mod_revision = self.store.revision;
             entry.version += 1;
         }
     }
 
     fn send_edit(&self, article: u32) -> Stamp {
-        let latest = self.ledger.versions(article).latest();
-        self.ledger.begin_edit(latest)
+        let latest = self.oracle.versions(article).latest();
+        self.oracle.begin_edit(latest)
     }
 
     fn apply(&mut self, stamp: Stamp) {
-        self.write(&self.ledger.site.edit(stamp));
+        self.write(&self.oracle.site.edit(stamp));
     }
 
     fn edit(&mut self, article: u32) -> Stamp {
         let stamp = self.send_edit(article);
         self.apply(stamp);
-        self.ledger.edit_won(stamp, self.store.revision).unwrap();
+        self.oracle.edit_won(stamp, self.store.revision).unwrap();
         stamp
     }
 
@@ -80,7 +80,7 @@ impl World {
     }
 
     fn answer(&self, store: &Store, page: &Page) -> RangeResponse {
-        let request = self.ledger.site.page_request(page, None);
+        let request = self.oracle.site.page_request(page, None);
         let range = store.entries.range(request.key.to_vec()..request.range_end.to_vec());
         let mut kvs: Vec<_> = range.map(|(_, entry)| entry.clone()).collect();
         if page.is_newest_first() {
@@ -92,27 +92,27 @@ impl World {
     }
 
     fn check(&self, store: &Store, page: &Page, snapshot: Snapshot) -> Option<Flaw> {
-        flaw(self.ledger.check_page(page, &self.answer(store, page), snapshot))
+        flaw(self.oracle.check_page(page, &self.answer(store, page), snapshot))
     }
 
     fn check_tampered(&self, page: &Page, tamper: impl Fn(&mut RangeResponse)) -> Option<Flaw> {
         let mut answer = self.answer(&self.store, page);
         tamper(&mut answer);
-        flaw(self.ledger.check_page(page, &answer, self.now()))
+        flaw(self.oracle.check_page(page, &answer, self.now()))
     }
 
     fn audit(&self) -> Vec<Flaw> {
         let audit = |stretch: Stretch| {
             let found: Vec<_> =
                 self.store.entries.range(stretch.keys.clone()).map(|(_, entry)| entry.clone()).collect();
-            self.ledger.audit(&stretch, &found)
+            self.oracle.audit(&stretch, &found)
         };
-        self.ledger.stretches().into_iter().flat_map(audit).map(|anomaly| anomaly.flaw).collect()
+        self.oracle.stretches().into_iter().flat_map(audit).map(|anomaly| anomaly.flaw).collect()
     }
 }
 
-fn ledger(shape: Shape, share: &str) -> Ledger {
-    Ledger::new(Site::new("t/".into(), 1, shape), share.parse().unwrap())
+fn oracle(shape: Shape, share: &str) -> Oracle {
+    Oracle::new(Site::new("t/".into(), 1, shape), share.parse().unwrap())
 }
 
 fn flaw<T>(outcome: Result<T, Anomaly>) -> Option<Flaw> {
@@ -125,12 +125,12 @@ fn an_honest_store_passes() {
     for article in (0..120).map(|n| n % 7) {
         let loser = world.send_edit(article);
         world.edit(article);
-        world.ledger.edit_lost(loser).unwrap();
+        world.oracle.edit_lost(loser).unwrap();
     }
     for first in ALL_PAGES {
         let snapshot = world.now();
         let next =
-            |page: &Page| world.ledger.check_page(page, &world.answer(&world.store, page), snapshot).unwrap();
+            |page: &Page| world.oracle.check_page(page, &world.answer(&world.store, page), snapshot).unwrap();
         let pages = std::iter::successors(Some(first.clone()), next).count();
         assert_eq!(pages >= 4, matches!(first.listing, Listing::Category(_) | Listing::History(_)));
     }
@@ -173,7 +173,7 @@ fn damaged_answers_are_caught() {
         let mut longer = world.answer(&world.store, &Page { limit: page.limit + 1, ..page.clone() });
         longer.kvs.remove(20);
         let gap = if page.listing == Listing::Recent { Flaw::Stale } else { Flaw::Missing };
-        assert_eq!(flaw(world.ledger.check_page(&page, &longer, world.now())), Some(gap));
+        assert_eq!(flaw(world.oracle.check_page(&page, &longer, world.now())), Some(gap));
     }
 }
 
@@ -181,8 +181,8 @@ fn damaged_answers_are_caught() {
 fn another_article_is_no_answer() {
     let world = World::new();
     let answer = world.answer(&world.store, &BODY);
-    assert_eq!(flaw(world.ledger.check_read(ARTICLE, &answer, world.now())), None);
-    assert_eq!(flaw(world.ledger.check_read(ARTICLE + 1, &answer, world.now())), Some(Flaw::Misplaced));
+    assert_eq!(flaw(world.oracle.check_read(ARTICLE, &answer, world.now())), None);
+    assert_eq!(flaw(world.oracle.check_read(ARTICLE + 1, &answer, world.now())), Some(Flaw::Misplaced));
 }
 
 #[test]
@@ -230,27 +230,27 @@ fn an_edit_cannot_commit_beneath_a_read() {
     let world = World::new();
     let stamp = world.send_edit(ARTICLE);
     assert_eq!(world.check(&world.store, &BODY, Snapshot { revision: 100, ..world.now() }), None);
-    assert_eq!(flaw(world.ledger.edit_won(stamp, 99)), Some(Flaw::OutsideSnapshot));
+    assert_eq!(flaw(world.oracle.edit_won(stamp, 99)), Some(Flaw::OutsideSnapshot));
 }
 
 #[test]
 fn two_edits_of_one_version_cannot_both_win_or_both_lose() {
     let world = World::new();
     let [first, second] = [1, 1].map(|article| world.send_edit(article));
-    assert_eq!(flaw(world.ledger.edit_won(first, 20)), None);
-    assert_eq!(flaw(world.ledger.edit_won(second, 30)), Some(Flaw::Fork));
+    assert_eq!(flaw(world.oracle.edit_won(first, 20)), None);
+    assert_eq!(flaw(world.oracle.edit_won(second, 30)), Some(Flaw::Fork));
 
     let [first, second] = [ARTICLE, ARTICLE].map(|article| world.send_edit(article));
-    assert_eq!(flaw(world.ledger.edit_lost(first)), None);
+    assert_eq!(flaw(world.oracle.edit_lost(first)), None);
     assert_eq!(world.check(&world.store, &BODY, world.now()), Some(Flaw::Stale));
-    assert_eq!(flaw(world.ledger.edit_lost(second)), Some(Flaw::LostToNobody));
+    assert_eq!(flaw(world.oracle.edit_lost(second)), Some(Flaw::LostToNobody));
 }
 
 #[test]
 fn an_edit_that_lost_is_never_seen() {
     let mut world = World::new();
     let [loser, _] = [ARTICLE, ARTICLE].map(|article| world.send_edit(article));
-    world.ledger.edit_lost(loser).unwrap();
+    world.oracle.edit_lost(loser).unwrap();
     world.apply(loser);
     for page in ALL_PAGES {
         assert_eq!(world.check(&world.store, &page, world.now()), Some(Flaw::Phantom));
@@ -259,7 +259,7 @@ fn an_edit_that_lost_is_never_seen() {
     let seen = world.send_edit(1);
     world.apply(seen);
     assert_eq!(world.check(&world.store, &Page { positions: 1..2, ..BODY }, world.now()), None);
-    assert_eq!(flaw(world.ledger.edit_lost(seen)), Some(Flaw::Phantom));
+    assert_eq!(flaw(world.oracle.edit_lost(seen)), Some(Flaw::Phantom));
 }
 
 #[test]
@@ -269,10 +269,10 @@ fn the_audit_misses_no_part_of_an_acknowledged_edit() {
     {
         let mut world = World::new();
         let stamp = world.send_edit(ARTICLE);
-        let mut records = world.ledger.site.edit(stamp);
+        let mut records = world.oracle.site.edit(stamp);
         records.remove(part);
         world.write(&records);
-        world.ledger.edit_won(stamp, world.store.revision).unwrap();
+        world.oracle.edit_won(stamp, world.store.revision).unwrap();
         assert_eq!(world.audit(), [expected]);
     }
 }
@@ -282,10 +282,10 @@ fn the_audit_finds_any_part_of_an_unanswered_edit_even_once_overwritten() {
     for part in 0..5 {
         let mut world = World::new();
         let unanswered = world.send_edit(ARTICLE);
-        world.write(&[world.ledger.site.edit(unanswered)[part]]);
-        assert!(world.ledger.is_in_doubt(ARTICLE));
+        world.write(&[world.oracle.site.edit(unanswered)[part]]);
+        assert!(world.oracle.is_in_doubt(ARTICLE));
         world.edit(ARTICLE);
-        assert!(!world.ledger.is_in_doubt(ARTICLE));
+        assert!(!world.oracle.is_in_doubt(ARTICLE));
         assert_eq!(world.audit().len(), 1);
     }
 }
@@ -305,7 +305,7 @@ fn the_audit_finds_what_a_refused_edit_left_behind() {
     let mut world = World::new();
     let loser = world.send_edit(ARTICLE);
     world.edit(ARTICLE);
-    world.ledger.edit_lost(loser).unwrap();
+    world.oracle.edit_lost(loser).unwrap();
     world.apply(loser);
     assert_eq!(world.audit(), [Flaw::Phantom; 5]);
 }

@@ -6,11 +6,11 @@ use crate::site::Layout;
 impl World {
     /// The same store, as a process sees it that has not been there before.
     fn seen_by(&self, share: &str) -> Self {
-        Self { ledger: ledger(Shape::plain(200), share), store: self.store.clone() }
+        Self { oracle: oracle(Shape::plain(200), share), store: self.store.clone() }
     }
 
     fn append(&mut self) -> Record {
-        let record = self.ledger.begin_append(ARTICLE);
+        let record = self.oracle.begin_append(ARTICLE);
         self.write(&[record]);
         record
     }
@@ -25,7 +25,7 @@ fn wide_edits_are_checked_in_every_layout() {
             assert_eq!(world.check(&world.store, &page, world.now()), None);
         }
         assert_eq!(world.audit(), []);
-        world.store.entries.remove(&world.ledger.site.key_at(Listing::Links(94), 3));
+        world.store.entries.remove(&world.oracle.site.key_at(Listing::Links(94), 3));
         assert_eq!(world.audit(), [Flaw::Missing]);
     }
 }
@@ -36,7 +36,7 @@ fn an_append_must_be_there_once_it_is_acknowledged_and_may_be_before() {
     let before = world.store.clone();
     let record = world.append();
     assert_eq!(world.audit(), []);
-    world.ledger.append_done(record, world.store.revision).unwrap();
+    world.oracle.append_done(record, world.store.revision).unwrap();
     assert_eq!(world.check(&world.store, &Page::RECENT, world.now()), None);
     assert_eq!(world.check(&before, &Page::RECENT, world.now()), Some(Flaw::Stale));
     assert_eq!(world.seen_by("1/1").audit(), [Flaw::Phantom]);
@@ -64,7 +64,7 @@ fn another_process_s_edit_must_stay_once_it_has_been_read() {
 fn each_share_audits_its_own_articles() {
     let mut first = World::new().seen_by("1/2");
     let stamp = first.edit(ARTICLE);
-    first.store.entries.remove(&first.ledger.site.key(first.ledger.site.edit(stamp)[1]));
+    first.store.entries.remove(&first.oracle.site.key(first.oracle.site.edit(stamp)[1]));
     let mut second = first.seen_by("2/2");
     second.edit(199);
     first.store = second.store.clone();
@@ -81,7 +81,7 @@ fn recent_changes_tell_a_later_run_all_that_the_store_must_hold() {
         .answer(&later.store, &Page::RECENT)
         .kvs
         .iter()
-        .for_each(|entry| later.ledger.recall(entry).unwrap());
+        .for_each(|entry| later.oracle.recall(entry).unwrap());
     later.edit(ARTICLE);
     assert_eq!(later.audit(), []);
 }

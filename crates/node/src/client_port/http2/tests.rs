@@ -14,7 +14,7 @@ use torc_protocol::api::{Answer, Effect, Entry, MAX_REQUEST_BYTES, Outcome, Page
 use torc_protocol::time::Timestamp;
 
 use super::*;
-use crate::door::Slots;
+use crate::gate::Slots;
 
 const VALUE_BYTES: usize = 100_000;
 

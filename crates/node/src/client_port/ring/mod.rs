@@ -1,8 +1,8 @@
 //! The ring page, and the two questions that it asks. It needs nothing but this one node.
 
+mod cache;
 mod nodes;
 mod picture;
-mod surveyor;
 
 use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
@@ -13,7 +13,7 @@ use axum::{Json, Router};
 use percent_encoding::percent_decode_str;
 
 use crate::driver::Handle;
-use surveyor::Surveyor;
+use cache::TopologyCache;
 
 const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
@@ -30,22 +30,22 @@ const ONLY_OURS: &str = "default-src 'self'; img-src data:";
 
 pub fn routes(node: Handle) -> Router {
     let questions = Router::new().route("/ring", get(ring)).route("/ring/route", get(route));
-    FILES.into_iter().fold(questions.with_state(Surveyor::start(node)), |router, (path, kind, text)| {
+    FILES.into_iter().fold(questions.with_state(TopologyCache::start(node)), |router, (path, kind, text)| {
         router.route(path, get(([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, ONLY_OURS)], text)))
     })
 }
 
-async fn ring(State(surveyor): State<Surveyor>) -> Result<impl IntoResponse, StatusCode> {
-    let sighting = surveyor.recent().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    Ok(([(CONTENT_TYPE, "application/json")], sighting.picture.clone()))
+async fn ring(State(cache): State<TopologyCache>) -> Result<impl IntoResponse, StatusCode> {
+    let cached = cache.recent().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    Ok(([(CONTENT_TYPE, "application/json")], cached.picture.clone()))
 }
 
 /// `?key=` is followed by any bytes, percent-encoded.
 async fn route(
-    State(surveyor): State<Surveyor>,
+    State(cache): State<TopologyCache>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, StatusCode> {
     let key = query.as_deref().and_then(|query| query.strip_prefix("key=")).ok_or(StatusCode::BAD_REQUEST)?;
-    let sighting = surveyor.recent().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    Ok(Json(picture::whereabouts(&sighting.survey, &percent_decode_str(key).collect())))
+    let cached = cache.recent().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    Ok(Json(picture::whereabouts(&cached.topology, &percent_decode_str(key).collect())))
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::Serialize;
 use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::report::{DiskSpace, Report};
-use torc_survey::{Standing, Survey, client_ops_per_second};
+use torc_topology::{ReplicaStatus, Topology, client_ops_per_second};
 
 use super::picture::id;
 
@@ -17,7 +17,7 @@ pub struct Node<'a> {
     address: SocketAddr,
     #[serde(flatten)]
     location: Location,
-    /// The gravest first. A healthy node has none.
+    /// The worst first. A healthy node has none.
     conditions: Vec<Condition>,
     /// Absent for a node that did not answer.
     figures: Option<Figures<'a>>,
@@ -53,13 +53,13 @@ struct Figures<'a> {
 }
 
 /// Those that answered come first, in the order of the ring.
-pub fn list(survey: &Survey) -> Vec<Node<'_>> {
-    let mut reports = Vec::from_iter(&survey.nodes);
+pub fn list(topology: &Topology) -> Vec<Node<'_>> {
+    let mut reports = Vec::from_iter(&topology.nodes);
     reports.sort_by_key(|report| report.place());
-    let mut nodes = Vec::from_iter(reports.into_iter().map(|report| present(survey, report)));
-    nodes.extend(absentees(survey));
+    let mut nodes = Vec::from_iter(reports.into_iter().map(|report| present(topology, report)));
+    nodes.extend(absentees(topology));
 
-    for peer in survey.unreachable() {
+    for peer in topology.unreachable() {
         let is_it = |node: &&mut Node| node.address == peer.address && node.location == peer.location;
         match nodes.iter_mut().find(is_it) {
             Some(node) => node.conditions.insert(0, Condition::Unreachable),
@@ -70,7 +70,7 @@ pub fn list(survey: &Survey) -> Vec<Node<'_>> {
     nodes
 }
 
-fn present<'a>(survey: &Survey, report: &'a Report) -> Node<'a> {
+fn present<'a>(topology: &Topology, report: &'a Report) -> Node<'a> {
     let mut conditions = Vec::new();
     for (condition, is_present) in [
         (Condition::KeepsRestarting, report.keeps_restarting),
@@ -86,7 +86,7 @@ fn present<'a>(survey: &Survey, report: &'a Report) -> Node<'a> {
     let figures = Figures {
         client_address: report.client_address,
         release: &report.release,
-        place: report.position.as_ref().and_then(|(arc, key)| Some((*arc, survey.segment_at(key)?))),
+        place: report.position.as_ref().and_then(|(arc, key)| Some((*arc, topology.segment_at(key)?))),
         bytes: report.bytes,
         max_bytes: report.max_bytes,
         disk_free_bytes: report.vitals.disk.map(|disk| disk.free),
@@ -102,13 +102,13 @@ fn present<'a>(survey: &Survey, report: &'a Report) -> Node<'a> {
     }
 }
 
-fn absentees(survey: &Survey) -> Vec<Node<'static>> {
-    let answered: HashSet<NodeId> = survey.nodes.iter().map(|report| report.peer.id).collect();
+fn absentees(topology: &Topology) -> Vec<Node<'static>> {
+    let answered: HashSet<NodeId> = topology.nodes.iter().map(|report| report.peer.id).collect();
     let mut absentees = BTreeMap::new();
-    for contact in survey.silent.iter().filter(|contact| !answered.contains(&contact.peer.id)) {
+    for contact in topology.silent.iter().filter(|contact| !answered.contains(&contact.peer.id)) {
         absentees.insert(contact.peer.id, (contact.peer.address, &contact.location, Condition::Gone));
     }
-    for member in survey.segments.iter().flat_map(|segment| segment.with(Standing::Unreachable)) {
+    for member in topology.segments.iter().flat_map(|segment| segment.with(ReplicaStatus::Unreachable)) {
         absentees.insert(member.peer.id, (member.peer.address, &member.location, Condition::Down));
     }
     let entry = |(node, (address, location, condition))| absent(id(node), address, location, condition);

@@ -30,4 +30,4 @@ export function size(bytes) {
 }
 
 // The class that colours a replica which does not vote.
-export const flaw = standing => ({ voting: "", unreachable: "down" })[standing] ?? "short";
+export const flaw = status => ({ voting: "", unreachable: "down" })[status] ?? "short";

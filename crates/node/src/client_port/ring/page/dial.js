@@ -188,8 +188,8 @@ export class Dial {
   }
 
   drawFlaws() {
-    const flawed = this.seats.filter(seat => flaw(seat.standing));
-    return pathsByKind(flawed, seat => flaw(seat.standing), seat => flag(seat.span, FLAWS));
+    const flawed = this.seats.filter(seat => flaw(seat.status));
+    return pathsByKind(flawed, seat => flaw(seat.status), seat => flag(seat.span, FLAWS));
   }
 
   drawMoves() {

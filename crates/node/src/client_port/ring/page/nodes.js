@@ -18,7 +18,7 @@ const CONDITIONS = {
   gone: { text: "gone", colour: "faint" },
 };
 
-const gravest = node => node.conditions[0] ?? "healthy";
+const worst = node => node.conditions[0] ?? "healthy";
 export const health = node =>
   node.conditions.length ? node.conditions.map(name => CONDITIONS[name].text).join(", ") : "healthy";
 
@@ -48,8 +48,8 @@ const COLUMNS = [
   },
   {
     title: "Health",
-    cell: node => html("span", { class: CONDITIONS[gravest(node)].colour }, health(node)),
-    order: node => Object.keys(CONDITIONS).indexOf(gravest(node)),
+    cell: node => html("span", { class: CONDITIONS[worst(node)].colour }, health(node)),
+    order: node => Object.keys(CONDITIONS).indexOf(worst(node)),
   },
   { title: "Site", cell: node => html("span", { class: `site ${node.siteColour}` }, node.site), order: node => node.site },
   { title: "Address", kind: "code", cell: node => node.address, order: node => node.address },

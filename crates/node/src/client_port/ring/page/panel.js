@@ -18,8 +18,8 @@ function table(header, items, cellsOf, most = Infinity) {
 }
 
 export function showPanel(ring) {
-  const { gravity, headline, concerns } = ring.verdict;
-  document.getElementById("verdict").className = gravity;
+  const { severity, headline, concerns } = ring.verdict;
+  document.getElementById("verdict").className = severity;
   show("verdict", html("strong", {}, headline), concerns.map(concern => html("p", {}, concern.text)));
 
   const siteName = ({ name, colour }) => html("span", { class: `site ${colour}` }, name);
@@ -52,14 +52,14 @@ export function showPanel(ring) {
 // `whereabouts` is undefined while no key is typed, and null for a key that nobody holds.
 export function showWhereabouts(ring, whereabouts) {
   if (!whereabouts) return show("whereabouts", whereabouts === null ? note("No reachable node holds this key.") : []);
-  // The route may be from a later survey than the drawing, and name a node that has only just joined.
+  // The route may be from a later topology than the drawing, and name a node that has only just joined.
   const nodeOf = id => ring.byId.get(id) ?? { host: "a new node", address: "", colour: "" };
   const replicas = table(["Arc", "Replica", `Route from ${nodeOf(ring.entrance).host}`], whereabouts.replicas, (replica, arc) => {
     const node = nodeOf(replica.node);
     const hops = replica.route.slice(1).map(id => `› ${nodeOf(id).host}`);
     if (replica.route.at(-1) !== replica.node) hops.push(`⇢ ${node.host}`);
     const route = hops.length ? hops.flatMap(hop => [html("span", {}, hop), " "]) : "here";
-    return [html("span", { class: flaw(replica.standing) }, `${arc + 1}`), badge(node), html("span", { class: "route" }, route)];
+    return [html("span", { class: flaw(replica.status) }, `${arc + 1}`), badge(node), html("span", { class: "route" }, route)];
   });
   show("whereabouts", note(`Its segment holds ${whereabouts.range}.`), replicas);
 }
@@ -78,10 +78,10 @@ function describeRing({ nodes, segments, replicas }) {
   ];
 }
 
-function describeSeat(ring, { node, segment, standing, work }) {
+function describeSeat(ring, { node, segment, status, work }) {
   const lines = [node.host, `${node.site} · ${node.address}`];
   lines.push(node.figures ? `${health(node)} · holds ${size(node.figures.bytes)}` : health(node));
   if (!segment) return [...lines, "a spare"];
-  const state = flaw(standing) === "short" ? "catching up" : `${percent(work, ring.work)} of all work`;
+  const state = flaw(status) === "short" ? "catching up" : `${percent(work, ring.work)} of all work`;
   return [...lines, html("br", {}), key(segment), `${size(segment.bytes)} · ${state}`];
 }

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use torc_protocol::report::{ClientTraffic, Report};
 
-use crate::Survey;
+use crate::Topology;
 
 /// One [`ClientTraffic::INTERVAL`] of the whole ring.
 #[derive(Debug, PartialEq, Serialize)]
@@ -15,7 +15,7 @@ pub struct TrafficSample {
     pub p99_ms: Option<f64>,
 }
 
-impl Survey {
+impl Topology {
     /// The newest comes last. What a node served before it died or restarted is missing.
     pub fn client_traffic(&self) -> Vec<TrafficSample> {
         let histories = || self.nodes.iter().map(|node| &node.vitals.client_traffic);
@@ -73,7 +73,7 @@ fn quantile_ms(by_latency: &[u64], quantile: f64) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{node, survey};
+    use crate::fixtures::{node, topology};
 
     #[test]
     fn histories_of_different_lengths_are_added_up_from_their_newest_ends() {
@@ -81,7 +81,7 @@ mod tests {
         let mut nodes = [node(1, []), node(2, []), node(3, [])];
         nodes[0].vitals.client_traffic = vec![traffic(0, &[10]), traffic(0, &[]), traffic(0, &[50])];
         nodes[1].vitals.client_traffic = vec![traffic(5, &[0, 0, 0, 50])];
-        let samples = survey(nodes).client_traffic();
+        let samples = topology(nodes).client_traffic();
 
         let rates = Vec::from_iter(samples.iter().map(|it| (it.ops_per_second, it.errors_per_second)));
         assert_eq!(rates, [(2.0, 0.0), (0.0, 0.0), (20.0, 1.0)]);

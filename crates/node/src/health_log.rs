@@ -57,7 +57,7 @@ enum State {
     Logged,
 }
 
-pub async fn keep_watch(node: Handle) {
+pub async fn run(node: Handle) {
     let mut states = [State::Absent; TROUBLES.len()];
     let mut logged_offset_ms = 0;
     while let Some(snapshot) = node.inspect().await {

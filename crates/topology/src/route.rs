@@ -7,9 +7,9 @@ use torc_protocol::identity::NodeId;
 use torc_protocol::keys::Key;
 use torc_protocol::report::Report;
 
-use crate::Survey;
+use crate::Topology;
 
-impl Survey {
+impl Topology {
     /// The nodes from the entrance to the one whose stretch has `key` on `arc`, both included. Each passes
     /// the lookup to the furthest live node that it points to and that does not lie beyond the key.
     pub fn route(&self, arc: u8, key: &Key) -> Vec<NodeId> {
@@ -30,7 +30,7 @@ impl Survey {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{node, survey};
+    use crate::fixtures::{node, topology};
 
     /// Node `n` of 30 begins at the key `n % 10` of arc `n / 10`.
     fn route(dead: Option<u16>, origin: u64, arc: u8, key: &'static str) -> Vec<u64> {
@@ -39,8 +39,8 @@ mod tests {
             pointers: [1, 2, 4, 8, 16].map(|ahead| NodeId((u64::from(number) + ahead) % 30)).into(),
             ..node(number, [])
         };
-        let ring = survey(Vec::from_iter((0..30).filter(|&number| Some(number) != dead).map(placed)));
-        Survey { entrance: NodeId(origin), ..ring }.route(arc, &key.into()).iter().map(|id| id.0).collect()
+        let ring = topology(Vec::from_iter((0..30).filter(|&number| Some(number) != dead).map(placed)));
+        Topology { entrance: NodeId(origin), ..ring }.route(arc, &key.into()).iter().map(|id| id.0).collect()
     }
 
     #[test]

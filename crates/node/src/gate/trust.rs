@@ -29,13 +29,13 @@ const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
 pub struct Trust {
     invitation: PathBuf,
     addresses: Vec<IpAddr>,
-    papers: watch::Sender<Papers>,
+    tls: watch::Sender<TlsState>,
     stored_list: PathBuf,
     stored_edition: Mutex<u64>,
     pub refusals: Counter,
 }
 
-pub struct Papers {
+pub struct TlsState {
     pub certificate: Certificate,
     pub revocations: Revocations,
     credentials: Arc<Credentials>,
@@ -44,7 +44,7 @@ pub struct Papers {
     to_peers: Dialler,
 }
 
-impl Papers {
+impl TlsState {
     fn new(
         certificate: Certificate,
         credentials: Arc<Credentials>,
@@ -83,7 +83,7 @@ impl Trust {
         });
         Ok(Arc::new(Self {
             stored_edition: stored.as_ref().map_or(0, Revocations::edition).into(),
-            papers: watch::Sender::new(Papers::of(invitation, credentials, stored)?),
+            tls: watch::Sender::new(TlsState::of(invitation, credentials, stored)?),
             invitation: file.into(),
             addresses,
             stored_list,
@@ -91,19 +91,19 @@ impl Trust {
         }))
     }
 
-    pub fn papers(&self) -> watch::Ref<'_, Papers> {
-        self.papers.borrow()
+    pub fn tls(&self) -> watch::Ref<'_, TlsState> {
+        self.tls.borrow()
     }
 
     /// Tells of each renewal, and each new list.
-    pub fn changes(&self) -> watch::Receiver<Papers> {
-        self.papers.subscribe()
+    pub fn changes(&self) -> watch::Receiver<TlsState> {
+        self.tls.subscribe()
     }
 
     pub(super) async fn accept(&self, port: Port, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
         let acceptor = match port {
-            Port::Peers => self.papers().from_peers.clone(),
-            Port::Clients => self.papers().from_clients.clone(),
+            Port::Peers => self.tls().from_peers.clone(),
+            Port::Clients => self.tls().from_clients.clone(),
         };
         let accepted = acceptor.accept(socket).await;
         let accepted = if port == Port::Peers { accepted.and_then(only_a_node) } else { accepted };
@@ -113,7 +113,7 @@ impl Trust {
     }
 
     pub async fn greet_peer(&self, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
-        let dialler = self.papers().to_peers.clone();
+        let dialler = self.tls().to_peers.clone();
         only_a_node(dialler.connect(&socket.peer_addr()?.ip().to_string(), socket).await?)
     }
 
@@ -126,7 +126,7 @@ impl Trust {
             }
         };
         tokio::select! {
-            _ = changes.wait_for(|papers| papers.revocations.contains(certificate)) => {
+            _ = changes.wait_for(|tls| tls.revocations.contains(certificate)) => {
                 refusal(certificate, "has been revoked")
             }
             () = expiry => refusal(certificate, "has expired"),
@@ -135,13 +135,13 @@ impl Trust {
 
     /// Puts a list of revocations in force, unless a later one is.
     pub fn adopt(&self, pem: &str) -> Result<()> {
-        let papers = self.papers();
-        let list = papers.credentials.verify(pem)?;
-        if list.edition() > papers.revocations.edition() {
+        let tls = self.tls();
+        let list = tls.credentials.verify(pem)?;
+        if list.edition() > tls.revocations.edition() {
             tracing::info!(revoked = list.serials().len(), "has a new list of revocations");
-            let next = Papers::new(papers.certificate.clone(), papers.credentials.clone(), list)?;
-            drop(papers);
-            self.papers.send_replace(next);
+            let next = TlsState::new(tls.certificate.clone(), tls.credentials.clone(), list)?;
+            drop(tls);
+            self.tls.send_replace(next);
         }
         Ok(())
     }
@@ -149,8 +149,8 @@ impl Trust {
     /// Returns once the list in force would outlast a power cut.
     pub async fn store(&self) -> Result<()> {
         let mut stored_edition = self.stored_edition.lock().await;
-        if self.papers().revocations.edition() > *stored_edition {
-            let (list, path) = (self.papers().revocations.clone(), self.stored_list.clone());
+        if self.tls().revocations.edition() > *stored_edition {
+            let (list, path) = (self.tls().revocations.clone(), self.stored_list.clone());
             *stored_edition = spawn_blocking(move || list.save(&path).map(|()| list.edition())).await??;
         }
         Ok(())
@@ -183,18 +183,18 @@ impl Trust {
 
     fn renew(&self) -> Result<()> {
         let invitation = Invitation::read(&self.invitation)?;
-        if invitation.certificate != self.papers().certificate {
+        if invitation.certificate != self.tls().certificate {
             let credentials = invitation.credentials(&self.addresses)?;
-            let known = credentials.verify(self.papers().revocations.pem());
+            let known = credentials.verify(self.tls().revocations.pem());
             let known = known.ok().context("the new invitation is to another ring")?;
-            self.papers.send_replace(Papers::of(invitation, credentials, Some(known))?);
+            self.tls.send_replace(TlsState::of(invitation, credentials, Some(known))?);
             tracing::info!("renewed its certificate");
         }
         Ok(())
     }
 
     fn warn_of_expiry(&self) {
-        let left = self.papers().certificate.time_left();
+        let left = self.tls().certificate.time_left();
         if left < WARN_BEFORE_EXPIRY {
             let (days, file) = (left.div_duration_f64(DAY).ceil(), self.invitation.display());
             tracing::warn!("its certificate expires within {days} days; put a new invitation at {file}");

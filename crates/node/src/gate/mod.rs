@@ -3,10 +3,10 @@
 //! On a ring with TLS, nothing that a stranger sends is read by anything but the handshake. Connections that
 //! have not got in yet, and those that have, are each bounded in number, at the cost of whoever has the most.
 
+mod handshake_limiter;
 mod log;
 mod slots;
 mod trust;
-mod turnstile;
 
 use std::io;
 use std::net::SocketAddr;
@@ -19,10 +19,10 @@ use tokio::time::timeout;
 use torc_tls::{Certificate, Stream};
 
 use crate::listener::Listener;
+use handshake_limiter::HandshakeLimiter;
 pub use log::log_failure;
 pub use slots::{Slot, Slots};
 pub use trust::Trust;
-use turnstile::Turnstile;
 
 pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 const WAITING_CONNECTIONS: u64 = 1024;
@@ -37,7 +37,7 @@ pub enum Port {
 }
 
 /// A connection that has got in.
-pub struct Guest {
+pub struct Admitted {
     pub stream: Stream,
     pub from: SocketAddr,
     /// None in plain text, where anybody may do anything.
@@ -45,33 +45,36 @@ pub struct Guest {
     pub slot: Arc<Slot>,
 }
 
-pub struct Door {
+pub struct ConnectionGate {
     listener: Listener,
-    porter: Porter,
+    keeper: Gatekeeper,
 }
 
-/// Stays with the guests who are inside after the door has closed.
-struct Porter {
+/// Stays with the guests who are inside after the gate has closed.
+struct Gatekeeper {
     port: Port,
     trust: Option<Arc<Trust>>,
     waiting: Arc<Slots>,
     inside: Arc<Slots>,
-    turnstile: Turnstile,
+    limiter: HandshakeLimiter,
 }
 
-impl Door {
+impl ConnectionGate {
     pub fn new(listener: Listener, port: Port, trust: Option<Arc<Trust>>) -> Self {
-        // The two doors together leave an eighth of the descriptors to the disk, and a quarter for dialling.
+        // The two gates together leave an eighth of the descriptors to the disk, and a quarter for dialling.
         let descriptors = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
         let inside = if port == Port::Peers { PEER_CONNECTIONS } else { CLIENT_CONNECTIONS };
         let waiting = Slots::new(WAITING_CONNECTIONS.min(descriptors / 16) as usize);
         let inside = Slots::new(inside.min(descriptors / 4) as usize);
-        Self { listener, porter: Porter { port, trust, waiting, inside, turnstile: Turnstile::new() } }
+        Self {
+            listener,
+            keeper: Gatekeeper { port, trust, waiting, inside, limiter: HandshakeLimiter::new() },
+        }
     }
 
     /// None in plain text.
     pub fn trust(&self) -> Option<Arc<Trust>> {
-        self.porter.trust.clone()
+        self.keeper.trust.clone()
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -80,28 +83,28 @@ impl Door {
 
     /// Runs `host` for each guest in a task of its own, for as long as the guest is welcome. Dropping this turns
     /// further guests away.
-    pub async fn serve<Stay>(self, host: impl Fn(Guest) -> Stay + Send + Sync + 'static)
+    pub async fn serve<Stay>(self, host: impl Fn(Admitted) -> Stay + Send + Sync + 'static)
     where
         Stay: Future<Output = io::Result<()>> + Send,
     {
-        let shared = Arc::new((self.porter, host));
+        let shared = Arc::new((self.keeper, host));
         loop {
             let (socket, from) = self.listener.accept().await;
             let shared = shared.clone();
             tokio::spawn(async move {
-                let (porter, host) = &*shared;
-                porter.receive(socket, from, host).await.unwrap_or_else(|error| log_failure(from, &error));
+                let (keeper, host) = &*shared;
+                keeper.receive(socket, from, host).await.unwrap_or_else(|error| log_failure(from, &error));
             });
         }
     }
 }
 
-impl Porter {
+impl Gatekeeper {
     async fn receive<Stay: Future<Output = io::Result<()>>>(
         &self,
         socket: TcpStream,
         from: SocketAddr,
-        host: impl Fn(Guest) -> Stay,
+        host: impl Fn(Admitted) -> Stay,
     ) -> io::Result<()> {
         let (stream, certificate) = {
             let slot = self.waiting.take(from.ip());
@@ -110,7 +113,7 @@ impl Porter {
         };
         let slot = Arc::new(self.inside.take(from.ip()));
         let stay =
-            Box::pin(host(Guest { stream, from, certificate: certificate.clone(), slot: slot.clone() }));
+            Box::pin(host(Admitted { stream, from, certificate: certificate.clone(), slot: slot.clone() }));
         slot.hold(while_valid(self.trust.as_deref().zip(certificate), stay)).await?
     }
 
@@ -119,9 +122,9 @@ impl Porter {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let Some(trust) = &self.trust else { return Ok((Stream::plain(socket), None)) };
-        self.turnstile.wait(slot.queue()).await;
+        self.limiter.wait(slot.queue()).await;
         let (stream, certificate) = trust.accept(self.port, socket).await?;
-        self.turnstile.refund();
+        self.limiter.refund();
         Ok((stream, Some(certificate)))
     }
 }

@@ -8,14 +8,14 @@ use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 
 #[derive(Default)]
-pub struct Levels {
+pub struct ResolvedTimestamps {
     writes: BTreeSet<(Timestamp, Key)>,
     last_deletions: BTreeMap<Key, Timestamp>,
     /// Every level that some copy has reached.
     reached: BTreeMap<Timestamp, Vec<KeyRange>>,
 }
 
-impl Levels {
+impl ResolvedTimestamps {
     /// A write that no node had applied before must lie above every level.
     pub fn check_write(&mut self, key: Key, at: Timestamp, is_deletion: bool) -> Result<(), String> {
         if !self.writes.insert((at, key.clone())) {
@@ -36,7 +36,7 @@ impl Levels {
     }
 
     /// The node must have each write that its level has passed, or a later one. Only a deleted key may be absent.
-    pub fn check_level(
+    pub fn check_advance(
         &mut self,
         node: &Node,
         range: KeyRange,

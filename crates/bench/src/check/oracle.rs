@@ -11,7 +11,7 @@ use super::versions::{Commit, Versions};
 use super::{Anomaly, Flaw};
 use crate::site::{Listing, Record, Share, Site, Stamp};
 
-pub struct Ledger {
+pub struct Oracle {
     pub site: Site,
     share: Share,
     /// The articles that no other process writes.
@@ -25,7 +25,7 @@ pub struct Ledger {
     last_edit: Mutex<u64>,
 }
 
-impl Ledger {
+impl Oracle {
     pub fn new(site: Site, share: Share) -> Self {
         let loaded = |article| Stamp::loaded(article, site.article(article).loaded_version);
         let articles = site.articles().map(|article| Mutex::new(Versions::new(loaded(article)))).collect();

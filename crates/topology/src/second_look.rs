@@ -14,7 +14,7 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report, SeatReport};
 
 use crate::segments::piece_together;
-use crate::{CALLS_AT_ONCE, Standing, Survey, aside};
+use crate::{CALLS_AT_ONCE, ReplicaStatus, Topology, aside};
 
 /// Together they outlast a handoff between distant sites, with the newcomer's merge.
 const PAUSES: [Duration; 4] = [
@@ -24,7 +24,7 @@ const PAUSES: [Duration; 4] = [
     Duration::from_millis(500),
 ];
 
-impl Survey {
+impl Topology {
     pub(crate) async fn look_again<Asking>(mut self, ask: impl Fn(&ContactReport) -> Asking) -> Self
     where
         Asking: Future<Output = Option<Report>>,
@@ -55,8 +55,8 @@ impl Survey {
     fn doubts(&self) -> HashMap<NodeId, Vec<KeyRange>> {
         let mut doubts = HashMap::<_, Vec<_>>::new();
         for segment in &self.segments {
-            let reachable = || segment.members.iter().filter(|it| it.standing != Standing::Unreachable);
-            if reachable().any(|member| member.standing != Standing::Voting) {
+            let reachable = || segment.members.iter().filter(|it| it.status != ReplicaStatus::Unreachable);
+            if reachable().any(|member| member.status != ReplicaStatus::Voting) {
                 reachable().for_each(|it| doubts.entry(it.peer.id).or_default().push(segment.range.clone()));
             }
         }
@@ -77,7 +77,7 @@ mod tests {
     use std::future::ready;
 
     use super::*;
-    use crate::fixtures::{node, seat, survey};
+    use crate::fixtures::{node, seat, topology};
 
     /// A member of both halves of the key space.
     fn member(number: u16, [lower, upper]: [u64; 2]) -> Report {
@@ -88,8 +88,8 @@ mod tests {
     async fn voters(first: [[u64; 2]; 3], later: [[u64; 2]; 3]) -> Vec<usize> {
         let at = |epochs: [[u64; 2]; 3], number: u16| member(number, epochs[usize::from(number) - 1]);
         let ask = |contact: &ContactReport| ready(Some(at(later, contact.peer.address.port())));
-        let survey = survey([1, 2, 3].map(|number| at(first, number))).look_again(ask).await;
-        survey.segments.iter().map(|segment| segment.count(Standing::Voting)).collect()
+        let topology = topology([1, 2, 3].map(|number| at(first, number))).look_again(ask).await;
+        topology.segments.iter().map(|segment| segment.count(ReplicaStatus::Voting)).collect()
     }
 
     #[tokio::test]

@@ -7,8 +7,8 @@ use serde::Serialize;
 use torc_protocol::identity::Location;
 use torc_protocol::report::{Report, UnreachablePeer};
 
-use crate::{Segment, Standing, Survey, abridge};
-use Gravity::{Mending, NeedsPerson, Notice, Well};
+use crate::{ReplicaStatus, Segment, Topology, abridge};
+use Severity::{Mending, NeedsPerson, Notice, Well};
 
 const NODES_NAMED: usize = 3;
 /// Beyond this share of all gifts, repairs begin to run out of places to go.
@@ -16,7 +16,7 @@ const FULL_SHARE: f64 = 0.85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Gravity {
+pub enum Severity {
     Well,
     /// Something is wrong with a machine, and the ring does without it or is not harmed by it.
     Notice,
@@ -26,57 +26,60 @@ pub enum Gravity {
 
 #[derive(Debug, Serialize)]
 pub struct Concern {
-    pub gravity: Gravity,
+    pub severity: Severity,
     pub text: String,
 }
 
 #[derive(Debug, Serialize)]
 pub struct Verdict {
-    pub gravity: Gravity,
+    pub severity: Severity,
     pub headline: &'static str,
-    /// The gravest first.
+    /// The worst first.
     pub concerns: Vec<Concern>,
 }
 
-impl Survey {
+impl Topology {
     pub fn verdict(&self) -> Verdict {
         let mut concerns = concerns(self);
-        concerns.sort_by_key(|concern| Reverse(concern.gravity));
-        let gravity = concerns.first().map_or(Well, |gravest| gravest.gravity);
-        let headline = match gravity {
+        concerns.sort_by_key(|concern| Reverse(concern.severity));
+        let severity = concerns.first().map_or(Well, |worst| worst.severity);
+        let headline = match severity {
             Well => "All is well: every key has all its replicas, and nothing needs a person.",
             Notice => "Every key has all its replicas, but some machines are worth a look.",
             Mending => "Nothing needs a person: the ring is mending itself.",
             NeedsPerson => "The ring needs a person.",
         };
-        Verdict { gravity, headline, concerns }
+        Verdict { severity, headline, concerns }
     }
 }
 
-fn concerns(survey: &Survey) -> Vec<Concern> {
+fn concerns(topology: &Topology) -> Vec<Concern> {
     let only = |text| {
-        strangers(survey).chain(unreachable(survey)).chain([Concern { gravity: NeedsPerson, text }]).collect()
+        strangers(topology)
+            .chain(unreachable(topology))
+            .chain([Concern { severity: NeedsPerson, text }])
+            .collect()
     };
-    let Some(ring_config) = survey.nodes[0].ring_config else {
+    let Some(ring_config) = topology.nodes[0].ring_config else {
         return only("This node has not reached its ring yet. Its log may say why. Check the addresses that it joins, and the firewall.".into());
     };
-    let (nodes, replicas) = (survey.nodes.len(), usize::from(ring_config.replicas));
-    if survey.segments.is_empty() && survey.silent.is_empty() && nodes < replicas {
+    let (nodes, replicas) = (topology.nodes.len(), usize::from(ring_config.replicas));
+    if topology.segments.is_empty() && topology.silent.is_empty() && nodes < replicas {
         return only(format!(
             "The ring has {nodes} of the {replicas} nodes that it needs to begin. Start more."
         ));
     }
-    let flaws = flawed_ranges(survey, replicas).chain(fullness(survey));
-    let ailments = [cut_off(survey), restarting(survey), wrong_clocks(survey)].into_iter().flatten();
-    strangers(survey).chain(unreachable(survey)).chain(ailments).chain(flaws).collect()
+    let flaws = flawed_ranges(topology, replicas).chain(fullness(topology));
+    let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
+    strangers(topology).chain(unreachable(topology)).chain(ailments).chain(flaws).collect()
 }
 
 /// The ring replaces such nodes as it does dead ones, so only somebody who asks at one of them has to act.
-fn unreachable(survey: &Survey) -> impl Iterator<Item = Concern> {
-    let entrance = survey.nodes.iter().find(|node| node.peer.id == survey.entrance);
+fn unreachable(topology: &Topology) -> impl Iterator<Item = Concern> {
+    let entrance = topology.nodes.iter().find(|node| node.peer.id == topology.entrance);
     let entrance = entrance.filter(|node| node.vitals.unreachable.is_some()).map(|node| node.peer.address);
-    survey.unreachable().into_iter().map(move |UnreachablePeer { address, location, reason }| Concern {
-        gravity: if entrance == Some(address) { NeedsPerson } else { Notice },
+    topology.unreachable().into_iter().map(move |UnreachablePeer { address, location, reason }| Concern {
+        severity: if entrance == Some(address) { NeedsPerson } else { Notice },
         text: format!(
             "The node {} (site {}) is unreachable at {address}. {reason}",
             location.host, location.site
@@ -85,21 +88,21 @@ fn unreachable(survey: &Survey) -> impl Iterator<Item = Concern> {
 }
 
 /// As with an unreachable node, it is the node's own donor who has to act.
-fn cut_off(survey: &Survey) -> Option<Concern> {
-    let unexplained = survey.nodes.iter().filter(|node| node.vitals.unreachable.is_none());
-    let nodes = Vec::from_iter(unexplained.filter(|node| survey.is_cut_off(node)));
-    let gravity =
-        nodes.iter().map(|node| if node.peer.id == survey.entrance { NeedsPerson } else { Well }).max()?;
+fn cut_off(topology: &Topology) -> Option<Concern> {
+    let unexplained = topology.nodes.iter().filter(|node| node.vitals.unreachable.is_none());
+    let nodes = Vec::from_iter(unexplained.filter(|node| topology.is_cut_off(node)));
+    let severity =
+        nodes.iter().map(|node| if node.peer.id == topology.entrance { NeedsPerson } else { Well }).max()?;
     let names = name_some(nodes.iter().map(|node| node.client_address.to_string()).collect(), NODES_NAMED);
     let text = format!(
         "The torc at {names} runs, but hears from no other node. Its peer port is blocked, or its invitation \
          has expired or been revoked."
     );
-    Some(Concern { gravity, text })
+    Some(Concern { severity, text })
 }
 
-fn restarting(survey: &Survey) -> Option<Concern> {
-    let nodes = Vec::from_iter(survey.restarting().iter().map(ToString::to_string));
+fn restarting(topology: &Topology) -> Option<Concern> {
+    let nodes = Vec::from_iter(topology.restarting().iter().map(ToString::to_string));
     if nodes.is_empty() {
         return None;
     }
@@ -107,12 +110,12 @@ fn restarting(survey: &Survey) -> Option<Concern> {
         "The torc at {} keeps restarting, so its replicas go to other nodes until it stays up. Its log may say why.",
         name_some(nodes, NODES_NAMED)
     );
-    Some(Concern { gravity: Notice, text })
+    Some(Concern { severity: Notice, text })
 }
 
-fn wrong_clocks(survey: &Survey) -> Option<Concern> {
+fn wrong_clocks(topology: &Topology) -> Option<Concern> {
     let describe = |node: &Report| format!("{} ({:+} s)", node.client_address, node.clock_offset_ms / 1000);
-    let nodes = Vec::from_iter(survey.nodes.iter().filter(|node| node.has_wrong_clock()).map(describe));
+    let nodes = Vec::from_iter(topology.nodes.iter().filter(|node| node.has_wrong_clock()).map(describe));
     if nodes.is_empty() {
         return None;
     }
@@ -120,13 +123,13 @@ fn wrong_clocks(survey: &Survey) -> Option<Concern> {
         "The clock is off at {}. That does no harm to data, but certificates may seem invalid there.",
         name_some(nodes, NODES_NAMED)
     );
-    Some(Concern { gravity: Notice, text })
+    Some(Concern { severity: Notice, text })
 }
 
 /// One concern for each pair of releases that cannot talk.
-fn strangers(survey: &Survey) -> impl Iterator<Item = Concern> {
+fn strangers(topology: &Topology) -> impl Iterator<Item = Concern> {
     let mut rifts: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-    for node in &survey.nodes {
+    for node in &topology.nodes {
         for &(peer, theirs) in &node.strangers {
             rifts.entry((node.speaks, theirs)).or_default().insert(peer);
         }
@@ -138,33 +141,33 @@ fn strangers(survey: &Survey) -> impl Iterator<Item = Concern> {
             "The torc at {peers} speaks {theirs}, which is {mismatch} for nodes that speak {ours}. \
              Upgrade one release at a time."
         );
-        Some(Concern { gravity: NeedsPerson, text })
+        Some(Concern { severity: NeedsPerson, text })
     })
 }
 
-fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Concern> {
-    let locations = || survey.nodes.iter().map(|node| &node.location);
+fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = Concern> {
+    let locations = || topology.nodes.iter().map(|node| &node.location);
     let (hosts, sites) = (tally(locations(), host), tally(locations(), site));
     // No site should hold a majority, unless there are too few sites to avoid it.
     let site_limit = replicas.div_ceil(sites.len()).max(replicas / 2);
     let seats_within_limit: usize = sites.iter().map(|&nodes| nodes.min(site_limit)).sum();
 
     let ranges = |flawed: &dyn Fn(&Segment) -> bool| {
-        Vec::from_iter(survey.segments.iter().filter(|it| flawed(it)).map(|it| it.range.clone()))
+        Vec::from_iter(topology.segments.iter().filter(|it| flawed(it)).map(|it| it.range.clone()))
     };
     let mended_given = |places: usize, otherwise| match places >= replicas {
         true => (Mending, "The ring sees to this by itself."),
         false => (NeedsPerson, otherwise),
     };
     let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
-    let is_short = |segment: &Segment| segment.serves() && segment.count(Standing::Voting) < replicas;
+    let is_short = |segment: &Segment| segment.serves() && segment.count(ReplicaStatus::Voting) < replicas;
     let has_lost_one = |segment: &Segment| segment.members.iter().any(|member| member.is_gone);
     let too_soon_to_tell =
         (Mending, "Their nodes fell silent only seconds ago, and may be back by themselves.");
     [
         (
             "No reachable node holds",
-            survey.uncovered.clone(),
+            topology.uncovered.clone(),
             (NeedsPerson, "Bring their nodes back, or see `torc recover --help`."),
         ),
         (
@@ -190,8 +193,8 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
         (
             "Replicas are missing for",
             ranges(&is_short),
-            match mended_given(survey.nodes.len(), "Too few nodes are left to make new ones: add some.") {
-                (NeedsPerson, _) if !survey.segments.iter().any(has_lost_one) => too_soon_to_tell,
+            match mended_given(topology.nodes.len(), "Too few nodes are left to make new ones: add some.") {
+                (NeedsPerson, _) if !topology.segments.iter().any(has_lost_one) => too_soon_to_tell,
                 prospect => prospect,
             },
         ),
@@ -211,19 +214,19 @@ fn flawed_ranges(survey: &Survey, replicas: usize) -> impl Iterator<Item = Conce
     ]
     .into_iter()
     .filter(|(_, ranges, _)| !ranges.is_empty())
-    .map(|(flaw, ranges, (gravity, advice))| Concern {
-        gravity,
+    .map(|(flaw, ranges, (severity, advice))| Concern {
+        severity,
         text: format!("{flaw} {}. {advice}", abridge::ranges(&ranges)),
     })
 }
 
 /// One full node is no concern, since the ring balances round it.
-fn fullness(survey: &Survey) -> Option<Concern> {
-    let gifts: f64 = survey.nodes.iter().map(|node| Some(node.max_bytes? as f64)).sum::<Option<_>>()?;
-    let share = survey.nodes.iter().map(|node| node.bytes as f64).sum::<f64>() / gifts;
+fn fullness(topology: &Topology) -> Option<Concern> {
+    let gifts: f64 = topology.nodes.iter().map(|node| Some(node.max_bytes? as f64)).sum::<Option<_>>()?;
+    let share = topology.nodes.iter().map(|node| node.bytes as f64).sum::<f64>() / gifts;
     let text =
         format!("{:.0}% of the donated space is used. Add nodes, or raise --max-data-gib.", share * 100.0);
-    (share > FULL_SHARE).then_some(Concern { gravity: NeedsPerson, text })
+    (share > FULL_SHARE).then_some(Concern { severity: NeedsPerson, text })
 }
 
 type Fate = fn(&Location) -> &str;
@@ -260,14 +263,14 @@ mod tests {
     use torc_protocol::report::{ContactReport, Report, SeatReport};
 
     use super::*;
-    use crate::fixtures::{node, seat, survey};
+    use crate::fixtures::{node, seat, topology};
 
     /// Judges a ring of a single segment, of which only some nodes answer.
     #[track_caller]
-    fn check(members: [u16; 3], answering: &[u16], gravity: Gravity, beginnings: &[&str]) {
+    fn check(members: [u16; 3], answering: &[u16], severity: Severity, beginnings: &[&str]) {
         let nodes = answering.iter().map(|&number| node(number, [seat("", "", 1, members)]));
-        let verdict = survey(Vec::from_iter(nodes)).verdict();
-        assert_eq!((verdict.gravity, verdict.concerns.len()), (gravity, beginnings.len()), "{verdict:?}");
+        let verdict = topology(Vec::from_iter(nodes)).verdict();
+        assert_eq!((verdict.severity, verdict.concerns.len()), (severity, beginnings.len()), "{verdict:?}");
         let mut pairs = verdict.concerns.iter().zip(beginnings);
         assert!(pairs.all(|(concern, beginning)| concern.text.starts_with(beginning)), "{verdict:?}");
     }
@@ -284,21 +287,21 @@ mod tests {
 
     #[test]
     fn gives_the_silent_time_to_come_back() {
-        let gravity = |answering: &[u16], silent_secs: [u64; 3]| {
+        let severity = |answering: &[u16], silent_secs: [u64; 3]| {
             let seat = SeatReport { silent_secs: silent_secs.into(), ..seat("", "", 1, [1, 2, 3]) };
-            survey(Vec::from_iter(answering.iter().map(|&at| node(at, [seat.clone()])))).verdict().gravity
+            topology(Vec::from_iter(answering.iter().map(|&at| node(at, [seat.clone()])))).verdict().severity
         };
-        assert_eq!([gravity(&[1, 2], [0, 0, 2]), gravity(&[1, 2], [0, 0, 10])], [Mending, NeedsPerson]);
-        assert_eq!([gravity(&[1], [0, 2, 60]), gravity(&[1], [0, 10, 60])], [Mending, NeedsPerson]);
+        assert_eq!([severity(&[1, 2], [0, 0, 2]), severity(&[1, 2], [0, 0, 10])], [Mending, NeedsPerson]);
+        assert_eq!([severity(&[1], [0, 2, 60]), severity(&[1], [0, 10, 60])], [Mending, NeedsPerson]);
     }
 
     #[test]
     fn calls_for_a_person_if_all_members_run_but_cannot_catch_up() {
-        let gravity = |outdated| {
+        let severity = |outdated| {
             let seat = SeatReport { voting: false, outdated, ..seat("", "", 1, [1, 2, 3]) };
-            survey([1, 2, 3].map(|at| node(at, [seat.clone()]))).verdict().gravity
+            topology([1, 2, 3].map(|at| node(at, [seat.clone()]))).verdict().severity
         };
-        assert_eq!([gravity(false), gravity(true)], [Mending, NeedsPerson]);
+        assert_eq!([severity(false), severity(true)], [Mending, NeedsPerson]);
     }
 
     #[test]
@@ -308,21 +311,21 @@ mod tests {
             let mut nodes = Vec::from_iter((1..=3).map(|at| node(at, [seat("", "", 1, [1, 2, 3])])));
             nodes.push(Report { contacts, ..node(4, []) });
             nodes.swap(0, entrance - 1);
-            let Verdict { gravity, concerns, .. } = survey(nodes).verdict();
-            (gravity, concerns.len())
+            let Verdict { severity, concerns, .. } = topology(nodes).verdict();
+            (severity, concerns.len())
         };
         assert_eq!([verdict(1, 2), verdict(4, 2), verdict(4, 9)], [(Well, 1), (NeedsPerson, 1), (Well, 0)]);
     }
 
     #[test]
     fn is_full_only_when_all_gifts_together_are() {
-        let gravity = |gifts: [Option<u64>; 3]| {
+        let severity = |gifts: [Option<u64>; 3]| {
             let seated = |number| node(number, [seat("", "", 1, [1, 2, 3])]);
             let nodes = (1..).zip(gifts).map(|(at, max_bytes)| Report { bytes: 90, max_bytes, ..seated(at) });
-            survey(Vec::from_iter(nodes)).verdict().gravity
+            topology(Vec::from_iter(nodes)).verdict().severity
         };
-        assert_eq!(gravity([Some(100), Some(100), Some(100)]), NeedsPerson);
-        assert_eq!(gravity([Some(100), Some(100), Some(200)]), Well);
-        assert_eq!(gravity([Some(100), Some(100), None]), Well);
+        assert_eq!(severity([Some(100), Some(100), Some(100)]), NeedsPerson);
+        assert_eq!(severity([Some(100), Some(100), Some(200)]), Well);
+        assert_eq!(severity([Some(100), Some(100), None]), Well);
     }
 }

@@ -5,7 +5,7 @@ use torc_protocol::identity::{Gathering, Location, NodeId, Peer, RingConfig, Rin
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::report::{Report, SeatReport, Vitals};
 
-use super::Survey;
+use super::Topology;
 
 fn member(number: u16) -> (Peer, Location) {
     let peer = Peer { id: NodeId(number.into()), address: ([127, 0, 0, 2], number).into() };
@@ -61,6 +61,6 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
     }
 }
 
-pub fn survey(nodes: impl Into<Vec<Report>>) -> Survey {
-    Survey::of(nodes.into(), Vec::new())
+pub fn topology(nodes: impl Into<Vec<Report>>) -> Topology {
+    Topology::of(nodes.into(), Vec::new())
 }

@@ -6,9 +6,9 @@ use tokio::sync::oneshot;
 use torc_protocol::report::Report;
 
 #[derive(Default)]
-pub struct Enquiries(Vec<(SocketAddr, oneshot::Sender<Report>)>);
+pub struct ReportRequests(Vec<(SocketAddr, oneshot::Sender<Report>)>);
 
-impl Enquiries {
+impl ReportRequests {
     pub fn expect(&mut self, peer: SocketAddr, asker: oneshot::Sender<Report>) {
         self.0.retain(|(_, asker)| !asker.is_closed());
         self.0.push((peer, asker));

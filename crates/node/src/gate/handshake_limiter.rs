@@ -12,14 +12,14 @@ pub type Queue = tokio::sync::Mutex<()>;
 const INTERVAL: Duration = Duration::from_millis(4);
 const BURST: Duration = Duration::from_secs(1);
 
-pub struct Turnstile {
+pub struct HandshakeLimiter {
     /// Holds at most one connection of each source.
     queue: Queue,
     /// When the handshakes so far will have been paid for.
     paid_at: Mutex<Instant>,
 }
 
-impl Turnstile {
+impl HandshakeLimiter {
     pub fn new() -> Self {
         Self { queue: Queue::default(), paid_at: Instant::now().into() }
     }
@@ -47,12 +47,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_is_slowed_and_hardly_delays_another_source() {
-        let (turnstile, flooder, member) = (Turnstile::new(), Queue::default(), Queue::default());
+        let (limiter, flooder, member) = (HandshakeLimiter::new(), Queue::default(), Queue::default());
         let start = Instant::now();
-        let flood = join_all((0..1000).map(|_| turnstile.wait(&flooder)));
+        let flood = join_all((0..1000).map(|_| limiter.wait(&flooder)));
         let join = async {
             sleep(BURST).await;
-            turnstile.wait(&member).await;
+            limiter.wait(&member).await;
             assert!(start.elapsed() <= BURST + 3 * INTERVAL);
         };
         tokio::join!(flood, join);
@@ -61,10 +61,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn handshakes_that_succeed_are_never_slowed() {
-        let (turnstile, member, start) = (Turnstile::new(), Queue::default(), Instant::now());
+        let (limiter, member, start) = (HandshakeLimiter::new(), Queue::default(), Instant::now());
         for _ in 0..10_000 {
-            turnstile.wait(&member).await;
-            turnstile.refund();
+            limiter.wait(&member).await;
+            limiter.refund();
         }
         assert_eq!(start.elapsed(), Duration::ZERO);
     }

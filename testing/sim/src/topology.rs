@@ -35,13 +35,13 @@ impl Group {
     }
 }
 
-pub struct Survey {
+pub struct Topology {
     pub(crate) reports: BTreeMap<NodeId, Report>,
     /// In key order, and covering every key.
     pub groups: Vec<Group>,
 }
 
-impl Survey {
+impl Topology {
     /// As the running nodes tell it.
     pub fn of(world: &World) -> Self {
         Self::new(world.running().into_iter().filter_map(|id| world.report(id)))
@@ -164,11 +164,11 @@ impl EveryKey {
 
     pub fn demand(
         &mut self,
-        survey: &Survey,
+        topology: &Topology,
         demand: impl Fn(&Group) -> Result<(), String>,
     ) -> Result<(), String> {
         let unseen =
-            survey.groups.iter().filter(|group| self.unseen.iter().any(|it| it.overlaps(&group.range)));
+            topology.groups.iter().filter(|group| self.unseen.iter().any(|it| it.overlaps(&group.range)));
         let short: Vec<_> = unseen.filter_map(|group| Some((group, demand(group).err()?))).collect();
         let pieces =
             short.iter().flat_map(|(group, _)| self.unseen.iter().map(|it| it.intersect(&group.range)));

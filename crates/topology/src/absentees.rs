@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use torc_protocol::report::UnreachablePeer;
 
-use crate::Survey;
+use crate::Topology;
 
-impl Survey {
+impl Topology {
     /// Peers remember a node for a while after it has left. One that said it was leaving, and that no segment
     /// counts on any more, is not missed.
     pub(crate) fn forget_departed(&mut self) {
@@ -59,8 +59,8 @@ mod tests {
         let contacts = vec![contact(3, true), contact(4, true), contact(5, false)];
         let member = |number| node(number, [seat("", "", 1, [1, 2, 3])]);
         let nodes = vec![member(1), Report { contacts, ..member(2) }];
-        let survey = Survey::of(nodes, Vec::from([3, 4, 5].map(|number| contact(number, false))));
-        assert_eq!(Vec::from_iter(survey.silent.iter().map(|contact| contact.peer.id.0)), [3, 5]);
+        let topology = Topology::of(nodes, Vec::from([3, 4, 5].map(|number| contact(number, false))));
+        assert_eq!(Vec::from_iter(topology.silent.iter().map(|contact| contact.peer.id.0)), [3, 5]);
     }
 
     #[test]
@@ -71,7 +71,7 @@ mod tests {
         };
         let mut witness = node(1, []);
         witness.vitals.unreachable_peers = vec![complaint(2), complaint(3)];
-        let unreachable = Survey::of(vec![witness, node(2, [])], Vec::new()).unreachable();
+        let unreachable = Topology::of(vec![witness, node(2, [])], Vec::new()).unreachable();
         assert_eq!(Vec::from_iter(unreachable.iter().map(|peer| &*peer.location.host)), ["host-3"]);
     }
 }

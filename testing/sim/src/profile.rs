@@ -10,11 +10,11 @@ use crate::clients::Load;
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::options::Options;
-use crate::world::{Blueprint, Weather};
+use crate::world::{RingSpec, Weather};
 
 #[derive(Debug)]
-pub struct Character {
-    pub blueprint: Blueprint,
+pub struct Profile {
+    pub spec: RingSpec,
     pub weather: Weather,
     pub load: Load,
     pub faults: Vec<Fault>,
@@ -31,7 +31,7 @@ pub struct Character {
     pub ordeals: Vec<Fault>,
 }
 
-impl Character {
+impl Profile {
     pub fn draw(dice: &mut Dice, options: &Options) -> Self {
         let share_on = dice.one_of([0.25, 0.5, 0.5, 0.75, 1.0]);
         let drawn = Fault::VARIANTS.iter().copied().filter(|_| dice.chance(share_on)).collect();
@@ -42,7 +42,7 @@ impl Character {
         let mut ordeals = vec![Fault::Stranding, Fault::CrashLoop];
         ordeals.retain(|fault| dice.chance(0.3) && faults.contains(fault));
         Self {
-            blueprint: blueprint(&mut dice.fork(), options, &faults),
+            spec: spec(&mut dice.fork(), options, &faults),
             weather: weather(&mut dice.fork(), &faults),
             load: load(&mut dice.fork(), faults_last),
             fault_gap: dice.millis(400.0, 4e3),
@@ -56,7 +56,7 @@ impl Character {
     }
 }
 
-fn blueprint(dice: &mut Dice, options: &Options, faults: &[Fault]) -> Blueprint {
+fn spec(dice: &mut Dice, options: &Options, faults: &[Fault]) -> RingSpec {
     let replicas = options.replicas.unwrap_or(dice.one_of([3, 3, 5, 5, 5, 7]));
     let most_nodes = if dice.chance(0.05) { 40 } else { dice.one_of([replicas.into(), 8, 14, 14]) };
     let nodes = options.nodes.map_or(dice.among(replicas.into()..=most_nodes), usize::from);
@@ -79,7 +79,7 @@ fn blueprint(dice: &mut Dice, options: &Options, faults: &[Fault]) -> Blueprint 
     }
 
     let skewed = faults.contains(&Fault::Clock);
-    Blueprint {
+    RingSpec {
         replicas,
         nodes,
         sites: dice.one_of([&[0][..], &[0, 1], &[0, 0, 1], &[0, 1, 2], &[0, 1, 2], &[0, 1, 0, 2, 0, 1]]),

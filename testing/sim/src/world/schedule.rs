@@ -10,18 +10,18 @@ pub struct Slot {
     serial: u64,
 }
 
-pub struct Agenda<T> {
+pub struct Schedule<T> {
     entries: BTreeMap<Slot, T>,
     planned: u64,
 }
 
-impl<T> Default for Agenda<T> {
+impl<T> Default for Schedule<T> {
     fn default() -> Self {
         Self { entries: BTreeMap::new(), planned: 0 }
     }
 }
 
-impl<T> Agenda<T> {
+impl<T> Schedule<T> {
     pub fn plan(&mut self, at: Duration, entry: T) -> Slot {
         self.planned += 1;
         let slot = Slot { at, serial: self.planned };

@@ -29,7 +29,7 @@ pub struct Member {
     pub location: Location,
     /// Known only if it answered.
     pub client: Option<SocketAddr>,
-    pub standing: Standing,
+    pub status: ReplicaStatus,
     /// Whether it does not answer, and has been silent for longer than a restart takes.
     pub is_gone: bool,
     /// This replica's traffic, in reads of one key.
@@ -38,7 +38,7 @@ pub struct Member {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum ReplicaStatus {
     Voting,
     /// Its disk has caught up with the group before, but it does not vote now.
     Complete,
@@ -51,17 +51,17 @@ impl Segment {
         self.members.len() / 2 + 1
     }
 
-    pub fn with(&self, standing: Standing) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(move |member| member.standing == standing)
+    pub fn with(&self, status: ReplicaStatus) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.status == status)
     }
 
-    pub fn count(&self, standing: Standing) -> usize {
-        self.with(standing).count()
+    pub fn count(&self, status: ReplicaStatus) -> usize {
+        self.with(status).count()
     }
 
     /// The nodes that do not answer, although their disks may be needed.
     pub fn missing(&self) -> impl Iterator<Item = Peer> {
-        self.with(Standing::Unreachable)
+        self.with(ReplicaStatus::Unreachable)
             .map(|member| member.peer)
             .chain(self.missing_predecessors.iter().copied())
     }
@@ -69,13 +69,13 @@ impl Segment {
     /// Whether it would serve if those came back who have only just fallen silent.
     pub fn may_soon_serve(&self) -> bool {
         let gone = self.members.iter().filter(|member| member.is_gone).count();
-        let returning = self.count(Standing::Unreachable) - gone;
+        let returning = self.count(ReplicaStatus::Unreachable) - gone;
         gone + self.missing_predecessors.len() == 0
-            || self.count(Standing::Voting) + returning >= self.majority()
+            || self.count(ReplicaStatus::Voting) + returning >= self.majority()
     }
 
     pub fn serves(&self) -> bool {
-        self.count(Standing::Voting) >= self.majority()
+        self.count(ReplicaStatus::Voting) >= self.majority()
     }
 }
 
@@ -117,13 +117,13 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     let member = |(arc, (peer, location)): (usize, &(Peer, Location))| {
         let silence = witnesses.iter().filter_map(|seat| seat.silent_secs.get(arc)).max();
         let node = nodes.get(&peer.id);
-        let standing = node.map_or(Standing::Unreachable, |node| standing(node, &range, view.epoch));
+        let status = node.map_or(ReplicaStatus::Unreachable, |node| status(node, &range, view.epoch));
         let seat = node.and_then(|node| node.seats.iter().find(|seat| seat.range.covers(&range)));
         Member {
             peer: *peer,
             location: location.clone(),
             client: node.map(|node| node.client_address),
-            standing,
+            status,
             is_gone: node.is_none() && silence.is_none_or(|&secs| secs >= PASSING_SILENCE),
             ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),
         }
@@ -131,7 +131,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     let members: Vec<_> = view.members.iter().enumerate().map(member).collect();
     // Nobody can say of an unreachable member whether it ever caught up.
     let is_doubtful =
-        |member: &Member| matches!(member.standing, Standing::Incomplete | Standing::Unreachable);
+        |member: &Member| matches!(member.status, ReplicaStatus::Incomplete | ReplicaStatus::Unreachable);
     let needed =
         view.relieved.iter().filter(|(arc, _)| members.get(usize::from(*arc)).is_some_and(is_doubtful));
     let missing_predecessors =
@@ -147,36 +147,37 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     }
 }
 
-fn standing(node: &Report, range: &KeyRange, epoch: u64) -> Standing {
+fn status(node: &Report, range: &KeyRange, epoch: u64) -> ReplicaStatus {
     let seats = || node.seats.iter().filter(|seat| seat.range.covers(range));
     if seats().any(|seat| seat.voting && seat.epoch == epoch) {
-        Standing::Voting
+        ReplicaStatus::Voting
     } else if seats().any(|seat| seat.complete) {
-        Standing::Complete
+        ReplicaStatus::Complete
     } else {
-        Standing::Incomplete
+        ReplicaStatus::Incomplete
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Standing::*;
-    use crate::fixtures::{node, seat, survey};
+    use super::ReplicaStatus::*;
+    use crate::fixtures::{node, seat, topology};
 
     #[test]
     fn a_newer_view_hides_only_the_keys_that_it_covers() {
-        let survey = survey([
+        let topology = topology([
             node(1, [seat("", "t", 4, [1, 2, 3])]),
             node(2, [seat("", "m", 5, [1, 2, 4])]),
             node(4, []),
         ]);
-        let found: Vec<_> = survey.segments.iter().map(|it| format!("{:?} {}", it.range, it.epoch)).collect();
+        let found: Vec<_> =
+            topology.segments.iter().map(|it| format!("{:?} {}", it.range, it.epoch)).collect();
         assert_eq!(found, ["[..m) 5", "[m..t) 4"]);
-        assert_eq!(format!("{:?}", survey.uncovered), "[[t..)]");
+        assert_eq!(format!("{:?}", topology.uncovered), "[[t..)]");
 
-        let standings =
-            |index: usize| Vec::from_iter(survey.segments[index].members.iter().map(|it| it.standing));
-        assert_eq!(standings(0), [Complete, Voting, Incomplete]);
-        assert_eq!(standings(1), [Voting, Incomplete, Unreachable]);
+        let statuses =
+            |index: usize| Vec::from_iter(topology.segments[index].members.iter().map(|it| it.status));
+        assert_eq!(statuses(0), [Complete, Voting, Incomplete]);
+        assert_eq!(statuses(1), [Voting, Incomplete, Unreachable]);
     }
 }

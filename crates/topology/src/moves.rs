@@ -3,10 +3,10 @@
 use torc_protocol::identity::NodeId;
 use torc_protocol::report::Purpose;
 
-use crate::Survey;
+use crate::Topology;
 
 pub struct Move {
-    /// An index into the survey's segments.
+    /// An index into the topology's segments.
     pub segment: usize,
     pub arc: u8,
     /// The member that is being replaced. It may be dead, and then others supply the data.
@@ -15,7 +15,7 @@ pub struct Move {
     pub purpose: Purpose,
 }
 
-impl Survey {
+impl Topology {
     /// In key order.
     pub fn moves(&self) -> Vec<Move> {
         let copies = self.nodes.iter().flat_map(|node| node.copies.iter().map(|copy| (node.peer.id, copy)));

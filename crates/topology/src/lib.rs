@@ -22,14 +22,14 @@ use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 
-pub use concerns::{Concern, Gravity, Verdict};
+pub use concerns::{Concern, Severity, Verdict};
 pub use moves::Move;
-pub use segments::{Member, Segment, Standing};
+pub use segments::{Member, ReplicaStatus, Segment};
 pub use traffic::{TrafficSample, client_ops_per_second};
 
 const CALLS_AT_ONCE: usize = 128;
 
-pub struct Survey {
+pub struct Topology {
     /// The node at which it began.
     pub entrance: NodeId,
     /// The address at which a command reached that node. It need not be the one that the node advertises.
@@ -48,8 +48,8 @@ pub struct Survey {
     pub reports: usize,
 }
 
-impl Survey {
-    /// A [`Survey::glance`], and a second look at whatever seems a flaw.
+impl Topology {
+    /// A [`Topology::glance`], and a second look at whatever seems a flaw.
     pub async fn take<Asking>(first: Report, ask: impl Fn(&ContactReport) -> Asking) -> Self
     where
         Asking: Future<Output = Option<Report>> + Send + 'static,
@@ -105,7 +105,7 @@ impl Survey {
         silent.sort_by_key(|contact| (contact.client_address, contact.peer));
         let (segments, uncovered) = segments::piece_together(&nodes);
         let reports = nodes.len();
-        let mut survey = Self {
+        let mut topology = Self {
             entrance,
             endpoint: None,
             nodes,
@@ -115,8 +115,8 @@ impl Survey {
             uncovered,
             reports,
         };
-        survey.forget_departed();
-        survey
+        topology.forget_departed();
+        topology
     }
 
     /// Whether `node` takes all of its contacts for dead, although some of them answered: it is behind a
@@ -135,7 +135,7 @@ impl Survey {
         up.chain(down).collect()
     }
 
-    /// Where the command that took this survey can call a node, if it can at all.
+    /// Where the command that took this topology can call a node, if it can at all.
     pub fn client_port_of(&self, node: NodeId) -> Option<String> {
         if node == self.entrance && self.endpoint.is_some() {
             return self.endpoint.clone();
@@ -155,7 +155,7 @@ impl Survey {
 }
 
 /// Piecing a large ring together takes milliseconds, which a node's own thread cannot spare.
-async fn aside(work: impl FnOnce() -> Survey + Send + 'static) -> Survey {
+async fn aside(work: impl FnOnce() -> Topology + Send + 'static) -> Topology {
     spawn_blocking(work).await.expect("piecing together does not panic")
 }
 
@@ -171,9 +171,9 @@ mod tests {
         let contact = |number| node(number, []).as_contact();
         let report = |number| Report { contacts: vec![contact(1), contact(number + 1)], ..node(number, []) };
         let answer = |port| (port <= 300).then(|| report(port));
-        let survey = Survey::take(report(1), |asked| ready(answer(asked.peer.address.port()))).await;
-        assert_eq!(survey.nodes.len(), 300);
-        assert_eq!(Vec::from_iter(survey.silent.iter().map(|silent| silent.peer)), [contact(301).peer]);
+        let topology = Topology::take(report(1), |asked| ready(answer(asked.peer.address.port()))).await;
+        assert_eq!(topology.nodes.len(), 300);
+        assert_eq!(Vec::from_iter(topology.silent.iter().map(|silent| silent.peer)), [contact(301).peer]);
     }
 
     #[tokio::test]
@@ -185,8 +185,8 @@ mod tests {
             let answers =
                 |asked: &ContactReport| is_asked_as_a_peer || asked.client_address == client_address;
             let first = Report { contacts: contacts.to_vec(), ..node(1, []) };
-            let survey = Survey::take(first, |asked| ready(answers(asked).then(|| node(2, [])))).await;
-            assert_eq!(survey.nodes.len(), 2);
+            let topology = Topology::take(first, |asked| ready(answers(asked).then(|| node(2, [])))).await;
+            assert_eq!(topology.nodes.len(), 2);
         }
     }
 }

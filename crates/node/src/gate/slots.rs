@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::turnstile::Queue;
+use super::handshake_limiter::Queue;
 
 pub struct Slots {
     capacity: usize,

@@ -10,25 +10,25 @@ use crate::dice::Dice;
 use crate::world::{Envelope, MachineId};
 
 #[derive(Default)]
-pub struct Lookout {
+pub struct Triggers {
     kinds: BTreeSet<&'static str>,
-    ambushes: Vec<(&'static str, Fault)>,
+    armed: Vec<(&'static str, Fault)>,
 }
 
-impl Lookout {
+impl Triggers {
     pub fn any_kind(&self, dice: &mut Dice) -> Option<&'static str> {
         dice.pick(&Vec::from_iter(self.kinds.iter().copied()))
     }
 
     /// Keeps `fault` for the next message of some kind.
-    pub fn lie_in_wait(&mut self, fault: Fault, dice: &mut Dice) {
-        self.ambushes.extend(self.any_kind(dice).map(|kind| (kind, fault)));
+    pub fn arm(&mut self, fault: Fault, dice: &mut Dice) {
+        self.armed.extend(self.any_kind(dice).map(|kind| (kind, fault)));
     }
 
     /// The fault that was waiting for this packet, and its victim.
     pub fn see(&mut self, envelope: &Envelope, dice: &mut Dice) -> Option<(Fault, MachineId)> {
         self.kinds.extend(envelope.packet.kinds());
-        let sprung = self.ambushes.iter().position(|(kind, _)| envelope.carries(kind))?;
-        Some((self.ambushes.remove(sprung).1, dice.one_of([envelope.from, envelope.to])))
+        let fired = self.armed.iter().position(|(kind, _)| envelope.carries(kind))?;
+        Some((self.armed.remove(fired).1, dice.one_of([envelope.from, envelope.to])))
     }
 }

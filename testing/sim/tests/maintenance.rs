@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_sim::script::{SECOND, get, put, range};
-use torc_sim::{Layout, MachineId, Scenario, Spread, Survey};
+use torc_sim::{Layout, MachineId, Scenario, Spread, Topology};
 
 const PATIENCE: Duration = Duration::from_secs(300);
 const SITE_GRACE: Duration = Duration::from_secs(40);
@@ -51,11 +51,11 @@ fn filled_ring(seed: u64, sites: &'static [u8]) -> Scenario {
 /// Every group at once must be whole, and as well placed as the running machines allow.
 fn await_placement(ring: &mut Scenario) {
     let placed = ring.await_that(PATIENCE, |world| {
-        let (survey, best) = (Survey::of(world), Spread::best(world));
-        survey
+        let (topology, best) = (Topology::of(world), Spread::best(world));
+        topology
             .groups
             .iter()
-            .try_for_each(|group| survey.demand_replicas(group, 5).and(best.demand_of(group, world)))
+            .try_for_each(|group| topology.demand_replicas(group, 5).and(best.demand_of(group, world)))
     });
     placed.unwrap();
 }
@@ -88,7 +88,7 @@ fn a_lost_site_stops_nothing_and_is_made_good_after_its_grace() {
         await_placement(&mut ring);
         let site: Vec<_> = ring.running().into_iter().filter(|&node| ring.site(node) == 0).collect();
         let is_seated = |ring: &Scenario| {
-            let groups = Survey::of(ring).groups;
+            let groups = Topology::of(ring).groups;
             groups.iter().all(|group| group.machines().iter().any(|member| site.contains(member)))
         };
         let lost_at = ring.now();
@@ -139,7 +139,7 @@ fn nodes_that_leave_cost_no_client_an_answer() {
 #[test]
 fn segments_stay_in_proportion_through_churn_and_deletes() {
     let await_at_most = |ring: &mut Scenario, most: usize| {
-        let counted = ring.await_that(PATIENCE, |world| match Survey::of(world).groups.len() {
+        let counted = ring.await_that(PATIENCE, |world| match Topology::of(world).groups.len() {
             segments if segments > most => Err(format!("{segments} segments are more than {most}")),
             _ => Ok(()),
         });

@@ -1,0 +1,68 @@
+//! Surveys the ring over the peer protocol, for browsers that can reach only this node.
+//!
+//! Nothing is asked while nobody watches. All watchers share one topology, and after it comes a rest that
+//! grows with the ring, so no number of them costs more than 100 reports a second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use torc_topology::Topology;
+
+use super::picture;
+use crate::client_port::relay;
+use crate::driver::Handle;
+
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+const PAUSE_PER_REPORT: Duration = Duration::from_millis(10);
+
+pub struct Cached {
+    pub topology: Topology,
+    /// The topology as JSON for the page.
+    pub picture: Bytes,
+}
+
+#[derive(Clone)]
+pub struct TopologyCache {
+    wanted: Arc<Notify>,
+    recent: watch::Receiver<Option<Arc<Cached>>>,
+}
+
+impl TopologyCache {
+    pub fn start(node: Handle) -> Self {
+        let (wanted, (publish, recent)) = (Arc::new(Notify::new()), watch::channel(None));
+        // A task of its own, so that a watcher who hangs up cannot make a topology begin anew.
+        tokio::spawn(collect_on_demand(node, wanted.clone(), publish));
+        Self { wanted, recent }
+    }
+
+    /// `None` once the node has stopped.
+    pub async fn recent(mut self) -> Option<Arc<Cached>> {
+        if self.recent.borrow().is_none() {
+            self.wanted.notify_one();
+        }
+        self.recent.wait_for(Option::is_some).await.ok()?.clone()
+    }
+}
+
+async fn collect_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Sender<Option<Arc<Cached>>>) {
+    loop {
+        wanted.notified().await;
+        let Some(own) = node.inspect().await else { return };
+        let topology =
+            Topology::take(own.report, |contact| relay::report_of(node.clone(), contact.peer.address)).await;
+        let rest = SHORTEST_PAUSE.max(PAUSE_PER_REPORT * topology.reports as u32);
+        let draw = move || Cached { picture: picture::of(&topology, rest).to_string().into(), topology };
+        let Ok(cached) = spawn_blocking(draw).await else { return };
+        publish.send_replace(Some(Arc::new(cached)));
+        sleep(rest).await;
+        // Those who asked during the topology have had their answer.
+        wanted.notified().now_or_never();
+        let stale = publish.send_replace(None);
+        spawn_blocking(|| drop(stale));
+    }
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use torc_protocol::api::{Answer, Effect, Page, Refusal, Transaction};
 use torc_protocol::time::Timestamp;
+use torc_protocol::trace::Trace;
 
 use super::history::History;
 use super::keys::SiteKey;
@@ -23,7 +24,7 @@ pub enum Reply {
     Page { query: Query, at: Timestamp, page: Page },
     Committed,
     ConditionFailed,
-    Refused(Refusal),
+    Refused,
 }
 
 impl Reply {
@@ -33,6 +34,13 @@ impl Reply {
         let last = page.entries.last().filter(|_| page.more)?;
         Some(query.after(SiteKey::decode(&last.key)?, *at))
     }
+}
+
+pub struct Completion<T> {
+    pub purpose: T,
+    /// `None` if the request has timed out.
+    pub reply: Option<Reply>,
+    pub trace: Option<Box<Trace>>,
 }
 
 enum Request {
@@ -129,19 +137,19 @@ impl<T> Client<T> {
         self.open.insert(call, OpenCall { via, sent: world.now(), request, purpose });
     }
 
-    /// Gives up the oldest call if its time has run out, and returns what it was for.
-    pub fn next_timeout(&mut self, now: Duration) -> Option<T> {
+    /// Gives up the oldest call if its time has run out.
+    pub fn next_timeout(&mut self, now: Duration) -> Option<Completion<T>> {
         loop {
             let oldest = self.open.first_entry().filter(|oldest| now > oldest.get().sent + TIMEOUT)?;
             if let Some(purpose) = oldest.remove().purpose {
-                return Some(purpose);
+                return Some(Completion { purpose, reply: None, trace: None });
             }
         }
     }
 
     /// Fails on an answer that is wrong by itself.
-    pub fn next_reply(&mut self, world: &mut World) -> Result<Option<(T, Reply)>, String> {
-        while let Some(Ending { call, result }) = world.next_ending() {
+    pub fn next_reply(&mut self, world: &mut World) -> Result<Option<Completion<T>>, String> {
+        while let Some(Ending { call, result, trace }) = world.next_ending() {
             // A machine that loses power does not close its connections, so such a call is left to time out.
             let Some(result) = result else { continue };
             let Some(OpenCall { via, sent, request, purpose }) = self.open.remove(&call) else { continue };
@@ -154,7 +162,7 @@ impl<T> Client<T> {
             }
             let reply = self.record(request, sent, result, world.now())?;
             if let Some(purpose) = purpose {
-                return Ok(Some((purpose, reply)));
+                return Ok(Some(Completion { purpose, reply: Some(reply), trace }));
             }
         }
         Ok(None)
@@ -185,9 +193,9 @@ impl<T> Client<T> {
             }
             (Request::Update(number), Err(refusal)) if refusal != Refusal::OutcomeUnknown => {
                 self.history.note_refusal(number)?;
-                Ok(Reply::Refused(refusal))
+                Ok(Reply::Refused)
             }
-            (_, Err(refusal)) => Ok(Reply::Refused(refusal)),
+            (_, Err(_)) => Ok(Reply::Refused),
         }
     }
 }

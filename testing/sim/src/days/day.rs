@@ -5,6 +5,7 @@ use std::time::Duration;
 use torc_protocol::config::Tuning;
 
 use super::site::SHRINKAGE;
+use super::visits::Kind;
 
 /// Peak is 85,000 operations a second on 400 nodes that hold at least 200,000 articles.
 const FLEET_NODES: f64 = 400.0;
@@ -164,6 +165,7 @@ pub fn tuning(day: Day) -> Tuning {
         sample_bytes: usual.sample_bytes / SHRINKAGE as u64,
         min_segment_bytes: usual.min_segment_bytes / SHRINKAGE as u64,
         max_segment_bytes: usual.max_segment_bytes / SHRINKAGE as u64,
+        trace_after: Kind::Read.limit(),
         ..usual
     };
     if day == Day::OldRing {

@@ -3,6 +3,7 @@
 //! Each day founds a ring at three sites, loads it, lets it rest, and warms it up with traffic. Then the day's trouble
 //! begins and the clock runs. At the end everything is read back, and every answer is checked.
 
+mod causes;
 mod client;
 mod day;
 mod history;
@@ -90,13 +91,14 @@ impl<'a> Play<'a> {
             counted: Vec::new(),
             apart: Vec::new(),
             bots: Vec::new(),
+            struck,
             notes: self.notes,
         };
         for mut visit in self.traffic.visits.into_iter().filter(|visit| visit.due >= began) {
             visit.due -= began;
             if visit.kind == Kind::Bot {
                 summary.bots.push(visit);
-            } else if struck.contains(&visit.via) {
+            } else if summary.struck.contains(&visit.via) {
                 summary.apart.push(visit);
             } else {
                 summary.counted.push(visit);
@@ -166,6 +168,9 @@ fn describe_ring(world: &World) -> String {
 
 fn describe_changes(before: &Events, after: &Events, departures: usize) -> String {
     let moves = after.get(Event::SeatMoved) - before.get(Event::SeatMoved);
+    let repairs = after.get(Event::SeatRepaired) - before.get(Event::SeatRepaired);
     let kilobytes = (after.get(Event::BytesCopied) - before.get(Event::BytesCopied)) / 1000;
-    format!("Nodes replaced: {departures}. Seats moved: {moves}. Copied: {kilobytes} kB.")
+    format!(
+        "Nodes replaced: {departures}. Seats moved: {moves}. Seats repaired: {repairs}. Copied: {kilobytes} kB."
+    )
 }

@@ -1,12 +1,13 @@
 //! What a day came to, as a row of the table, in detail, and second by second.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use strum::VariantArray;
 
+use super::causes;
 use super::day::Day;
-use super::visits::{Count, Kind, Outcome, Percentile, Visit};
+use super::visits::{Count, Kind, Percentile, Visit};
+use crate::world::MachineId;
 
 const TARGET_PERCENT: f64 = 99.9;
 /// The other sites must keep this share in every window, from the fifth second of a cut on.
@@ -14,7 +15,6 @@ const LOST_SITE_PERCENT: f64 = 99.0;
 const LOST_SITE_GRACE_SECONDS: usize = 4;
 const WINDOW_SECONDS: usize = 10;
 const SITES: [(u8, char); 3] = [(0, 'a'), (1, 'b'), (2, 'c')];
-const CAUSES_SHOWN: usize = 12;
 
 /// The visits' times count from the beginning of the day, and they are in that order.
 pub struct Summary {
@@ -24,6 +24,8 @@ pub struct Summary {
     /// Those that were sent to the sick machine or to the lost site.
     pub(super) apart: Vec<Visit>,
     pub(super) bots: Vec<Visit>,
+    /// The nodes of the sick machine or the lost site.
+    pub(super) struck: Vec<MachineId>,
     /// Sentences about the ring and what happened to it.
     pub(super) notes: Vec<String>,
 }
@@ -75,7 +77,7 @@ impl Summary {
                 writeln!(f, "{:.3}% on time. With them the day has {all:.3}%.", apart.percent_on_time())?;
             }
             self.write_sites(f)?;
-            self.write_causes(f)
+            causes::write(f, &self.counted, &self.struck)
         })
     }
 
@@ -103,24 +105,6 @@ impl Summary {
                 write!(f, "{share:14.3}% {median:>5} {p99:>5}")?;
             }
             writeln!(f)?;
-        }
-        Ok(())
-    }
-
-    fn write_causes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut causes = BTreeMap::<String, usize>::new();
-        for visit in self.counted.iter().filter(|visit| visit.is_missed()) {
-            let cause = match visit.outcome {
-                Outcome::Refused(refusal) => format!("refused as {refusal:?}"),
-                Outcome::Unanswered => "never answered".into(),
-                Outcome::Served(_) | Outcome::Conflict => "late".into(),
-            };
-            *causes.entry(format!("{} {cause}", visit.kind)).or_default() += 1;
-        }
-        let mut causes = Vec::from_iter(causes);
-        causes.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
-        for (cause, count) in causes.iter().take(CAUSES_SHOWN) {
-            writeln!(f, "{count:8} {cause}")?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand_distr::Exp1;
 
-use super::client::{Client, Reply};
+use super::client::{Client, Completion, Reply};
 use super::day::Day;
 use super::jobs::{Job, Step};
 use super::keys::SiteKey;
@@ -115,8 +115,8 @@ impl Traffic {
         let until = world.now() + span;
         while world.now() < until {
             world.step(until.min(self.schedule.next_at()));
-            while let Some((purpose, reply)) = self.client.next_reply(world)? {
-                self.on_reply(world, purpose, Some(reply));
+            while let Some(completion) = self.client.next_reply(world)? {
+                self.on_completion(world, completion);
             }
             while let Some((_, due)) = self.schedule.take_due(world.now()) {
                 self.on_due(world, due);
@@ -144,8 +144,8 @@ impl Traffic {
             Due::Probes => {
                 self.schedule.plan(now + PROBE_INTERVAL, due);
                 self.client.probe_avoided(world);
-                while let Some(purpose) = self.client.next_timeout(now) {
-                    self.on_reply(world, purpose, None);
+                while let Some(completion) = self.client.next_timeout(now) {
+                    self.on_completion(world, completion);
                 }
             }
             Due::Retry(step) => self.send_step(world, step),
@@ -222,11 +222,16 @@ impl Traffic {
         }
     }
 
-    /// Without a `reply`, the request has timed out.
-    fn on_reply(&mut self, world: &mut World, purpose: Purpose, reply: Option<Reply>) {
+    fn on_completion(&mut self, world: &mut World, completion: Completion<Purpose>) {
+        let Completion { purpose, reply, trace } = completion;
+        if let Purpose::Visit(visit) | Purpose::EditOf { visit, .. } = purpose
+            && let Some(trace) = trace
+        {
+            self.visits[visit].note_trace(trace);
+        }
         match (purpose, reply) {
             (Purpose::Job(_), _) if self.job.is_done() => {}
-            (Purpose::Job(step), None | Some(Reply::Refused(_))) => {
+            (Purpose::Job(step), None | Some(Reply::Refused)) => {
                 self.schedule.plan(world.now() + RETRY_PAUSE, Due::Retry(step));
             }
             (Purpose::Job(step), Some(reply)) => {
@@ -250,7 +255,7 @@ impl Traffic {
         let visit = &mut self.visits[index];
         visit.outcome = match reply {
             None => Outcome::Unanswered,
-            Some(Reply::Refused(refusal)) => Outcome::Refused(refusal),
+            Some(Reply::Refused) => Outcome::Refused,
             Some(Reply::ConditionFailed) => Outcome::Conflict,
             Some(Reply::Page { .. } | Reply::Committed) => Outcome::Served(world.now() - visit.due),
         };

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use torc_protocol::api::Refusal;
+use torc_protocol::trace::Trace;
 
 use crate::world::MachineId;
 
@@ -19,7 +19,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    fn limit(self) -> Duration {
+    pub fn limit(self) -> Duration {
         Duration::from_millis(match self {
             Self::Read => 90,
             Self::Page | Self::Recent => 200,
@@ -34,7 +34,7 @@ pub enum Outcome {
     Served(Duration),
     /// An edit that lost to another edit of the same article.
     Conflict,
-    Refused(Refusal),
+    Refused,
     Unanswered,
 }
 
@@ -46,18 +46,28 @@ pub struct Visit {
     pub via: MachineId,
     pub site: u8,
     pub outcome: Outcome,
+    /// Of its slowest request, if the node traced that.
+    pub trace: Option<Box<Trace>>,
 }
 
 impl Visit {
     pub fn new(kind: Kind, due: Duration, via: MachineId, site: u8) -> Self {
-        Self { kind, due, via, site, outcome: Outcome::Unanswered }
+        Self { kind, due, via, site, outcome: Outcome::Unanswered, trace: None }
+    }
+
+    pub fn note_trace(&mut self, trace: Box<Trace>) {
+        if trace.refusal.is_some()
+            || self.trace.as_ref().is_none_or(|earlier| earlier.total() < trace.total())
+        {
+            self.trace = Some(trace);
+        }
     }
 
     pub fn is_missed(&self) -> bool {
         match self.outcome {
             Outcome::Served(latency) => latency > self.kind.limit(),
             Outcome::Conflict => false,
-            Outcome::Refused(_) | Outcome::Unanswered => true,
+            Outcome::Refused | Outcome::Unanswered => true,
         }
     }
 }
@@ -100,7 +110,7 @@ impl Percentile {
             match visit.outcome {
                 Outcome::Served(latency) => latencies.push(latency),
                 Outcome::Conflict => {}
-                Outcome::Refused(_) | Outcome::Unanswered => latencies.push(Duration::MAX),
+                Outcome::Refused | Outcome::Unanswered => latencies.push(Duration::MAX),
             }
         }
         latencies.sort_unstable();

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use torc_checker::{Operation, Outcome, Request};
 use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::trace::Trace;
 
 use super::process::Input;
 use super::{MachineId, World};
@@ -40,6 +41,8 @@ pub(crate) struct Ending {
     pub call: CallId,
     /// `None` if the node went down first.
     pub result: Option<Result<Answer, Refusal>>,
+    /// Where the time went, if the request was slow or refused.
+    pub trace: Option<Box<Trace>>,
 }
 
 impl Calls {
@@ -114,9 +117,14 @@ impl World {
     }
 
     /// Without a `result`, the node went down first.
-    pub(super) fn end_call(&mut self, call: CallId, result: Option<Result<Answer, Refusal>>) {
+    pub(super) fn end_call(
+        &mut self,
+        call: CallId,
+        result: Option<Result<Answer, Refusal>>,
+        trace: Option<Box<Trace>>,
+    ) {
         if call.0 >= FIRST_UNRECORDED {
-            self.calls.endings.push_back(Ending { call, result });
+            self.calls.endings.push_back(Ending { call, result, trace });
             return;
         }
         let mut operation = self.calls.open.remove(&call).expect("a node owes only open calls");

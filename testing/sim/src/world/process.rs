@@ -265,7 +265,9 @@ impl World {
                     let packet = self.take_in(id, to, packet);
                     turn.arrivals.extend(self.send(Envelope { from: id, to, packet, bulk }));
                 }
-                Output::Answer { request, result, .. } => self.end_call(CallId(request.0), Some(result)),
+                Output::Answer { request, result, trace } => {
+                    self.end_call(CallId(request.0), Some(result), trace)
+                }
                 Output::Sync(ticket) => self.begin_sync(id, ticket),
                 Output::Report(_) => unreachable!("no simulated node draws the ring"),
                 Output::Transition(transition) => self.note(format_args!("{id:?} reports: {transition}")),
@@ -349,7 +351,7 @@ impl World {
             _ => None,
         });
         for call in process.owed.into_keys().chain(unread) {
-            self.end_call(call, None);
+            self.end_call(call, None, None);
         }
     }
 }

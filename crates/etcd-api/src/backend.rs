@@ -16,7 +16,7 @@ pub trait Backend: Clone + Send + Sync + 'static {
         timeout: Duration,
     ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
 
-    /// Those of the client on whose behalf this handle is used.
+    /// The rights of the client on whose behalf this handle is used.
     fn rights(&self) -> &Rights;
 
     /// Asked for on every call.

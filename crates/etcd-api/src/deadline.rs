@@ -12,8 +12,9 @@ const LONGEST_MARGIN: Duration = Duration::from_millis(100);
 
 /// A little less than the caller will wait, so that it still hears whether a failure had any effect.
 pub fn timeout(headers: &HeaderMap) -> Duration {
-    let patience = headers.get(&HEADER).and_then(|header| parse(header.to_str().ok()?));
-    patience.map_or(WITHOUT_DEADLINE, |patience| LONGEST.min(patience - LONGEST_MARGIN.min(patience / 20)))
+    let time_limit = headers.get(&HEADER).and_then(|header| parse(header.to_str().ok()?));
+    time_limit
+        .map_or(WITHOUT_DEADLINE, |time_limit| LONGEST.min(time_limit - LONGEST_MARGIN.min(time_limit / 20)))
 }
 
 fn parse(header: &str) -> Option<Duration> {

@@ -17,7 +17,7 @@ const ASSURED_BYTES: usize = 32 << 10;
 /// What a call takes without its headers and bodies. An answer of this size is paid for already.
 const CALL_BYTES: usize = 2 << 10;
 /// For the whole of a request's body to arrive.
-const BODY_PATIENCE: Duration = Duration::from_secs(60);
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the node holds too much for this connection")]
@@ -79,17 +79,17 @@ impl Tab {
 
     /// Waits for a request's body, but no longer than it may hold its memory.
     pub(crate) async fn await_body<T>(&self, body: impl Future<Output = T>) -> Result<T, TooSlow> {
-        tokio::time::timeout(BODY_PATIENCE, body).await.map_err(|_| {
+        tokio::time::timeout(BODY_TIMEOUT, body).await.map_err(|_| {
             self.0.refusals.slow.fetch_add(1, Relaxed);
             TooSlow
         })
     }
 
-    /// Returns once the connection has held memory for all of `patience` without finishing a call.
-    pub async fn stalls_for(&self, patience: Duration) {
+    /// Returns once the connection has held memory for all of `time_limit` without finishing a call.
+    pub async fn stalls_for(&self, time_limit: Duration) {
         loop {
             let (held, settled) = (self.0.held.load(Relaxed), self.0.settled.load(Relaxed));
-            tokio::time::sleep(patience).await;
+            tokio::time::sleep(time_limit).await;
             if held > 0 && self.0.settled.load(Relaxed) == settled {
                 return;
             }
@@ -184,7 +184,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_connection_that_holds_memory_can_stall() {
         let tab = Budget::default().open_tab();
-        let stalls = async || timeout(10 * BODY_PATIENCE, tab.stalls_for(BODY_PATIENCE)).await.is_ok();
+        let stalls = async || timeout(10 * BODY_TIMEOUT, tab.stalls_for(BODY_TIMEOUT)).await.is_ok();
         assert!(!stalls().await);
         let _held = call(&tab);
         assert!(stalls().await);

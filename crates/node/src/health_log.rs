@@ -1,5 +1,5 @@
-//! Keeps the log quiet while all is well, and not otherwise: one line when a trouble has outlasted what
-//! churn explains, and one when it is over.
+//! The health log is silent while all is well. It writes one line when a trouble has lasted longer than churn would
+//! explain, and one when it is over.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ const ROUND: Duration = Duration::from_secs(10);
 struct Trouble {
     name: &'static str,
     warning: &'static str,
-    patience: Duration,
+    grace_period: Duration,
     is_present: fn(&Report) -> bool,
 }
 
@@ -21,31 +21,31 @@ const TROUBLES: [Trouble; 5] = [
     Trouble {
         name: "alone",
         warning: "no other node answers; check --join, the firewall and the invitation",
-        patience: Duration::from_secs(20),
+        grace_period: Duration::from_secs(20),
         is_present: |report| report.contacts.iter().all(|contact| contact.suspected),
     },
     Trouble {
         name: "no_majority",
         warning: "some segments held here have no majority; `torc status` says what to do",
-        patience: Duration::from_secs(20),
+        grace_period: Duration::from_secs(20),
         is_present: |report| report.seats.iter().any(|seat| seat.lacks_majority()),
     },
     Trouble {
         name: "short_of_replicas",
         warning: "some segments held here have long been short of replicas; `torc status` says why",
-        patience: Duration::from_secs(30 * 60),
+        grace_period: Duration::from_secs(30 * 60),
         is_present: |report| report.seats.iter().any(|seat| seat.is_short()),
     },
     Trouble {
         name: "disk_nearly_full",
         warning: "less than a twentieth of the disk is free, and a full disk stops this node",
-        patience: Duration::ZERO,
+        grace_period: Duration::ZERO,
         is_present: |report| report.vitals.disk.is_some_and(|disk| disk.is_nearly_full()),
     },
     Trouble {
         name: "keeps_restarting",
         warning: "this node's last runs were all short, so it gets no data until it has stayed up for a while",
-        patience: Duration::ZERO,
+        grace_period: Duration::ZERO,
         is_present: |report| report.keeps_restarting,
     },
 ];
@@ -87,7 +87,7 @@ impl Trouble {
     fn follow(&self, state: State, is_present: bool, now: Instant) -> State {
         match (state, is_present) {
             (State::Absent, true) => self.follow(State::Since(now), true, now),
-            (State::Since(start), true) if now - start >= self.patience => {
+            (State::Since(start), true) if now - start >= self.grace_period => {
                 tracing::warn!(trouble = self.name, "{}", self.warning);
                 State::Logged
             }

@@ -14,7 +14,7 @@ use crate::signals::Signals;
 use crate::start::start;
 use crate::{Error, Settings, pace, reachability};
 
-/// Lets the last answers and farewells reach their sockets.
+/// Lets the last answers to clients and the last packets to peers reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
 /// After SIGINT, for the commits in hand. One that is abandoned keeps its keys locked until others notice.
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);

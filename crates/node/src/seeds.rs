@@ -13,7 +13,7 @@ use crate::addresses::Addresses;
 use crate::driver::Handle;
 
 /// A slow name server must not keep a node from starting: one with data needs no seeds.
-const PATIENCE_AT_START: Duration = Duration::from_secs(2);
+const TIMEOUT_AT_START: Duration = Duration::from_secs(2);
 const ROUND: Duration = Duration::from_secs(2);
 /// A node that has peers needs its seeds only to find the way back after a partition.
 const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
@@ -38,7 +38,7 @@ impl Seeds {
             |address: &Address| Seed { address: address.clone(), found: Vec::new(), is_failing: false };
         let seeds = addresses.seeds.iter().map(seed).collect();
         let mut seeds = Self { addresses: addresses.clone(), own, seeds };
-        for error in timeout(PATIENCE_AT_START, seeds.look_up()).await.unwrap_or_default() {
+        for error in timeout(TIMEOUT_AT_START, seeds.look_up()).await.unwrap_or_default() {
             match error {
                 Error::Lookup(..) => warn_of(error),
                 refusal => return Err(refusal),

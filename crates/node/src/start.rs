@@ -84,7 +84,7 @@ async fn keep_tidy(node: Handle, release_memory: fn()) {
     loop {
         sleep(TIDY_EVERY).await;
         let is_quiet = node.tidy().await;
-        // One touch of a huge page would bring all of it back.
+        // Transparent huge pages would undo the release of memory, since one touch brings a whole page back.
         _ = set_thp_disable(is_quiet || shuns_huge_pages);
         if is_quiet {
             release_memory();

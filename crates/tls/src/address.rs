@@ -10,7 +10,7 @@ use rustls::pki_types::DnsName;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(10);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Address {
@@ -28,7 +28,7 @@ impl Address {
         // A runtime waits for its own blocking threads when it ends, and a lookup may hang for a long time.
         let (sender, receiver) = oneshot::channel();
         thread::Builder::new().name("lookup".into()).spawn(move || sender.send(name.to_socket_addrs()))?;
-        let addresses = timeout(LOOKUP_PATIENCE, receiver).await?.map_err(io::Error::other)??;
+        let addresses = timeout(LOOKUP_TIMEOUT, receiver).await?.map_err(io::Error::other)??;
         Ok(addresses.collect())
     }
 }

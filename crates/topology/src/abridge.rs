@@ -44,23 +44,23 @@ pub fn range(range: &KeyRange) -> String {
     }
 }
 
-/// Joins each range with the next where they touch. They must be in key order.
-pub fn join_neighbours<'a>(ranges: impl IntoIterator<Item = &'a KeyRange>) -> Vec<KeyRange> {
-    let mut joined: Vec<KeyRange> = Vec::new();
+/// Combines each range with the next where they touch. They must be in key order.
+pub fn combine_neighbours<'a>(ranges: impl IntoIterator<Item = &'a KeyRange>) -> Vec<KeyRange> {
+    let mut combined: Vec<KeyRange> = Vec::new();
     for range in ranges {
-        match joined.last_mut() {
+        match combined.last_mut() {
             Some(last) if last.end.key() == Some(&range.start) => last.end = range.end.clone(),
-            _ => joined.push(range.clone()),
+            _ => combined.push(range.clone()),
         }
     }
-    joined
+    combined
 }
 
 /// Names the first of some ranges, and counts the others. They must be in key order.
 pub fn ranges(ranges: &[KeyRange]) -> String {
-    let joined = join_neighbours(ranges);
-    let mut text = joined.first().map_or("no keys".to_owned(), range);
-    match joined.len() {
+    let combined = combine_neighbours(ranges);
+    let mut text = combined.first().map_or("no keys".to_owned(), range);
+    match combined.len() {
         0 | 1 => {}
         2 => text.push_str(" and 1 more range"),
         count => _ = write!(text, " and {} more ranges", count - 1),

@@ -11,7 +11,7 @@ use crate::{ReplicaStatus, Segment, Topology, abridge};
 use Severity::{Mending, NeedsPerson, Notice, Well};
 
 const NODES_NAMED: usize = 3;
-/// Beyond this share of all gifts, repairs begin to run out of places to go.
+/// Once this share of all the donated space is used, repairs begin to run out of places to go.
 const FULL_SHARE: f64 = 0.85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -222,14 +222,15 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
 
 /// One full node is no concern, since the ring balances round it.
 fn fullness(topology: &Topology) -> Option<Concern> {
-    let gifts: f64 = topology.nodes.iter().map(|node| Some(node.max_bytes? as f64)).sum::<Option<_>>()?;
-    let share = topology.nodes.iter().map(|node| node.bytes as f64).sum::<f64>() / gifts;
+    let capacities: f64 =
+        topology.nodes.iter().map(|node| Some(node.max_bytes? as f64)).sum::<Option<_>>()?;
+    let share = topology.nodes.iter().map(|node| node.bytes as f64).sum::<f64>() / capacities;
     let text =
         format!("{:.0}% of the donated space is used. Add nodes, or raise --max-data-gib.", share * 100.0);
     (share > FULL_SHARE).then_some(Concern { severity: NeedsPerson, text })
 }
 
-type Fate = fn(&Location) -> &str;
+type Domain = fn(&Location) -> &str;
 
 fn host(location: &Location) -> &str {
     &location.host
@@ -239,15 +240,15 @@ fn site(location: &Location) -> &str {
     &location.site
 }
 
-/// How many of the locations share each fate.
-fn tally<'a>(locations: impl Iterator<Item = &'a Location>, fate: Fate) -> Vec<usize> {
+/// Counts the locations in each failure domain.
+fn tally<'a>(locations: impl Iterator<Item = &'a Location>, domain: Domain) -> Vec<usize> {
     let mut counts = HashMap::new();
-    locations.for_each(|location| *counts.entry(fate(location)).or_default() += 1);
+    locations.for_each(|location| *counts.entry(domain(location)).or_default() += 1);
     counts.into_values().collect()
 }
 
-fn most_sharing(segment: &Segment, fate: Fate) -> usize {
-    tally(segment.members.iter().map(|member| &member.location), fate).into_iter().max().unwrap_or_default()
+fn most_sharing(segment: &Segment, domain: Domain) -> usize {
+    tally(segment.members.iter().map(|member| &member.location), domain).into_iter().max().unwrap_or_default()
 }
 
 fn name_some(names: Vec<String>, most: usize) -> String {
@@ -318,10 +319,11 @@ mod tests {
     }
 
     #[test]
-    fn is_full_only_when_all_gifts_together_are() {
-        let severity = |gifts: [Option<u64>; 3]| {
+    fn is_full_only_when_all_capacities_together_are() {
+        let severity = |capacities: [Option<u64>; 3]| {
             let seated = |number| node(number, [seat("", "", 1, [1, 2, 3])]);
-            let nodes = (1..).zip(gifts).map(|(at, max_bytes)| Report { bytes: 90, max_bytes, ..seated(at) });
+            let nodes =
+                (1..).zip(capacities).map(|(at, max_bytes)| Report { bytes: 90, max_bytes, ..seated(at) });
             topology(Vec::from_iter(nodes)).verdict().severity
         };
         assert_eq!(severity([Some(100), Some(100), Some(100)]), NeedsPerson);

@@ -135,7 +135,7 @@ impl Topology {
         up.chain(down).collect()
     }
 
-    /// Where the command that took this topology can call a node, if it can at all.
+    /// Where the command that collected this topology can call a node, if it can at all.
     pub fn client_port_of(&self, node: NodeId) -> Option<String> {
         if node == self.entrance && self.endpoint.is_some() {
             return self.endpoint.clone();

@@ -16,7 +16,7 @@ use torc_protocol::report::{ContactReport, Report, SeatReport};
 use crate::segments::piece_together;
 use crate::{CALLS_AT_ONCE, ReplicaStatus, Topology, aside};
 
-/// Together they outlast a handoff between distant sites, with the newcomer's merge.
+/// Together they outlast a handoff between distant sites, including the learner's catch-up.
 const PAUSES: [Duration; 4] = [
     Duration::from_millis(50),
     Duration::from_millis(150),

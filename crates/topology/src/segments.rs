@@ -16,11 +16,11 @@ pub struct Segment {
     pub epoch: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
-    /// Those that members have taken over from.
+    /// The former members whose seats the present ones have taken over.
     pub relieved: Vec<Peer>,
     /// Former members that do not answer, while the holder of their seat is not known to have caught up.
     pub missing_predecessors: Vec<Peer>,
-    /// Whether its members have found that too few of their disks have its past.
+    /// Whether its members have found that too few of their disks are recent enough to restore it.
     pub is_outdated: bool,
 }
 

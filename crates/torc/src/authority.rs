@@ -11,7 +11,7 @@ use torc_tls::{Address, Authority, Certificate, Name, Prefixes, Revocations, Rol
 use crate::{caller, flags};
 
 const LONGEST_LIFETIME: Duration = Duration::from_hours(20 * 366 * 24);
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -157,7 +157,7 @@ async fn tell(authority: &Authority, node: &str) -> Result<()> {
         let list = authority.catch_up_with(str::from_utf8(&theirs)?)?;
         connector.post(node, "/revocations", "application/x-pem-file", list.pem().into()).await
     };
-    let told = timeout(PATIENCE, exchange).await.unwrap_or_else(|late| Err(late.into()));
+    let told = timeout(TIMEOUT, exchange).await.unwrap_or_else(|late| Err(late.into()));
     told.with_context(|| format!("{node} could not be told"))?;
     eprintln!("{node} has stored the list, and passes it on");
     Ok(())

@@ -17,7 +17,7 @@ use torc_protocol::report::{ContactReport, Report};
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
 use torc_topology::Topology;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// A client port that has been silent for this long is probably behind a firewall.
 const RELAY_AFTER: Duration = Duration::from_secs(1);
 
@@ -117,7 +117,7 @@ impl Caller {
             report.map(|report| (report, Way::Relayed)).map_err(drop)
         };
         let ways = select_ok([direct.boxed(), relayed.boxed()]);
-        let (answer, _) = timeout(PATIENCE, ways).await.ok()?.ok()?;
+        let (answer, _) = timeout(TIMEOUT, ways).await.ok()?.ok()?;
         Some(answer)
     }
 
@@ -146,5 +146,5 @@ pub fn all_of(mut failures: Vec<anyhow::Error>) -> anyhow::Error {
 }
 
 async fn soon<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(PATIENCE, call).await?
+    timeout(TIMEOUT, call).await?
 }

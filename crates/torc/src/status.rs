@@ -109,7 +109,7 @@ fn verdict(topology: &Topology) -> String {
 
 fn nodes(topology: &Topology) -> String {
     let rows = topology.nodes.iter().map(|node| {
-        let gift = node.max_bytes.map(|most| format!(" of {}", HumanBytes(most))).unwrap_or_default();
+        let capacity = node.max_bytes.map(|most| format!(" of {}", HumanBytes(most))).unwrap_or_default();
         [
             format!("{:?}{}", node.peer.id, if node.leaving { "(leaving)" } else { "" }),
             node.client_address.to_string(),
@@ -117,7 +117,7 @@ fn nodes(topology: &Topology) -> String {
             node.location.host.to_string(),
             node.position.as_ref().map_or("spare".to_owned(), |(arc, _)| (arc + 1).to_string()),
             node.seats.len().to_string(),
-            format!("{}{gift}", HumanBytes(node.bytes)),
+            format!("{}{capacity}", HumanBytes(node.bytes)),
             node.vitals.disk.map(|disk| HumanBytes(disk.free).to_string()).unwrap_or_default(),
             format!("{:.0}", client_ops_per_second(node)),
             node.ops_per_second.to_string(),

@@ -22,7 +22,7 @@ const REVISION_TOLERANCE: Duration = Duration::from_secs(60);
 
 /// When the clocks go wrong.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Moment {
+pub enum When {
     WhileRunning,
     AtRestart,
     /// The clocks are those of new nodes, which in the end take the place of the victims.
@@ -37,7 +37,7 @@ struct Landmark {
 }
 
 impl Drill<'_> {
-    pub async fn falsify_clocks(&mut self, victims: &[Id], moment: Moment) -> Result<()> {
+    pub async fn falsify_clocks(&mut self, victims: &[Id], when: When) -> Result<()> {
         let key = self.load.unused_key();
         let write = || Request::of([self.load.put(&key)]);
         let revision = self.load.client().insist(Instant::now() + self.args.patience, write).await?.revision;
@@ -46,7 +46,7 @@ impl Drill<'_> {
         let mut wrong = Vec::new();
         for (&victim, sign) in victims.iter().zip([1, -1]) {
             let offset_ms = sign * self.rng.random_range(HOUR_MS..=12 * HOUR_MS);
-            let id = self.falsify_clock(victim, offset_ms, moment).await?;
+            let id = self.falsify_clock(victim, offset_ms, when).await?;
             self.note(format!("  the clock of {} is off by {:+} s", self.ring.nodes[id], offset_ms / 1000));
             wrong.push((id, offset_ms));
         }
@@ -65,7 +65,7 @@ impl Drill<'_> {
         }
         self.ensure_time_held(&landmark, &ids).await?;
 
-        if moment == Moment::BeforeJoining {
+        if when == When::BeforeJoining {
             self.stop(victims, Signal::SIGTERM).await?;
             self.wipe(victims)?;
         }
@@ -73,18 +73,18 @@ impl Drill<'_> {
     }
 
     /// Returns the node that has the wrong clock.
-    async fn falsify_clock(&mut self, victim: Id, offset_ms: i64, moment: Moment) -> Result<Id> {
-        let id = match moment {
-            Moment::WhileRunning => {
+    async fn falsify_clock(&mut self, victim: Id, offset_ms: i64, when: When) -> Result<Id> {
+        let id = match when {
+            When::WhileRunning => {
                 let jump = Overrides { clock_offset_ms: Some(offset_ms), ..Overrides::default() };
                 self.ring.set_overrides(&[victim], jump)?;
                 return Ok(victim);
             }
-            Moment::AtRestart => {
+            When::AtRestart => {
                 self.ring.kill(&[victim]).await?;
                 victim
             }
-            Moment::BeforeJoining => self.ring.add_machine(self.ring.nodes[victim].site)?,
+            When::BeforeJoining => self.ring.add_machine(self.ring.nodes[victim].site)?,
         };
         self.ring.start_with_clock(id, offset_ms)?;
         Ok(id)
@@ -92,10 +92,10 @@ impl Drill<'_> {
 
     /// Writes the landmark's key again through each of the nodes, and reads it there as it was before.
     async fn ensure_time_held(&self, landmark: &Landmark, ids: &[Id]) -> Result<()> {
-        let (mut client, patience) = (self.load.client(), self.args.patience);
+        let (mut client, timeout) = (self.load.client(), self.args.patience);
         for node in ids.iter().map(|id| &self.ring.nodes[*id]) {
             let write = || Request::of([self.load.put(&landmark.key)]);
-            let revision = client.insist_at(node.client, patience, write).await?.revision;
+            let revision = client.insist_at(node.client, timeout, write).await?.revision;
             let elapsed = landmark.written.elapsed();
             let moved = Duration::from_micros(revision.abs_diff(landmark.revision));
             ensure!(
@@ -104,7 +104,7 @@ impl Drill<'_> {
             );
 
             let read = Read { revision: Some(landmark.revision), ..Read::of(Span::key(&landmark.key)) };
-            let answer = client.insist_at(node.client, patience, || Request::of([Step::Read(read.clone())]));
+            let answer = client.insist_at(node.client, timeout, || Request::of([Step::Read(read.clone())]));
             answer.await.with_context(|| format!("a revision from {elapsed:.1?} ago cannot be read"))?;
         }
         Ok(())

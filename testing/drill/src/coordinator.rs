@@ -26,7 +26,7 @@ pub struct Trial {
 }
 
 /// Leaves the victim dead.
-pub async fn trial(ring: &mut Ring<'_>, victim: Id, load: &Arc<Load>, patience: Duration) -> Result<Trial> {
+pub async fn trial(ring: &mut Ring<'_>, victim: Id, load: &Arc<Load>, timeout: Duration) -> Result<Trial> {
     let coordinator = ring.nodes[victim].client;
     let writers = join_all((0..WRITERS).map(|_| write_until_cut_off(load, coordinator)));
     let kill = async {
@@ -37,7 +37,7 @@ pub async fn trial(ring: &mut Ring<'_>, victim: Id, load: &Arc<Load>, patience: 
     let (last_commits, (killed_at, killed_in_history)) = tokio::try_join!(async { Ok(writers.await) }, kill)?;
     let in_flight = last_commits.into_iter().flatten().filter(|began| *began < killed_in_history).count();
 
-    let deadline = killed_at + patience.max(PROMISED);
+    let deadline = killed_at + timeout.max(PROMISED);
     let recovered = try_join_all(load.cells().iter().map(|key| read_and_write(load, key, deadline))).await;
     Ok(Trial { in_flight, recovery: recovered.ok().map(|_| killed_at.elapsed()) })
 }

@@ -22,7 +22,7 @@ use crate::ring::{Id, Ring, SITES};
 /// All that a drill saw.
 pub struct Record {
     pub load: load::Record,
-    pub journal: Vec<String>,
+    pub timeline: Vec<String>,
     /// How many nodes each injection of each fault struck.
     pub struck: BTreeMap<Fault, Vec<usize>>,
     pub trials: Vec<Trial>,
@@ -45,7 +45,7 @@ pub struct Drill<'a> {
     pub trials: Vec<Trial>,
     firewall: Option<Firewall>,
     clients: JoinSet<()>,
-    journal: Vec<String>,
+    timeline: Vec<String>,
     struck: BTreeMap<Fault, Vec<usize>>,
 }
 
@@ -60,7 +60,7 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Option<Firewal
         firewall,
         trials: Vec::new(),
         clients: JoinSet::new(),
-        journal: Vec::new(),
+        timeline: Vec::new(),
         struck: BTreeMap::new(),
     };
     let cut_short = || Ending::unread(anyhow!("the drill was interrupted"));
@@ -70,8 +70,8 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Option<Firewal
         _ = terminate.recv() => cut_short(),
     };
     drill.clients.shutdown().await;
-    let Drill { ring, load, journal, struck, trials, .. } = drill;
-    Ok(Record { events: ring.shut_down().await?, load: load.take_record(), journal, struck, trials, ending })
+    let Drill { ring, load, timeline, struck, trials, .. } = drill;
+    Ok(Record { events: ring.shut_down().await?, load: load.take_record(), timeline, struck, trials, ending })
 }
 
 impl Ending {
@@ -169,6 +169,6 @@ impl Drill<'_> {
     pub fn note(&mut self, what: String) {
         let line = format!("{:9.3} s  {what}", self.load.now() as f64 / 1e6);
         println!("{line}");
-        self.journal.push(line);
+        self.timeline.push(line);
     }
 }

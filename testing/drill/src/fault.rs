@@ -13,7 +13,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
 
-use crate::clocks::Moment;
+use crate::clocks::When;
 use crate::coordinator;
 use crate::drill::Drill;
 use crate::ring::{Id, SITES};
@@ -190,9 +190,9 @@ impl Drill<'_> {
             Fault::TwinDies => self.run_twin_instead_of(victims[0], Fate::Dies).await,
             Fault::TwinStays => self.run_twin_instead_of(victims[0], Fate::Stays).await,
             Fault::CrashLoop => self.crash_loop(victims).await,
-            Fault::ClockJump => self.falsify_clocks(victims, Moment::WhileRunning).await,
-            Fault::ClockAtRestart => self.falsify_clocks(victims, Moment::AtRestart).await,
-            Fault::ClockAtJoin => self.falsify_clocks(victims, Moment::BeforeJoining).await,
+            Fault::ClockJump => self.falsify_clocks(victims, When::WhileRunning).await,
+            Fault::ClockAtRestart => self.falsify_clocks(victims, When::AtRestart).await,
+            Fault::ClockAtJoin => self.falsify_clocks(victims, When::BeforeJoining).await,
         }
     }
 

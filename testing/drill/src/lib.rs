@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         fs::remove_dir_all(&folder)?;
         return Ok(ExitCode::SUCCESS);
     }
-    fs::write(folder.join("report.txt"), format!("{}\n\n{report}", record.journal.join("\n")))?;
+    fs::write(folder.join("report.txt"), format!("{}\n\n{report}", record.timeline.join("\n")))?;
     save_history(&record.load.history, &folder.join("history.jsonl"))?;
     println!(
         "The history, and the logs and disks of any nodes that the drill ran, are in {}",

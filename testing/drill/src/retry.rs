@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::{Instant, sleep};
 
-/// Repeats `attempt`, with a `pause` between tries, until it succeeds. After `patience`, its last error stands.
+/// Repeats `attempt`, with a `pause` between tries, until it succeeds. After `timeout`, its last error stands.
 pub async fn retry<T>(
-    patience: Duration,
+    timeout: Duration,
     pause: Duration,
     mut attempt: impl AsyncFnMut() -> Result<T>,
 ) -> Result<T> {
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     loop {
         let result = attempt().await;
         if result.is_ok() || Instant::now() >= deadline {

@@ -20,7 +20,7 @@ const ANOTHER_RUN: i32 = 3;
 const LAST_WORDS: [&str; 3] = ["copy of this data folder", "stop the other", "empty folder"];
 
 /// For each step of the story. Later than this, the ring has replaced the nodes that the step is waiting for.
-const STEP_PATIENCE: Duration = Duration::from_secs(10);
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The original must be cut off before it can learn of the write in the background, which takes a heartbeat.
 const KEEN_POLL: Duration = Duration::from_millis(2);
 /// For how long the majority that missed the write is asked.
@@ -85,7 +85,7 @@ impl Drill<'_> {
         self.firewall()?.separate(&self.peers(minority), &self.peers(&rest))?;
         let coordinator = self.ring.nodes[voters[0]].client;
         let write = || Request::of([self.load.put(key)]);
-        self.load.client().insist_at(coordinator, STEP_PATIENCE, write).await?;
+        self.load.client().insist_at(coordinator, STEP_TIMEOUT, write).await?;
         let epoch = self.await_seat(twin, key, |_| true).await?.epoch;
         Ok(MissedWrite { minority: minority.to_vec(), rest, epoch })
     }
@@ -110,7 +110,7 @@ impl Drill<'_> {
 
     async fn await_seat(&self, id: Id, key: &Key, is_awaited: impl Fn(&Seat) -> bool) -> Result<Seat> {
         let node = &self.ring.nodes[id];
-        let deadline = Instant::now() + STEP_PATIENCE;
+        let deadline = Instant::now() + STEP_TIMEOUT;
         while Instant::now() < deadline && !node.has_ended() {
             let seat = self.ring.browser.seat(node.client, &self.load.on_the_wire(key)).await;
             if let Some(seat) = seat.ok().filter(&is_awaited) {

@@ -35,9 +35,16 @@ pub async fn run(args: &Args, seed: u64) -> Result<Record> {
     let ending = Ending { recovery, final_read: load.read_everything(args.patience).await };
 
     let load = load.take_record();
-    let journal = silences(&load.history);
-    journal.iter().for_each(|line| println!("{line}"));
-    Ok(Record { load, journal, struck: BTreeMap::new(), trials: Vec::new(), events: BTreeMap::new(), ending })
+    let timeline = silences(&load.history);
+    timeline.iter().for_each(|line| println!("{line}"));
+    Ok(Record {
+        load,
+        timeline,
+        struck: BTreeMap::new(),
+        trials: Vec::new(),
+        events: BTreeMap::new(),
+        ending,
+    })
 }
 
 /// All that clients can tell of the faults.

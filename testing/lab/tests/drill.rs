@@ -85,7 +85,7 @@ struct LocalRing(Child);
 impl LocalRing {
     const NODES: u16 = 5;
     /// Only a process that hangs takes this long.
-    const PATIENCE: Duration = Duration::from_secs(120);
+    const TIMEOUT: Duration = Duration::from_secs(120);
 
     fn start(folder: &Path) -> Self {
         let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
@@ -106,7 +106,7 @@ impl LocalRing {
                 return endpoints.join(",");
             }
             assert_eq!(self.0.try_wait().unwrap(), None, "the ring exited before it served");
-            assert!(started.elapsed() < Self::PATIENCE, "the ring did not come up");
+            assert!(started.elapsed() < Self::TIMEOUT, "the ring did not come up");
             sleep(Duration::from_millis(50));
         }
     }

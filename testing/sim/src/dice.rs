@@ -1,4 +1,4 @@
-//! The only source of chance.
+//! The seeded random number generator, which is a run's only source of chance.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

@@ -19,7 +19,7 @@ const TWINS_SETTLE: Duration = Duration::from_secs(2);
 const TOLERABLE_SUSPICIONS: f64 = 0.5;
 
 /// How long the ring gets for each thing that is demanded of it.
-pub fn patience(world: &World) -> Duration {
+pub fn time_limit(world: &World) -> Duration {
     let tuning = &world.spec.tuning;
     let seconds = if tuning.suspect_rate > 0.01 { 600 } else { 120 };
     Duration::from_secs(seconds + world.spec.nodes as u64) + tuning.site_grace
@@ -38,29 +38,29 @@ impl Healing {
         world.calm_down();
         world.running().into_iter().for_each(|id| world.resume(id));
 
-        let patience = patience(world);
+        let time_limit = time_limit(world);
         self.part_twins(world)?;
-        world.await_that(patience, |world| {
+        world.await_that(time_limit, |world| {
             self.tend(world);
             let leaver = world.running().into_iter().find(|&id| world.is_leaving(id));
             leaver.map_or(Ok(()), |id| Err(format!("endless leave: {id:?} has not stopped")))
         })?;
         let mut replicated = EveryKey::new();
-        world.await_that(patience, |world| {
+        world.await_that(time_limit, |world| {
             let topology = self.tend(world);
             replicated.demand(&topology, |group| topology.demand_replicas(group, world.spec.replicas))
         })?;
         if world.spec.tuning.suspect_rate * world.running().len() as f64 <= TOLERABLE_SUSPICIONS {
-            world.await_that(patience, |world| self.tend(world).demand_one_ring())?;
+            world.await_that(time_limit, |world| self.tend(world).demand_one_ring())?;
             let mut placed = EveryKey::new();
-            world.await_that(patience, |world| {
+            world.await_that(time_limit, |world| {
                 let (topology, best) = (self.tend(world), Spread::best(world));
                 placed.demand(&topology, |group| best.demand_of(group, world))
             })?;
         }
 
         world.note(format_args!("=== the ring is whole; every kind of operation must succeed"));
-        serve_every_kind(world, clients, patience)
+        serve_every_kind(world, clients, time_limit)
     }
 
     /// Of two runs of one disk that claim the same seat, one must stop by itself and the other go on. The operator then
@@ -75,7 +75,7 @@ impl Healing {
         if world.machines().into_iter().all(|id| world.twin_of(id).is_none()) {
             return Ok(());
         }
-        world.await_that(patience(world), |world| {
+        world.await_that(time_limit(world), |world| {
             self.tend(world);
             world.machines().into_iter().try_for_each(|id| demand_no_rivalry(world, id))
         })?;
@@ -90,7 +90,7 @@ impl Healing {
         Ok(())
     }
 
-    /// Does what the ring's keepers would: starts machines, replaces lost ones, and answers for lost disks.
+    /// Does what the ring's operators would: starts machines, replaces lost ones, and declares destroyed disks lost.
     pub fn tend(&mut self, world: &mut World) -> Topology {
         for id in world.machines() {
             if !world.has_yielded(id) {
@@ -127,7 +127,7 @@ fn demand_no_rivalry(world: &World, id: MachineId) -> Result<(), String> {
 }
 
 pub fn await_no_leftovers(world: &mut World) -> Result<(), String> {
-    world.await_that(patience(world), |world| match world.open_calls() {
+    world.await_that(time_limit(world), |world| match world.open_calls() {
         0 => Topology::of(world).demand_no_leftovers(),
         open => Err(format!("{open} calls are still open")),
     })
@@ -137,7 +137,7 @@ pub fn await_no_leftovers(world: &mut World) -> Result<(), String> {
 pub fn insist(world: &mut World, what: &str, request: impl Fn(usize) -> Request) -> Result<Response, String> {
     let mut attempts = world.running().into_iter().cycle().enumerate();
     let mut answer = None;
-    world.await_that(patience(world), |world| {
+    world.await_that(time_limit(world), |world| {
         let (attempt, via) = attempts.next().expect("a whole ring has nodes");
         match world.call(via, request(attempt), Duration::from_secs(30)) {
             Outcome::Answered(response) => answer = Some(response),
@@ -148,10 +148,10 @@ pub fn insist(world: &mut World, what: &str, request: impl Fn(usize) -> Request)
     Ok(answer.expect("the demand was met"))
 }
 
-fn serve_every_kind(world: &mut World, clients: &mut Clients, patience: Duration) -> Result<(), String> {
+fn serve_every_kind(world: &mut World, clients: &mut Clients, time_limit: Duration) -> Result<(), String> {
     /// Rare kinds come up once in fifty calls, so by now they have had every chance.
     const MAX_CALLS: usize = 10_000;
-    let (deadline, last_call) = (world.now() + patience, world.ended_calls().len() + MAX_CALLS);
+    let (deadline, last_call) = (world.now() + time_limit, world.ended_calls().len() + MAX_CALLS);
     clients.start_afresh(world);
     while !clients.never_answered().is_empty() {
         if world.now() >= deadline || world.ended_calls().len() >= last_call {

@@ -35,8 +35,8 @@ pub struct Lookups {
 }
 
 impl Lookups {
-    /// One measurement after another, of the same ring. Thousands of nodes are slow to begin spreading
-    /// their keys, which passes for rest, so there the first finds many of them changing places.
+    /// One measurement after another, of the same ring. Thousands of nodes are slow to begin spreading their keys,
+    /// and so look stable at first. The first measurement of such a ring finds many of them changing places.
     pub fn rounds(seed: u64, nodes: usize) -> impl Iterator<Item = Self> {
         let tuning =
             Tuning { sample_bytes: 1, min_segment_bytes: 256, light_work: 1 << 20, ..Tuning::default() };
@@ -53,8 +53,8 @@ impl Lookups {
 
     fn measure(ring: &mut Scenario, dice: &mut Dice, keys: &[String]) -> Self {
         let nodes = ring.spec.nodes;
-        await_rest(ring);
-        // Each beat mends one pointer.
+        await_stability(ring);
+        // Each tick mends one pointer.
         ring.run_for(2 * SECOND * nodes.ilog2());
 
         let counts =
@@ -101,7 +101,7 @@ impl Lookups {
 }
 
 /// Until five seconds change no more than one view for ten nodes.
-fn await_rest(ring: &mut Scenario) {
+fn await_stability(ring: &mut Scenario) {
     let mut earlier = 0;
     loop {
         ring.run_for(5 * SECOND);

@@ -83,7 +83,7 @@ enum Command {
         nodes: u16,
         #[arg(long, default_value_t = 0)]
         seed: u64,
-        /// How often to wait for rest and measure. Later rounds find the caches of a small ring warm
+        /// How often to wait for a stable ring and measure it. Later rounds find the caches of a small ring warm
         #[arg(long, default_value_t = 1)]
         rounds: usize,
     },
@@ -114,7 +114,7 @@ fn main() -> ExitCode {
 
 fn balance(mut trial: Trial, rest: u64, seconds: u64, newcomers: u64) -> io::Result<bool> {
     trial.load();
-    trial.rest(Duration::from_secs(rest));
+    trial.idle(Duration::from_secs(rest));
     writeln!(stdout(), "{}\n{}", Reading::HEADING, trial.reading())?;
     for round in 0..seconds.div_ceil(READING_INTERVAL.as_secs()) {
         if round < newcomers {

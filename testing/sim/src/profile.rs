@@ -143,7 +143,7 @@ fn load(dice: &mut Dice, lasting: Duration) -> Load {
     Load {
         clients,
         cells: dice.magnitude(3.0, 60.0) as usize,
-        beat: Duration::from_millis(
+        burst_gap: Duration::from_millis(
             (lasting.as_millis() as f64 * clients as f64 * Load::BURST / calls) as u64,
         ),
         in_step: dice.chance(0.7),

@@ -55,7 +55,7 @@ pub(crate) fn add_machines(world: &mut World) {
 
 pub(crate) fn await_founding(world: &mut World) -> Result<(), String> {
     let mut replicated = EveryKey::new();
-    let founded = world.await_that(healing::patience(world), |world| {
+    let founded = world.await_that(healing::time_limit(world), |world| {
         let topology = Topology::of(world);
         replicated.demand(&topology, |group| topology.demand_replicas(group, world.spec.replicas))
     });

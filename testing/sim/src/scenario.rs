@@ -78,8 +78,8 @@ impl Scenario {
     }
 
     /// Stops right after the turn that makes `is_done` true. Returns whether one did in time.
-    pub fn step_until(&mut self, patience: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
-        let deadline = self.now() + patience;
+    pub fn step_until(&mut self, time_limit: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
+        let deadline = self.now() + time_limit;
         while !is_done(self) && self.step(deadline).is_some() {}
         is_done(self)
     }

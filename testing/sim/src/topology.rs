@@ -121,9 +121,9 @@ impl Topology {
     pub(crate) fn demand_no_leftovers(&self) -> Result<(), String> {
         self.reports.values().try_for_each(|report| match (report.intents, report.open_txn_records + report.retained_commits) {
 (0, 0) => Ok(()),
-(intents, dockets) => {
+(intents, records) => {
 let machine = MachineId::at(report.peer.address);
-                Err(format!("leftovers: {machine:?} has {intents} intents and {dockets} open dockets or retained commits"))
+                Err(format!("leftovers: {machine:?} has {intents} intents and {records} open transaction records or retained commits"))
             }
         })
     }

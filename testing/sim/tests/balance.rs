@@ -16,11 +16,11 @@ fn loaded(workload: Workload, tuning: Tuning) -> Trial {
     trial
 }
 
-/// The reading after a minute of rest, once another minute has shown that nothing moves any more.
-fn at_rest(trial: &mut Trial) -> Reading {
-    trial.rest(MINUTE);
+/// The reading after a minute without traffic, once another minute has shown that nothing moves any more.
+fn when_stable(trial: &mut Trial) -> Reading {
+    trial.idle(MINUTE);
     let reading = trial.reading();
-    trial.rest(MINUTE);
+    trial.idle(MINUTE);
     assert_eq!(trial.reading().moves, reading.moves, "still moving");
     reading
 }
@@ -30,7 +30,7 @@ fn skewed_keys_and_a_sorted_import_spread_while_they_load() {
     for workload in [Workload::Skewed, Workload::Import] {
         let mut trial = loaded(workload, Trial::tuning(NODES));
         assert!(trial.reading().peak_bytes < 3.0, "{:?}", trial.reading());
-        let end = at_rest(&mut trial);
+        let end = when_stable(&mut trial);
         assert!(end.peak_bytes < 1.5 && end.copied < 2.0 && end.spares == 0, "{end:?}");
     }
 }
@@ -38,7 +38,7 @@ fn skewed_keys_and_a_sorted_import_spread_while_they_load() {
 #[test]
 fn a_busy_range_is_spread_within_a_minute() {
     let mut trial = loaded(Workload::HotRange, Trial::tuning(NODES));
-    trial.rest(MINUTE);
+    trial.idle(MINUTE);
     trial.serve(MINUTE);
     let end = trial.reading();
     assert!(end.peak_work < 2.0 && end.unanswered == 0, "{end:?}");
@@ -47,7 +47,7 @@ fn a_busy_range_is_spread_within_a_minute() {
 #[test]
 fn a_tail_stays_in_one_segment_on_nodes_that_shed_the_rest() {
     let mut trial = loaded(Workload::HotTail, Trial::tuning(NODES));
-    trial.rest(MINUTE);
+    trial.idle(MINUTE);
     trial.serve(MINUTE / 4);
     let before = Topology::of(&trial.ring).group_of("recent/9").members.clone();
     trial.serve(MINUTE / 2);
@@ -62,12 +62,12 @@ fn a_tail_stays_in_one_segment_on_nodes_that_shed_the_rest() {
 #[test]
 fn a_newcomer_takes_half_of_a_heavy_node_in_one_go() {
     let mut trial = loaded(Workload::Skewed, Trial::tuning(NODES));
-    let before = at_rest(&mut trial);
+    let before = when_stable(&mut trial);
     let mean = trial.reports().iter().map(|report| report.bytes).sum::<u64>() / NODES as u64;
     let newcomer = trial.ring.add_machine();
-    trial.rest(MINUTE / 4);
+    trial.idle(MINUTE / 4);
     assert!(trial.ring.report(newcomer).is_some_and(|report| report.bytes > mean * 2 / 5));
-    let after = at_rest(&mut trial);
+    let after = when_stable(&mut trial);
     assert!(after.copied - before.copied < 2.0 / NODES as f64, "{before:?} {after:?}");
 }
 
@@ -75,7 +75,7 @@ fn a_newcomer_takes_half_of_a_heavy_node_in_one_go() {
 fn nodes_keep_within_their_disks_even_if_that_leaves_the_work_uneven() {
     let max_bytes = 1700 << 10;
     let mut trial = loaded(Workload::HotRange, Tuning { max_bytes, ..Trial::tuning(NODES) });
-    trial.rest(MINUTE);
+    trial.idle(MINUTE);
     for _ in 0..12 {
         trial.serve(MINUTE / 12);
         assert!(trial.reports().iter().all(|report| report.bytes <= max_bytes), "{:?}", trial.reading());

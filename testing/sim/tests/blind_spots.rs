@@ -46,6 +46,6 @@ fn a_monotonic_clock_that_drags_the_ring() {
 }
 
 #[test]
-fn a_stranded_participant_that_keeps_a_docket_open() {
-    assert_found(Bug::NeverRetain, Fault::Stranding, "a docket stays open");
+fn a_stranded_participant_that_keeps_a_txn_record_open() {
+    assert_found(Bug::NeverRetain, Fault::Stranding, "a transaction record stays open");
 }

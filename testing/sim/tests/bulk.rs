@@ -41,7 +41,7 @@ fn a_flood_sends_only_a_few_values_at_a_time() {
     let (before, everyone) = (ring.events().get(Event::Committed), ring.running());
     flood(&mut ring, &everyone);
     ring.run_for(SECOND / 4);
-    // Each of five members has two passes, and each pass is good for five prepares.
+    // Each of five members has two permits, and each permit is good for five prepares.
     assert!((1..=50).contains(&prepares.get()), "{} prepares", prepares.get());
     heal(&mut ring);
     ring.run_for(PROMISE);
@@ -50,7 +50,7 @@ fn a_flood_sends_only_a_few_values_at_a_time() {
 }
 
 #[test]
-fn a_flood_gets_through_although_a_member_dies_and_passes_go_astray() {
+fn a_flood_gets_through_although_a_member_dies_and_permits_go_astray() {
     (0..10).into_par_iter().for_each(|seed| {
         let (mut ring, mut packets) = (ring(seed), 0);
         let victim = ring.settle().group_of("import/").machines()[seed as usize % 5];

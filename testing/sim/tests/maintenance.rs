@@ -9,7 +9,7 @@ use torc_protocol::config::Tuning;
 use torc_sim::script::{SECOND, get, put, range};
 use torc_sim::{Layout, MachineId, Scenario, Spread, Topology};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 const SITE_GRACE: Duration = Duration::from_secs(40);
 const KEYS: usize = 400;
 const EQUAL_SITES: &[u8] = &[0, 1, 2];
@@ -50,7 +50,7 @@ fn filled_ring(seed: u64, sites: &'static [u8]) -> Scenario {
 
 /// Every group at once must be whole, and as well placed as the running machines allow.
 fn await_placement(ring: &mut Scenario) {
-    let placed = ring.await_that(PATIENCE, |world| {
+    let placed = ring.await_that(TIMEOUT, |world| {
         let (topology, best) = (Topology::of(world), Spread::best(world));
         topology
             .groups
@@ -139,7 +139,7 @@ fn nodes_that_leave_cost_no_client_an_answer() {
 #[test]
 fn segments_stay_in_proportion_through_churn_and_deletes() {
     let await_at_most = |ring: &mut Scenario, most: usize| {
-        let counted = ring.await_that(PATIENCE, |world| match Topology::of(world).groups.len() {
+        let counted = ring.await_that(TIMEOUT, |world| match Topology::of(world).groups.len() {
             segments if segments > most => Err(format!("{segments} segments are more than {most}")),
             _ => Ok(()),
         });

@@ -9,7 +9,7 @@ use torc_sim::{Layout, MachineId, Scenario};
 
 const PER_SECOND: u32 = 100;
 
-/// Gives the share that was refused at the door: none waits long enough to time out.
+/// Gives the share that admission control refused: none waits long enough to time out.
 fn flood(ring: &mut Scenario, name: &str, seconds: u32) -> f64 {
     let before = ring.events().get(Event::RequestRefused);
     for number in 0..seconds * PER_SECOND {

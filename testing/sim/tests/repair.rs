@@ -1,4 +1,4 @@
-//! How a ring shares out a large repair: many heirs at once, the weakest groups first, and no source
+//! How a ring shares out a large repair: many successors at once, the weakest groups first, and no source
 //! beyond its bandwidth.
 
 use std::cell::RefCell;
@@ -17,7 +17,7 @@ const VALUE_BYTES: u64 = 1000;
 const BANDWIDTH: u64 = 10 * VALUE_BYTES;
 const VICTIM: MachineId = MachineId(4);
 
-/// Each segment takes seconds to copy. All is at one site, so that any node may be an heir.
+/// Each segment takes seconds to copy. All is at one site, so that any node may be a successor.
 fn filled_ring(nodes: usize) -> Scenario {
     filled_ring_of(nodes, 6 * BANDWIDTH)
 }
@@ -46,7 +46,7 @@ fn filled_ring_of(nodes: usize, segment_bytes: u64) -> Scenario {
 }
 
 /// Every group loses a member, and eight empty nodes stand by.
-fn ring_with_many_heirs() -> Scenario {
+fn ring_with_many_successors() -> Scenario {
     let mut ring = filled_ring(5);
     ring.destroy(VICTIM);
     (0..8).for_each(|_| _ = ring.add_machine());
@@ -55,8 +55,8 @@ fn ring_with_many_heirs() -> Scenario {
 
 /// The bytes that are copied in `span`, and who fetches them, while only `sources` can be asked.
 fn watch_copies(ring: &mut Scenario, sources: Vec<MachineId>, span: Duration) -> (u64, usize) {
-    let heirs = Rc::new(RefCell::new(BTreeSet::new()));
-    let seen = heirs.clone();
+    let successors = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = successors.clone();
     ring.intercept(move |envelope| {
         if envelope.carries("Chunk") && envelope.to > VICTIM {
             seen.borrow_mut().insert(envelope.to);
@@ -65,35 +65,35 @@ fn watch_copies(ring: &mut Scenario, sources: Vec<MachineId>, span: Duration) ->
     });
     let before = ring.events().get(Event::BytesCopied);
     ring.run_for(span);
-    (ring.events().get(Event::BytesCopied) - before, heirs.take().len())
+    (ring.events().get(Event::BytesCopied) - before, successors.take().len())
 }
 
 #[test]
-fn large_segments_are_copied_to_several_heirs_at_once() {
-    let mut ring = ring_with_many_heirs();
+fn large_segments_are_copied_to_several_successors_at_once() {
+    let mut ring = ring_with_many_successors();
     ring.run_for(8 * SECOND);
     let sources = ring.running();
-    let (bytes, heirs) = watch_copies(&mut ring, sources, 2 * SECOND);
-    assert!(heirs >= 4, "only {heirs} heirs are copying");
-    assert!(bytes > 2 * 2 * BANDWIDTH, "{bytes} bytes are no more than two heirs could fetch");
+    let (bytes, successors) = watch_copies(&mut ring, sources, 2 * SECOND);
+    assert!(successors >= 4, "only {successors} successors are copying");
+    assert!(bytes > 2 * 2 * BANDWIDTH, "{bytes} bytes are no more than two successors could fetch");
 }
 
 #[test]
 fn a_source_keeps_to_its_bandwidth_however_many_copy_from_it() {
     const SECONDS: u64 = 30;
-    let mut ring = ring_with_many_heirs();
+    let mut ring = ring_with_many_successors();
     let groups = Topology::of(&ring).groups.len() as u64;
     let source = vec![MachineId(0)];
     watch_copies(&mut ring, source.clone(), 15 * SECOND);
-    let (bytes, heirs) = watch_copies(&mut ring, source, Duration::from_secs(SECONDS));
-    assert!(heirs >= 4, "only {heirs} heirs are copying");
+    let (bytes, successors) = watch_copies(&mut ring, source, Duration::from_secs(SECONDS));
+    assert!(successors >= 4, "only {successors} successors are copying");
     assert!(bytes > SECONDS * BANDWIDTH / 2, "{bytes} bytes do not put the limit to the test");
-    // Each copy gets its first chunk before it is told to rest.
+    // Each copy gets its first chunk before it is throttled.
     assert!(bytes <= SECONDS * BANDWIDTH + groups * VALUE_BYTES, "{bytes} bytes are over the limit");
 }
 
 #[test]
-fn each_heir_repairs_its_weakest_groups_first() {
+fn each_successor_repairs_its_weakest_groups_first() {
     let mut ring = filled_ring(8);
     let mut groups = Topology::of(&ring).groups;
     let strength = |group: &Group, dead: [MachineId; 2]| {
@@ -105,14 +105,14 @@ fn each_heir_repairs_its_weakest_groups_first() {
     let dead = pairs.max_by_key(|&dead| left_with(3, dead).min(left_with(4, dead))).unwrap();
     dead.into_iter().for_each(|node| ring.destroy(node));
 
-    // For each heir, the strength of the groups that it joins, in that order.
+    // For each successor, the strength of the groups that it joins, in that order.
     let mut joined = BTreeMap::<MachineId, Vec<usize>>::new();
     let repaired = ring.await_that(300 * SECOND, |world| {
         let topology = Topology::of(world);
         for group in groups.iter_mut().filter(|group| strength(group, dead) < 5) {
             let next = topology.groups.iter().find(|next| next.range.contains(&group.range.start)).unwrap();
-            for heir in next.machines().into_iter().filter(|node| !group.machines().contains(node)) {
-                joined.entry(heir).or_default().push(strength(group, dead));
+            for successor in next.machines().into_iter().filter(|node| !group.machines().contains(node)) {
+                joined.entry(successor).or_default().push(strength(group, dead));
             }
             *group = next.clone();
         }
@@ -120,12 +120,15 @@ fn each_heir_repairs_its_weakest_groups_first() {
         weak.map_or(Ok(()), |group| Err(format!("not repaired: {group}")))
     });
     repaired.unwrap();
-    assert!(joined.values().any(|order| order.contains(&3) && order.contains(&4)), "no heir had a choice");
+    assert!(
+        joined.values().any(|order| order.contains(&3) && order.contains(&4)),
+        "no successor had a choice"
+    );
     assert!(joined.values().all(|order| order.is_sorted()), "{joined:?}");
 }
 
 #[test]
-fn a_lone_heir_takes_more_segments_than_it_can_copy_at_once_and_copies_each_once() {
+fn a_lone_successor_takes_more_segments_than_it_can_copy_at_once_and_copies_each_once() {
     const SECONDS: u64 = KEYS * VALUE_BYTES / BANDWIDTH;
     let mut ring = filled_ring_of(5, 2 * BANDWIDTH);
     assert!(Topology::of(&ring).groups.len() > 40);

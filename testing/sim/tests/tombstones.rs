@@ -9,7 +9,7 @@ use torc_sim::{Layout, MachineId, Scenario};
 
 const VIA: MachineId = MachineId(0);
 const LIMIT: usize = 5;
-/// For each of three replicas: the page, and less than a long run of tombstones at each end of a void.
+/// For each of three replicas: the page, and a bounded number of tombstones at each end of a tombstone run.
 const FEW_KEYS: usize = 3 * (LIMIT + 2 * 32);
 const KEYS: u32 = 4000;
 

@@ -95,11 +95,11 @@ impl Connection {
         tokio::task::spawn_local(cork.around(connection));
 
         let uri = |method| format!("{}://{address}/etcdserverpb.KV/{method}", connector.scheme()).parse();
-        let patience = format!("{}m", timeout.as_millis().min(99_999_999));
+        let time_limit = format!("{}m", timeout.as_millis().min(99_999_999));
         let headers = HeaderMap::from_iter([
             (CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE)),
             (TE, HeaderValue::from_static("trailers")),
-            (HeaderName::from_static("grpc-timeout"), patience.parse().expect("digits and a unit")),
+            (HeaderName::from_static("grpc-timeout"), time_limit.parse().expect("digits and a unit")),
         ]);
         Ok(Self { sender, uris: METHODS.map(|method| uri(method).expect("a checked address")), headers })
     }

@@ -118,7 +118,7 @@ fn describe_place(registry: &mut Registry, report: &Report) {
 
     let seats = |test: fn(&SeatReport) -> bool| report.seats.iter().filter(|seat| test(seat)).count();
     let suspected = report.contacts.iter().filter(|contact| contact.suspected).count();
-    for (name, help, level) in [
+    for (name, help, value) in [
         ("segments", "Segments that name this node", report.seats.len()),
         ("segments_voting", "Those in which this node has caught up", seats(|seat| seat.voting)),
         ("segments_short", "Those in which some member does not vote", seats(SeatReport::is_short)),
@@ -135,14 +135,14 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         ),
         ("keeps_restarting", "1 if this node's last runs were all short", report.keeps_restarting.into()),
     ] {
-        gauge(registry, name, help, level);
+        gauge(registry, name, help, value);
     }
     let offset = ConstGauge::new(report.clock_offset_ms as f64 / 1000.0);
     registry.register("clock_offset_seconds", "How far the wall clock is ahead of its peers' median", offset);
     gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
     gauge(registry, "work_per_second", "Work as a replica, in reads of one key", report.ops_per_second);
-    if let Some(gift) = report.max_bytes {
-        gauge(registry, "gift_bytes", "The most that this node stores", gift);
+    if let Some(max_bytes) = report.max_bytes {
+        gauge(registry, "gift_bytes", "The most that this node stores", max_bytes);
     }
 
     let lookups = Family::<[(&str, usize); 1], Counter>::default();
@@ -159,8 +159,8 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     registry.register("copies_in_progress", "Segments that this node is taking over", copies);
 }
 
-fn gauge(registry: &mut Registry, name: &str, help: &str, level: impl TryInto<i64>) {
-    registry.register(name, help, ConstGauge::new(level.try_into().unwrap_or(i64::MAX)));
+fn gauge(registry: &mut Registry, name: &str, help: &str, value: impl TryInto<i64>) {
+    registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
 }
 
 /// The encoder leaves this to its callers.

@@ -39,7 +39,7 @@ pub use operator::Loss;
 
 /// How HTTP/2's preface starts, and no HTTP/1 request.
 const HTTP2_OPENING: [u8; 4] = *b"PRI ";
-const OPENING_PATIENCE: Duration = Duration::from_secs(30);
+const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// Longer than any call may take, with time to spare for the largest answer on a slow link.
 const LONGEST_STALL: Duration = Duration::from_secs(600);
@@ -91,7 +91,7 @@ impl<B: Backend> Client<B> {
 
     async fn converse(&self, mut stream: Stream, parting: impl Future<Output = ()>) -> Result<(), BoxError> {
         let mut opening = [0; HTTP2_OPENING.len()];
-        timeout(OPENING_PATIENCE, stream.read_exact(&mut opening)).await??;
+        timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
         let (reader, writer) = tokio::io::split(stream);
         let stream = tokio::io::join(Cursor::new(opening).chain(reader), writer);
         if opening == HTTP2_OPENING {

@@ -20,7 +20,7 @@ use torc_protocol::time::Timestamp;
 use super::{metrics, relay};
 use crate::driver::Handle;
 
-const HEALTH_PATIENCE: Duration = Duration::from_secs(1);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
 
 /// The body of `POST /recover`.
@@ -61,7 +61,7 @@ async fn check_health(node: &Handle) -> Result<(), String> {
         return Err(reason);
     }
     let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(b"health")) };
-    match node.execute(Operation::Read(read).into(), HEALTH_PATIENCE).await {
+    match node.execute(Operation::Read(read).into(), HEALTH_TIMEOUT).await {
         Ok(_) => Ok(()),
         Err(refusal) => Err(refusal.to_string()),
     }

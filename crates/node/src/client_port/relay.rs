@@ -10,12 +10,12 @@ use crate::driver::Handle;
 
 /// A packet may be lost, so a node is asked twice before it counts as silent.
 const ATTEMPTS: usize = 2;
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// Most nodes have answered by then, and so cost no extra connection.
 const TRY_PORT_AFTER: Duration = Duration::from_millis(100);
 
 pub async fn report_of(node: Handle, peer: SocketAddr) -> Option<Report> {
-    // The protocol is never told that a connection was refused, and would wait out its patience.
+    // The protocol is never told that a connection was refused, and would wait for its timeout.
     let is_closed = async {
         sleep(TRY_PORT_AFTER).await;
         node.transport.is_refused_by(peer).await
@@ -28,7 +28,7 @@ pub async fn report_of(node: Handle, peer: SocketAddr) -> Option<Report> {
 
 async fn ask(node: &Handle, peer: SocketAddr) -> Option<Report> {
     for _ in 0..ATTEMPTS {
-        if let Ok(report) = timeout(PATIENCE, node.enquire(peer)).await {
+        if let Ok(report) = timeout(TIMEOUT, node.enquire(peer)).await {
             return report;
         }
     }

@@ -38,7 +38,7 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
 
     pub fn request(&self, ticket: Ticket) {
         *self.newest.lock() = Some(ticket);
-        // If the bell is still ringing, the thread will find this ticket when it answers.
+        // If a wake-up is pending already, the thread will find this ticket when it wakes.
         let _ = self.bell.try_send(());
     }
 }

@@ -51,7 +51,7 @@ pub struct Handle {
     /// Unset until the node has reached its ring.
     identity: Arc<OnceLock<Identity>>,
     is_parting: watch::Receiver<bool>,
-    /// Those of the client on whose behalf it is used.
+    /// The rights of the client on whose behalf this handle is used.
     rights: Arc<Rights>,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport<Packet>>,

@@ -16,7 +16,7 @@ impl ReportRequests {
 
     pub fn deliver(&mut self, report: Report) {
         for (_, asker) in self.0.extract_if(.., |(peer, _)| *peer == report.peer.address) {
-            // It may have lost patience.
+            // The asker may have timed out.
             let _ = asker.send(report.clone());
         }
     }

@@ -1,12 +1,12 @@
-//! Bounds the CPU time that strangers can take with handshakes. One that succeeds is not counted, so
-//! a ring's own connections are never slowed by their number. Sources take turns.
+//! Bounds the CPU time that unauthenticated callers can take with TLS handshakes. One that succeeds is not counted,
+//! so a ring's own connections are never slowed by their number. Source addresses are served in rotation.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// Waiting in line for it is first come, first served.
+/// Tokio's mutex is fair, so it serves as a first-in, first-out queue.
 pub type Queue = tokio::sync::Mutex<()>;
 
 const INTERVAL: Duration = Duration::from_millis(4);
@@ -24,7 +24,7 @@ impl HandshakeLimiter {
         Self { queue: Queue::default(), paid_at: Instant::now().into() }
     }
 
-    /// Returns when one more handshake may begin, for the source whose own line is `source`.
+    /// Returns when one more handshake may begin. `source` is the queue of the caller's source address.
     pub async fn wait(&self, source: &Queue) {
         let _turn = (source.lock().await, self.queue.lock().await);
         while *self.paid_at.lock() > Instant::now() + BURST {

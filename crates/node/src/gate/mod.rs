@@ -1,7 +1,8 @@
-//! Who gets in, on either port, and for how long.
+//! The connection gate decides which connections are admitted, on either port, and for how long.
 //!
-//! On a ring with TLS, nothing that a stranger sends is read by anything but the handshake. Connections that
-//! have not got in yet, and those that have, are each bounded in number, at the cost of whoever has the most.
+//! On a ring with TLS, nothing but the handshake reads what an unauthenticated connection sends. Connections that
+//! wait for admission and those that are admitted are each limited in number. At the limit, the source address with
+//! the most connections loses one.
 
 mod handshake_limiter;
 mod log;
@@ -24,7 +25,7 @@ pub use log::log_failure;
 pub use slots::{Slot, Slots};
 pub use trust::Trust;
 
-pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const WAITING_CONNECTIONS: u64 = 1024;
 /// Room for both lanes of 1,000 peers, even while all of them dial anew.
 const PEER_CONNECTIONS: u64 = 8192;
@@ -36,7 +37,7 @@ pub enum Port {
     Clients,
 }
 
-/// A connection that has got in.
+/// A connection that the gate has admitted.
 pub struct Admitted {
     pub stream: Stream,
     pub from: SocketAddr,
@@ -50,12 +51,12 @@ pub struct ConnectionGate {
     keeper: Gatekeeper,
 }
 
-/// Stays with the guests who are inside after the gate has closed.
+/// The part of the gate that admitted connections still need after the listener has closed.
 struct Gatekeeper {
     port: Port,
     trust: Option<Arc<Trust>>,
     waiting: Arc<Slots>,
-    inside: Arc<Slots>,
+    admitted: Arc<Slots>,
     limiter: HandshakeLimiter,
 }
 
@@ -63,12 +64,12 @@ impl ConnectionGate {
     pub fn new(listener: Listener, port: Port, trust: Option<Arc<Trust>>) -> Self {
         // The two gates together leave an eighth of the descriptors to the disk, and a quarter for dialling.
         let descriptors = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
-        let inside = if port == Port::Peers { PEER_CONNECTIONS } else { CLIENT_CONNECTIONS };
+        let admitted = if port == Port::Peers { PEER_CONNECTIONS } else { CLIENT_CONNECTIONS };
         let waiting = Slots::new(WAITING_CONNECTIONS.min(descriptors / 16) as usize);
-        let inside = Slots::new(inside.min(descriptors / 4) as usize);
+        let admitted = Slots::new(admitted.min(descriptors / 4) as usize);
         Self {
             listener,
-            keeper: Gatekeeper { port, trust, waiting, inside, limiter: HandshakeLimiter::new() },
+            keeper: Gatekeeper { port, trust, waiting, admitted, limiter: HandshakeLimiter::new() },
         }
     }
 
@@ -81,40 +82,44 @@ impl ConnectionGate {
         self.listener.address()
     }
 
-    /// Runs `host` for each guest in a task of its own, for as long as the guest is welcome. Dropping this turns
-    /// further guests away.
-    pub async fn serve<Stay>(self, host: impl Fn(Admitted) -> Stay + Send + Sync + 'static)
+    /// Runs `handler` for each admitted connection in a task of its own, until the connection loses its slot or its
+    /// certificate. Dropping this future closes the port.
+    pub async fn serve<Session>(self, handler: impl Fn(Admitted) -> Session + Send + Sync + 'static)
     where
-        Stay: Future<Output = io::Result<()>> + Send,
+        Session: Future<Output = io::Result<()>> + Send,
     {
-        let shared = Arc::new((self.keeper, host));
+        let shared = Arc::new((self.keeper, handler));
         loop {
             let (socket, from) = self.listener.accept().await;
             let shared = shared.clone();
             tokio::spawn(async move {
-                let (keeper, host) = &*shared;
-                keeper.receive(socket, from, host).await.unwrap_or_else(|error| log_failure(from, &error));
+                let (keeper, handler) = &*shared;
+                keeper.receive(socket, from, handler).await.unwrap_or_else(|error| log_failure(from, &error));
             });
         }
     }
 }
 
 impl Gatekeeper {
-    async fn receive<Stay: Future<Output = io::Result<()>>>(
+    async fn receive<Session: Future<Output = io::Result<()>>>(
         &self,
         socket: TcpStream,
         from: SocketAddr,
-        host: impl Fn(Admitted) -> Stay,
+        handler: impl Fn(Admitted) -> Session,
     ) -> io::Result<()> {
         let (stream, certificate) = {
             let slot = self.waiting.take(from.ip());
             // Boxed, so that a connection does not keep the handshake's memory for life.
-            slot.hold(timeout(HANDSHAKE_PATIENCE, Box::pin(self.admit(socket, &slot)))).await???
+            slot.hold(timeout(HANDSHAKE_TIMEOUT, Box::pin(self.admit(socket, &slot)))).await???
         };
-        let slot = Arc::new(self.inside.take(from.ip()));
-        let stay =
-            Box::pin(host(Admitted { stream, from, certificate: certificate.clone(), slot: slot.clone() }));
-        slot.hold(while_valid(self.trust.as_deref().zip(certificate), stay)).await?
+        let slot = Arc::new(self.admitted.take(from.ip()));
+        let session = Box::pin(handler(Admitted {
+            stream,
+            from,
+            certificate: certificate.clone(),
+            slot: slot.clone(),
+        }));
+        slot.hold(while_valid(self.trust.as_deref().zip(certificate), session)).await?
     }
 
     async fn admit(&self, socket: TcpStream, slot: &Slot) -> io::Result<(Stream, Option<Certificate>)> {

@@ -84,11 +84,11 @@ impl Taken {
 }
 
 impl Slot {
-    /// Runs `stay`, unless the slot goes to somebody else first.
-    pub async fn hold<T>(&self, stay: impl Future<Output = T>) -> io::Result<T> {
+    /// Runs `session`, unless the slot goes to another connection first.
+    pub async fn hold<T>(&self, session: impl Future<Output = T>) -> io::Result<T> {
         tokio::select! {
             biased;
-            outcome = stay => Ok(outcome),
+            outcome = session => Ok(outcome),
             () = self.occupant.evicted.notified() => {
                 Err(io::Error::new(io::ErrorKind::InvalidData, "too many connections, most from that address"))
             }

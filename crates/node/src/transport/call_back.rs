@@ -25,8 +25,8 @@ use torc_tls::Stream;
 use super::wire::{self, Hello, Purpose};
 use super::{Payload, Transport};
 
-const CALL_BACK_PATIENCE: Duration = Duration::from_secs(4);
-const ANSWER_PATIENCE: Duration = Duration::from_secs(7);
+const CALL_BACK_TIMEOUT: Duration = Duration::from_secs(4);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
 /// A node that cannot be reached asks again well within this time.
 const REMEMBERED_FOR: Duration = Duration::from_secs(15);
 const MOST_REMEMBERED: usize = 32;
@@ -107,7 +107,7 @@ impl<P: Payload> Transport<P> {
             location: location.clone(),
             is_known_unreachable: self.call_backs.verdict().is_some(),
         };
-        timeout(ANSWER_PATIENCE, self.ask(witness, Question::CallMe(asker))).await?
+        timeout(ANSWER_TIMEOUT, self.ask(witness, Question::CallMe(asker))).await?
     }
 
     async fn ask<Answer: DeserializeOwned>(
@@ -125,7 +125,7 @@ impl<P: Payload> Transport<P> {
     }
 
     pub(super) async fn answer_question(&self, mut stream: Stream, from: IpAddr) -> io::Result<()> {
-        let answer = match timeout(ANSWER_PATIENCE, wire::read_small(&mut stream)).await?? {
+        let answer = match timeout(ANSWER_TIMEOUT, wire::read_small(&mut stream)).await?? {
             Question::WhoIsThere => wire::encode_small(&self.call_backs.token),
             // The node has found itself among its seeds, under another address.
             Question::CallMe(asker) if asker.token == self.call_backs.token => return Ok(()),
@@ -140,7 +140,7 @@ impl<P: Payload> Transport<P> {
     }
 
     async fn call_back(&self, asker: &Asker) -> Result<(), String> {
-        let asking = timeout(CALL_BACK_PATIENCE, self.ask::<u64>(asker.address, Question::WhoIsThere));
+        let asking = timeout(CALL_BACK_TIMEOUT, self.ask::<u64>(asker.address, Question::WhoIsThere));
         match asking.await.unwrap_or_else(|late| Err(late.into())) {
             Ok(token) if token == asker.token => Ok(()),
             Ok(_) => Err("found another node there".into()),

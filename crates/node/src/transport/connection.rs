@@ -17,7 +17,7 @@ use super::{Payload, Traffic};
 use crate::gate::Trust;
 
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
-const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
 /// In a large ring a node has a thousand connections, and most never carry much at once.
 const LEAST_READ_BYTES: usize = 2 << 10;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
@@ -90,7 +90,7 @@ pub async fn run<P: Payload>(
             sleep(IDLE_AFTER).await;
         }
         retire();
-        sleep(CLOSING_PATIENCE).await;
+        sleep(CLOSING_TIMEOUT).await;
     };
 
     tokio::select! {

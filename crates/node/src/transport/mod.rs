@@ -36,7 +36,7 @@ use torc_protocol::Packet;
 use torc_protocol::formats::Versioned;
 use torc_tls::{Certificate, Stream};
 
-use crate::gate::{Admitted, ConnectionGate, HANDSHAKE_PATIENCE, Trust, log_failure, while_valid};
+use crate::gate::{Admitted, ConnectionGate, HANDSHAKE_TIMEOUT, Trust, log_failure, while_valid};
 pub use call_back::CallBack;
 use call_back::CallBacks;
 use connection::Side;
@@ -120,7 +120,7 @@ impl<P: Payload> Transport<P> {
             tokio::spawn(transport.clone().follow(trust.clone()));
         }
         let host = transport.clone();
-        tokio::spawn(gate.serve(move |guest| host.clone().answer(guest)));
+        tokio::spawn(gate.serve(move |connection| host.clone().answer(connection)));
         (transport, arrivals)
     }
 
@@ -197,13 +197,13 @@ impl<P: Payload> Transport<P> {
     async fn connect(&self, peer: SocketAddr) -> io::Result<(Stream, Option<Certificate>)> {
         let socket = socket::dial(self.listening_ip, peer).await?;
         let Some(trust) = &self.trust else { return Ok((Stream::plain(socket), None)) };
-        let (stream, certificate) = timeout(HANDSHAKE_PATIENCE, Box::pin(trust.greet_peer(socket))).await??;
+        let (stream, certificate) = timeout(HANDSHAKE_TIMEOUT, Box::pin(trust.greet_peer(socket))).await??;
         Ok((stream, Some(certificate)))
     }
 
     async fn answer(self: Arc<Self>, Admitted { mut stream, from, .. }: Admitted) -> io::Result<()> {
         socket::limit_stalls(stream.socket())?;
-        let hello = timeout(HANDSHAKE_PATIENCE, Hello::read(&mut stream)).await??;
+        let hello = timeout(HANDSHAKE_TIMEOUT, Hello::read(&mut stream)).await??;
         let peer = SocketAddr::new(from.ip().to_canonical(), hello.port);
         let route = Route { peer, bulk: hello.purpose == Purpose::BulkPackets };
         stream.write_all(&self.hello(hello.purpose)).await?;
@@ -212,7 +212,7 @@ impl<P: Payload> Transport<P> {
             Err(mismatch) => {
                 // Hanging up on unread bytes would reset the connection, perhaps before our hello is read.
                 stream.shutdown().await?;
-                _ = timeout(HANDSHAKE_PATIENCE, copy(&mut stream, &mut sink())).await;
+                _ = timeout(HANDSHAKE_TIMEOUT, copy(&mut stream, &mut sink())).await;
                 return Err(mismatch);
             }
         };

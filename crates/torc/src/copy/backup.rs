@@ -33,7 +33,7 @@ use crate::caller::Caller;
 use crate::flags::Entrance;
 
 const RENEWALS_PER_HOLD: u32 = 100;
-const INSTANT_PATIENCE: Duration = Duration::from_secs(5);
+const INSTANT_TIMEOUT: Duration = Duration::from_secs(5);
 const GLANCES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
@@ -115,7 +115,7 @@ async fn copy(args: &Args, range: &KeyRange, file: File) -> Result<Summary> {
 /// One instant of a large and busy ring may not be had, since all of its segments must hold still together.
 /// The latest of their own instants is a consistent cut too, and has every write acknowledged so far.
 async fn choose_revision(ring: &Store, range: &KeyRange, tiles: &[KeyRange]) -> Result<Glance> {
-    if let Ok(whole) = timeout(INSTANT_PATIENCE, glance(ring, range)).await {
+    if let Ok(whole) = timeout(INSTANT_TIMEOUT, glance(ring, range)).await {
         return whole;
     }
     eprintln!("The ring does not hold still, so the snapshot is a consistent cut rather than one instant.");

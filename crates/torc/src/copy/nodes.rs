@@ -20,7 +20,7 @@ use crate::flags;
 /// Enough to spread the work.
 const MOST_NODES: usize = 64;
 const AVOIDED_FOR: Duration = Duration::from_secs(60);
-const LIST_PATIENCE: Duration = Duration::from_secs(2);
+const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 const BETWEEN_SEARCHES: Duration = Duration::from_secs(3);
 
 pub struct Node {
@@ -37,7 +37,7 @@ impl Node {
     }
 
     fn reach(connector: &Connector, address: String) -> Result<Rc<Self>> {
-        let endpoint = Endpoint::from_shared(format!("http://{address}"))?.connect_timeout(LIST_PATIENCE);
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))?.connect_timeout(LIST_TIMEOUT);
         Ok(Self::new(address, connector.channel(&endpoint)))
     }
 
@@ -48,7 +48,7 @@ impl Node {
     /// The id of its ring, and the client addresses that it knows of.
     async fn members(&self) -> Option<(u64, Vec<String>)> {
         let mut cluster = ClusterClient::new(self.channel.clone());
-        let answer = timeout(LIST_PATIENCE, cluster.member_list(MemberListRequest::default())).await;
+        let answer = timeout(LIST_TIMEOUT, cluster.member_list(MemberListRequest::default())).await;
         let MemberListResponse { header, members } = answer.ok()?.ok()?.into_inner();
         let urls = members.iter().flat_map(|member| &member.client_ur_ls);
         Some((header?.cluster_id, urls.filter_map(|url| flags::endpoint(url).ok()).collect()))

@@ -22,14 +22,14 @@ use crate::flags::Entrance;
 
 /// A larger answer is refused unread, and asked for again in smaller pages.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;
-const CALL_PATIENCE: Duration = Duration::from_secs(10);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Store {
     nodes: Nodes,
     /// How long a call is repeated. It is short until the first answer, so that a wrong address is reported soon.
-    patience: Cell<Duration>,
+    time_limit: Cell<Duration>,
     /// The cluster id in the first answer.
     ring: OnceCell<u64>,
 }
@@ -37,10 +37,10 @@ pub struct Store {
 impl Store {
     /// Takes at least one of etcd's members, as its address and a way to it.
     pub fn of_etcd(members: Vec<(String, Channel)>) -> Self {
-        Self { nodes: Nodes::fixed(members), patience: Cell::new(CALL_PATIENCE), ring: OnceCell::new() }
+        Self { nodes: Nodes::fixed(members), time_limit: Cell::new(CALL_TIMEOUT), ring: OnceCell::new() }
     }
 
-    /// Also gives a topology of the ring, unless the certificate is limited to prefixes and so may not have one.
+    /// Also returns the ring's topology, unless the certificate is limited to prefixes and so may not see it.
     pub async fn of_ring(entrance: &Entrance) -> Result<(Self, Option<Topology>)> {
         let caller = Caller::new(&entrance.certificates)?;
         let topology = match caller.topology(&entrance.endpoint).await {
@@ -49,7 +49,7 @@ impl Store {
             Err(error) => return Err(error),
         };
         let nodes = Nodes::of_ring(caller.0, &entrance.endpoint, topology.as_ref()).await?;
-        Ok((Self { nodes, patience: Cell::new(HOLD_LASTS), ring: OnceCell::new() }, topology))
+        Ok((Self { nodes, time_limit: Cell::new(HOLD_LASTS), ring: OnceCell::new() }, topology))
     }
 
     pub async fn range(&self, range: &pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
@@ -89,23 +89,23 @@ impl Store {
         let mut pause = FIRST_PAUSE;
         loop {
             let node = self.nodes.choose();
-            let outcome = timeout(CALL_PATIENCE, call(&node)).await;
+            let outcome = timeout(CALL_TIMEOUT, call(&node)).await;
             let failure = match outcome.unwrap_or_else(|_| Err(Status::unavailable("no answer in time"))) {
                 Ok(answer) => {
                     self.nodes.has_answered(&node).await;
-                    self.patience.set(HOLD_LASTS);
+                    self.time_limit.set(HOLD_LASTS);
                     return Ok(answer);
                 }
                 Err(failure) => failure,
             };
-            let patience = match failure.code() {
+            let time_limit = match failure.code() {
                 // A node that has only just started says so before it has heard of the hold.
-                _ if is_compacted(&failure) => CALL_PATIENCE / 4,
+                _ if is_compacted(&failure) => CALL_TIMEOUT / 4,
                 Code::InvalidArgument | Code::OutOfRange | Code::Unimplemented => return Err(failure),
                 Code::PermissionDenied | Code::Unauthenticated => return Err(failure),
-                _ => self.patience.get(),
+                _ => self.time_limit.get(),
             };
-            if began.elapsed() >= patience {
+            if began.elapsed() >= time_limit {
                 let cause = iter::successors(failure.source(), |&cause| cause.source()).last();
                 let why = cause.map_or(failure.message().to_owned(), ToString::to_string);
                 return Err(Status::new(failure.code(), format!("{why} (at {})", node.address)));
@@ -126,6 +126,6 @@ pub fn is_compacted(failure: &Status) -> bool {
 
 fn with_deadline<M: Clone>(message: &M) -> Request<M> {
     let mut request = Request::new(message.clone());
-    request.set_timeout(CALL_PATIENCE);
+    request.set_timeout(CALL_TIMEOUT);
     request
 }

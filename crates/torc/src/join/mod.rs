@@ -150,22 +150,22 @@ pub async fn run(args: Args) -> Result<()> {
         service::start()?;
         println!("The torc service is started, and will start again at every boot.");
         if args.wait_secs > 0 {
-            let patience = Duration::from_secs(args.wait_secs.into());
-            await_health(&invitation, network::from_this_machine(addresses.client), patience).await?;
+            let timeout = Duration::from_secs(args.wait_secs.into());
+            await_health(&invitation, network::from_this_machine(addresses.client), timeout).await?;
             println!("The node has joined the ring, and serves.");
         }
     }
     Ok(())
 }
 
-async fn await_health(invitation: &Invitation, node: SocketAddr, patience: Duration) -> Result<()> {
+async fn await_health(invitation: &Invitation, node: SocketAddr, timeout: Duration) -> Result<()> {
     let caller = Caller(Connector::with(&invitation.credentials(&[])?)?);
     let started = Instant::now();
     println!("Waiting for the node to serve.");
     sleep(VERDICT_AFTER).await;
     while let Err(error) = caller.check_health(node).await {
         ensure!(
-            started.elapsed() < patience,
+            started.elapsed() < timeout,
             "the node does not serve yet: {}\n\
              The service keeps trying, and `journalctl -u torc` shows its log. To correct a setting, run this command \
              again with --replace.",

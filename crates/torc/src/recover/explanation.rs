@@ -61,7 +61,7 @@ fn out_of_reach(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
 }
 
 fn describe<'a>(ranges: impl IntoIterator<Item = &'a KeyRange>) -> Vec<String> {
-    abridge::join_neighbours(ranges).iter().map(abridge::range).collect()
+    abridge::combine_neighbours(ranges).iter().map(abridge::range).collect()
 }
 
 fn segments(count: usize) -> String {
@@ -121,11 +121,11 @@ mod tests {
     }
 
     #[test]
-    fn misses_a_replaced_node_only_until_its_heir_has_caught_up() {
+    fn misses_a_replaced_node_only_until_its_successor_has_caught_up() {
         let replaced = node(9, []).peer;
-        let missing = |heir_is_complete| {
+        let missing = |successor_is_complete| {
             let restarted = |number| {
-                let (relieved, complete) = (vec![(2, replaced)], number != 3 || heir_is_complete);
+                let (relieved, complete) = (vec![(2, replaced)], number != 3 || successor_is_complete);
                 node(number, [SeatReport { voting: false, complete, relieved, ..seat("", "", 1, [1, 2, 3]) }])
             };
             Vec::from_iter(topology([1, 2, 3].map(restarted)).segments[0].missing())
@@ -136,11 +136,14 @@ mod tests {
 
     #[test]
     fn misses_the_predecessor_of_an_unreachable_member_and_no_other() {
-        let [heir, replaced, unrelated] = [3, 9, 8].map(|number| node(number, []).peer);
+        let [successor, replaced, unrelated] = [3, 9, 8].map(|number| node(number, []).peer);
         let restarted = |number| {
             let relieved = vec![(0, unrelated), (2, replaced)];
             node(number, [SeatReport { voting: false, relieved, ..seat("", "", 1, [1, 2, 3]) }])
         };
-        assert_eq!(Vec::from_iter(topology([1, 2].map(restarted)).segments[0].missing()), [heir, replaced]);
+        assert_eq!(
+            Vec::from_iter(topology([1, 2].map(restarted)).segments[0].missing()),
+            [successor, replaced]
+        );
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::layout::Place;
 
-const STOPPING_PATIENCE: Duration = Duration::from_secs(10);
+const STOPPING_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct NodeProcess {
     pub place: Place,
@@ -57,7 +57,7 @@ pub async fn stop_all(nodes: Vec<NodeProcess>) {
         // It may have ended by itself just now.
         let _ = kill(Pid::from_raw(id as i32), Signal::SIGINT);
     }
-    let deadline = Instant::now() + STOPPING_PATIENCE;
+    let deadline = Instant::now() + STOPPING_TIMEOUT;
     for mut node in nodes {
         if timeout_at(deadline, node.child.wait()).await.is_err() && node.child.kill().await.is_ok() {
             eprintln!("{} did not stop, and was killed", node.place.name);

@@ -15,14 +15,14 @@ use torc_etcd_api::pb;
 use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
 
 use crate::Contents;
-use crate::support::PATIENCE;
+use crate::support::TIMEOUT;
 use crate::support::client::{Client, Request, Transport, branch, entries_of, put, revision_of};
 use crate::support::fleet::eventually;
 
 const KEYS_PER_PREFIX: u32 = 6000;
 const WRITERS: usize = 3;
 const WRITES_PER_TRANSACTION: usize = 20;
-const CALL_PATIENCE: Duration = Duration::from_secs(3);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The new value of each key that was written; none if it was deleted.
 type Writes = BTreeMap<Bytes, Option<Bytes>>;
@@ -123,9 +123,9 @@ async fn commit_once(clients: &[Client], guard: &Bytes, guard_revision: i64, wri
     });
     let began = Instant::now();
     loop {
-        assert!(began.elapsed() < PATIENCE, "a write was never answered");
+        assert!(began.elapsed() < TIMEOUT, "a write was never answered");
         let client = &clients[rand::random_range(0..clients.len())];
-        let Ok(Ok(answer)) = timeout(CALL_PATIENCE, client.call(Transport::Grpc, &txn)).await else {
+        let Ok(Ok(answer)) = timeout(CALL_TIMEOUT, client.call(Transport::Grpc, &txn)).await else {
             continue;
         };
         if answer["succeeded"] == true {

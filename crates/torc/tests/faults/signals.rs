@@ -39,7 +39,7 @@ async fn terminated_nodes_hand_over_until_none_of_the_first_is_left() {
         let _writers = receipts.keep_writing(&fleet);
         assert!(fleet[leaver].stop(Signal::SIGTERM).await.success());
         assert!(fleet[leaver].log().contains("left the ring"));
-        assert_eq!(fleet.members().len(), 5, "node{leaver} left before its heir had caught up");
+        assert_eq!(fleet.members().len(), 5, "node{leaver} left before its successor had caught up");
     }
     receipts.assert_honoured(&fleet).await;
 }

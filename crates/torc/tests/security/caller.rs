@@ -189,6 +189,6 @@ pub fn grpc_head(method: &str) -> Request<()> {
 /// Returns once the other side has ended the connection.
 pub async fn await_hang_up(mut stream: impl AsyncReadExt + Unpin) {
     let mut sink = tokio::io::sink();
-    let drained = tokio::time::timeout(crate::support::PATIENCE, tokio::io::copy(&mut stream, &mut sink));
+    let drained = tokio::time::timeout(crate::support::TIMEOUT, tokio::io::copy(&mut stream, &mut sink));
     assert!(drained.await.is_ok(), "the connection is still open");
 }

@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{PATIENCE, free_ports, torc, torc_with_hosts};
+use super::{TIMEOUT, free_ports, torc, torc_with_hosts};
 
 const REPLICAS: usize = 5;
 
@@ -22,7 +22,7 @@ pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) 
     loop {
         match attempt().await {
             Ok(result) => return result,
-            Err(obstacle) => assert!(started.elapsed() < PATIENCE, "gave up: {obstacle}"),
+            Err(obstacle) => assert!(started.elapsed() < TIMEOUT, "gave up: {obstacle}"),
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

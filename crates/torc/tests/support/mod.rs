@@ -17,7 +17,7 @@ use nix::unistd::Pid;
 use tempfile::TempDir;
 
 /// Only a process that hangs takes this long.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A local ring, as `torc up` runs it.
 pub struct Ring {
@@ -117,7 +117,7 @@ impl Server {
                 return result;
             }
             assert_eq!(self.process.try_wait().unwrap(), None, "the server exited before it served");
-            assert!(started.elapsed() < PATIENCE, "the server did not come up");
+            assert!(started.elapsed() < TIMEOUT, "the server did not come up");
             sleep(Duration::from_millis(50));
         }
     }

@@ -176,7 +176,8 @@ impl Observer<'_, '_> {
                 .map_or(1..=version.revision, |known| known.create_revision..=known.create_revision),
             mod_revision: version.revision..=version.revision,
         });
-        let is_gone = version.vanished.is_some_and(|vanishing| vanishing.by_revision <= self.view.horizon());
+        let is_gone =
+            version.vanished.is_some_and(|vanishing| vanishing.by_revision <= self.view.lower_bound());
         if !is_gone && fits(known.as_ref()) {
             return true;
         }

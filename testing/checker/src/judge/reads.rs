@@ -73,8 +73,8 @@ fn saw_entry(timeline: &mut Timeline, view: &View, entry: &Entry) -> Verdict<usi
         return found(anomaly, operations.into_iter().flatten(), explanation);
     }
     let version = &mut timeline.versions[seen];
-    if version.intact_through < view.horizon() {
-        version.intact_through = view.horizon();
+    if version.intact_through < view.lower_bound() {
+        version.intact_through = view.lower_bound();
         version.last_seen_by = Some(view.op);
     }
     Ok(seen)
@@ -89,7 +89,7 @@ fn saw_absence(timeline: &mut Timeline, view: &View) -> usize {
         version.note_vanished(view.revision, view.op);
     } else if !timeline.may_vanish {
         // An unseen put would still be there.
-        version.intact_through = version.intact_through.max(view.horizon());
+        version.intact_through = version.intact_through.max(view.lower_bound());
     }
     seen
 }

@@ -57,7 +57,7 @@ impl View {
     }
 
     /// It comes after every write at or below this revision.
-    pub fn horizon(&self) -> Revision {
+    pub fn lower_bound(&self) -> Revision {
         self.revision - Revision::from(self.may_tie)
     }
 

@@ -95,10 +95,10 @@ impl Client {
     pub async fn insist_at(
         &mut self,
         node: SocketAddr,
-        patience: Duration,
+        timeout: Duration,
         request: impl Fn() -> Request,
     ) -> Result<Response> {
-        retry(patience, RETRY_PAUSE, async || {
+        retry(timeout, RETRY_PAUSE, async || {
             self.connect_to(node).await;
             let operation = self.call(request()).await.with_context(|| format!("cannot reach {node}"))?;
             let response = operation.response().cloned();

@@ -44,12 +44,12 @@ impl Load {
 
     /// Makes one segment slow to copy, for as long as history is kept. The data are the versions of a single key,
     /// so that no split can divide them. The calls are not recorded.
-    pub async fn write_ballast(self: &Arc<Self>, mib: usize, patience: Duration) -> Result<()> {
+    pub async fn write_ballast(self: &Arc<Self>, mib: usize, timeout: Duration) -> Result<()> {
         let value = Bytes::from(vec![b' '; (1 << 20) / BALLAST_VERSIONS_PER_MIB]);
         let mut client = self.client();
         for _ in 0..mib * BALLAST_VERSIONS_PER_MIB {
             let put = async || client.put_unrecorded(self.ballast_key(), value.clone()).await;
-            retry(patience, POLL, put).await.context("cannot write the ballast")?;
+            retry(timeout, POLL, put).await.context("cannot write the ballast")?;
         }
         Ok(())
     }

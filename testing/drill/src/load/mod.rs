@@ -94,8 +94,8 @@ impl Load {
     }
 
     /// Waits until an operation of every kind has begun and succeeded.
-    pub async fn await_every_kind(&self, patience: Duration) -> Result<()> {
-        let (since, deadline) = (self.now(), Instant::now() + patience);
+    pub async fn await_every_kind(&self, timeout: Duration) -> Result<()> {
+        let (since, deadline) = (self.now(), Instant::now() + timeout);
         loop {
             let has_succeeded = |kind: &Kind| {
                 self.record.lock().successes.get(kind).is_some_and(|its| its.last_began >= since)
@@ -110,12 +110,12 @@ impl Load {
     }
 
     /// Pages through every key at one revision, and returns how many there are.
-    pub async fn read_everything(self: &Arc<Self>, patience: Duration) -> Result<usize> {
+    pub async fn read_everything(self: &Arc<Self>, timeout: Duration) -> Result<usize> {
         let mut read = Read { limit: Some(FINAL_PAGE), ..Read::of(self.workload.lock().span()) };
         let (mut client, mut keys) = (self.client(), 0);
         loop {
             let response =
-                client.insist(Instant::now() + patience, || Request::of([Step::Read(read.clone())])).await?;
+                client.insist(Instant::now() + timeout, || Request::of([Step::Read(read.clone())])).await?;
             let [Answer::Read(page)] = &response.answers[..] else { return Ok(keys) };
             keys += page.entries.len();
             let Some(last) = page.entries.last().filter(|last| page.more && read.span.contains(&last.key))

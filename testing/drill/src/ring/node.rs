@@ -127,7 +127,7 @@ impl Node {
         fs::remove_dir_all(&self.disk).with_context(|| format!("cannot wipe {self}"))
     }
 
-    /// For the rest of this run, no file may grow much beyond the log, which needs room for the last words.
+    /// For the rest of this run, no file may grow much beyond the log, which needs room for the node's last message.
     pub async fn fill_disk(&self) -> Result<()> {
         let limit = fs::metadata(self.log())?.len() + LAST_WORDS_BYTES;
         succeed(Command::new("prlimit").args([format!("--pid={}", self.pid()?), format!("--fsize={limit}")]))

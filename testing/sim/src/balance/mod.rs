@@ -72,7 +72,7 @@ impl Trial {
         }
     }
 
-    pub fn rest(&mut self, span: Duration) {
+    pub fn idle(&mut self, span: Duration) {
         self.ring.run_for(span);
     }
 
@@ -82,7 +82,7 @@ impl Trial {
             let request = self.generator.next_request();
             self.offer(request, rate);
         }
-        self.rest(until.saturating_sub(self.ring.now()));
+        self.idle(until.saturating_sub(self.ring.now()));
     }
 
     fn offer(&mut self, request: Request, rate: f64) {

@@ -18,7 +18,7 @@ pub struct Load {
     /// The keys that they fight over.
     pub cells: usize,
     /// The time from one of a client's bursts to its next.
-    pub beat: Duration,
+    pub burst_gap: Duration,
     /// Whether all clients' bursts begin together.
     pub in_step: bool,
     /// The share of calls whose timeout may well end in mid-commit.
@@ -29,8 +29,8 @@ impl Load {
     /// The mean number of calls in a burst.
     pub const BURST: f64 = 4.0;
 
-    pub fn next_beat(&self, now: Duration) -> Duration {
-        self.beat * (now.as_micros() / self.beat.as_micros() + 1) as u32
+    pub fn next_burst(&self, now: Duration) -> Duration {
+        self.burst_gap * (now.as_micros() / self.burst_gap.as_micros() + 1) as u32
     }
 }
 
@@ -69,16 +69,16 @@ impl Clients {
         self.take_answers(world);
         while let Some((_, client)) = self.idle.take_due(world.now()) {
             let mut nodes = world.running();
-            // A paused node would soon hold every client captive.
+            // Otherwise every client would soon be waiting for a paused node.
             if self.dice.chance(0.9) {
                 nodes.retain(|&node| !world.is_paused(node));
             }
             let Some(via) = self.dice.pick(&nodes) else {
-                self.idle.plan(self.load.next_beat(world.now()), client);
+                self.idle.plan(self.load.next_burst(world.now()), client);
                 continue;
             };
             let is_hasty = self.dice.chance(self.load.short_timeouts);
-            // Some outwait the memory of their transaction's managers.
+            // Some timeouts are so long that the transaction's managers have collected its record by then.
             let longest = if self.dice.chance(0.2) { 20e3 } else { 5e3 };
             let timeout = if is_hasty {
                 self.dice.millis(1.0, 300.0)
@@ -91,10 +91,10 @@ impl Clients {
         }
     }
 
-    /// From now on clients hardly rest, and only new answers count.
+    /// From now on clients hardly pause, and only new answers count.
     pub fn start_afresh(&mut self, world: &World) {
         self.take_answers(world);
-        self.load.beat = Duration::from_millis(100);
+        self.load.burst_gap = Duration::from_millis(100);
         self.never_answered = Kind::all().collect();
     }
 
@@ -120,8 +120,8 @@ impl Clients {
             }
             let ready = match (self.dice.chance(1.0 / Load::BURST), self.load.in_step) {
                 (false, _) => world.now(),
-                (true, true) => self.load.next_beat(world.now()),
-                (true, false) => world.now() + self.load.beat * self.dice.among(0..=2) as u32,
+                (true, true) => self.load.next_burst(world.now()),
+                (true, false) => world.now() + self.load.burst_gap * self.dice.among(0..=2) as u32,
             };
             self.idle.plan(ready + self.dice.millis(0.002, 10.0), operation.client);
         }

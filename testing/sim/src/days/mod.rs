@@ -1,6 +1,6 @@
 //! Plays a day of Tallgrass, the site that torc is built for, and measures the share of its operations that are on time.
 //!
-//! Each day founds a ring at three sites, loads it, lets it rest, and warms it up with traffic. Then the day's trouble
+//! Each day founds a ring at three sites, loads it, lets it idle, and warms it up with traffic. Then the day's trouble
 //! begins and the clock runs. At the end everything is read back, and every answer is checked.
 
 mod causes;

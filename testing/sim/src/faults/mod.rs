@@ -1,4 +1,4 @@
-//! Strikes the world at random, and undoes each blow after a while.
+//! Injects faults at random, and undoes each after a while.
 
 mod budget;
 mod triggers;
@@ -16,7 +16,8 @@ use crate::world::{Image, Links, MachineId, MessageFault, Partition, Schedule, T
 pub use budget::Budget;
 use triggers::Triggers;
 
-/// Of all disks at once, the oldest so many. To restore each takes a topology of the whole ring.
+/// A backup of all disks at once takes only this many, the oldest, since restoring each needs the whole ring's
+/// topology.
 const MAX_BACKUPS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray, strum::Display)]
@@ -61,7 +62,8 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// The others are part of the weather or the spec and never let up, or come after the healing.
+    /// Whether the nemesis injects it as an event. The others are set in the [`Weather`](crate::world::Weather) or
+    /// the ring's spec and never let up, or come after the healing.
     pub fn strikes(self) -> bool {
         !matches!(
             self,
@@ -138,8 +140,8 @@ impl Nemesis {
     }
 
     pub fn act(&mut self, world: &mut World) {
-        while let Some((_, deed)) = self.plans.take_due(world.now()) {
-            match deed {
+        while let Some((_, action)) = self.plans.take_due(world.now()) {
+            match action {
                 Action::Strike => self.strike(world),
                 Action::Crash(victims) => self.crash(world, victims),
                 Action::CrashAndGarble(machine) => {
@@ -162,7 +164,7 @@ impl Nemesis {
         }
     }
 
-    /// Springs the armed that were waiting for a turn like this one.
+    /// Fires the triggers that were waiting for a turn like this one.
     pub fn watch(&mut self, world: &mut World, turn: &Turn) {
         let mut fired: Vec<_> =
             world.sent_in(turn).filter_map(|sent| self.triggers.see(sent, &mut self.dice)).collect();
@@ -206,7 +208,7 @@ impl Nemesis {
         let gap_ms = self.mean_gap.as_millis() as f64 * self.dice.between(0.0, 2.0);
         let mut next = world.now() + Duration::from_millis(gap_ms as u64 + 1);
         if self.load.in_step && self.dice.chance(0.3) {
-            next = self.load.next_beat(next) + self.dice.millis(0.1, 100.0);
+            next = self.load.next_burst(next) + self.dice.millis(0.1, 100.0);
         }
         self.plans.plan(next, Action::Strike);
     }
@@ -372,10 +374,10 @@ impl Nemesis {
     }
 
     /// Sometimes within a round trip, sometimes after every timeout has run out.
-    fn later(&mut self, world: &World, deed: Action) {
+    fn later(&mut self, world: &World, action: Action) {
         let wait =
             if self.dice.chance(0.3) { self.dice.millis(1.0, 500.0) } else { self.dice.millis(500.0, 10e3) };
-        self.plans.plan(world.now() + wait, deed);
+        self.plans.plan(world.now() + wait, action);
     }
 
     fn count(&mut self, fault: Fault) {

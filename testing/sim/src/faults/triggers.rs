@@ -1,7 +1,7 @@
 //! Watches the traffic, so that faults can be aimed at the moments that matter.
 //!
 //! It knows nothing of the protocol. Every kind of message that it has seen is as likely a target as
-//! any other, which favours the rare ones: those of handoffs, merges, fences and recoveries.
+//! any other, which favours the rare ones: those of handoffs, catch-ups, fences and recoveries.
 
 use std::collections::BTreeSet;
 

@@ -1,5 +1,5 @@
-//! A copy has every write up to its level. Levelling never looks below a level, so a write that is missing
-//! there stays missing, although a read may not show that until much later.
+//! A replica has every write up to its resolved timestamp. Anti-entropy never looks below that, so a write that is
+//! missing there stays missing, although a read may not show it until much later.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,20 +11,20 @@ use torc_protocol::time::Timestamp;
 pub struct ResolvedTimestamps {
     writes: BTreeSet<(Timestamp, Key)>,
     last_deletions: BTreeMap<Key, Timestamp>,
-    /// Every level that some copy has reached.
+    /// Every resolved timestamp that some replica has reached.
     reached: BTreeMap<Timestamp, Vec<KeyRange>>,
 }
 
 impl ResolvedTimestamps {
-    /// A write that no node had applied before must lie above every level.
+    /// A write that no node had applied before must lie above every resolved timestamp.
     pub fn check_write(&mut self, key: Key, at: Timestamp, is_deletion: bool) -> Result<(), String> {
         if !self.writes.insert((at, key.clone())) {
             return Ok(());
         }
-        for (level, ranges) in self.reached.range(at..) {
+        for (resolved_ts, ranges) in self.reached.range(at..) {
             if ranges.iter().any(|range| range.contains(&key)) {
                 return Err(format!(
-                    "{key:?} is written at {at:?}, but a copy had the level {level:?} already"
+                    "{key:?} is written at {at:?}, but a copy had the resolved timestamp {resolved_ts:?} already"
                 ));
             }
         }
@@ -35,7 +35,8 @@ impl ResolvedTimestamps {
         Ok(())
     }
 
-    /// The node must have each write that its level has passed, or a later one. Only a deleted key may be absent.
+    /// The node must have each write that its resolved timestamp has passed, or a later one. Only a deleted key may
+    /// be absent.
     pub fn check_advance(
         &mut self,
         node: &Node,
@@ -48,7 +49,9 @@ impl ResolvedTimestamps {
         for (at, key) in passed.filter(|(_, key)| range.contains(key)) {
             let newest = node.newest_version(key).or_else(|| self.last_deletions.get(key).copied());
             if newest < Some(*at) && !self.is_replaced(key, *at, history_gc_ts) {
-                return Err(format!("its level is {to:?}, but it lacks the write of {key:?} at {at:?}"));
+                return Err(format!(
+                    "its resolved timestamp is {to:?}, but it lacks the write of {key:?} at {at:?}"
+                ));
             }
         }
         let ranges = self.reached.entry(to).or_default();

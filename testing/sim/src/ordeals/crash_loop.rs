@@ -45,7 +45,7 @@ pub fn repair_beside_a_crash_loop(
         world.add_machine_at(world.site(machine));
     }
 
-    let deadline = world.now() + healing::patience(world) + world.spec.tuning.steady_after;
+    let deadline = world.now() + healing::time_limit(world) + world.spec.tuning.steady_after;
     loop {
         world.crash(looper);
         world.run_for(downtime);

@@ -1,5 +1,6 @@
-//! A segment loses its majority in the midst of commits, and so cannot confirm them. The homes that still have
-//! a majority must close those dockets all the same, since one open docket keeps all later ones from being forgotten.
+//! A segment loses its majority in the midst of commits, and so cannot confirm them. The anchors that still have a
+//! majority must close those transaction records all the same, since one open record keeps all later ones from being
+//! collected.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,7 +21,7 @@ pub fn strand_a_participant(world: &mut World, clients: &mut Clients, dice: &mut
     let cut_off: BTreeSet<_> = majority.filter_map(|&member| world.machine_at(member)).collect();
     world.partition(Some(Partition::Apart(cut_off.clone())));
     world.run_for(Duration::from_secs(1));
-    world.await_that(healing::patience(world), |world| demand_closed_records(world, &cut_off))?;
+    world.await_that(healing::time_limit(world), |world| demand_closed_records(world, &cut_off))?;
     world.partition(None);
     Ok(())
 }
@@ -47,9 +48,9 @@ fn demand_closed_records(world: &World, cut_off: &BTreeSet<MachineId>) -> Result
             continue;
         }
         for manager in managers {
-            if world.anchors_of_open_txn_records(manager).iter().any(|home| group.range.contains(home)) {
+            if world.anchors_of_open_txn_records(manager).iter().any(|anchor| group.range.contains(anchor)) {
                 return Err(format!(
-                    "a docket stays open on {manager:?} while {cut_off:?} are cut off: {group}"
+                    "a transaction record stays open on {manager:?} while {cut_off:?} are cut off: {group}"
                 ));
             }
         }

@@ -103,7 +103,7 @@ pub struct World {
     twins: Vec<Twins>,
     /// Of the processes that have ended.
     past_events: Events,
-    /// Set while a node's own code runs, so that a panic can be laid at its door.
+    /// Set while a node's own code runs, so that a panic can be attributed to it.
     acting: Option<MachineId>,
     /// `None` if they are ignored.
     invariants: Option<Invariants>,
@@ -164,9 +164,9 @@ impl World {
     /// Runs until some node has taken one turn. Gives `None` once the time is `until`.
     pub fn step(&mut self, until: Duration) -> Option<Turn> {
         assert!(self.schedule.backlog() <= MAX_BACKLOG * self.machines.len(), "a storm of packets");
-        while let Some((at, happening)) = self.schedule.take_due(until) {
+        while let Some((at, event)) = self.schedule.take_due(until) {
             self.now = at;
-            match happening {
+            match event {
                 WorldEvent::Turn(machine) => return Some(self.take_turn(machine)),
                 WorldEvent::Arrival(Envelope { from, to, packet, .. }) => {
                     self.feed(to, Input::Packet { from, packet });
@@ -185,16 +185,16 @@ impl World {
         while self.step(until).is_some() {}
     }
 
-    /// Asks `demand` now and then until it is met, or gives its last complaint when `patience` ends.
+    /// Asks `demand` now and then until it is met, or gives its last complaint when `time_limit` ends.
     pub fn await_that(
         &mut self,
-        patience: Duration,
+        time_limit: Duration,
         mut demand: impl FnMut(&mut World) -> Result<(), String>,
     ) -> Result<(), String> {
         let began = self.now;
         while let Err(complaint) = demand(self) {
             let waited = self.now - began;
-            if waited >= patience {
+            if waited >= time_limit {
                 return Err(format!("after {} s, {complaint}", waited.as_secs()));
             }
             self.run_for(Duration::from_millis(200 + waited.as_millis() as u64 / 50));

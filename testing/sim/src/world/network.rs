@@ -70,12 +70,12 @@ impl Links {
     }
 }
 
-/// For a while, some links pick on the packets that carry one kind of message.
+/// For a while, some links lose or delay the packets that carry one kind of message.
 #[derive(Clone, Copy, Debug)]
 pub struct MessageFault {
     pub kind: &'static str,
     pub links: Links,
-    /// Without one, the packets are lost.
+    /// Without a delay, the packets are lost.
     pub delay: Option<Duration>,
     pub until: Duration,
 }
@@ -117,7 +117,7 @@ impl World {
         }
     }
 
-    /// Ends the weather, the partition and every fault.
+    /// Ends the weather, the partition and every message fault.
     pub(crate) fn calm_down(&mut self) {
         self.weather = Weather::default();
         self.network.message_faults.clear();

@@ -1,4 +1,4 @@
-//! Things to come, in order of time and then of planning.
+//! A queue of future events, ordered by their time and then by when they were scheduled.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -68,8 +68,8 @@ impl Stream {
                 packet.arrival = packet.arrival.min(latest);
             }
             in_order = in_order.max(packet.arrival);
-            if let Some(happening) = schedule.cancel(packet.slot) {
-                packet.slot = schedule.plan(in_order, happening);
+            if let Some(event) = schedule.cancel(packet.slot) {
+                packet.slot = schedule.plan(in_order, event);
             }
             self.last_arrival = in_order;
         }

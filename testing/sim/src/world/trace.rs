@@ -50,7 +50,7 @@ impl World {
             let suspected = report.contacts.iter().filter(|contact| contact.suspected);
             let suspected: Vec<_> = suspected.map(|contact| contact.peer.id).collect();
             self.note(format_args!(
-                "{id:?} {} on {}, {ring_config:?}: {bytes} bytes, {intents} intents, {open_txn_records} open dockets, \
+                "{id:?} {} on {}, {ring_config:?}: {bytes} bytes, {intents} intents, {open_txn_records} open transaction records, \
                  pointers {pointers:?}, {} contacts, suspects {suspected:?}",
                 membership(&report),
                 location.host,

@@ -1,5 +1,5 @@
 //! One leg of a chain is lost, late or doubled. What straggles arrives only when the coordinator has told its
-//! client something and crashed. The home has not heard the decision, so it must come to the same one by itself.
+//! client something and crashed. The anchor has not heard the decision, so it must come to the same one by itself.
 
 use std::time::Duration;
 
@@ -16,22 +16,22 @@ const IMPATIENT: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug)]
 enum Leg {
-    FirstBaton,
-    LaterBatons,
+    FirstHop,
+    LaterHops,
     Proposal,
     Acceptance,
 }
 
 impl Leg {
-    const EACH: [Self; 4] = [Self::FirstBaton, Self::LaterBatons, Self::Proposal, Self::Acceptance];
+    const EACH: [Self; 4] = [Self::FirstHop, Self::LaterHops, Self::Proposal, Self::Acceptance];
 
     fn includes(self, packet: &Envelope, coordinator: MachineId) -> bool {
         let kind = match self {
-            Self::FirstBaton | Self::LaterBatons => "Baton",
+            Self::FirstHop | Self::LaterHops => "Baton",
             Self::Proposal => "AcceptVotes",
             Self::Acceptance => "AcceptedVotes",
         };
-        packet.carries(kind) && (packet.from == coordinator) == matches!(self, Self::FirstBaton)
+        packet.carries(kind) && (packet.from == coordinator) == matches!(self, Self::FirstHop)
     }
 }
 
@@ -47,15 +47,15 @@ struct Mishap {
 
 fn survive(Mishap { leg, fate, timeout, aloof, restarts }: Mishap) -> Result<(), String> {
     let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
-    let (coordinator, [_, home]) = (outsider(&groups), groups);
-    let manager = home[aloof];
+    let (coordinator, [_, anchor]) = (outsider(&groups), groups);
+    let manager = anchor[aloof];
     heat_up(&mut ring, coordinator);
     let (backup, before) = (ring.copy_disk(manager).expect("it has a disk"), ring.events());
     ring.intercept(move |packet| {
         let is_takeover = packet.carries("Stamp") || packet.carries("AcceptVotes");
         match packet.from == coordinator {
             _ if leg.includes(packet, coordinator) => fate,
-            true if packet.carries("Decide") && home.contains(&packet.to) => Fate::Drop,
+            true if packet.carries("Decide") && anchor.contains(&packet.to) => Fate::Drop,
             true if packet.carries("PromiseVotes") || is_takeover && packet.to == manager => Fate::Drop,
             _ => Fate::Deliver,
         }
@@ -94,13 +94,14 @@ fn a_straggling_chain_changes_neither_the_outcome_nor_the_timestamp() {
     assert!(failures.is_empty(), "{} of {} fail:\n{}", failures.len(), mishaps.len(), failures.join("\n"));
 }
 
-/// The coordinator is cut off once the baton has left it, and the proposal may reach only the last named replica.
+/// The coordinator is cut off once it has sent the chained votes, and the proposal may reach only the last named
+/// replica.
 /// A waiting reader gets the managers to go on without it, and its late takeover must find what they chose.
 #[test]
 fn managers_second_a_silent_coordinator_for_a_reader() {
     for is_proposal_lost in [false, true] {
         let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
-        let (coordinator, [_, home]) = (outsider(&groups), groups);
+        let (coordinator, [_, anchor]) = (outsider(&groups), groups);
         heat_up(&mut ring, coordinator);
         let (before, mut is_cut_off, mut proposals) = (ring.events(), false, 0);
         ring.intercept(move |packet| {
@@ -115,7 +116,7 @@ fn managers_second_a_silent_coordinator_for_a_reader() {
             }
         });
         let call = ring.submit(coordinator, 1, write_both("new"), PROMISE);
-        for (client, reader) in home.into_iter().cycle().take(30).enumerate() {
+        for (client, reader) in anchor.into_iter().cycle().take(30).enumerate() {
             ring.run_for(SECOND / 100);
             ring.submit(reader, 2 + client, Request::of([get("z")]), PROMISE);
         }

@@ -177,8 +177,8 @@ fn resolves(ring: &mut Scenario, acknowledged: bool, turn: usize) -> Result<(), 
     ring.judge()
 }
 
-/// Tries every step and delivery, each with `tries` of the `companies` that go down too, in rotation.
-fn survive_every_step(coordinator: MachineId, manner: Manner, companies: &[Vec<MachineId>], tries: usize) {
+/// Tries every step and delivery, each with `tries` of the `co_victims` that go down too, in rotation.
+fn survive_every_step(coordinator: MachineId, manner: Manner, co_victims: &[Vec<MachineId>], tries: usize) {
     let mut undisturbed = Commit::begin(coordinator, manner);
     let before = undisturbed.ring.events();
     let steps = undisturbed.by_ref().count();
@@ -189,8 +189,8 @@ fn survive_every_step(coordinator: MachineId, manner: Manner, companies: &[Vec<M
 
     let moments = (0..steps).flat_map(|step| Delivery::EACH.map(|delivery| (step, delivery)));
     let crashes: Vec<_> = moments
-        .flat_map(|moment| vec![moment; tries.min(companies.len())])
-        .zip(companies.iter().cloned().cycle())
+        .flat_map(|moment| vec![moment; tries.min(co_victims.len())])
+        .zip(co_victims.iter().cloned().cycle())
         .map(|((step, delivery), also_down)| Crash { coordinator, manner, step, delivery, also_down })
         .collect();
     let failure = |crash| survive(crash).err().map(|reason| format!("{crash:?}: {reason}"));
@@ -217,7 +217,7 @@ fn a_commit_outlives_its_coordinator() {
 fn a_commit_outlives_its_coordinator_and_two_managers() {
     for manner in Manner::each() {
         let (_, groups) = ring_with_keys_apart(manner.sites);
-        // Either segment may be the home, so the pairs come from both.
+        // Either segment may be the anchor, so the pairs come from both.
         let mut pairs = BTreeSet::new();
         for group in &groups {
             for &one in group {

@@ -4,20 +4,20 @@ use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
-/// One replica hears the last word of a dying member and sweeps. The others must keep the tombstone.
+/// One replica hears the last heartbeat of a dying member and collects a tombstone. The others must keep it.
 #[test]
-fn a_key_whose_tombstone_is_half_swept_can_be_written() {
+fn a_key_whose_tombstone_is_half_collected_can_be_written() {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
-    let (sweeper, dying) = (MachineId(0), MachineId(4));
-    write(&mut ring, sweeper, |attempt| Request::of([put("k", format!("old {attempt}"))]));
+    let (collector, dying) = (MachineId(0), MachineId(4));
+    write(&mut ring, collector, |attempt| Request::of([put("k", format!("old {attempt}"))]));
     lose(&mut ring, move |envelope| {
-        envelope.from == dying && envelope.to != sweeper && envelope.carries("Standings")
+        envelope.from == dying && envelope.to != collector && envelope.carries("Standings")
     });
-    write(&mut ring, sweeper, |_| Request::of([Step::Delete(Span::key("k"))]));
+    write(&mut ring, collector, |_| Request::of([Step::Delete(Span::key("k"))]));
     ring.run_for(PROMISE);
-    assert_eq!(ring.events().get(Event::TombstonesCollected), 2, "only those two should have swept");
+    assert_eq!(ring.events().get(Event::TombstonesCollected), 2, "only those two should have collected it");
     ring.crash(dying);
-    write(&mut ring, sweeper, |attempt| Request::of([put("k", format!("new {attempt}"))]));
+    write(&mut ring, collector, |attempt| Request::of([put("k", format!("new {attempt}"))]));
 }
 
 /// The wrong clock is gone after the power cut, but the floors that it raised are on disk.
@@ -45,7 +45,7 @@ fn a_read_that_outlasts_a_tombstone_answers_at_a_revision_after_it() {
     let [reader, writer] = [MachineId(0), MachineId(1)];
     write(&mut ring, writer, |attempt| Request::of([put("k", attempt.to_string())]));
     ring.run_for(SECOND);
-    // Its own replica answers at once, and the others only after the sweep.
+    // Its own replica answers at once, and the others only after they have collected the tombstone.
     lose(&mut ring, move |envelope| envelope.from == reader && envelope.carries("Read"));
     ring.submit(reader, 1, Request::of([get("k")]), 6 * PROMISE);
     ring.run_for(SECOND);

@@ -26,13 +26,13 @@ fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
 }
 
 /// A recovery by a manager that missed the votes hears of them from one other. The far segment cannot
-/// ask for itself, so the dockets must not be closed before it has been told.
+/// ask for itself, so the transaction records must not be closed before it has been told.
 #[test]
 fn a_recovery_that_finds_a_commit_tells_every_segment() {
-    // The coordinator draws the home, so the script is played for both.
-    let commits = [0, 1].map(|home| {
+    // The coordinator draws the anchor, so the script is played for both.
+    let commits = [0, 1].map(|anchor| {
         let (mut ring, groups, coordinator) = ring_with_groups_apart();
-        let [recoverer, witness, _] = groups[home][..] else { unreachable!("three replicas") };
+        let [recoverer, witness, _] = groups[anchor][..] else { unreachable!("three replicas") };
         read(&mut ring, coordinator, Span::new("a", "zz"));
         ring.intercept(move |envelope| {
             let is_recovery = envelope.carries("PromiseVotes");
@@ -50,7 +50,7 @@ fn a_recovery_that_finds_a_commit_tells_every_segment() {
         ring.release(|envelope| envelope.to == recoverer);
         ring.run_for(3 * SECOND);
 
-        let others = groups[1 - home].clone();
+        let others = groups[1 - anchor].clone();
         lose(&mut ring, move |envelope| envelope.carries("PromiseVotes") && others.contains(&envelope.from));
         ring.run_for(PROMISE);
         heal(&mut ring);

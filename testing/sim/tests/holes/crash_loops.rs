@@ -101,17 +101,17 @@ fn a_steward_that_restarts_too_seldom_to_be_replaced_does_not_stop_repairs() {
 }
 
 #[test]
-fn an_heir_that_restarts_too_seldom_to_be_shunned_does_not_stop_repairs() {
+fn a_successor_that_restarts_too_seldom_to_be_shunned_does_not_stop_repairs() {
     for rhythm in [(5, 20), (1, 15), (0, 15)] {
         let (mut ring, members) = ring_that_bears_restarts();
         let dead = members[4];
         ring.destroy(dead);
-        let heir = |ring: &Scenario| {
+        let successor = |ring: &Scenario| {
             let is_copying = |&node: &MachineId| ring.report(node).is_some_and(|it| !it.copies.is_empty());
             ring.running().into_iter().find(is_copying)
         };
-        assert!(ring.step_until(2 * PROMISE, |ring| heir(ring).is_some()));
-        let looper = heir(&ring).expect("a copy has begun");
+        assert!(ring.step_until(2 * PROMISE, |ring| successor(ring).is_some()));
+        let looper = successor(&ring).expect("a copy has begun");
         let repaired = keep_restarting(&mut ring, looper, rhythm, |ring| !sits(ring, dead));
         assert!(repaired.is_some_and(|took| took < 90 * SECOND), "{looper:?} {rhythm:?}: {repaired:?}");
     }

@@ -14,7 +14,7 @@ fn a_roll_call_reaches_a_predecessor_that_has_moved() {
     let mut ring = Scenario::calm(1, Layout::even(6, 5), Tuning::default());
     write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
     let predecessor = ring.settle().group_of("k").machines()[4];
-    // Its heir is seated, but cannot merge.
+    // Its successor is seated, but cannot catch up.
     lose(&mut ring, |envelope| envelope.carries("Survey"));
     ring.crash(predecessor);
     assert!(ring.step_until(2 * PROMISE, |ring| !sits(ring, predecessor)));

@@ -58,7 +58,7 @@ fn an_operator_recovers_the_half_of_a_split_that_the_survivors_never_learned() {
 /// Such a node comes back from a crash under another id, so its seat would wait for a disk that never was.
 #[test]
 fn no_view_names_a_node_whose_disk_does_not_hold_its_id() {
-    // A repair asks its heir first, whereas a recovery seats its stand-ins unasked.
+    // A repair asks its successor first, whereas a recovery seats its stand-ins unasked.
     for deaths in [1, 3] {
         let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
         let members = ring.settle().group_of("k").machines();
@@ -94,15 +94,15 @@ fn a_group_that_was_recovered_without_stand_ins_takes_in_later_nodes() {
     ring.settle();
 }
 
-/// Only the heir's predecessor has the write, and the heir is lost before it has caught up.
+/// Only the successor's predecessor has the write, and the successor is lost before it has caught up.
 #[test]
-fn giving_up_an_heir_does_not_give_up_its_predecessor() {
+fn giving_up_an_successor_does_not_give_up_its_predecessor() {
     for spares in [0, 2] {
         let mut ring = Scenario::calm(1, Layout::even(4, 3), Tuning::default());
         let [leaver, laggard, doomed] = ring.settle().group_of("k").machines()[..] else {
             unreachable!("three replicas")
         };
-        let heir = ring.running().into_iter().find(|node| ![leaver, laggard, doomed].contains(node));
+        let successor = ring.running().into_iter().find(|node| ![leaver, laggard, doomed].contains(node));
         lose(&mut ring, move |envelope| {
             let is_the_write =
                 envelope.to == laggard && carries_any(envelope, &["Prepare", "Decide", "Chunk"]);
@@ -115,7 +115,7 @@ fn giving_up_an_heir_does_not_give_up_its_predecessor() {
         ring.run_for(SECOND);
         assert!(!Topology::of(&ring).group_of("k").machines().contains(&leaver));
 
-        let lost = destroy(&mut ring, &[heir.expect("a fourth node"), doomed]);
+        let lost = destroy(&mut ring, &[successor.expect("a fourth node"), doomed]);
         heal(&mut ring);
         (0..spares).for_each(|_| _ = ring.add_machine());
         ring.run_for(3 * SECOND);
@@ -126,7 +126,7 @@ fn giving_up_an_heir_does_not_give_up_its_predecessor() {
     }
 }
 
-/// The heir of a leaver is lost with all the other members, before it has caught up. So the leaver still has a copy,
+/// The successor of a leaver is lost with all the other members, before it has caught up. So the leaver still has a copy,
 /// and all who are left have the lost view in their caches. None of that may show through the new, empty range.
 #[test]
 fn a_range_whose_every_replica_is_lost_is_founded_anew() {
@@ -202,9 +202,9 @@ fn a_range_is_founded_anew_beside_those_that_serve() {
 fn an_operator_recovers_a_segment_whose_members_all_run_on_disks_that_are_too_old() {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
     let founders = ring.settle().group_of("a").machines();
-    let heirs = [(); 3].map(|()| ring.add_machine());
+    let successors = [(); 3].map(|()| ring.add_machine());
     ring.run_for(SECOND / 2);
-    let copies = heirs.map(|heir| ring.copy_disk(heir).expect("it has a disk"));
+    let copies = successors.map(|successor| ring.copy_disk(successor).expect("it has a disk"));
     for &founder in &founders[2..] {
         ring.leave(founder);
         ring.run_for(PROMISE);
@@ -215,15 +215,19 @@ fn an_operator_recovers_a_segment_whose_members_all_run_on_disks_that_are_too_ol
     ring.machines().into_iter().for_each(|node| ring.start(node));
     ring.settle();
 
-    heirs.into_iter().zip(copies).for_each(|(heir, copy)| ring.roll_back(heir, copy));
-    heirs.into_iter().for_each(|heir| ring.start(heir));
+    successors.into_iter().zip(copies).for_each(|(successor, copy)| ring.roll_back(successor, copy));
+    successors.into_iter().for_each(|successor| ring.start(successor));
     ring.run_for(PROMISE);
     assert_eq!(ring.call(founders[0], Request::of([get("a")]), SECOND), Outcome::Refused);
-    assert!(heirs.iter().all(|&heir| ring.report(heir).is_some_and(|report| report.seats[0].outdated)));
+    assert!(
+        successors
+            .iter()
+            .all(|&successor| ring.report(successor).is_some_and(|report| report.seats[0].outdated))
+    );
 
     ring.declare_outdated(&KeyRange::ALL);
     assert_eq!(read(&mut ring, founders[0], Span::key("a")), ["a"]);
     ring.settle();
-    assert!(ring.report(heirs[0]).is_some_and(|report| !report.seats[0].outdated));
+    assert!(ring.report(successors[0]).is_some_and(|report| !report.seats[0].outdated));
     ring.judge().unwrap();
 }

@@ -6,30 +6,30 @@ use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
 
-/// Gives the ring and the cut-off members of `z`'s group, if the coordinator has made `a`'s segment the home.
+/// Gives the ring and the cut-off members of `z`'s group, if the coordinator has made `a`'s segment the anchor.
 fn strand(seed: u64) -> Option<(Scenario, Vec<MachineId>)> {
     let tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
     let mut ring = Scenario::calm(seed, Layout::even(30, 5), tuning);
     write(&mut ring, MachineId(0), filler);
     ring.run_for(PROMISE);
     let topology = ring.settle();
-    let [home, other] = ["a", "z"].map(|key| topology.group_of(key).machines());
-    let absent: Vec<_> = other.into_iter().filter(|node| !home.contains(node)).collect();
+    let [anchor, other] = ["a", "z"].map(|key| topology.group_of(key).machines());
+    let absent: Vec<_> = other.into_iter().filter(|node| !anchor.contains(node)).collect();
 
     lose(&mut ring, |it| it.carries("Decide"));
-    let outcome = ring.call(home[0], Request::of([put("a", "a"), put("z", "z")]), PROMISE);
+    let outcome = ring.call(anchor[0], Request::of([put("a", "a"), put("z", "z")]), PROMISE);
     assert!(matches!(outcome, Outcome::Answered(_)));
     let cut_off = absent.clone();
     lose(&mut ring, move |it| cut_off.contains(&it.from) || cut_off.contains(&it.to));
     ring.run_for(SECOND);
-    let is_home =
-        home.iter().all(|&node| ring.report(node).is_some_and(|report| report.open_txn_records > 0));
-    (is_home && absent.len() == 5).then_some((ring, absent))
+    let is_anchor =
+        anchor.iter().all(|&node| ring.report(node).is_some_and(|report| report.open_txn_records > 0));
+    (is_anchor && absent.len() == 5).then_some((ring, absent))
 }
 
 #[test]
-fn the_home_goes_on_forgetting_and_the_commit_outlasts_all_its_managers() {
-    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+fn the_anchor_goes_on_collecting_and_the_commit_outlasts_all_its_managers() {
+    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the anchor");
     let via = ring
         .running()
         .into_iter()
@@ -59,10 +59,10 @@ fn the_home_goes_on_forgetting_and_the_commit_outlasts_all_its_managers() {
     ring.judge().unwrap();
 }
 
-/// A recovery that hears of the commit from that manager must not close the others' dockets on its word.
+/// A recovery that hears of the commit from that manager must not close the others' transaction records on its word.
 #[test]
 fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
-    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the anchor");
     let managers = Topology::of(&ring).group_of("a").machines();
     let keeper = managers[4];
     let lose_besides = |ring: &mut Scenario, is_lost: fn(&Envelope) -> bool| {
@@ -89,7 +89,7 @@ fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
 
 #[test]
 fn two_managers_that_missed_a_retained_commit_do_not_make_it_forgotten() {
-    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+    let (mut ring, absent) = (1..20).find_map(strand).expect("some seed makes that segment the anchor");
     let managers = Topology::of(&ring).group_of("a").machines();
     let ignorant = [managers[3], managers[4]];
     lose(&mut ring, move |it| {
@@ -109,7 +109,7 @@ fn two_managers_that_missed_a_retained_commit_do_not_make_it_forgotten() {
 
 #[test]
 fn a_retained_commit_outlasts_a_restart_of_all_its_managers() {
-    let (mut ring, _) = (1..20).find_map(strand).expect("some seed makes that segment the home");
+    let (mut ring, _) = (1..20).find_map(strand).expect("some seed makes that segment the anchor");
     let managers = Topology::of(&ring).group_of("a").machines();
     ring.run_for(3 * PROMISE);
     for &manager in &managers {

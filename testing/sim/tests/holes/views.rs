@@ -5,7 +5,7 @@ use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// A laggard pulls the whole segment from members who have just heard of its upper half's next view.
-/// If they answered for the lower half alone, it would believe itself level without the write.
+/// If they answered for the lower half alone, it would raise its resolved timestamp past a write that it lacks.
 #[test]
 fn a_source_that_knows_half_of_a_split_does_not_answer_for_the_whole() {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
@@ -60,10 +60,10 @@ fn a_restarted_member_with_a_slow_disk_does_not_spin_the_epochs() {
     assert_eq!(ring.settle().group_of("k").epoch, before + 1);
 }
 
-/// An heir to the upper segment alone cannot see that the pledge has lapsed, and proposes nothing.
+/// A successor to the upper segment alone cannot see that the pledge has lapsed, and proposes nothing.
 #[test]
 fn a_segment_that_loses_a_member_while_pledged_is_repaired() {
-    // At this bandwidth the segments count as large, so each chooses an heir of its own.
+    // At this bandwidth the segments count as large, so each chooses a successor of its own.
     let tuning = Tuning { copy_bandwidth: 100, ..small_and_forgetful() };
     for seed in 0..4 {
         let mut ring = Scenario::calm(seed, Layout::even(5, 5), tuning.clone());
@@ -82,10 +82,10 @@ fn a_segment_that_loses_a_member_while_pledged_is_repaired() {
     }
 }
 
-/// A write is on three disks. One holder is wrongly evicted, and so is its heir before it has caught
+/// A write is on three disks. One holder is wrongly evicted, and so is its successor before it has caught
 /// up. Then the other two disks are rolled back, and the first is the only one left with the write.
 #[test]
-fn an_evicted_member_keeps_its_data_while_its_seat_passes_from_heir_to_heir() {
+fn an_evicted_member_keeps_its_data_while_its_seat_passes_from_successor_to_successor() {
     let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
     let members = ring.settle().group_of("k").machines();
     let [uninformed, also_uninformed, first, second, evicted] = members[..] else {
@@ -104,10 +104,10 @@ fn an_evicted_member_keeps_its_data_while_its_seat_passes_from_heir_to_heir() {
     ring.pause(evicted);
     run_until(&mut ring, Event::ViewChosen);
     ring.run_for(SECOND);
-    let heir = Topology::of(&ring).group_of("k").machines()[4];
-    ring.pause(heir);
+    let successor = Topology::of(&ring).group_of("k").machines()[4];
+    ring.pause(successor);
     run_until(&mut ring, Event::ViewChosen);
-    [evicted, heir].into_iter().for_each(|node| ring.resume(node));
+    [evicted, successor].into_iter().for_each(|node| ring.resume(node));
     ring.run_for(PROMISE);
 
     for (node, copy) in copies {
@@ -151,10 +151,10 @@ fn a_member_that_skipped_a_view_still_answers_the_roll_call_for_half_of_it() {
     assert_eq!(read(&mut ring, restarted, Span::key("m00")), ["m00"]);
 }
 
-/// Two members are cut off just as their segments join, and the joined one is split again. Two others then come
+/// Two members are cut off just as their segments merge, and the merged one is split again. Two others then come
 /// back on old disks. Three have run all along, so the keys must be served without an operator.
 #[test]
-fn members_that_miss_a_join_and_the_next_split_keep_their_votes() {
+fn members_that_miss_a_merge_and_the_next_split_keep_their_votes() {
     for seed in 0..6 {
         let mut ring = Scenario::calm(seed, Layout::even(5, 5), small_and_forgetful());
         write(&mut ring, MachineId(0), filler);
@@ -184,7 +184,7 @@ fn members_that_miss_a_join_and_the_next_split_keep_their_votes() {
 /// The same, but the two who were cut off have restarted or been evicted meanwhile, and the old disks are from before
 /// the last view of either half. Only two disks are old, so the keys must still be served without an operator.
 #[test]
-fn members_that_miss_a_join_and_the_next_split_still_count_in_a_roll_call() {
+fn members_that_miss_a_merge_and_the_next_split_still_count_in_a_roll_call() {
     for (seed, is_evicted) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut ring = Scenario::calm(seed, Layout::even(5, 5), small_and_forgetful());
         let copies = ring.running().into_iter().map(|id| ring.copy_disk(id).expect("it has a disk"));
@@ -203,7 +203,7 @@ fn members_that_miss_a_join_and_the_next_split_still_count_in_a_roll_call() {
         ring.run_for(SECOND);
 
         if is_evicted {
-            // The heirs are seated, but never catch up.
+            // The successors are seated, but never catch up.
             lose(&mut ring, move |envelope| is_cut(envelope) || envelope.carries("Survey"));
             (0..2).for_each(|_| _ = ring.add_machine());
             ring.run_for(3 * PROMISE);

@@ -31,11 +31,11 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         }
         Bug::FenceReopens => snapshots::a_duplicate_lets_a_writer_through_the_fence,
         Bug::StampBeforeLocks => stamps::the_last_lock_comes_after_the_cut,
-        Bug::StampEverywhere => stamps::only_the_home_hears_the_timestamp,
+        Bug::StampEverywhere => stamps::only_the_anchor_hears_the_timestamp,
         Bug::CutsMayRetreat => stamps::a_later_reader_cuts_lower,
         Bug::SkipFenceConfirmation => snapshots::the_fence_lapses_unnoticed,
         Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
-        Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_nobody_is_level,
+        Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it,
         Bug::DoubtMeansDeleted => pages::one_replica_missed_a_put_but_not_a_later_delete,
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
         Bug::ValidateByHighestTimestamp => commits::a_write_slips_in_below_the_newest,

@@ -1,4 +1,4 @@
-//! Shortcuts in merging a majority's pages.
+//! Shortcuts in combining a majority's pages.
 
 use torc_checker::Request;
 
@@ -12,7 +12,7 @@ pub fn one_replica_missed_a_delete(casting: Casting) -> Stage {
     stage
 }
 
-pub fn one_replica_missed_a_delete_and_nobody_is_level(casting: Casting) -> Stage {
+pub fn one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it(casting: Casting) -> Stage {
     let (mut stage, [a, b, c], _) = casting.trio(|_| {});
     stage.lose(|packet| packet.carries("Pull"));
     stage.put(a, "k");

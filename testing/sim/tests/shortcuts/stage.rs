@@ -13,7 +13,7 @@ use torc_sim::script::{put, range};
 use torc_sim::{CallId, Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// How long a story waits for its next cue.
-const PATIENCE: Duration = Duration::from_secs(20);
+const WAIT_LIMIT: Duration = Duration::from_secs(20);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const FAST_BY: Duration = Duration::from_millis(1500);
 
@@ -65,7 +65,7 @@ impl Casting {
             stage.put(stamping, "z0");
             stage.ask(stamping, Request::of([scan_z()]));
         }
-        // Levelling would carry the fast clock from group to group.
+        // Anti-entropy would carry the fast clock from group to group.
         stage.lose(|packet| packet.carries("Pull"));
         stage.set_clock_ahead(fast);
         stage.put(fast, "z0");
@@ -149,7 +149,7 @@ impl Stage {
     }
 
     pub fn finish(&mut self, call: CallId) {
-        self.step_until(PATIENCE, |stage| stage.outcome(call).is_some());
+        self.step_until(WAIT_LIMIT, |stage| stage.outcome(call).is_some());
     }
 
     pub fn ask(&mut self, via: MachineId, request: Request) -> Option<Response> {
@@ -215,7 +215,7 @@ impl Stage {
     /// A planted bug may skip a step. Otherwise a rule that catches nothing means that the story is out of date.
     #[track_caller]
     pub fn await_catch(&mut self, rule: &Rule) {
-        let has_caught = self.step_until(PATIENCE, |_| rule.has_caught.get());
+        let has_caught = self.step_until(WAIT_LIMIT, |_| rule.has_caught.get());
         assert!(has_caught || self.has_bug, "the story has missed its cue");
     }
 

@@ -27,7 +27,7 @@ pub fn the_last_lock_comes_after_the_cut(casting: Casting) -> Stage {
 }
 
 /// The replicas of k1 have accepted nothing, so their frontier lies below its timestamp.
-pub fn only_the_home_hears_the_timestamp(casting: Casting) -> Stage {
+pub fn only_the_anchor_hears_the_timestamp(casting: Casting) -> Stage {
     let (mut stage, Ends { stamping, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
     let writing = stage.begin_puts(stamping, ["k1", "z1"]);
     stage.finish(writing);

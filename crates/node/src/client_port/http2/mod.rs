@@ -32,7 +32,7 @@ const STREAMS_PER_CONNECTION: usize = 8192;
 const STREAMS_TO_SHARE: usize = 32 * STREAMS_PER_CONNECTION;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
-/// After `parting`, the client is told to take further calls elsewhere.
+/// Once `parting` is ready, the client is told to take further calls elsewhere.
 pub async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     client: &Client<impl Backend>,

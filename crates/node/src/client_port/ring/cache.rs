@@ -1,7 +1,7 @@
-//! Surveys the ring over the peer protocol, for browsers that can reach only this node.
+//! Collects the ring's topology over the peer protocol, for browsers that can reach only this node.
 //!
-//! Nothing is asked while nobody watches. All watchers share one topology, and after it comes a rest that
-//! grows with the ring, so no number of them costs more than 100 reports a second.
+//! Nothing is asked while nobody watches. All watchers share one result, which is kept for a time that grows with the
+//! ring, so no number of them costs more than 100 reports a second.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use super::picture;
 use crate::client_port::relay;
 use crate::driver::Handle;
 
-const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
-const PAUSE_PER_REPORT: Duration = Duration::from_millis(10);
+const SHORTEST_LIFETIME: Duration = Duration::from_secs(2);
+const LIFETIME_PER_REPORT: Duration = Duration::from_millis(10);
 
 pub struct Cached {
     pub topology: Topology,
@@ -35,7 +35,7 @@ pub struct TopologyCache {
 impl TopologyCache {
     pub fn start(node: Handle) -> Self {
         let (wanted, (publish, recent)) = (Arc::new(Notify::new()), watch::channel(None));
-        // A task of its own, so that a watcher who hangs up cannot make a topology begin anew.
+        // A task of its own, so that a watcher who hangs up cannot make the collection begin anew.
         tokio::spawn(collect_on_demand(node, wanted.clone(), publish));
         Self { wanted, recent }
     }
@@ -55,12 +55,12 @@ async fn collect_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Se
         let Some(own) = node.inspect().await else { return };
         let topology =
             Topology::take(own.report, |contact| relay::report_of(node.clone(), contact.peer.address)).await;
-        let rest = SHORTEST_PAUSE.max(PAUSE_PER_REPORT * topology.reports as u32);
-        let draw = move || Cached { picture: picture::of(&topology, rest).to_string().into(), topology };
+        let lifetime = SHORTEST_LIFETIME.max(LIFETIME_PER_REPORT * topology.reports as u32);
+        let draw = move || Cached { picture: picture::of(&topology, lifetime).to_string().into(), topology };
         let Ok(cached) = spawn_blocking(draw).await else { return };
         publish.send_replace(Some(Arc::new(cached)));
-        sleep(rest).await;
-        // Those who asked during the topology have had their answer.
+        sleep(lifetime).await;
+        // Those who asked during the collection have had their answer.
         wanted.notified().now_or_never();
         let stale = publish.send_replace(None);
         spawn_blocking(|| drop(stale));

@@ -1,4 +1,4 @@
-//! A topology, cut down to what the page draws. Ids are in hex, since they overflow JavaScript's numbers.
+//! The topology, cut down to what the page draws. Ids are in hex, since they overflow JavaScript's numbers.
 
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ use torc_topology::{Member, Move, Segment, Topology, abridge};
 
 use super::nodes;
 
-/// `rest` is how long it stays the newest.
-pub fn of(topology: &Topology, rest: Duration) -> Value {
+/// `lifetime` is how long the node will serve this picture before it collects another.
+pub fn of(topology: &Topology, lifetime: Duration) -> Value {
     json!({
         "entrance": id(topology.entrance),
         "replicas": topology.nodes[0].ring_config.map(|ring_config| ring_config.replicas),
-        "rest_ms": rest.as_millis() as u64,
+        "lifetime_ms": lifetime.as_millis() as u64,
         "verdict": topology.verdict(),
         "traffic": topology.client_traffic(),
         "traffic_interval_secs": ClientTraffic::INTERVAL.as_secs(),

@@ -95,12 +95,12 @@ export class Dial {
       const from = (index - spares.length / 2) * this.spareWidth;
       return { node, index, span: [from, from + this.spareWidth] };
     });
-    const homes = this.runs.filter(({ node, arc, first, last }) => {
+    const stretches = this.runs.filter(({ node, arc, first, last }) => {
       const place = node.figures?.place;
       return place?.[0] === arc && first <= place[1] && place[1] <= last;
     });
     // Later entries win: a node is drawn at its own stretch rather than where it stands in.
-    const spots = [...this.runs, ...this.spares, ...homes];
+    const spots = [...this.runs, ...this.spares, ...stretches];
     this.spots = new Map(spots.map(({ node, span }) => [node, span]));
     this.angles = new Map(spots.map(({ node, span }) => [node.id, middle(span)]));
   }

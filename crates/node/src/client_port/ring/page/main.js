@@ -8,7 +8,7 @@ import { showHub, showPanel, showWhereabouts } from "./panel.js";
 
 const SITE_COLOURS = 6;
 const RETRY_MS = 2000;
-const PATIENCE_MS = 30000;
+const TIMEOUT_MS = 30000;
 
 const keyInput = document.getElementById("key");
 const nodeInput = document.getElementById("node");
@@ -18,14 +18,14 @@ let dial;
 let pointer = { x: 0, y: 0 };
 
 async function ask(path) {
-  const reply = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const reply = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!reply.ok) throw new Error(reply.statusText);
   return reply.json();
 }
 
 // Turns ids into references, and adds the totals and colours that dial and panel share.
 function link(ring) {
-  // A site of which only memories are left must not take a colour from the others.
+  // A site that has no nodes left must not take a colour from the others.
   const bySite = Map.groupBy(ring.nodes.filter(node => node.figures || node.conditions.includes("down")), node => node.site);
   const sites = [...bySite.keys()].sort().map((name, index) => {
     return { name, colour: `site-${index % SITE_COLOURS}`, nodes: bySite.get(name) };
@@ -81,7 +81,7 @@ async function refresh() {
     show("freshness", `as ${ring.byId.get(ring.entrance).host} saw it at ${new Date().toLocaleTimeString()}`);
     document.body.className = "";
     await locate();
-    return ring.rest_ms;
+    return ring.lifetime_ms;
   } catch (error) {
     show("freshness", `No news from this node: ${error.message}`);
     document.body.className = "stale";

@@ -57,7 +57,9 @@ impl Relays {
         }
         let here = &ring.descriptor.location;
         let is_fit = |peer: Peer| {
-            !self.routes.contains_key(&peer.id)
+            // A relay that has moved is still heard, but gets nothing that is sent to its old address.
+            ring.contacts.get(peer.id).is_some_and(|descriptor| descriptor.peer == peer)
+                && !self.routes.contains_key(&peer.id)
                 && cx.peers.detector.heard_within(cx.io.now, peer.id, SILENT_AFTER)
         };
         self.own.retain(|&peer| is_fit(peer));

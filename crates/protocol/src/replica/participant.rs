@@ -65,7 +65,9 @@ impl Participant {
     /// above the result.
     pub fn closed_ts(&self, io: &mut Io, range: &KeyRange) -> Timestamp {
         let oldest = self.intents.iter().find(|intent| intent.part.scope.overlaps(range));
-        oldest.map_or(Timestamp::MAX, |intent| intent.id.at.previous()).min(io.timestamp()).min(self.ceiling)
+        let applied = oldest.map_or(Timestamp::MAX, |intent| intent.id.at.previous());
+        // After a restart, only the ceiling on the disk keeps this replica from proposing an earlier timestamp.
+        applied.min(io.timestamp()).min(self.durable_ceiling(io))
     }
 
     /// For a range whose recent reads and writes are unknown: assumes that it was read and written just now.

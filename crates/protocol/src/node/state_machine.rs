@@ -242,7 +242,7 @@ impl Node {
         self.run_until_idle();
 
         let cx = &mut self.cx;
-        for key in std::mem::take(&mut cx.peers.views.wanted) {
+        for key in cx.peers.views.take_wanted() {
             self.identity
                 .ring_config
                 .into_iter()

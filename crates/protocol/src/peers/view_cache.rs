@@ -33,7 +33,7 @@ pub(crate) struct ViewCache {
     tiles: RangeMap<Tile>,
     looked_up: BTreeMap<Key, Instant>,
     /// Keys whose lookups the ring has yet to send.
-    pub wanted: Vec<Key>,
+    wanted: Vec<(Key, Epoch)>,
     /// Tasks to run again when a view is learned.
     pub waiting: BTreeSet<TaskId>,
 }
@@ -93,8 +93,14 @@ impl ViewCache {
     pub fn look_up(&mut self, now: Instant, key: &Key) {
         if self.looked_up.get(key).is_none_or(|&at| now - at >= LOOKUP_INTERVAL) {
             self.looked_up.insert(key.clone(), now);
-            self.wanted.push(key.clone());
+            self.wanted.push((key.clone(), self.epoch_at(key)));
         }
+    }
+
+    /// The keys to look up now. Those for which a newer view has come since they were wanted are left out.
+    pub fn take_wanted(&mut self) -> Vec<Key> {
+        let wanted = std::mem::take(&mut self.wanted);
+        wanted.into_iter().filter(|(key, known)| self.epoch_at(key) <= *known).map(|(key, _)| key).collect()
     }
 
     /// A new view that is narrower than the cached one shows that the rest of the cached one is stale too, so this

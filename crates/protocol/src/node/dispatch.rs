@@ -13,8 +13,8 @@ use crate::types::transitions::Transition;
 use crate::types::{Event, KeyRange, Peer, Read, RefusalReason, Sender};
 use crate::wire::{Caller, Message, Origin, Reply, Request, SegmentRef, View};
 
-/// How many different pages may be gathering callers at once.
-const MAX_GATHERING: usize = 16;
+/// How many different shared pages may be open to further callers at once.
+const MAX_OPEN_SHARED_PAGES: usize = 16;
 
 impl Node {
     pub(super) fn dispatch(&mut self, from: Sender, message: Message) {
@@ -90,7 +90,7 @@ impl Node {
         }
     }
 
-    /// Every view, however it was come by, passes through here.
+    /// Every view passes through here, however it arrived. It is cached, and adopted if it concerns this node.
     pub(super) fn learn(&mut self, view: &Arc<View>, is_invited: bool) {
         let Self { cx, server, .. } = self;
         if !self.identity.ring_config.is_some_and(|ring_config| view.is_well_formed(ring_config.replicas)) {
@@ -144,6 +144,7 @@ impl Node {
         }
     }
 
+    /// Tells a waiting replica below which timestamp this coordinator has no attempt in progress.
     fn on_overdue(&mut self, asker: Peer) {
         let oldest = self.tasks.client_requests().filter_map(ClientRequest::attempt).map(|id| id.at).min();
         let below = oldest.unwrap_or_else(|| self.cx.io.timestamp());
@@ -151,9 +152,9 @@ impl Node {
     }
 
     fn share_page(&mut self, caller: Caller, read: Read) {
-        let Self { cx, tasks, gathering, .. } = self;
+        let Self { cx, tasks, open_shared_pages, .. } = self;
         let mut is_admitted = false;
-        gathering.retain(|&task| {
+        open_shared_pages.retain(|&task| {
             let Some(Task::SharedPage(page)) = tasks.get_mut(task) else { return false };
             is_admitted = is_admitted || page.admit(cx.io.now, &read, caller);
             page.is_gathering(cx.io.now)
@@ -161,13 +162,14 @@ impl Node {
         if is_admitted {
             return;
         }
-        if gathering.len() == MAX_GATHERING {
+        if open_shared_pages.len() == MAX_OPEN_SHARED_PAGES {
             cx.io.count_refusal(RefusalReason::ReplicaSharedPages);
             return cx.io.reply(caller, Reply::NotServing);
         }
-        gathering.push(tasks.spawn(Task::SharedPage(Box::new(SharedPage::new(cx, read, caller)))));
+        open_shared_pages.push(tasks.spawn(Task::SharedPage(Box::new(SharedPage::new(cx, read, caller)))));
     }
 
+    /// Adds a reader to the task that fences the same segments, and starts that task if there is none.
     fn enlist(&mut self, caller: Caller, segment: &SegmentRef, ranges: Vec<KeyRange>, failures: u32) {
         let start_of =
             |key| self.cx.peers.views.view_at(key).map(|view| view.range.start.clone()).unwrap_or_default();

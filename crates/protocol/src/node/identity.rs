@@ -13,8 +13,9 @@ const KEY: &[u8] = b"identity";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Founding {
     NotByUs,
-    /// This node drew the charter, and is waiting for enough others.
+    /// This node has made up the ring configuration, and is waiting for enough others to join.
     Gathering,
+    /// It has drawn this first view, and repeats it until it has adopted it itself.
     Proclaimed(Arc<View>),
 }
 
@@ -23,10 +24,10 @@ pub(crate) struct Identity {
     pub id: NodeId,
     pub ring_config: Option<RingConfig>,
     pub(super) founding: Founding,
-    /// The write that gave it its charter.
+    /// The write that gave the node its ring configuration.
     #[serde(skip)]
     pub(super) enrolled: SyncTicket,
-    /// The write with which it founded the ring.
+    /// The write with which the node founded the ring.
     #[serde(skip)]
     pub(super) proclaimed: SyncTicket,
 }

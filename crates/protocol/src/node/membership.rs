@@ -1,4 +1,4 @@
-//! Which node this disk is, and which ring it belongs to.
+//! How a node founds or joins a ring, and keeps the packets of other rings out.
 //!
 //! A ring gets its id in the same write as its first view, and no two runs give the same id. So nodes of one ring hold only
 //! views that descend from one first view, even if the founder's disk is rolled back.
@@ -16,8 +16,8 @@ use crate::types::{Event, Instant, KeyRange, NodeId, RingConfig, RingId};
 use crate::wire::{Message, Packet};
 
 impl Node {
-    /// Whether a packet is for this node and from its ring. A new node takes its charter from the
-    /// first that answers its knock, and the ring's id from the first of that gathering who knows one.
+    /// Whether a packet is for this node and from its ring. A new node takes the ring configuration from the first
+    /// seed that answers it. If the ring is still being founded, it later takes the ring's id from the first peer that has one.
     pub(super) fn is_welcome(&mut self, packet: &Packet) -> bool {
         let cx = &mut self.cx;
         if packet.to.is_some_and(|to| to != cx.io.me.peer.id) {
@@ -31,7 +31,8 @@ impl Node {
                     self.unconfirmed_seeds.clear();
                 }
                 if ours.ring.is_none() && theirs.ring.is_some() {
-                    (self.identity.ring_config, self.identity.founding) = (Some(theirs), Founding::NotByUs);
+                    self.identity.ring_config = Some(theirs);
+                    self.identity.founding = Founding::NotByUs;
                     self.identity.save(&mut cx.io.disk);
                 }
                 // A sender that knows no ring's id has no view to speak of.
@@ -57,11 +58,11 @@ impl Node {
         }
     }
 
-    /// An operator's word that every replica of these keys is gone for good, so they may begin again, empty, on
+    /// Takes an operator's word that every replica of these keys is gone for good, so they may begin again, empty, on
     /// some of the `survivors`.
     ///
     /// Does nothing if this node has a seat there, so it can be repeated. The others hear of the view through
-    /// the standings, which wait until it is on this disk.
+    /// the heartbeats, which wait until it is on this disk.
     pub fn found_anew(&mut self, now: Instant, range: KeyRange, survivors: &[NodeId]) {
         self.cx.io.now = now;
         let is_seated = |replica: &Replica| replica.view.arc_of(self.identity.id).is_some();

@@ -1,15 +1,22 @@
-//! The entry points for a driver, the dispatch of messages, and the table of running tasks.
+//! A node as a whole: a state machine that a driver feeds.
+//!
+//! `inputs.rs` and `operator.rs` have the ways in, `dispatch.rs` hands each message to its layer, and `turn.rs`
+//! runs the tasks and hands out the outputs.
 
 mod dispatch;
 mod identity;
+mod inputs;
 #[cfg(feature = "invariants")]
 mod inspection;
 mod membership;
+mod operator;
 mod reporting;
 mod restarts;
 mod runs;
 mod state_machine;
 mod tasks;
+mod tick;
+mod turn;
 
 #[cfg(test)]
 pub(crate) use identity::Identity;

@@ -1,4 +1,4 @@
-//! What a node knows of its own other runs.
+//! What a node remembers about its own restarts, and about a second run of its disk. `runs.rs` acts on it.
 
 use super::identity::Identity;
 use crate::io::Disk;
@@ -32,10 +32,10 @@ impl Restarts {
     }
 }
 
-/// Keeps two runs from stopping each other, however late their packets are. A run stops only on the answer to a question
+/// Keeps two runs of one disk from stopping each other, however late their packets are. A run stops only on the answer to a question
 /// that it asked after it last answered one. For both to stop, each would have had to ask after the other did.
 #[derive(Debug, Default)]
-pub(super) struct Rivalry {
+pub(super) struct DuplicateCheck {
     pub(super) answered_at: Instant,
     pub(super) has_yielded: bool,
 }

@@ -15,8 +15,9 @@ use crate::wire::{Message, Packet};
 
 /// In multiples of `Tuning::steady_after`: how long a restart counts as recent. No copy should take longer.
 const RECENT_FOR: u32 = 30;
-/// In probe intervals. After a node has moved, nobody answers at its old address, and the asking has to end.
-const RUMOUR_LIFETIME: u32 = 10;
+/// In probe intervals: how long gossip about another run is followed up.
+/// After a node has moved, nobody answers at its old address, and the asking has to end.
+const GOSSIP_LIFETIME: u32 = 10;
 
 impl Node {
     pub(super) fn note_steady_run(&mut self) {
@@ -48,18 +49,20 @@ impl Node {
         let is_asking_there = self.addresses_of_other_runs().contains(&other.peer.address);
         for message in &packet.messages {
             match *message {
-                _ if self.rivalry.has_yielded => {}
+                _ if self.duplicate_check.has_yielded => {}
                 // If each asks the other, only one answers, so that the other's question stays good.
                 Message::AreYouRunning { .. } if is_asking_there && other.incarnation > me.incarnation => {}
                 Message::AreYouRunning { asked_at } if other.incarnation != me.incarnation => {
-                    self.rivalry.answered_at = self.cx.io.now;
+                    self.duplicate_check.answered_at = self.cx.io.now;
                     let answer = Message::StillRunning { asker: other.incarnation, asked_at };
                     self.cx.io.outbox.send_to_address(other.peer.address, answer);
                 }
                 Message::StillRunning { asker, asked_at }
-                    if is_asking_there && asker == me.incarnation && asked_at > self.rivalry.answered_at =>
+                    if is_asking_there
+                        && asker == me.incarnation
+                        && asked_at > self.duplicate_check.answered_at =>
                 {
-                    self.rivalry.has_yielded = true;
+                    self.duplicate_check.has_yielded = true;
                     self.notices.push(Output::Stop(Stop::AnotherRun(other.peer.address)));
                 }
                 _ => {}
@@ -67,8 +70,8 @@ impl Node {
         }
     }
 
-    /// Where the newest views seat this node, other than here, and where it is rumoured to run. A run that has a
-    /// seat ignores rumours, so that it is the other that asks, and stops.
+    /// Where the newest views seat this node, other than here, and where gossip says that it runs. A run that has a
+    /// seat ignores the gossip, so that it is the other that asks, and stops.
     fn addresses_of_other_runs(&self) -> BTreeSet<SocketAddr> {
         let me = self.cx.io.me.peer;
         let seats = self.server.replicas.iter().filter_map(|replica| replica.view.member(me.id));
@@ -76,7 +79,7 @@ impl Node {
         let is_seated_here = addresses.remove(&me.address);
         if let Some((address, heard_at)) = self.ring.rumoured_at
             && !is_seated_here
-            && self.cx.io.now - heard_at < self.cx.io.tuning.probe_interval * RUMOUR_LIFETIME
+            && self.cx.io.now - heard_at < self.cx.io.tuning.probe_interval * GOSSIP_LIFETIME
         {
             addresses.insert(address);
         }

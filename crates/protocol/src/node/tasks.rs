@@ -26,6 +26,7 @@ pub(super) enum Task {
 
 #[derive(Debug)]
 pub(super) struct Tasks {
+    /// Each with the instant at which its timer is set.
     tasks: FxHashMap<TaskId, (Task, Instant)>,
     timers: BTreeSet<(Instant, TaskId)>,
     woken: VecDeque<TaskId>,
@@ -71,7 +72,9 @@ impl Tasks {
     pub fn sleep_until(&mut self, id: TaskId, wake: Instant) {
         if let Some((_, armed)) = self.tasks.get_mut(&id).filter(|(_, armed)| *armed != wake) {
             self.timers.remove(&(std::mem::replace(armed, wake), id));
-            self.timers.extend((wake != Instant::NEVER).then_some((wake, id)));
+            if wake != Instant::NEVER {
+                self.timers.insert((wake, id));
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::task::{Poll, ready};
 
 use super::announcement::Unconfirmed;
 use super::chain::{Chain, ChainEnd};
-use super::finisher::Finisher;
+use super::finisher::{Finisher, log_recovery};
 use super::locking::{Locked, LockedPart};
 use super::recovery::{Recovered, Recovery};
 use super::stamping::Stamping;
@@ -169,7 +169,9 @@ impl Commit {
                     }
                 }
                 Stage::Recovering(recovery) => {
-                    return recovery.advance(cx).map(|recovered| match recovered {
+                    let recovered = ready!(recovery.advance(cx));
+                    log_recovery(&mut cx.io, self.id, &self.anchor, &recovered, RecoveryCause::Interrupted);
+                    return Poll::Ready(match recovered {
                         Recovered::Decided(votes) => Some(votes.decision()),
                         Recovered::Closed(decision) => Some(decision),
                         Recovered::Forgotten => None,

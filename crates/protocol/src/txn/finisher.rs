@@ -71,12 +71,7 @@ impl Finisher {
             self.stage = match &mut self.stage {
                 Stage::Deciding(recovery, cause) => {
                     let recovered = ready!(recovery.advance(cx));
-                    let txn = name_of(id, &self.anchor);
-                    let outcome = outcome_of(&recovered);
-                    cx.io.log(match recovered {
-                        Recovered::Closed(_) => Transition::OutcomeLearned { txn, outcome, cause: *cause },
-                        _ => Transition::CommitRecovered { txn, outcome, cause: *cause },
-                    });
+                    log_recovery(&mut cx.io, id, &self.anchor, &recovered, *cause);
                     let Some((decision, parts)) = apply(&mut cx.io, server, id, recovered) else {
                         return Poll::Ready(());
                     };
@@ -166,6 +161,21 @@ fn apply(
     };
     server.participant.resolve(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
     Some((decision, votes.0.iter().map(|vote| Unconfirmed::without_writes(&vote.scope)).collect()))
+}
+
+pub(super) fn log_recovery(
+    io: &mut Io,
+    id: TxnId,
+    anchor: &Key,
+    recovered: &Recovered,
+    cause: RecoveryCause,
+) {
+    let txn = name_of(id, anchor);
+    let outcome = outcome_of(recovered);
+    io.log(match recovered {
+        Recovered::Closed(_) => Transition::OutcomeLearned { txn, outcome, cause },
+        _ => Transition::CommitRecovered { txn, outcome, cause },
+    });
 }
 
 fn name_of(id: TxnId, anchor: &Key) -> TxnName {

@@ -129,6 +129,8 @@ pub enum RecoveryCause {
     OpenRecord,
     #[strum(to_string = "this node coordinates it, and its request timed out before the outcome was known")]
     TimedOut,
+    #[strum(to_string = "this node coordinates it, and could not get its own proposal accepted")]
+    Interrupted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

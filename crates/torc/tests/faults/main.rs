@@ -8,4 +8,5 @@ mod recover;
 mod signals;
 #[path = "../support/mod.rs"]
 mod support;
+mod transitions;
 mod upgrade;

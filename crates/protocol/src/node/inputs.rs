@@ -1,0 +1,92 @@
+//! The inputs that a driver feeds in: packets, requests, finished syncs and the state of its machine.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::state_machine::Node;
+use crate::io::{RequestId, SyncTicket, WallClock};
+use crate::ring::Relays;
+use crate::types::{Instant, Peer, Tidied, Timestamp, Transaction};
+use crate::wire::{Message, Packet};
+
+impl Node {
+    pub fn receive(&mut self, now: Instant, packet: Packet) {
+        self.cx.io.now = now;
+        self.cx.flow.load_shedder.note_input(now);
+        self.unpack(packet, None);
+    }
+
+    /// `through` is the relay that passed the packet on, if one did.
+    fn unpack(&mut self, packet: Packet, through: Option<Peer>) {
+        let now = self.cx.io.now;
+        if packet.from.peer.id == self.identity.id {
+            self.on_packet_from_own_disk(&packet);
+        } else if packet.clock.0 < Timestamp::MAX.0 / 2
+            && self.cx.io.disk.is_synced(self.started)
+            && self.is_welcome(&packet)
+        {
+            self.cx.io.hear_clock(packet.clock);
+            self.relays.note_packet(now, &packet, through);
+            self.cx.io.holds.hear(packet.holds);
+            self.cx.peers.detector.note_packet(now, packet.from, packet.clock, packet.health);
+            self.maintenance.note_alive(packet.from.peer.id);
+            for message in packet.messages {
+                match message {
+                    Message::Relayed(inner) if through.is_none() => {
+                        if let Some(inner) = Relays::unwrap(&inner) {
+                            self.unpack(inner, Some(packet.from.peer));
+                        }
+                    }
+                    message => self.dispatch(packet.from, message),
+                }
+            }
+        }
+    }
+
+    pub fn submit(&mut self, now: Instant, request: RequestId, transaction: Transaction, timeout: Duration) {
+        self.cx.io.now = now;
+        self.cx.flow.load_shedder.note_input(now);
+        self.admission_queue.submit(&mut self.cx, request, transaction, timeout, &mut self.answers);
+    }
+
+    pub fn synced(&mut self, now: Instant, ticket: SyncTicket) {
+        let cx = &mut self.cx;
+        cx.io.now = now;
+        if !cx.io.disk.is_synced(self.started) {
+            self.next_tick = now;
+        }
+        cx.io.disk.note_synced(now, ticket);
+        cx.io.outbox.release(now, &cx.io.disk);
+        if !self.ring.descriptor.is_enrolled && self.identity.is_enrolled(&cx.io.disk) {
+            self.ring.update_descriptor(&mut cx.io, |descriptor| descriptor.is_enrolled = true);
+            self.next_tick = now;
+        }
+    }
+
+    /// Replaces the seeds that were given at the start, as when a host name has come to point elsewhere.
+    pub fn set_seeds(&mut self, now: Instant, seeds: Vec<SocketAddr>) {
+        self.cx.io.now = now;
+        self.unconfirmed_seeds.retain(|seed| seeds.contains(seed));
+        self.ring.set_seeds(seeds);
+        let is_alone = self.ring.successors().is_empty();
+        if is_alone && self.cx.io.disk.is_synced(self.started) {
+            self.next_tick = now;
+        }
+    }
+
+    /// Says what the wall clock shows now. It may show anything: this moves no timestamp.
+    pub fn note_wall_clock(&mut self, now: Instant, wall: Timestamp) {
+        self.cx.io.wall_clock = WallClock { shown: wall, shown_at: now };
+    }
+
+    /// Pushes this node's clock, and so the ring's time, ahead. No real input does, but no answer may depend on that.
+    #[cfg(feature = "planted-bugs")]
+    pub fn force_clock(&mut self, now: Instant, to: Timestamp) {
+        self.cx.io.clock.hear(now, to);
+    }
+
+    /// Has the store give up idle memory. Returns whether it was quiet enough for that.
+    pub fn tidy(&mut self) -> bool {
+        self.cx.io.disk.tidy() != Tidied::TooBusy
+    }
+}

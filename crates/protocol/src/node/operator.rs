@@ -1,0 +1,54 @@
+//! What an operator can ask of a node: to leave or wind down, to give up lost data, and to keep history.
+
+use super::state_machine::Node;
+use crate::types::{HOLD_LASTS, Instant, KeyRange, NodeId, Timestamp};
+use crate::wire::Hold;
+
+impl Node {
+    /// Begins handing over every segment; ends in [`Output::Stop`](crate::Output::Stop).
+    pub fn leave(&mut self, now: Instant) {
+        self.cx.io.now = now;
+        self.maintenance.begin_leave(&mut self.cx.io, &mut self.ring);
+    }
+
+    /// Whether clients should be sent elsewhere. After a leave, it takes their requests for one more tick.
+    pub fn is_parting(&self) -> bool {
+        self.ticks_since_leave > 0 || self.cx.flow.is_stopping
+    }
+
+    /// Takes an operator's word that these disks are gone for good, so segments need not wait for them.
+    pub fn declare_lost(&mut self, now: Instant, lost: Vec<NodeId>) {
+        self.cx.io.now = now;
+        self.maintenance.declare_lost(lost.into_iter().filter(|&node| node != self.identity.id));
+    }
+
+    /// Takes an operator's word that the disks with these keys' latest data are gone for good, although all their
+    /// members run.
+    pub fn declare_outdated(&mut self, now: Instant, range: &KeyRange) {
+        self.cx.io.now = now;
+        self.maintenance.accept_outdated(&self.server.replicas, range);
+    }
+
+    /// Asks the whole ring to keep `at` readable for another [`HOLD_LASTS`].
+    pub fn hold(&mut self, now: Instant, at: Timestamp) {
+        self.cx.io.now = now;
+        // This node's clock may still be behind, after a start or a pause.
+        let until = self.cx.io.timestamp().max(at) + HOLD_LASTS;
+        self.cx.io.holds.add(Hold { at, until });
+    }
+
+    /// Before a restart: refuses new requests, and has readers ask other replicas first.
+    pub fn wind_down(&mut self) {
+        self.cx.flow.is_stopping = true;
+    }
+
+    /// Whether it could vanish now without leaving a request unanswered or a commit for others to finish.
+    pub fn is_idle(&self) -> bool {
+        self.cx.flow.stall_breaker.len() == 0 && self.finishing.is_empty()
+    }
+
+    /// Copies that are under way go on at the new rate.
+    pub fn set_copy_bandwidth(&mut self, bytes_per_second: u64) {
+        self.cx.io.tuning.copy_bandwidth = bytes_per_second;
+    }
+}

@@ -1,0 +1,50 @@
+//! What a node does about once in every probe interval, whether or not anything has arrived.
+
+use super::state_machine::Node;
+use super::tasks::Task;
+use crate::io::{Output, Stop};
+use crate::txn::Announcement;
+use crate::types::Bug;
+
+/// After handing over, a node waits at most this many ticks for the requests that it is serving.
+const DRAIN_TICKS: u32 = 10;
+
+impl Node {
+    pub(super) fn tick(&mut self) {
+        self.tend_founding();
+        if self.cx.io.planted(Bug::TrustWallClock) {
+            self.cx.io.clock.hear(self.cx.io.now, self.cx.io.wall_clock.read(self.cx.io.now));
+        }
+        self.note_steady_run();
+        self.ask_after_other_runs();
+        let Self { cx, server, ring, maintenance, .. } = self;
+        // Uneven ticks keep the nodes of a ring that started together from acting in step.
+        self.next_tick =
+            cx.io.now + cx.io.tuning.probe_interval * 7 / 8 + cx.io.jitter(cx.io.tuning.probe_interval / 4);
+        cx.io.running.task = self.maintenance_task;
+        maintenance.tick(cx, server, ring);
+        ring.tick(cx);
+        ring.knock_while_new(cx, &self.unconfirmed_seeds);
+        self.relays.tick(cx, ring);
+        cx.flow.stall_breaker.tick(cx.io.now);
+        cx.flow.bulk_limiter.tick(&mut cx.io, &cx.flow.load_shedder);
+        cx.peers.views.forget_old_lookups(cx.io.now);
+        server.participant.forget_stale_readers(cx.io.now);
+        for commit in server.manager.take_unannounced() {
+            self.tasks.spawn(Task::Retained(Announcement::of_retained(&commit)));
+        }
+        self.tasks.wake(self.maintenance_task);
+
+        if ring.descriptor.leaving
+            && let Some(stop) = maintenance.departure(cx, server, ring)
+        {
+            self.ticks_since_leave += 1;
+            // One more tick lets the last probes tell everyone, and a seat that was just won turn up.
+            let ticks_to_wait = if self.is_idle() { 1 } else { DRAIN_TICKS };
+            if self.ticks_since_leave > ticks_to_wait {
+                let stop = if self.owes_founding() { Stop::NobodyToTakeOver } else { stop };
+                self.notices.push(Output::Stop(stop));
+            }
+        }
+    }
+}

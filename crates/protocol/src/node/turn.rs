@@ -1,0 +1,172 @@
+//! The end of a driver's turn: runs all the work that is due, and hands out what it has produced.
+
+use std::task::Poll;
+
+use super::state_machine::Node;
+use super::tasks::Task;
+use crate::io::{Output, RunningTask};
+use crate::quorum::Ended;
+use crate::request::Admitted;
+use crate::txn::Finisher;
+use crate::types::{Event, Instant, Refusal, Sender};
+use crate::wire::{CallId, Packet, Reply, TaskId};
+
+impl Node {
+    /// Ends a turn: runs whatever is due, and appends what the driver must do.
+    pub fn take_outputs(&mut self, now: Instant, outputs: &mut Vec<Output>) {
+        self.cx.io.now = now;
+        self.cx.flow.load_shedder.end_turn(now);
+        // The tick, the expiry of fences and admission only make work runnable, so they come first.
+        if self.next_tick <= now {
+            self.tick();
+        }
+        self.server.participant.drop_expired_fences(&mut self.cx.io);
+        self.let_requests_in();
+        self.run_until_idle();
+        // The watchdog looks only at what is still undecided after all that. The finishers that it starts run at once.
+        self.watch_commits();
+        self.run_until_idle();
+
+        self.start_lookups();
+        // Nothing more is written in this turn, so one sync covers all of it. It is asked for ahead of the packets,
+        // so that the disk works while they are sent.
+        outputs.extend(self.cx.io.disk.take_sync_request(now).map(Output::Sync));
+        self.take_packets(outputs);
+        self.take_answers(outputs);
+        outputs.extend(self.cx.io.transitions.drain(..).map(Output::Transition));
+        outputs.append(&mut self.notices);
+    }
+
+    /// Tasks only note which views they miss, so that all who miss the same one share a lookup.
+    fn start_lookups(&mut self) {
+        let cx = &mut self.cx;
+        for key in cx.peers.views.take_wanted() {
+            if let Some(ring_config) = self.identity.ring_config {
+                self.ring.look_up(cx, key, ring_config.replicas);
+            }
+        }
+    }
+
+    fn take_packets(&mut self, outputs: &mut Vec<Output>) {
+        let cx = &mut self.cx;
+        let now = cx.io.now;
+        let clock = cx.io.timestamp();
+        let blank = Packet {
+            ring_config: self.identity.public_ring_config(&cx.io.disk),
+            from: cx.io.me,
+            to: None,
+            clock,
+            health: cx.health(),
+            is_crowded: self.relays.is_crowded(),
+            holds: cx.io.holds.in_force(clock).clone(),
+            messages: Vec::new(),
+        };
+        let first = outputs.len();
+        cx.io.outbox.flush(now, &blank, outputs);
+        // A packet that goes through a relay returns to the outbox as a message for it. The second flush bundles those.
+        outputs.extract_if(first.., |output| self.relays.divert(cx, output)).for_each(drop);
+        cx.io.outbox.flush(now, &blank, outputs);
+    }
+
+    fn take_answers(&mut self, outputs: &mut Vec<Output>) {
+        let cx = &mut self.cx;
+        for Ended { request, result, trace } in self.answers.drain(..) {
+            cx.flow.stall_breaker.end(request);
+            cx.io.count(match result {
+                Ok(_) => Event::RequestAnswered,
+                Err(Refusal::Overloaded) => Event::RequestShed,
+                Err(_) => Event::RequestRefused,
+            });
+            outputs.push(Output::Answer { request, result, trace });
+        }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        let own = self
+            .next_tick
+            .min(self.watchdog.next_round)
+            .min(self.admission_queue.next_due(&self.cx.io))
+            .min(self.cx.io.disk.sync_due())
+            .min(self.cx.io.outbox.next_due());
+        own.min(self.tasks.next_wake()).min(self.server.participant.next_fence_expiry())
+    }
+
+    /// Delivers the node's messages to itself and runs its tasks, until neither is left.
+    fn run_until_idle(&mut self) {
+        loop {
+            self.server.lock_for_freed(&mut self.cx.io);
+            if let Some(message) = self.cx.io.outbox.next_loopback() {
+                self.dispatch(self.cx.io.me, message);
+            } else if let Some(task) = self.tasks.next_runnable(self.cx.io.now) {
+                self.run(task, None);
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn run(&mut self, id: TaskId, delivery: Option<(CallId, Sender, Reply)>) {
+        let Self { cx, server, .. } = self;
+        let Some(task) = self.tasks.get_mut(id) else { return };
+        cx.io.running = RunningTask { task: id, delivery, wake: Instant::NEVER };
+        let mut finishers = Vec::new();
+        let polled = match task {
+            Task::Fetch(fetch) => fetch.advance(cx, &mut self.answers),
+            Task::ClientRequest(client_request) => {
+                client_request.advance(cx, &mut finishers).map(|ended| self.answers.push(ended))
+            }
+            Task::Finisher(finisher) => {
+                finisher.advance(cx, server).map(|()| _ = self.finishing.remove(&finisher.id))
+            }
+            Task::Snapshots(span, snapshots) => {
+                snapshots.advance(cx).map(|()| _ = self.snapshots.remove(span))
+            }
+            Task::Retained(announcement) => announcement.advance_retained(cx, &mut server.manager),
+            Task::SharedPage(page) => page.advance(cx),
+            Task::Maintenance => {
+                self.maintenance.advance(cx, server, &self.ring);
+                Poll::Pending
+            }
+        };
+        match polled {
+            Poll::Ready(()) => {
+                self.tasks.end(id);
+                self.cx.peers.views.waiting.remove(&id);
+            }
+            Poll::Pending => self.tasks.sleep_until(id, self.cx.io.running.wake),
+        }
+        finishers.into_iter().for_each(|finisher| self.spawn_finisher(finisher));
+    }
+
+    fn watch_commits(&mut self) {
+        let replica_count = self.identity.ring_config.map_or(0, |ring_config| ring_config.replicas.into());
+        let overdue = self.watchdog.watch_commits(
+            &mut self.cx,
+            &mut self.server,
+            &self.ring,
+            replica_count,
+            &self.finishing,
+        );
+        overdue.into_iter().for_each(|finisher| self.spawn_finisher(finisher));
+        let seconded = self.watchdog.second_silent_coordinators(&mut self.cx, &self.server, &self.finishing);
+        seconded.into_iter().for_each(|finisher| self.spawn_finisher(finisher));
+    }
+
+    /// Runs at the end of a turn, so that readers of one key who came in it can share their work.
+    fn let_requests_in(&mut self) {
+        let is_stopping = self.ticks_since_leave > 1 || self.cx.flow.is_stopping;
+        let Admitted { client_requests, fetches } =
+            self.admission_queue.admit(&mut self.cx, is_stopping, &mut self.answers);
+        for client_request in client_requests {
+            self.tasks.spawn(Task::ClientRequest(client_request));
+        }
+        for fetch in fetches {
+            self.tasks.spawn(Task::Fetch(fetch));
+        }
+    }
+
+    fn spawn_finisher(&mut self, finisher: Finisher) {
+        self.finishing.insert(finisher.id);
+        self.tasks.spawn(Task::Finisher(finisher));
+    }
+}

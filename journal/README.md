@@ -54,6 +54,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Packages and joining](joining.md) | What a release holds, what `torc join` does, and why a node must name its site |
 | [The project's checks](checks.md) | Pinning Rust without a toolchain file, and keeping RocksDB from being compiled twice |
 | [Refusals](refusals.md) | Counting each by its reason, and which controls the random runs never reach |
+| [Reporting what a node decides](transitions.md) | Why decisions are outputs of the core, and why two nodes report one eviction |
 | [Forwarded ports](forwarded-ports.md) | Which connection may carry replies, how a node learns that it cannot be reached, and wiping after a leave |
 | [Seeing the ring](seeing-the-ring.md) | How one node draws a ring that none of them knows, and what watching costs |
 

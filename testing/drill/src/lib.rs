@@ -7,11 +7,13 @@
 mod args;
 mod clocks;
 mod coordinator;
+mod course;
 mod crash_loop;
 mod drill;
 mod fault;
 mod firewall;
 mod garble;
+mod inject;
 mod load;
 mod report;
 mod retry;
@@ -48,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let record = if args.owns_ring() {
-        runtime.block_on(drill::run(&args, seed, &folder, firewall))?
+        runtime.block_on(course::run(&args, seed, &folder, firewall))?
     } else {
         runtime.block_on(witness::run(&args, seed))?
     };

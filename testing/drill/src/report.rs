@@ -6,7 +6,7 @@ use torc_checker::{Anomaly, Operation, Outcome, Step, Violation};
 
 use crate::args::Args;
 use crate::coordinator::PROMISED;
-use crate::drill::Record;
+use crate::course::Record;
 use crate::fault::Fault;
 
 /// Each with the evidence for it.

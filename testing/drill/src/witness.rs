@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use torc_checker::Operation;
 
 use crate::args::Args;
-use crate::drill::{Ending, Record};
+use crate::course::{Ending, Record};
 use crate::load::Load;
 
 /// The shortest time without an acknowledged commit that is worth a line.

@@ -6,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantArray;
 use torc_protocol::config::Bug;
 
-use crate::faults::Fault;
+use crate::fault::Fault;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {

@@ -8,7 +8,7 @@ use torc_protocol::config::Tuning;
 
 use crate::clients::Load;
 use crate::dice::Dice;
-use crate::faults::Fault;
+use crate::fault::Fault;
 use crate::options::Options;
 use crate::world::{RingSpec, Weather};
 

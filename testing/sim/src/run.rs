@@ -7,8 +7,9 @@ use torc_checker::{Outcome, Read, Request, Span, Step};
 
 use crate::clients::Clients;
 use crate::dice::Dice;
-use crate::faults::{Fault, Nemesis};
+use crate::fault::Fault;
 use crate::healing::{self, Healing};
+use crate::nemesis::Nemesis;
 use crate::options::Options;
 use crate::profile::Profile;
 use crate::topology::{EveryKey, Topology};

@@ -6,7 +6,8 @@ use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 
-use crate::{Envelope, Fate, MachineId, Scenario};
+use crate::scenario::Scenario;
+use crate::world::{Envelope, Fate, MachineId};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const PROMISE: Duration = Duration::from_secs(10);

@@ -7,8 +7,8 @@ use torc_checker::Request;
 use torc_protocol::config::Tuning;
 
 use crate::dice::Dice;
-use crate::faults::Budget;
 use crate::healing::{self, Healing};
+use crate::nemesis::Budget;
 use crate::script::put;
 use crate::topology::Topology;
 use crate::world::{MachineId, World};

@@ -10,8 +10,7 @@ use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::trace::Trace;
 
 use super::process::Input;
-use super::{MachineId, World};
-use crate::clients::translate;
+use super::{MachineId, World, translate};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallId(pub(super) u64);

@@ -14,6 +14,7 @@ mod ring_time;
 mod schedule;
 mod tcp;
 mod trace;
+mod translate;
 mod twins;
 mod wal;
 

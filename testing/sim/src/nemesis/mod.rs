@@ -11,6 +11,7 @@ use torc_protocol::identity::NodeId;
 
 use crate::clients::Load;
 use crate::dice::Dice;
+use crate::fault::Fault;
 use crate::profile::Profile;
 use crate::world::{Image, Links, MachineId, MessageFault, Partition, Schedule, Turn, World};
 pub use budget::Budget;
@@ -19,58 +20,6 @@ use triggers::Triggers;
 /// A backup of all disks at once takes only this many, the oldest, since restoring each needs the whole ring's
 /// topology.
 const MAX_BACKUPS: usize = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray, strum::Display)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Fault {
-    Loss,
-    Duplication,
-    /// Reordering, slow links, kinds of message that straggle, and packets that take seconds.
-    Delay,
-    /// Some links hold up or lose one kind of message.
-    Grudge,
-    /// Skew and drift, and clocks that stay apart.
-    Clock,
-    /// Live peers are declared dead.
-    Suspicion,
-    /// Slow syncs, and disks that hang.
-    SlowDisk,
-    Partition,
-    Pause,
-    /// Of one node, a site or the whole ring, with a restart.
-    Crash,
-    /// The same, on drives that garble the blocks which they are writing.
-    GarbledWrite,
-    /// In the middle of a turn of a commit.
-    CoordinatorCrash,
-    Join,
-    Leave,
-    /// A machine is lost for good, and a new one comes at a new address.
-    Replace,
-    Wipe,
-    RollBack,
-    /// A node or a site falls behind with its input.
-    Overload,
-    /// A copy of a disk runs beside the original.
-    Twin,
-    /// A node restarts again and again. After the healing, it may do so beside a dead member.
-    CrashLoop,
-    /// A wall clock is set hours ahead or back, or a monotonic clock leaps ahead.
-    ClockJump,
-    /// After the healing, a segment loses its majority in the midst of commits.
-    Stranding,
-}
-
-impl Fault {
-    /// Whether the nemesis injects it as an event. The others are set in the [`Weather`](crate::world::Weather) or
-    /// the ring's spec and never let up, or come after the healing.
-    pub fn strikes(self) -> bool {
-        !matches!(
-            self,
-            Self::Loss | Self::Duplication | Self::Delay | Self::Clock | Self::Suspicion | Self::Stranding
-        )
-    }
-}
 
 enum Action {
     Strike,

@@ -2,7 +2,8 @@
 
 use torc_protocol::identity::NodeId;
 
-use super::{Action, Fault, Nemesis, back_up};
+use super::{Action, Nemesis, back_up};
+use crate::fault::Fault;
 use crate::world::{Image, MachineId, Partition, World};
 
 impl Nemesis {

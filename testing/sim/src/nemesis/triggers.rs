@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use super::Fault;
 use crate::dice::Dice;
+use crate::fault::Fault;
 use crate::world::{Envelope, MachineId};
 
 #[derive(Default)]

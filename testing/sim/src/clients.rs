@@ -2,8 +2,6 @@
 //!
 //! They call in bursts, so that a few hundred calls spread over many seconds still collide.
 
-pub mod translate;
-
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -83,16 +83,16 @@ fn txn() -> impl Strategy<Value = pb::TxnRequest> {
     )
 }
 
-/// Each takes out a few bytes somewhere, and puts a few in.
-type Wounds = Vec<(Index, usize, Vec<u8>)>;
+/// Each mutation takes out a few bytes somewhere, and puts a few in.
+type Mutations = Vec<(Index, usize, Vec<u8>)>;
 
-fn wounds() -> impl Strategy<Value = Wounds> {
+fn mutations() -> impl Strategy<Value = Mutations> {
     let byte = prop_oneof![any::<u8>(), 0..40u8, proptest::sample::select(&br#"{}[],:"-0e\"#[..])];
     vec((any::<Index>(), 0..3usize, vec(byte, 0..3)), 0..3)
 }
 
-fn damage(mut bytes: Vec<u8>, wounds: Wounds) -> Vec<u8> {
-    for (at, cut, patch) in wounds {
+fn damage(mut bytes: Vec<u8>, mutations: Mutations) -> Vec<u8> {
+    for (at, cut, patch) in mutations {
         let at = at.index(bytes.len() + 1);
         bytes.splice(at..bytes.len().min(at + cut), patch);
     }
@@ -117,11 +117,11 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn no_request_panics(inputs in vec((txn(), range(), wounds()), 16)) {
-        for (txn, range, wounds) in inputs {
+    fn no_request_panics(inputs in vec((txn(), range(), mutations()), 16)) {
+        for (txn, range, mutations) in inputs {
             let json = [serde_json::to_vec(&txn)?, serde_json::to_vec(&range)?];
             for bytes in [txn.encode_to_vec(), range.encode_to_vec()].into_iter().chain(json) {
-                let bytes = damage(bytes, wounds.clone());
+                let bytes = damage(bytes, mutations.clone());
                 try_as::<pb::TxnRequest>(&bytes);
                 try_as::<pb::RangeRequest>(&bytes);
                 try_as::<pb::PutRequest>(&bytes);
@@ -132,9 +132,9 @@ proptest! {
 
     /// Encodings that follow one another are decoded as one message, with the parts of all.
     #[test]
-    fn the_census_turns_away_just_what_is_too_large(txn in txn(), copies in 1..2000usize, wounds in wounds()) {
-        let is_intact = wounds.is_empty();
-        let bytes = damage(txn.encode_to_vec(), wounds).repeat(copies);
+    fn the_census_turns_away_just_what_is_too_large(txn in txn(), copies in 1..2000usize, mutations in mutations()) {
+        let is_intact = mutations.is_empty();
+        let bytes = damage(txn.encode_to_vec(), mutations).repeat(copies);
         let crowded = is_crowded_txn(&bytes);
         if let Ok(decoded) = pb::TxnRequest::decode(&bytes[..]) {
             let too_large = parts_of(&decoded) > 3 * MAX_OPERATIONS;

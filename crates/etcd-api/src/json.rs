@@ -21,7 +21,7 @@ use crate::backend::Backend;
 use crate::census::is_crowded_json;
 use crate::deadline;
 use crate::error::{Invalid, answer_withheld, unimplemented};
-use crate::memory::{Charge, Tab};
+use crate::memory::{Account, Charge};
 use crate::pb;
 use crate::service::{ETCD_VERSION, Reply, Service};
 use crate::translate::Call;
@@ -62,16 +62,16 @@ async fn transact<B: Backend, C: Call + Message>(node: B, call: C, timeout: Dura
     Service(&node).transact(call, timeout).await
 }
 
-/// Has `route` answer any request that is not gRPC, with both bodies on the connection's `tab`.
+/// Has `route` answer any request that is not gRPC, with both bodies on the connection's `account`.
 pub async fn serve<Answer: Future<Output = Response>>(
-    tab: &Tab,
+    account: &Account,
     request: Request,
     route: impl FnOnce(Request) -> Answer,
 ) -> Response<Bytes> {
     let answer = async {
         let (head, body) = request.into_parts();
-        let (mut charge, target) = (tab.begin_call(&head)?, head.uri.clone());
-        let body = tab.await_body(receive(body, &mut charge)).await??;
+        let (mut charge, target) = (account.begin_call(&head)?, head.uri.clone());
+        let body = account.await_body(receive(body, &mut charge)).await??;
         let (head, body) = whole(route(Request::from_parts(head, body.into())).await).await.into_parts();
         let body = charge.until_sent(body).map_err(|_| answer_withheld(target.path()))?;
         Ok(Response::from_parts(head, body))

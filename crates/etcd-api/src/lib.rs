@@ -20,5 +20,5 @@ mod translate;
 
 pub use backend::{Backend, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;
-pub use memory::{Budget, Tab};
+pub use memory::{Account, Budget};
 pub use rights::{Rights, prefix_range};

@@ -16,7 +16,7 @@ const BUDGET_BYTES: usize = 512 << 20;
 const ASSURED_BYTES: usize = 32 << 10;
 /// What a call takes without its headers and bodies. An answer of this size is paid for already.
 const CALL_BYTES: usize = 2 << 10;
-/// For the whole of a request's body to arrive.
+/// How long the whole of a request's body may take to arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -27,7 +27,7 @@ pub struct Full;
 #[error("the request took too long to arrive")]
 pub struct TooSlow;
 
-/// A node's.
+/// The memory budget of one node.
 #[derive(Default)]
 pub struct Budget {
     held: Arc<AtomicUsize>,
@@ -42,8 +42,8 @@ struct Refusals {
 }
 
 impl Budget {
-    pub fn open_tab(&self) -> Tab {
-        Tab(Arc::new(Sums {
+    pub fn open_account(&self) -> Account {
+        Account(Arc::new(Sums {
             by_all: self.held.clone(),
             refusals: self.refusals.clone(),
             held: 0.into(),
@@ -58,9 +58,9 @@ impl Budget {
     }
 }
 
-/// A connection's.
+/// What one connection has taken from the [`Budget`].
 #[derive(Clone)]
-pub struct Tab(Arc<Sums>);
+pub struct Account(Arc<Sums>);
 
 struct Sums {
     by_all: Arc<AtomicUsize>,
@@ -69,11 +69,11 @@ struct Sums {
     settled: AtomicUsize,
 }
 
-impl Tab {
+impl Account {
     pub fn begin_call(&self, head: &Parts) -> Result<Charge, Full> {
         let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
         let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
-        let mut charge = Charge { tab: self.clone(), bytes: 0 };
+        let mut charge = Charge { account: self.clone(), bytes: 0 };
         charge.add(CALL_BYTES + target + headers.sum::<usize>()).map(|()| charge)
     }
 
@@ -97,16 +97,16 @@ impl Tab {
     }
 }
 
-/// A call's. It is settled when it is dropped.
+/// What one call has taken from its connection's [`Account`]. It is given back when this is dropped.
 pub struct Charge {
-    tab: Tab,
+    account: Account,
     bytes: usize,
 }
 
 impl Charge {
     /// Size alone is no reason to refuse, so even the largest answer can be given.
     pub fn add(&mut self, bytes: usize) -> Result<(), Full> {
-        let Sums { by_all, held, refusals, .. } = &*self.tab.0;
+        let Sums { by_all, held, refusals, .. } = &*self.account.0;
         if held.load(Relaxed) >= ASSURED_BYTES.max(BUDGET_BYTES.saturating_sub(by_all.load(Relaxed))) {
             refusals.full.fetch_add(1, Relaxed);
             return Err(Full);
@@ -117,7 +117,7 @@ impl Charge {
         Ok(())
     }
 
-    /// Ties the charge to `answer`, so that it stands until the last byte has been written.
+    /// Ties the charge to `answer`, so that it lasts until the last byte has been written.
     pub fn until_sent(mut self, answer: impl AsRef<[u8]> + Send + 'static) -> Result<Bytes, Full> {
         struct Unsent<A>(A, #[expect(dead_code, reason = "kept until it is dropped")] Charge);
         impl<A: AsRef<[u8]>> AsRef<[u8]> for Unsent<A> {
@@ -134,7 +134,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Sums { by_all, held, settled, .. } = &*self.tab.0;
+        let Sums { by_all, held, settled, .. } = &*self.account.0;
         by_all.fetch_sub(self.bytes, Relaxed);
         held.fetch_sub(self.bytes, Relaxed);
         settled.fetch_add(1, Relaxed);
@@ -148,12 +148,12 @@ mod tests {
 
     use super::*;
 
-    fn call(tab: &Tab) -> Result<Charge, Full> {
-        tab.begin_call(&Request::new(()).into_parts().0)
+    fn call(account: &Account) -> Result<Charge, Full> {
+        account.begin_call(&Request::new(()).into_parts().0)
     }
 
-    fn hoard(tab: &Tab) -> Charge {
-        let mut charge = call(tab).unwrap();
+    fn hoard(account: &Account) -> Charge {
+        let mut charge = call(account).unwrap();
         while charge.add(16 << 10).is_ok() {}
         charge
     }
@@ -161,13 +161,13 @@ mod tests {
     #[test]
     fn hoarders_leave_room_for_others_and_give_all_back() {
         let budget = Budget::default();
-        let hoards: Vec<_> = (0..100).map(|_| hoard(&budget.open_tab())).collect();
+        let hoards: Vec<_> = (0..100).map(|_| hoard(&budget.open_account())).collect();
         assert_eq!(hoards[0].bytes >> 20, BUDGET_BYTES >> 21);
         assert!(budget.held.load(Relaxed) < BUDGET_BYTES + 100 * 2 * ASSURED_BYTES);
 
         assert!(budget.refusals().contains(&(RefusalReason::ClientMemory, 100)));
 
-        let answer = call(&budget.open_tab()).unwrap().until_sent(vec![0; 1 << 20]).unwrap();
+        let answer = call(&budget.open_account()).unwrap().until_sent(vec![0; 1 << 20]).unwrap();
         drop(hoards);
         assert!(budget.held.load(Relaxed) > answer.len());
         drop(answer);
@@ -177,16 +177,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_body_that_never_arrives_is_refused_and_counted() {
         let budget = Budget::default();
-        assert!(budget.open_tab().await_body(std::future::pending::<()>()).await.is_err());
+        assert!(budget.open_account().await_body(std::future::pending::<()>()).await.is_err());
         assert!(budget.refusals().contains(&(RefusalReason::SlowRequest, 1)));
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_connection_that_holds_memory_can_stall() {
-        let tab = Budget::default().open_tab();
-        let stalls = async || timeout(10 * BODY_TIMEOUT, tab.stalls_for(BODY_TIMEOUT)).await.is_ok();
+        let account = Budget::default().open_account();
+        let stalls = async || timeout(10 * BODY_TIMEOUT, account.stalls_for(BODY_TIMEOUT)).await.is_ok();
         assert!(!stalls().await);
-        let _held = call(&tab);
+        let _held = call(&account);
         assert!(stalls().await);
     }
 }

@@ -24,7 +24,7 @@ const CERTIFICATE: &str = "ca.crt";
 const REVOCATIONS: &str = "revoked.crl";
 const ISSUED: &str = "issued";
 const LIFETIME: Duration = Duration::from_hours(30 * 365 * 24);
-/// Of the certificate with which the authority's keeper calls a node.
+/// How long the certificate lasts with which the authority's operator calls a node.
 const VISIT: Duration = Duration::from_hours(1);
 
 pub struct Authority {

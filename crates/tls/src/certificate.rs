@@ -32,7 +32,7 @@ pub enum Role {
     Node,
 }
 
-/// Of a machine or a client. It is fit to be a host name, and so a file name too.
+/// The name of a machine or a client. It is valid as a host name, and so as a file name too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name(String);
 
@@ -56,7 +56,7 @@ impl fmt::Display for Name {
 pub struct Certificate {
     pub name: Name,
     pub role: Role,
-    /// Without any, the role is for all keys.
+    /// Without any prefixes, the role applies to all keys.
     pub prefixes: Option<Prefixes>,
     pub serial: u128,
     pub expires: SystemTime,

@@ -12,7 +12,7 @@ pub fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> 
     parsed.with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// Durably, and for the owner's eyes only.
+/// Writes the file durably, and so that only its owner can read it.
 pub fn write(path: &Path, text: &str) -> Result<()> {
     let replace = || -> io::Result<()> {
         let path = std::path::absolute(path)?;

@@ -37,7 +37,7 @@ impl Revocations {
         };
         let params = CertificateRevocationListParams {
             this_update: now,
-            // Nobody is on line to sign a fresh one.
+            // The list must not expire, since the authority is not on line to sign a fresh one.
             next_update: rcgen::date_time_ymd(9999, 1, 1),
             crl_number: edition.into(),
             issuing_distribution_point: None,

@@ -14,7 +14,7 @@ use tokio_rustls::TlsStream;
 /// The most that one system call moves under TLS.
 const READ_BYTES: usize = 64 << 10;
 const WRITE_BYTES: usize = 256 << 10;
-/// Several times what an honest one needs, and too little for a chain that takes long to check.
+/// Several times what an honest handshake needs, and too little for a chain that takes long to check.
 const HANDSHAKE_BYTES: usize = 8 << 10;
 
 pub struct Stream(Kind);
@@ -41,7 +41,7 @@ impl Stream {
         Self(Kind::Tls(Box::new(tls)))
     }
 
-    /// For its options.
+    /// The socket underneath, for setting its options.
     pub fn socket(&self) -> &TcpStream {
         match &self.0 {
             Kind::Plain(socket) => socket,
@@ -84,7 +84,7 @@ impl ReadAhead {
 impl AsyncRead for ReadAhead {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         if self.handshake_bytes > Some(HANDSHAKE_BYTES) {
-            // Either it is over, and these were data that followed it, or it now runs out of time.
+            // Either the handshake is over and these bytes were data that followed it, or it will now time out.
             return Poll::Pending;
         }
         let room = into.remaining();

@@ -98,7 +98,7 @@ impl Caller {
         })
     }
 
-    /// A donor may have forwarded only the peer port. The entrance can then fetch the report.
+    /// A donor may have forwarded only the peer port. The entry node can then fetch the report.
     async fn reach(&self, contact: &ContactReport, entrance: &str) -> Option<(Report, Way)> {
         let has_failed = Notify::new();
         let direct = async {

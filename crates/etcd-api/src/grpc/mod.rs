@@ -1,7 +1,7 @@
 //! The gRPC side of the port, straight on HTTP/2 streams.
 //!
 //! Every call that torc serves is one message in and one out, so nothing here streams, and a call
-//! needs no task of its own. `journal/front-end.md` has what the layers that this does without cost.
+//! needs no task of its own. `journal/front-end.md` gives the cost of the usual layers, which this leaves out.
 
 mod cork;
 pub mod message;
@@ -21,7 +21,7 @@ use crate::backend::Backend;
 use crate::census::is_crowded_txn;
 use crate::deadline;
 use crate::error::{Invalid, answer_withheld, unimplemented};
-use crate::memory::Tab;
+use crate::memory::Account;
 use crate::pb;
 use crate::service::Service;
 pub use cork::{Cork, Corked};
@@ -42,11 +42,11 @@ pub fn is_call<T>(request: &Request<T>) -> bool {
 /// Answers one call. It fails only if the client has gone away.
 pub async fn serve(
     backend: &impl Backend,
-    tab: &Tab,
+    account: &Account,
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
-    let answer = match answer(backend, tab, request).await {
+    let answer = match answer(backend, account, request).await {
         Ok(answer) => answer,
         Err(status) => return respond.send_response(status.into_http(), true).map(drop),
     };
@@ -60,14 +60,18 @@ pub async fn serve(
     stream.send_trailers(trailers)
 }
 
-async fn answer(backend: &impl Backend, tab: &Tab, request: Request<RecvStream>) -> Result<Bytes, Status> {
+async fn answer(
+    backend: &impl Backend,
+    account: &Account,
+    request: Request<RecvStream>,
+) -> Result<Bytes, Status> {
     let (head, mut stream) = request.into_parts();
     // What is not served may be a stream that never ends, so that is said before the body is read.
     let method = head.uri.path().strip_prefix("/etcdserverpb.").and_then(|name| name.parse().ok());
     let method = method.ok_or_else(unimplemented)?;
-    let mut charge = tab.begin_call(&head)?;
+    let mut charge = account.begin_call(&head)?;
     let body = message::receive_bytes(&mut stream, MAX_MESSAGE_BYTES, |bytes| charge.add(bytes));
-    let body = tab.await_body(body).await??;
+    let body = account.await_body(body).await??;
     let answer = dispatch(Service(backend), method, deadline::timeout(&head.headers), body).await?;
     charge.until_sent(answer).map_err(|_| answer_withheld(head.uri.path()))
 }

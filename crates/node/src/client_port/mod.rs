@@ -29,7 +29,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
-use torc_etcd_api::{Backend, Tab, json};
+use torc_etcd_api::{Account, Backend, json};
 use torc_tls::Stream;
 
 use crate::driver::Handle;
@@ -60,8 +60,8 @@ pub async fn serve(gate: ConnectionGate, node: Handle) {
         let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), routes);
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();
         let parting = node.parting();
-        let tab = node.meters.budget.open_tab();
-        Client { node, routes, slot, tab }.attend(stream, parting)
+        let account = node.meters.budget.open_account();
+        Client { node, routes, slot, account }.attend(stream, parting)
     };
     tokio::select! {
         () = gate.serve(host) => {}
@@ -74,7 +74,7 @@ struct Client<B> {
     node: B,
     routes: Router,
     slot: Arc<Slot>,
-    tab: Tab,
+    account: Account,
 }
 
 impl<B: Backend> Client<B> {
@@ -85,7 +85,7 @@ impl<B: Backend> Client<B> {
         tokio::select! {
             biased;
             outcome = self.converse(stream, parting) => outcome.map_err(io::Error::other),
-            () = self.tab.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
+            () = self.account.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 
@@ -114,6 +114,7 @@ impl<B: Backend> Client<B> {
     async fn route(&self, request: Request<Body>) -> Response<Bytes> {
         self.slot.mark_used();
         let routes = TowerToHyperService::new(self.routes.clone());
-        json::serve(&self.tab, request, |request| routes.call(request).map(IntoResponse::into_response)).await
+        json::serve(&self.account, request, |request| routes.call(request).map(IntoResponse::into_response))
+            .await
     }
 }

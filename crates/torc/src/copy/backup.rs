@@ -112,8 +112,8 @@ async fn copy(args: &Args, range: &KeyRange, file: File) -> Result<Summary> {
     }
 }
 
-/// One instant of a large and busy ring may not be had, since all of its segments must hold still together.
-/// The latest of their own instants is a consistent cut too, and has every write acknowledged so far.
+/// A snapshot of all of a large and busy ring may never succeed, since all of its segments must hold still together.
+/// The latest of their own snapshots' timestamps is consistent too, and covers every write acknowledged so far.
 async fn choose_revision(ring: &Store, range: &KeyRange, tiles: &[KeyRange]) -> Result<Glance> {
     if let Ok(whole) = timeout(INSTANT_TIMEOUT, glance(ring, range)).await {
         return whole;

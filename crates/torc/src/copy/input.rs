@@ -20,7 +20,7 @@ pub type Reader = archive::Reader<BufReader<Box<dyn Read + Send>>>;
 
 pub struct Input {
     pub name: String,
-    /// Of a file; a pipe has none.
+    /// The length of a file. A pipe has none.
     pub length: Option<u64>,
     /// The file itself, or the copy of a pipe.
     file: File,

@@ -203,7 +203,7 @@ impl Run<'_> {
     }
 }
 
-/// Of the one key that was read, or 0 if it is absent.
+/// The `mod_revision` of the one key that was read, or 0 if it is absent.
 fn mod_revision(read: pb::ResponseOp) -> i64 {
     match read.response {
         Some(Response::ResponseRange(range)) => range.kvs.first().map_or(0, |entry| entry.mod_revision),

@@ -26,7 +26,7 @@ const BETWEEN_SEARCHES: Duration = Duration::from_secs(3);
 pub struct Node {
     pub address: String,
     channel: Channel,
-    /// The node with the earliest turn is asked next.
+    /// The node with the earliest time is asked next.
     turn: Cell<Instant>,
     has_failed: Cell<bool>,
 }

@@ -88,7 +88,7 @@ async fn answer(client: &Client<impl Backend>, request: Request<RecvStream>, res
     // Failing to answer means that the client has gone away, and there is nobody to tell.
     if grpc::is_call(&request) {
         client.slot.mark_used();
-        let _ = grpc::serve(&client.node, &client.tab, request, respond).await;
+        let _ = grpc::serve(&client.node, &client.account, request, respond).await;
     } else {
         let _ = Box::pin(route(client, request, respond)).await;
     }

@@ -66,9 +66,9 @@ impl Caller {
     async fn connect(open: bool) -> Self {
         let gate = Gate { open: watch::Sender::new(open), calls: watch::Sender::new(0) };
         let (near, far) = tokio::io::duplex(700);
-        let (slot, tab) =
-            (Slots::new(1).take(Ipv4Addr::LOCALHOST.into()).into(), Budget::default().open_tab());
-        let client = Client { node: gate.clone(), routes: json::routes(gate.clone()), slot, tab };
+        let (slot, account) =
+            (Slots::new(1).take(Ipv4Addr::LOCALHOST.into()).into(), Budget::default().open_account());
+        let client = Client { node: gate.clone(), routes: json::routes(gate.clone()), slot, account };
         let (stays, parting) = oneshot::channel();
         tokio::spawn(async move { serve(far, &client, parting.map(drop)).await });
         let mut settings = h2::client::Builder::new();

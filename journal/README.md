@@ -13,6 +13,10 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Holes found by attack](holes-found-by-attack.md) | What hostile readings of the protocol found |
 | [What the simulator found](simulator.md) | Its bugs, the planted ones, and where random seeds are blind |
 | [What 100,000 seeds could not see](blind-spots.md) | Twins, crash loops and wrong clocks: why each was missed, and the invariants that now catch them |
+| [Two runs of one disk](two-runs-of-one-disk.md) | How a copied folder lost a write, and which of the two runs stops |
+| [A member that keeps restarting](crash-loops.md) | Copies that outlast views, and who counts the restarts |
+| [The ring's time](ring-time.md) | Why no wall clock is let in after the founder's |
+| [Commits that a segment cannot confirm](retained-commits.md) | Keeping commit records bounded, and the write that the first version lost |
 | [Twins, crash loops and wrong clocks in the drill](drill-twins-and-crash-loops.md) | Seeing each fault fail first, and three flaws that remained after the fixes |
 | [After an unknown outcome](unknown-outcomes.md) | Why a read does not settle it, and how wrong advice got past every check |
 | [Cutting the power](power-loss.md) | Real syncs on separate machines |
@@ -43,6 +47,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [What 400 nodes changed](fleet.md) | Shared pages, funnels, and what only showed between sites |
 | [Where 0.1.0 falls short](shortfalls.md) | Sick machines, lost sites, long listings and the cost of an edit, measured before work on them began |
 | [Libraries](libraries.md) | Where the first choice was left |
+| [Layers, and the field's words](layers.md) | How the protocol crate was given walls without changing what it does |
 
 **Being looked after**
 

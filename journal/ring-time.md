@@ -1,0 +1,39 @@
+# The ring's time
+
+## The problem
+
+Every node started its hybrid clock at its wall clock, and adopted any higher reading in any packet. One spare that was an
+hour ahead therefore moved all revisions for good, expired all history at once, and ended a running backup's hold. No answer
+was wrong, which is why every check passed.
+
+## Options
+
+| option | |
+|---|---|
+| Ignore readings that are too far ahead. | Safety needs clocks to follow what they hear, and a ring that had once jumped could never agree again. |
+| Follow the median of the wall clocks. | One wrong time server moves a majority. |
+| Keep the jumps, and count history on each node's monotonic clock. | Revisions would still be dragged for good, and holds, descriptors and the floors of transactions would each need a second clock. |
+| **Let no wall clock in, after the founder's.** | One rule, and everything that counts in the ring's time stays as it is. |
+
+The founder reads its wall clock once, when it draws the first view. Any other node starts from the last time on its disk,
+or from zero, and hears the rest. A gap of more than four probe intervals between two readings counts as nothing, since it is
+either a pause, after which the peers will tell the time, or a jump of the monotonic clock.
+
+## What it costs
+
+- The ring's time stands still while every node is down, so revisions fall behind the calendar. A node's offset is therefore
+  shown against the median of its peers' wall clocks, not against the ring's time.
+- After a start or a pause, a node holds its clients' requests until a peer has answered a probe. Otherwise a read would
+  be given a revision that is already compacted, and a commit would reach its managers too late.
+- `torc recover --found-anew` needs a time above that of data which nobody has any more. It takes the median wall clock,
+  and is the one command that can move the ring's time.
+
+## Wrong guesses
+
+- We thought that the time could no longer jump. It can, after an outage of the whole ring, when a node that stayed up is
+  heard again. A node that sees such a jump now prolongs its holds by it, and adds one for the history window.
+- We thought that nothing safe rested on wall clocks. One thing did. A replica counted its own ceiling before that was on disk
+  when it worked out its resolved timestamp, and after a restart the wall clock used to put it above that anyway. The invariants
+  found it in 1 of 100,000 seeds, with no wrong answer.
+- Starting a node at its logged ceiling looked natural. The ceiling is up to two seconds ahead, so a crash loop would have
+  hurried the ring's time along.

@@ -78,6 +78,7 @@ simulator's traces, where a change would break something.
 | baton | chained votes |
 | beat | tick |
 | card | node descriptor |
+| character (of a seed) | profile |
 | charter | ring configuration |
 | chore | job |
 | closed | closed timestamp |
@@ -114,7 +115,7 @@ simulator's traces, where a change would break something.
 | share (of a transaction) | part |
 | sluice | bulk limiter |
 | standing | heartbeat |
-| survey | source status |
+| survey | source status. The crate of that name is now `topology`. |
 | sweep; swept | garbage collection; tombstone GC timestamp |
 | tenure | replica id |
 | upkeep | maintenance |

@@ -96,7 +96,7 @@ fn a_group_that_was_recovered_without_stand_ins_takes_in_later_nodes() {
 
 /// Only the successor's predecessor has the write, and the successor is lost before it has caught up.
 #[test]
-fn giving_up_an_successor_does_not_give_up_its_predecessor() {
+fn giving_up_a_successor_does_not_give_up_its_predecessor() {
     for spares in [0, 2] {
         let mut ring = Scenario::calm(1, Layout::even(4, 3), Tuning::default());
         let [leaver, laggard, doomed] = ring.settle().group_of("k").machines()[..] else {

@@ -115,6 +115,7 @@ fn one_thin_voter_of_three_changes_no_answer() {
     let flaws = [
         ThinSeatsVouch,
         EvictedMemberVouches,
+        OnlyLockedWritesAreNoted,
         ResolvedInPulls,
         ResolvedInPointReads,
         ResolvedInPages,

@@ -92,7 +92,7 @@ impl Thin {
             disk.pull(source)?;
         }
         disk.is_complete = true;
-        learner.member = Node { disk, votes: true, health: Health::Intact };
+        learner.member = Node { disk, votes: true, has_noted_write: true, health: Health::Intact };
         learner.predecessor = None;
         Some(())
     }

@@ -45,6 +45,8 @@ pub enum Flaw {
     LearnersVouch,
     /// The base is the lowest resolved timestamp of the full members that answer, however few they are.
     BaseIgnoresSilentMembers,
+    /// The members that stay do not assume that every key was written when a thin member is seated.
+    OnlyLockedWritesAreNoted,
     /// In this one and the next two, a thin member gives its base as its resolved timestamp.
     ResolvedInPulls,
     ResolvedInPointReads,
@@ -78,6 +80,9 @@ struct Node {
     disk: Disk,
     /// For a predecessor, whether it may still stand for its seat as a source.
     votes: bool,
+    /// Whether it has locked the last write, or has assumed since then that every key was written. If not, it may
+    /// tell a reader that it has nothing new without looking, as in `replica/reads/recent_writes.rs`.
+    has_noted_write: bool,
     health: Health,
 }
 
@@ -175,8 +180,12 @@ impl Model for Thin {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let member =
-            Node { disk: Disk { is_complete: true, ..Disk::EMPTY }, votes: true, health: Health::Intact };
+        let member = Node {
+            disk: Disk { is_complete: true, ..Disk::EMPTY },
+            votes: true,
+            has_noted_write: true,
+            health: Health::Intact,
+        };
         let seat = Seat { member, reported: Some(0), ..Seat::default() };
         vec![State { seats: vec![seat; self.members.into()], now: 0 }]
     }

@@ -29,11 +29,13 @@ impl Thin {
     }
 
     /// As in `read/fetch.rs`: one reply is believed if no other names a write that is beyond its reach.
+    /// A member that has not noted the last write may name none.
     pub(super) fn point_reads_are_right(&self, state: &State) -> bool {
         state.majorities().all(|voters| {
             let replies = self.replies(state, voters, Flaw::ResolvedInPointReads);
             let written = |disk: Disk| disk.row.unwrap_or(disk.collected);
-            let latest = replies.clone().map(written).max();
+            let looking = voters.iter().filter(|&seat| state.seat(seat).member.has_noted_write);
+            let latest = looking.map(|seat| written(state.disk(seat))).max();
             let mut believed = replies.filter(|&disk| Some(written(disk).max(disk.resolved)) >= latest);
             believed.all(|disk| disk.live_row() == state.truth())
         })

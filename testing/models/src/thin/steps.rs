@@ -13,7 +13,7 @@ impl Seat {
     fn replace(&mut self, disk: Disk, thin: Option<ThinSeat>) {
         let predecessor = match self.predecessor {
             Some(earlier) => Node { votes: false, ..earlier },
-            None => self.member,
+            None => Node { has_noted_write: false, ..self.member },
         };
         let member = Node { disk: Disk { is_complete: false, ..disk }, ..Node::default() };
         *self = Seat { member, thin, predecessor: Some(predecessor), reported: None };
@@ -22,6 +22,7 @@ impl Seat {
     /// The seat may have voted in the run that ends, so its predecessor no longer stands for it.
     fn end_run(&mut self) {
         self.member.votes = false;
+        self.member.has_noted_write = false;
         if let Some(predecessor) = &mut self.predecessor {
             predecessor.votes = false;
         }
@@ -107,6 +108,9 @@ impl Thin {
         match action {
             Action::Write { voters } => {
                 state.now += 1;
+                for seat in state.places() {
+                    state.seat_mut(seat).member.has_noted_write = voters.has(seat);
+                }
                 for seat in voters.iter() {
                     state.seat_mut(seat).member.disk.row = Some(state.now);
                 }
@@ -121,17 +125,7 @@ impl Thin {
                 let lowest = asked.map(|seat| seat.member.disk.resolved).min()?;
                 state.seat_mut(seat).member.disk.collect_up_to(lowest);
             }
-            Action::SeatThin { seat, base } => {
-                let seated_at = state.now;
-                let seat = state.seat_mut(seat);
-                let Node { disk, health, .. } = seat.member;
-                let holder = match seat.thin {
-                    Some(thin) => thin.holder,
-                    None if self.has(Flaw::EvictedHolderLetsGo) => Some(Disk::default()),
-                    None => (health == Health::Intact && disk.is_complete).then_some(disk),
-                };
-                seat.replace(Disk::default(), Some(ThinSeat { base, holder, seated_at }));
-            }
+            Action::SeatThin { seat, base } => self.seat_thin(state, seat, base),
             Action::SeatFull { seat, source, is_holder } => {
                 let mut disk = if is_holder { state.seat(seat).thin?.holder? } else { Disk::default() };
                 let source = self.as_source(state.seat(source));
@@ -158,6 +152,23 @@ impl Thin {
         Some(())
     }
 
+    fn seat_thin(&self, state: &mut State, seat: u8, base: Timestamp) {
+        let Seat { member: Node { disk, health, .. }, thin, .. } = *state.seat(seat);
+        let holder = match thin {
+            Some(thin) => thin.holder,
+            None if self.has(Flaw::EvictedHolderLetsGo) => Some(Disk::default()),
+            None => (health == Health::Intact && disk.is_complete).then_some(disk),
+        };
+        let thin = ThinSeat { base, holder, seated_at: state.now };
+        state.seat_mut(seat).replace(Disk::default(), Some(thin));
+        // A majority may now have a write below the base without any of its members having locked it.
+        if !self.has(Flaw::OnlyLockedWritesAreNoted) {
+            for voter in state.voters().iter() {
+                state.seat_mut(voter).member.has_noted_write = true;
+            }
+        }
+    }
+
     fn anti_entropy(&self, state: &mut State, seat: u8, voters: Set) -> Option<()> {
         let mut disk = state.disk(seat);
         for source in voters.iter().filter(|&source| source != seat) {
@@ -170,7 +181,7 @@ impl Thin {
 }
 
 fn fail(seat: &mut Seat, is_predecessor: bool, disk: Disk, health: Health) -> Option<()> {
-    *seat.node_mut(is_predecessor)? = Node { disk, votes: false, health };
+    *seat.node_mut(is_predecessor)? = Node { disk, health, ..Node::default() };
     if !is_predecessor {
         seat.end_run();
     }

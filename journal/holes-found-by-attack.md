@@ -170,6 +170,7 @@ configuration, and demands that each weakened rule be refuted in it: 21 in all, 
 They say nothing of progress, splits, joins, levels, tombstones, reads of ranges or an operator's recovery, and most of
 the holes were in those. `handover` chooses a view and merges in one step each, and allows a minority of rollbacks
 in the whole run. In `commit` nobody restarts, one intent stands for the other segment, and timestamps are only told apart.
+The later models of thin voters and of the same-boot token have [a page of their own](thin-voters.md).
 
 ## A join that two members never heard of
 

@@ -138,6 +138,7 @@ number of disks are old or dead at one time. Every property held in these:
 | | 5 members, 1 write, 1 failure | 8,461,048 | |
 | | 5 members, 12 writes, 2 failures, restarts: random walks only | 60 million steps in 300,000 walks | 3,000 walks |
 | `choice` | 3 members, 2 proposers, 2 starts with tokens | 563,395 | yes |
+| | 3 members, 2 proposers, 3 starts with tokens | 9,097,318 | |
 | `handover` | 3 members, 1 spare, 2 changes, 2 restarts, tokens | 2,505,616 | yes |
 
 Five members with two failures were not exhausted. An earlier version of the model had used almost 5 GB on them when it was stopped.

@@ -4,17 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::trace::Trace;
 
 use crate::Rights;
 
 /// A cheap handle to a node.
 pub trait Backend: Clone + Send + Sync + 'static {
     /// Answers or refuses within `timeout`. The future is dropped if the client's connection ends.
-    fn execute(
-        &self,
-        transaction: Transaction,
-        timeout: Duration,
-    ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
+    fn execute(&self, transaction: Transaction, timeout: Duration) -> impl Future<Output = Executed> + Send;
 
     /// The rights of the client on whose behalf this handle is used.
     fn rights(&self) -> &Rights;
@@ -24,6 +21,19 @@ pub trait Backend: Clone + Send + Sync + 'static {
 
     /// Asked for only by `Status` and `MemberList`.
     fn overview(&self) -> impl Future<Output = Overview> + Send;
+}
+
+#[derive(Debug)]
+pub struct Executed {
+    pub result: Result<Answer, Refusal>,
+    /// Where the time went, if the transaction was slow or the ring could not serve it.
+    pub trace: Option<Box<Trace>>,
+}
+
+impl Executed {
+    pub fn untraced(result: Result<Answer, Refusal>) -> Self {
+        Self { result, trace: None }
+    }
 }
 
 /// Who is answering; etcd calls these the cluster and member ids.

@@ -59,7 +59,7 @@ pub fn routes<B: Backend>(backend: B) -> Router {
 }
 
 async fn transact<B: Backend, C: Call + Message>(node: B, call: C, timeout: Duration) -> Reply<C::Response> {
-    Service(&node).transact(call, timeout).await
+    Service(&node).transact(call, timeout, &mut None).await
 }
 
 /// Has `route` answer any request that is not gRPC, with both bodies on the connection's `account`.

@@ -16,9 +16,11 @@ mod memory;
 pub mod pb;
 mod rights;
 mod service;
+mod timing;
 mod translate;
 
-pub use backend::{Backend, Identity, Member, Overview};
+pub use backend::{Backend, Executed, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;
 pub use memory::{Account, Budget};
 pub use rights::{Rights, prefix_range};
+pub use timing::ServerTiming;

@@ -8,9 +8,10 @@ use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
-use crate::backend::Backend;
+use crate::backend::{Backend, Executed};
 use crate::error::{Invalid, permission_denied, refused, unimplemented};
 use crate::pb;
+use crate::timing::ServerTiming;
 use crate::translate::Call;
 
 /// The release of etcd whose API this is. Clients choose their features and URLs by it.
@@ -27,8 +28,14 @@ pub type Reply<T> = Result<T, Status>;
 pub struct Service<'a, B>(pub &'a B);
 
 impl<B: Backend> Service<'_, B> {
-    /// `Range`, `Put`, `DeleteRange` or `Txn`.
-    pub async fn transact<C: Call + Message>(self, call: C, timeout: Duration) -> Reply<C::Response> {
+    /// `Range`, `Put`, `DeleteRange` or `Txn`. It sets `timing` if the call was slow or the ring could not serve
+    /// it.
+    pub async fn transact<C: Call + Message>(
+        self,
+        call: C,
+        timeout: Duration,
+        timing: &mut Option<ServerTiming>,
+    ) -> Reply<C::Response> {
         if call.encoded_len() > MAX_REQUEST_BYTES {
             return Err(Invalid::RequestTooLarge.into());
         }
@@ -36,14 +43,16 @@ impl<B: Backend> Service<'_, B> {
         if !self.0.rights().allow(&transaction) {
             return Err(permission_denied());
         }
-        let Answer { timestamp, outcome } = self.0.execute(transaction, timeout).await.map_err(refused)?;
+        let Executed { result, trace } = self.0.execute(transaction, timeout).await;
+        *timing = trace.as_deref().map(ServerTiming::of);
+        let Answer { timestamp, outcome } = result.map_err(refused)?;
         Ok(call.answer(self.header(timestamp), outcome))
     }
 
     /// Reads an arbitrary key, only to learn a revision or whether one can be read.
     async fn probe(&self, at: Option<Timestamp>, timeout: Duration) -> Result<Timestamp, Refusal> {
         let read = Read { at, ..Read::of(KeyRange::single(&[0])) };
-        Ok(self.0.execute(Operation::Read(read).into(), timeout).await?.timestamp)
+        Ok(self.0.execute(Operation::Read(read).into(), timeout).await.result?.timestamp)
     }
 
     fn header(&self, revision: Timestamp) -> pb::ResponseHeader {

@@ -62,6 +62,7 @@ enum Outcome {
 
 /// A request in progress. It is counted when this is dropped.
 pub struct Stopwatch<'a> {
+    kind: Kind,
     meters: &'a KindMeters,
     history: &'a ClientHistory,
     started: Instant,
@@ -95,9 +96,10 @@ impl Meters {
     }
 
     pub fn time_request(&self, transaction: &Transaction) -> Stopwatch<'_> {
-        let meters = &self.by_kind[Kind::of(transaction) as usize];
+        let kind = Kind::of(transaction);
         Stopwatch {
-            meters,
+            kind,
+            meters: &self.by_kind[kind as usize],
             history: &self.client_history,
             started: Instant::now(),
             outcome: Outcome::Abandoned,
@@ -144,6 +146,10 @@ impl Kind {
 }
 
 impl Stopwatch<'_> {
+    pub fn kind(&self) -> &'static str {
+        self.kind.into()
+    }
+
     pub fn stop(mut self, result: &Result<Answer, Refusal>) {
         self.outcome = match result {
             Ok(_) => Outcome::Answered,

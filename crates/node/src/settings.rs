@@ -19,6 +19,8 @@ pub struct Settings {
     /// Starts a new ring with so many replicas, unless the data folder belongs to one.
     pub found_with_replicas: Option<u8>,
     pub tuning: Tuning,
+    /// Logs the requests that take this long, and those that are refused.
+    pub log_slow_requests: Option<Duration>,
     /// The file of this node's certificate. With it, both ports speak only TLS.
     pub invitation: Option<PathBuf>,
     /// Shifts the wall clock, for fault drills.

@@ -84,6 +84,9 @@ pub struct Args {
     max_data_gib: Option<u64>,
     #[command(flatten)]
     logging: logging::Flags,
+    /// Log where the time went for requests that take this long, such as 90ms, and for those that are refused
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "Logging")]
+    log_slow_requests: Option<Duration>,
     /// Declare a live peer dead on this share of probes
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = flags::share)]
     #[arg(help_heading = "Fault drills")]
@@ -177,6 +180,7 @@ impl Args {
                 max_bytes: self.max_data_gib.map_or(sizes.max_bytes, |gib| gib * GIB),
                 ..sizes
             },
+            log_slow_requests: self.log_slow_requests,
             invitation: self.invitation,
             clock_offset_ms: self.clock_offset_ms,
             drill_file: self.drill_file,

@@ -9,7 +9,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri};
 use prost::Message;
 use tonic::{Code, Status};
 use torc_etcd_api::grpc::{Cork, MEDIA_TYPE, message};
-use torc_etcd_api::pb;
+use torc_etcd_api::{ServerTiming, pb};
 use torc_tls::Connector;
 
 use super::Address;
@@ -104,7 +104,8 @@ impl Connection {
         Ok(Self { sender, uris: METHODS.map(|method| uri(method).expect("a checked address")), headers })
     }
 
-    pub async fn call<C: Call>(&self, call: &C) -> Result<C::Answer, Failure> {
+    /// A torc node sends its timing with the answer to a slow call.
+    pub async fn call<C: Call>(&self, call: &C) -> Result<(C::Answer, Option<ServerTiming>), Failure> {
         let mut request = Request::new(());
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.uris[C::METHOD].clone();
@@ -120,7 +121,7 @@ impl Connection {
         if !check_status(&trailers)? {
             return Err(Failure::connection("an answer has no status"));
         }
-        answer.map_err(Failure::connection)
+        Ok((answer.map_err(Failure::connection)?, ServerTiming::read(&head.headers)))
     }
 }
 

@@ -6,7 +6,7 @@ mod endpoints;
 mod node;
 mod pool;
 
-pub use connection::Failure;
+pub use connection::{Call, Failure};
 pub use cpu::{CpuMeter, own_cpu_time};
 pub use endpoints::{Address, Endpoints, read_addresses};
 pub use node::Node;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tokio::time::timeout;
+use torc_etcd_api::ServerTiming;
 use torc_etcd_api::pb::RangeRequest;
 use torc_tls::Connector;
 
@@ -53,6 +54,13 @@ impl Node {
     }
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Answer, Failure> {
+        self.call_with_timing(call).await.map(|(answer, _)| answer)
+    }
+
+    pub async fn call_with_timing<C: Call>(
+        &self,
+        call: &C,
+    ) -> Result<(C::Answer, Option<ServerTiming>), Failure> {
         let connection = self.connection.borrow().clone();
         let connection = connection.ok_or_else(|| Failure::Connection("no node can be reached".into()))?;
         if self.calls_in_flight.replace(self.calls_in_flight.get() + 1) == 0 {

@@ -23,7 +23,7 @@ fn settle_all(args: &Args, oracle: &Oracle, audit: &Mutex<Audit>) -> Result<()> 
     let in_doubt: Vec<_> = oracle.site.articles().filter(|&article| oracle.is_in_doubt(article)).collect();
     audit.lock().articles_in_doubt = in_doubt.len();
     in_bulk(args, "settle", &in_doubt, async |pool, &article| {
-        let anomaly = pool.persist(async |node| settle(Visitor { node, oracle }, article).await).await;
+        let anomaly = pool.persist(async |node| settle(Visitor::new(node, oracle), article).await).await;
         audit.lock().anomalies.extend(anomaly.context("cannot settle an unanswered edit")?);
         Ok(())
     })

@@ -120,8 +120,9 @@ impl Worker {
     async fn attempt(self: Rc<Self>, operation: Operation, node: Rc<Node>, due: Instant) {
         let attempt = Attempt { kind: operation.kind(), node: &node.address, due };
         let lag = due.elapsed();
-        let outcome = self.perform(&operation, &node).await;
-        self.tally.record(attempt, lag, &outcome);
+        let visitor = Visitor::new(&node, &self.oracle);
+        let outcome = self.perform(&operation, &visitor).await;
+        self.tally.record(attempt, lag, &visitor.timings.take(), &outcome);
         if matches!(outcome, Err(Miss::Failed(_))) && self.follow_ups.get() < FOLLOW_UPS_PER_THREAD {
             self.follow_ups.update(|running| running + 1);
             Box::pin(self.follow_up(&operation, attempt)).await;
@@ -133,7 +134,7 @@ impl Worker {
     async fn follow_up(&self, operation: &Operation, attempt: Attempt<'_>) {
         while Instant::now() < self.tally.end {
             sleep(FOLLOW_UP_EVERY).await;
-            let outcome = self.perform(operation, &self.pool.choose()).await;
+            let outcome = self.perform(operation, &Visitor::new(&self.pool.choose(), &self.oracle)).await;
             self.tally.followed_up(attempt, &outcome);
             if !matches!(outcome, Err(Miss::Failed(_))) {
                 return;
@@ -141,8 +142,7 @@ impl Worker {
         }
     }
 
-    async fn perform(&self, operation: &Operation, node: &Node) -> Result<Answer, Miss> {
-        let visitor = Visitor { node, oracle: &self.oracle };
+    async fn perform(&self, operation: &Operation, visitor: &Visitor<'_>) -> Result<Answer, Miss> {
         let (page, snapshot) = match operation {
             Operation::Read { article } => return visitor.read(*article).await.map(|_| Answer::Served),
             Operation::Edit { article } => return visitor.edit(*article).await,

@@ -1,11 +1,13 @@
 //! Performs the site's operations through one node, and has every answer checked. Nothing is retried.
 
+use std::cell::RefCell;
 use std::time::Instant;
 
+use torc_etcd_api::ServerTiming;
 use torc_etcd_api::pb::{RangeRequest, RangeResponse, ResponseHeader};
 
 use crate::check::{Oracle, Snapshot};
-use crate::client::{Failure, Node};
+use crate::client::{Call, Failure, Node};
 use crate::report::{Answer, Miss};
 use crate::site::{Page, Stamp};
 
@@ -16,11 +18,17 @@ pub struct Bookmark {
 }
 
 pub struct Visitor<'a> {
-    pub node: &'a Node,
+    node: &'a Node,
     pub oracle: &'a Oracle,
+    /// What the node has said of the calls that were slow.
+    pub timings: RefCell<Vec<ServerTiming>>,
 }
 
-impl Visitor<'_> {
+impl<'a> Visitor<'a> {
+    pub fn new(node: &'a Node, oracle: &'a Oracle) -> Self {
+        Self { node, oracle, timings: RefCell::default() }
+    }
+
     /// Returns the version read, and its `mod_revision`.
     pub async fn read(&self, article: u32) -> Result<(Stamp, i64), Miss> {
         let (answer, snapshot) = self.range(self.oracle.site.read_request(article)).await?;
@@ -39,7 +47,7 @@ impl Visitor<'_> {
         let site = &self.oracle.site;
         let (read, mod_revision) = self.read(article).await?;
         let stamp = self.oracle.begin_edit(read);
-        let answer = self.node.call(&site.write_request(&site.edit(stamp), mod_revision)).await?;
+        let answer = self.call(&site.write_request(&site.edit(stamp), mod_revision)).await?;
         if answer.succeeded {
             self.oracle.edit_won(stamp, revision(answer.header))?;
             Ok(Answer::Served)
@@ -51,14 +59,20 @@ impl Visitor<'_> {
 
     pub async fn append(&self, article: u32) -> Result<Answer, Miss> {
         let record = self.oracle.begin_append(article);
-        let answer = self.node.call(&self.oracle.site.put_request(record)).await?;
+        let answer = self.call(&self.oracle.site.put_request(record)).await?;
         self.oracle.append_done(record, revision(answer.header))?;
         Ok(Answer::Served)
     }
 
+    async fn call<C: Call>(&self, call: &C) -> Result<C::Answer, Failure> {
+        let (answer, timing) = self.node.call_with_timing(call).await?;
+        self.timings.borrow_mut().extend(timing);
+        Ok(answer)
+    }
+
     async fn range(&self, request: RangeRequest) -> Result<(RangeResponse, Snapshot), Failure> {
         let sent = Instant::now();
-        let answer = self.node.call(&request).await?;
+        let answer = self.call(&request).await?;
         let snapshot = Snapshot { sent, answered: Instant::now(), revision: revision(answer.header) };
         Ok((answer, snapshot))
     }

@@ -1,5 +1,6 @@
 //! What a run found. These types are the JSON report, field for field.
 
+mod causes;
 mod table;
 mod tally;
 mod traffic;
@@ -69,6 +70,12 @@ impl Report {
 /// Takes in the figures of other operations.
 trait Absorb {
     fn absorb(&mut self, other: Self);
+}
+
+impl Absorb for u64 {
+    fn absorb(&mut self, other: Self) {
+        *self += other;
+    }
 }
 
 impl<T: Absorb> Absorb for Option<T> {

@@ -1,8 +1,12 @@
 //! The report, for people.
 
+use std::cmp::Reverse;
 use std::fmt::{Display, Formatter, Result};
 
 use super::{Anomalies, Audit, Counts, Report, Traffic};
+
+/// The JSON report has them all.
+const CAUSES_SHOWN: usize = 12;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
@@ -16,6 +20,7 @@ impl Display for Report {
             writeln!(f, "{rate} operations a second for {duration_seconds} s\n")?;
             traffic.write_operations(f)?;
             writeln!(f)?;
+            traffic.write_causes(f)?;
             traffic.write_summary(f)?;
         }
         match &self.audit {
@@ -41,6 +46,27 @@ impl Traffic {
             write_row(f, &kind.to_string(), cells)?;
         }
         write_row(f, "all", count_cells(self.total))
+    }
+
+    /// The commonest first.
+    fn write_causes(&self, f: &mut Formatter<'_>) -> Result {
+        let mut rows = Vec::new();
+        for (kind, operation) in &self.operations {
+            rows.extend(operation.misses_by_cause.iter().map(|(cause, &count)| (kind, count, cause)));
+        }
+        if rows.is_empty() {
+            return Ok(());
+        }
+        rows.sort_by_key(|&(_, count, _)| Reverse(count));
+        writeln!(f, "{:<6} {:>9}  cause", "", "missed")?;
+        for (kind, count, cause) in rows.iter().take(CAUSES_SHOWN) {
+            writeln!(f, "{:<6} {count:>9}  {cause}", kind.to_string())?;
+        }
+        let others: u64 = rows.iter().skip(CAUSES_SHOWN).map(|&(_, count, _)| count).sum();
+        if others > 0 {
+            writeln!(f, "{:<6} {others:>9}  other causes", "")?;
+        }
+        writeln!(f)
     }
 
     fn write_summary(&self, f: &mut Formatter<'_>) -> Result {

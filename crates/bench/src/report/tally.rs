@@ -8,9 +8,10 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use hdrhistogram::Histogram;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use torc_etcd_api::ServerTiming;
 
 use super::traffic::{Cpu, Errors, OperationReport, Second, Traffic};
-use super::{Absorb, Anomalies, Counts};
+use super::{Absorb, Anomalies, Counts, causes};
 use crate::check::Anomaly;
 use crate::client::{Address, Failure};
 use crate::site::Kind;
@@ -51,6 +52,7 @@ struct Series {
     /// When the first operation after that was due.
     waiting_since: Option<Instant>,
     longest_stall: Duration,
+    misses_by_cause: BTreeMap<String, u64>,
 }
 
 #[derive(Default)]
@@ -67,6 +69,10 @@ impl Series {
         timeline.resize(timeline.len().max(second + 1), Counts::default());
         timeline[second].absorb(counts);
         *longest_wait = waited.max(*longest_wait);
+    }
+
+    fn note_miss(&mut self, cause: &str) {
+        *self.misses_by_cause.entry(cause.to_owned()).or_default() += 1;
     }
 
     fn note_served(&mut self, offset: Duration, latency: Duration) {
@@ -99,6 +105,7 @@ impl Series {
                 .iter_recorded()
                 .map(|bin| (bin.value_iterated_to(), bin.count_at_value()))
                 .collect(),
+            misses_by_cause: self.misses_by_cause.clone(),
             ..OperationReport::default()
         }
     }
@@ -135,6 +142,7 @@ impl Tally {
                 last_answer: start,
                 waiting_since: None,
                 longest_stall: Duration::ZERO,
+                misses_by_cause: BTreeMap::new(),
             })
         });
         Self {
@@ -154,11 +162,21 @@ impl Tally {
     /// Counts an operation that was not sent, because too many were in flight.
     pub fn shed(&self, attempt: Attempt) {
         let counts = Counts { offered: 1, shed: 1, ..Counts::default() };
-        self.update(attempt, |series, offset| series.count(attempt.node, offset, counts, Duration::ZERO));
+        self.update(attempt, |series, offset| {
+            series.count(attempt.node, offset, counts, Duration::ZERO);
+            series.note_miss(causes::NOT_SENT);
+        });
     }
 
-    /// Counts an operation that ends now. It was sent `lag` after it was due.
-    pub fn record(&self, attempt: Attempt, lag: Duration, outcome: &Result<Answer, Miss>) {
+    /// Counts an operation that ends now. It was sent `lag` after it was due, and `timings` are what the node has
+    /// said of its slow calls.
+    pub fn record(
+        &self,
+        attempt: Attempt,
+        lag: Duration,
+        timings: &[ServerTiming],
+        outcome: &Result<Answer, Miss>,
+    ) {
         let now = Instant::now();
         let latency = now - attempt.due;
         let mut counts = Counts { offered: 1, ..Counts::default() };
@@ -176,9 +194,13 @@ impl Tally {
             if let Ok(Answer::Served) = outcome {
                 series.note_served(offset, latency);
             }
+            if counts.late > 0 {
+                series.note_miss(causes::of_late(latency, lag, timings));
+            }
             match outcome {
                 Ok(_) => series.end_stall(attempt.due, now),
                 Err(Miss::Failed(failure)) => {
+                    series.note_miss(&causes::of_failure(failure));
                     let first = || Errors { count: 0, example: failure.to_string() };
                     self.errors.lock().entry(failure.kind()).or_insert_with(first).count += 1;
                 }
@@ -284,7 +306,7 @@ mod tests {
         let record = |node, due, outcome| {
             let attempt = Attempt { kind: Kind::Edit, node, due };
             tally.arrived(attempt);
-            tally.record(attempt, Duration::ZERO, &outcome);
+            tally.record(attempt, Duration::ZERO, &[], &outcome);
         };
         let not_yet_late = start + Duration::from_secs(3_000);
         record(&sound, start - Duration::from_secs(1), Ok(Answer::Served));
@@ -325,6 +347,9 @@ mod tests {
         let traffic = traffic.concluded();
         assert_eq!((traffic.total.offered, traffic.on_time_share), (10, Some(0.25)));
         assert!(traffic.operations[&Kind::Edit].p50_ms.is_some_and(|latency| latency >= 3_000.0));
+        let causes = ["outside/client_or_network", "outside/no_answer", "outside/not_sent"];
+        let twice_each = causes.map(|cause| (cause.to_owned(), 2)).into();
+        assert_eq!(traffic.operations[&Kind::Edit].misses_by_cause, twice_each);
         let second = &traffic.timeline[1];
         assert_eq!((second.operations[&Kind::Edit].shed, second.set_apart[&Kind::Edit].shed), (2, 1));
     }

@@ -42,6 +42,9 @@ pub struct OperationReport {
     pub longest_key_stall_ms: f64,
     /// Microseconds, and how many operations were served in that time.
     pub latencies: Vec<(u64, u64)>,
+    /// How many operations were late, failed or not sent, by cause.
+    #[serde(default)]
+    pub misses_by_cause: BTreeMap<String, u64>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -154,6 +157,7 @@ impl Absorb for OperationReport {
         self.longest_stall_ms = self.longest_stall_ms.max(other.longest_stall_ms);
         self.longest_key_stall_ms = self.longest_key_stall_ms.max(other.longest_key_stall_ms);
         self.latencies.extend(other.latencies);
+        self.misses_by_cause.absorb(other.misses_by_cause);
     }
 }
 

@@ -24,6 +24,7 @@ use crate::error::{Invalid, answer_withheld, unimplemented};
 use crate::memory::Account;
 use crate::pb;
 use crate::service::Service;
+use crate::timing::ServerTiming;
 pub use cork::{Cork, Corked};
 use message::Unreadable;
 
@@ -46,11 +47,15 @@ pub async fn serve(
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
-    let answer = match answer(backend, account, request).await {
-        Ok(answer) => answer,
-        Err(status) => return respond.send_response(status.into_http(), true).map(drop),
+    let mut timing = None;
+    let (mut response, answer) = match answer(backend, account, request, &mut timing).await {
+        Ok(answer) => (Response::new(()), Some(answer)),
+        Err(status) => (status.into_http(), None),
     };
-    let mut response = Response::new(());
+    if let Some(timing) = timing {
+        timing.write(response.headers_mut());
+    }
+    let Some(answer) = answer else { return respond.send_response(response, true).map(drop) };
     response.headers_mut().insert(CONTENT_TYPE, const { HeaderValue::from_static(MEDIA_TYPE) });
     let mut trailers = HeaderMap::new();
     trailers.insert(Status::GRPC_STATUS, const { HeaderValue::from_static("0") });
@@ -64,6 +69,7 @@ async fn answer(
     backend: &impl Backend,
     account: &Account,
     request: Request<RecvStream>,
+    timing: &mut Option<ServerTiming>,
 ) -> Result<Bytes, Status> {
     let (head, mut stream) = request.into_parts();
     // What is not served may be a stream that never ends, so that is said before the body is read.
@@ -72,7 +78,7 @@ async fn answer(
     let mut charge = account.begin_call(&head)?;
     let body = message::receive_bytes(&mut stream, MAX_MESSAGE_BYTES, |bytes| charge.add(bytes));
     let body = account.await_body(body).await??;
-    let answer = dispatch(Service(backend), method, deadline::timeout(&head.headers), body).await?;
+    let answer = dispatch(Service(backend), method, deadline::timeout(&head.headers), body, timing).await?;
     charge.until_sent(answer).map_err(|_| answer_withheld(head.uri.path()))
 }
 
@@ -101,15 +107,18 @@ async fn dispatch(
     method: Method,
     timeout: Duration,
     body: Bytes,
+    timing: &mut Option<ServerTiming>,
 ) -> Result<Bytes, Status> {
     match method {
-        Method::Range => unary(body, |call: pb::RangeRequest| api.transact(call, timeout)).await,
-        Method::Put => unary(body, |call: pb::PutRequest| api.transact(call, timeout)).await,
-        Method::DeleteRange => unary(body, |call: pb::DeleteRangeRequest| api.transact(call, timeout)).await,
+        Method::Range => unary(body, |call: pb::RangeRequest| api.transact(call, timeout, timing)).await,
+        Method::Put => unary(body, |call: pb::PutRequest| api.transact(call, timeout, timing)).await,
+        Method::DeleteRange => {
+            unary(body, |call: pb::DeleteRangeRequest| api.transact(call, timeout, timing)).await
+        }
         Method::Txn if is_crowded_txn(&body).map_err(Unreadable::from)? => {
             Err(Invalid::TooManyOperations.into())
         }
-        Method::Txn => unary(body, |call: pb::TxnRequest| api.transact(call, timeout)).await,
+        Method::Txn => unary(body, |call: pb::TxnRequest| api.transact(call, timeout, timing)).await,
         Method::Compact => unary(body, |call| api.compact(call, timeout)).await,
         Method::Alarm => unary(body, async |call| api.alarm(call)).await,
         Method::Status => unary(body, |call| api.status(call, timeout)).await,

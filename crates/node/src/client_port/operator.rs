@@ -61,7 +61,7 @@ async fn check_health(node: &Handle) -> Result<(), String> {
         return Err(reason);
     }
     let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(b"health")) };
-    match node.execute(Operation::Read(read).into(), HEALTH_TIMEOUT).await {
+    match node.execute(Operation::Read(read).into(), HEALTH_TIMEOUT).await.result {
         Ok(_) => Ok(()),
         Err(refusal) => Err(refusal.to_string()),
     }

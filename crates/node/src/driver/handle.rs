@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use torc_etcd_api::{Backend, Identity, Member, Overview, Rights};
-use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, Rights};
+use torc_protocol::api::{Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
@@ -18,7 +18,11 @@ use torc_protocol::{Packet, SyncTicket};
 use crate::meters::Meters;
 use crate::transport::{Traffic, Transport};
 
-pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
+pub struct Reply {
+    /// The kind of request, as the metrics name it.
+    pub kind: &'static str,
+    pub sender: oneshot::Sender<Executed>,
+}
 
 pub enum Command {
     Submit { transaction: Transaction, timeout: Duration, reply: Reply },
@@ -148,13 +152,16 @@ impl Handle {
 }
 
 impl Backend for Handle {
-    async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
+    async fn execute(&self, transaction: Transaction, timeout: Duration) -> Executed {
         let stopwatch = self.meters.time_request(&transaction);
-        let (reply, answer) = oneshot::channel();
-        self.command(Command::Submit { transaction, timeout, reply }).await.ok_or(Refusal::Unavailable)?;
-        let result = answer.await.unwrap_or(Err(Refusal::OutcomeUnknown));
-        stopwatch.stop(&result);
-        result
+        let (sender, answer) = oneshot::channel();
+        let reply = Reply { kind: stopwatch.kind(), sender };
+        if self.command(Command::Submit { transaction, timeout, reply }).await.is_none() {
+            return Executed::untraced(Err(Refusal::Unavailable));
+        }
+        let executed = answer.await.unwrap_or(Executed::untraced(Err(Refusal::OutcomeUnknown)));
+        stopwatch.stop(&executed.result);
+        executed
     }
 
     fn rights(&self) -> &Rights {

@@ -5,7 +5,9 @@
 
 mod disk;
 mod handle;
+mod line_limit;
 mod report_requests;
+mod slow_log;
 mod timer;
 mod transition_log;
 
@@ -15,10 +17,10 @@ use std::io;
 use std::mem;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, watch};
-use torc_etcd_api::Identity;
+use torc_etcd_api::{Executed, Identity};
 use torc_protocol::config::Config;
 use torc_protocol::report::{Report, Vitals};
 use torc_protocol::time::Timestamp;
@@ -31,6 +33,7 @@ use disk::Disk;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
 use report_requests::ReportRequests;
+use slow_log::SlowLog;
 use timer::Timer;
 use transition_log::TransitionLog;
 
@@ -50,6 +53,7 @@ pub struct Driver {
     requests_made: u64,
     report_requests: ReportRequests,
     transition_log: TransitionLog,
+    slow_log: Option<SlowLog>,
     /// Set once requests are refused, to say when none is left.
     winding_down: Option<watch::Sender<bool>>,
     identity: Arc<OnceLock<Identity>>,
@@ -58,7 +62,8 @@ pub struct Driver {
 
 impl Driver {
     pub fn start(
-        config: Config,
+        mut config: Config,
+        log_slow_requests: Option<Duration>,
         wall: Timestamp,
         store: DiskStore,
         (transport, packets): (Arc<Transport<Packet>>, mpsc::Receiver<Packet>),
@@ -71,6 +76,9 @@ impl Driver {
             // Nobody is listening only while the process exits.
             let _ = synced.blocking_send(Command::Synced(ticket));
         })?;
+        if let Some(threshold) = log_slow_requests {
+            config.tuning.trace_after = config.tuning.trace_after.min(threshold);
+        }
         let timer = Timer::new();
         let node = Node::start(config, Box::new(store), fastrand::u64(..), timer.now(), wall);
         let (replies, requests_made, report_requests, identity, is_parting) = Default::default();
@@ -86,6 +94,7 @@ impl Driver {
             requests_made,
             report_requests,
             transition_log: TransitionLog::default(),
+            slow_log: log_slow_requests.map(SlowLog::new),
             winding_down: None,
             identity,
             is_parting,
@@ -107,6 +116,9 @@ impl Driver {
             let now = self.timer.now();
             self.node.take_outputs(now, &mut outputs);
             self.transition_log.end_periods(now);
+            if let Some(slow_log) = &mut self.slow_log {
+                slow_log.end_periods(now);
+            }
             self.publish_identity();
             if self.node.is_parting() {
                 self.is_parting.send_if_modified(|was| !mem::replace(was, true));
@@ -178,10 +190,15 @@ impl Driver {
         for output in outputs.drain(..) {
             match output {
                 Output::Send { to, packet, bulk } => self.transport.send(Route { peer: to, bulk }, &packet),
-                Output::Answer { request, result, .. } => {
+                Output::Answer { request, result, trace } => {
                     let reply = self.replies.remove(&request).expect("each request is answered once");
+                    if let Some(trace) = &trace
+                        && let Some(slow_log) = &mut self.slow_log
+                    {
+                        slow_log.log(self.timer.now(), reply.kind, trace);
+                    }
                     // The client may have gone away.
-                    let _ = reply.send(result);
+                    let _ = reply.sender.send(Executed { result, trace });
                 }
                 Output::Sync(ticket) => self.disk.request(ticket),
                 Output::Report(report) => self.report_requests.deliver(*report),

@@ -42,7 +42,7 @@ struct Target {
     peer: Peer,
     request: Request,
     state: State,
-    /// Repeats do not move this.
+    /// When it was first sent its present request.
     asked_at: Instant,
 }
 
@@ -379,7 +379,10 @@ impl Call {
     }
 
     fn awaited_reply(&self, target: &Target, state: ReplyState) -> AwaitedReply {
-        let &Target { peer, asked_at, .. } = target;
+        let peer = target.peer;
+        // After a repeat, whichever member answers ends a wait that began with the call.
+        let has_repeated = matches!(self.last_resend, Some((Resend::Repeated, _)));
+        let asked_at = if has_repeated { self.began } else { target.asked_at };
         AwaitedReply {
             peer,
             asked_at,

@@ -242,6 +242,15 @@ mod tests {
     }
 
     #[test]
+    fn every_stage_and_delay_is_explained_to_operators() {
+        let guide = include_str!("../../../../docs/operating.md");
+        let stages = Stage::VARIANTS.iter().map(<&str>::from);
+        for label in stages.chain(Delay::VARIANTS.iter().map(<&str>::from)) {
+            assert!(guide.contains(&format!("| `{label}` |")), "docs/operating.md has no row for {label}");
+        }
+    }
+
+    #[test]
     fn a_trace_fits_on_one_line() {
         assert_eq!(
             slow_to_lock(80, Delay::Disk).to_string(),

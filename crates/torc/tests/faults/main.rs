@@ -6,6 +6,7 @@ mod peer_port;
 mod receipts;
 mod recover;
 mod signals;
+mod slow_requests;
 #[path = "../support/mod.rs"]
 mod support;
 mod transitions;

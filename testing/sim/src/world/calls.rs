@@ -27,6 +27,7 @@ pub(super) struct Calls {
     /// In the order in which they ended.
     ended: Vec<Operation>,
     place_in_ended: BTreeMap<CallId, usize>,
+    traces: BTreeMap<CallId, Box<Trace>>,
     /// How many calls have bypassed the record, and those of them that have ended and not been collected.
     unrecorded: u64,
     endings: VecDeque<Ending>,
@@ -86,6 +87,11 @@ impl World {
         self.calls.place_in_ended.get(&call).map(|&place| &self.calls.ended[place].outcome)
     }
 
+    /// Where the time of a recorded call went, if it was slow or refused.
+    pub fn trace_of(&self, call: CallId) -> Option<&Trace> {
+        self.calls.traces.get(&call).map(|trace| &**trace)
+    }
+
     /// Submits a request, and runs the world until it has ended.
     pub fn call(&mut self, via: MachineId, request: Request, timeout: Duration) -> Outcome {
         // Equal times order nothing, and this call is to come after those that have ended.
@@ -125,6 +131,9 @@ impl World {
         if call.0 >= FIRST_UNRECORDED {
             self.calls.endings.push_back(Ending { call, result, trace });
             return;
+        }
+        if let Some(trace) = trace {
+            self.calls.traces.insert(call, trace);
         }
         let mut operation = self.calls.open.remove(&call).expect("a node owes only open calls");
         let refusal = result.as_ref().and_then(|result| result.as_ref().err().copied());

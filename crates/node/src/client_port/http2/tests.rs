@@ -9,8 +9,8 @@ use h2::client::{ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
 use tokio::sync::{oneshot, watch};
 use torc_etcd_api::grpc::{MEDIA_TYPE, message};
-use torc_etcd_api::{Budget, Identity, Overview, Rights, json, pb};
-use torc_protocol::api::{Answer, Effect, Entry, MAX_REQUEST_BYTES, Outcome, Page, Refusal, Transaction};
+use torc_etcd_api::{Budget, Executed, Identity, Overview, Rights, json, pb};
+use torc_protocol::api::{Answer, Effect, Entry, MAX_REQUEST_BYTES, Outcome, Page, Transaction};
 use torc_protocol::time::Timestamp;
 
 use super::*;
@@ -26,17 +26,15 @@ struct Gate {
 }
 
 impl Backend for Gate {
-    async fn execute(&self, _: Transaction, _: Duration) -> Result<Answer, Refusal> {
+    async fn execute(&self, _: Transaction, _: Duration) -> Executed {
         static VALUE: [u8; VALUE_BYTES] = [7; VALUE_BYTES];
         self.calls.send_modify(|calls| *calls += 1);
         self.open.subscribe().wait_for(|&open| open).await.unwrap();
         let (timestamp, value) = (Timestamp(1), Bytes::from_static(&VALUE));
         let entry = Entry { key: "k".into(), value, created: timestamp, modified: timestamp, generation: 1 };
         let page = Page { entries: vec![entry], more: false, count: 1 };
-        Ok(Answer {
-            timestamp,
-            outcome: Outcome { conditions_held: true, effects: vec![Effect::Read(page)] },
-        })
+        let outcome = Outcome { conditions_held: true, effects: vec![Effect::Read(page)] };
+        Executed::untraced(Ok(Answer { timestamp, outcome }))
     }
 
     fn rights(&self) -> &Rights {

@@ -48,7 +48,7 @@ impl LoadShedder {
         Shed(((self.overload - ALLOWANCE + queue).min(MOST_SHED) * 256.0) as u8)
     }
 
-    pub fn is_hopeless(&self) -> bool {
+    pub fn is_far_behind(&self) -> bool {
         self.overload > ALLOWANCE && self.last_turn.1 > FAR_BEHIND_TURN
     }
 }

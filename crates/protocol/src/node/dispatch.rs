@@ -123,11 +123,13 @@ impl Node {
 
     fn serve(&mut self, caller: Caller, segment: &SegmentRef, request: Request) {
         let Self { cx, server, .. } = self;
-        let is_overloaded = cx.flow.load_shedder.is_hopeless();
+        let is_overloaded = cx.flow.load_shedder.is_far_behind();
         match server.serve(&mut cx.io, caller, segment, request, is_overloaded) {
             None => {}
             Some(PassedOn::SharePage(read)) => self.share_page(caller, read),
-            Some(PassedOn::Establish { ranges, failures }) => self.enlist(caller, segment, ranges, failures),
+            Some(PassedOn::Establish { ranges, failures }) => {
+                self.add_fenced_reader(caller, segment, ranges, failures)
+            }
             Some(PassedOn::Permit { id, cost, stay }) => cx.flow.bulk_limiter.on_permit_wanted(
                 &mut cx.io,
                 &cx.flow.load_shedder,
@@ -170,7 +172,13 @@ impl Node {
     }
 
     /// Adds a reader to the task that fences the same segments, and starts that task if there is none.
-    fn enlist(&mut self, caller: Caller, segment: &SegmentRef, ranges: Vec<KeyRange>, failures: u32) {
+    fn add_fenced_reader(
+        &mut self,
+        caller: Caller,
+        segment: &SegmentRef,
+        ranges: Vec<KeyRange>,
+        failures: u32,
+    ) {
         let start_of =
             |key| self.cx.peers.views.view_at(key).map(|view| view.range.start.clone()).unwrap_or_default();
         let first = ranges.iter().map(|range| &range.start).min().unwrap_or(&segment.key);
@@ -178,7 +186,7 @@ impl Node {
         let spawn = || self.tasks.spawn(Task::Snapshots(span.clone(), SharedSnapshots::default()));
         let task = *self.snapshots.entry(span.clone()).or_insert_with(spawn);
         if let Some(Task::Snapshots(_, snapshots)) = self.tasks.get_mut(task) {
-            snapshots.enlist(&mut self.cx.io, caller, ranges, failures);
+            snapshots.add_reader(&mut self.cx.io, caller, ranges, failures);
         }
     }
 }

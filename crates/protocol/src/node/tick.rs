@@ -24,7 +24,7 @@ impl Node {
         cx.io.running.task = self.maintenance_task;
         maintenance.tick(cx, server, ring);
         ring.tick(cx);
-        ring.knock_while_new(cx, &self.unconfirmed_seeds);
+        ring.probe_seeds_while_new(cx, &self.unconfirmed_seeds);
         self.relays.tick(cx, ring);
         cx.flow.stall_breaker.tick(cx.io.now);
         cx.flow.bulk_limiter.tick(&mut cx.io, &cx.flow.load_shedder);

@@ -334,7 +334,7 @@ impl Ring {
 
     /// A restarted node that has found its old ring does not need its seeds. It still probes them at first, to find
     /// out at once if they belong to another ring.
-    pub fn knock_while_new(&self, cx: &mut Context, seeds: &[SocketAddr]) {
+    pub fn probe_seeds_while_new(&self, cx: &mut Context, seeds: &[SocketAddr]) {
         if self.ticks <= SLOW_TICK && !self.successors.is_empty() {
             seeds.iter().filter(|seed| self.seeds.contains(seed)).for_each(|&seed| self.probe_seed(cx, seed));
         }

@@ -63,7 +63,7 @@ pub(crate) struct SharedSnapshots {
 }
 
 impl SharedSnapshots {
-    pub fn enlist(&mut self, io: &mut Io, caller: Caller, ranges: Vec<KeyRange>, failures: u32) {
+    pub fn add_reader(&mut self, io: &mut Io, caller: Caller, ranges: Vec<KeyRange>, failures: u32) {
         if self.readers.len() < MAX_READERS {
             self.readers.push(Reader { caller, ranges, failures });
         } else {

@@ -1,5 +1,6 @@
 //! The store as the protocol sees it. A write goes to the caches and to the WAL's buffer, and waits
-//! for nothing. A read goes to the engine only for what the caches do not know.
+//! for the disk only if that has fallen far behind. A read goes to the engine, which is RocksDB, only for what the
+//! caches do not know.
 
 use std::cell::RefCell;
 use std::net::SocketAddr;

@@ -78,6 +78,7 @@ impl Slices {
         let query_for = |(view, slices): (Arc<View>, Vec<_>)| {
             let (slices, positions) = slices.into_iter().unzip();
             let members = cx.nearest_first(&view, routing.rotation);
+            // This node sends itself no packets, but `at` is a reading of its own clock in a snapshot's first round.
             let since = |member: &Member| {
                 if member.peer.id == cx.io.me.peer.id { at } else { cx.peers.detector.clock_of(member) }
             };

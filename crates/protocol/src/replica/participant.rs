@@ -28,7 +28,8 @@ const CEILING_STEP: Duration = Duration::from_secs(2);
 pub(crate) struct Participant {
     pub intents: Intents,
     pub(super) recent_writes: RecentWrites,
-    /// The highest timestamp that this run has accepted as a manager, or at which a reader has taken a cut.
+    /// The highest timestamp that this run has been asked to accept as a manager, or at which a reader has told it
+    /// of a cut. All of the node's segments share it.
     pub frontier: Timestamp,
     pub(super) fences: Fences,
     pub(super) tombstone_runs: TombstoneRuns,
@@ -146,12 +147,13 @@ impl Participant {
         }
     }
 
-    /// What was stamped up to `at` is about to take effect. Later stamps must lie above it, and later cuts not below.
+    /// From now on this node gives only stamps above `at`, and a reader that asks it cuts at or above `at`.
     pub(super) fn raise_frontier(&mut self, io: &mut Io, at: Timestamp) {
         self.mark(io, at);
         self.frontier = self.frontier.max(at);
     }
 
+    /// Serves a `Request::Mark`, by which a reader reads the frontier or writes its cut back.
     pub(super) fn on_cut(&mut self, io: &mut Io, caller: Caller, at: Timestamp) {
         self.note_cut(io, at);
         io.reply(caller, Reply::Marked { frontier: self.frontier });

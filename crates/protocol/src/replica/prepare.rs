@@ -86,7 +86,8 @@ impl Participant {
             epoch: replica.view.epoch,
             part,
             stamper,
-            // Until it is stamped, readers here need not wait for it.
+            // Until it is stamped here, readers need not wait for it. Any majority includes a replica that
+            // stamps it, which either makes the reader wait or gives a stamp above the reader's timestamp.
             earliest: if stamps_here && !io.planted(Bug::StampBeforeLocks) { Timestamp::MAX } else { at },
             first_tried,
             arrived: io.now,
@@ -99,7 +100,8 @@ impl Participant {
         io.reply_synced(caller, Reply::Prepared(Prepared { at, found, tombstone_gc_ts, heat }));
     }
 
-    /// Only a replica that holds the intents at `keys` may stamp them, since its readers must then wait for them.
+    /// Gives a stamp, which is a reading of the clock. It refuses unless it holds the intents at `keys`, since its
+    /// readers must wait for them from then on.
     pub(super) fn stamp<'a>(
         &mut self,
         io: &mut Io,
@@ -135,7 +137,7 @@ impl Participant {
         #[cfg(feature = "invariants")]
         io.facts.decided(id, decision);
         if let Decision::Commit { at, .. } = *decision {
-            // Whoever overwrites what it read must come later, even after a restart.
+            // Whoever overwrites a key that this transaction read must commit later, even after a restart.
             self.mark(io, at);
         }
         let deferred: Vec<_> =

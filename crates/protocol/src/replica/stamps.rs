@@ -1,4 +1,6 @@
 //! A replica's side of stamping, when the votes travel along a chain of named replicas.
+//!
+//! The stamp itself comes from `Participant::stamp` in `prepare.rs`, which also serves a coordinator that asks for it.
 
 use std::sync::Arc;
 

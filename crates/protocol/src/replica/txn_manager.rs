@@ -1,4 +1,4 @@
-//! A manager is a Paxos acceptor for all the instances of the transactions whose anchor it replicates.
+//! A manager is a Paxos acceptor for each transaction whose anchor it replicates.
 //!
 //! Its state for one transaction is the transaction record. A record is closed when a majority of every touched
 //! segment has the outcome on disk, and it stays on disk until the segment's transaction GC timestamp passes it. So

@@ -301,6 +301,7 @@ impl ClientRequest {
         let effects =
             effects.or_else(|| blind_effects(&self.transaction, self.blind_part.as_ref()?, &locked));
         let Some(Effects { outcome, key_metas }) = effects else {
+            // The blind attempt has locked for writes that it will not make, so start again by reading.
             locked.abort(&mut cx.io);
             self.blind_part = None;
             return Transition::To(Stage::Evaluating);

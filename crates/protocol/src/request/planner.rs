@@ -139,8 +139,8 @@ fn read_past(io: &mut Io, at: Timestamp, needs: Vec<Need>) -> Plan {
     }
 }
 
-/// What a transaction does, given what was found in locking `part` without reading first. Gives nothing if that is
-/// not what was locked for.
+/// Evaluates a blind attempt on the versions that the replicas reported when they locked `part`. Gives nothing unless
+/// it writes exactly what was locked. A condition may be false, for instance, or a key to be deleted may be absent.
 pub(super) fn blind_effects(transaction: &Transaction, part: &TxnPart, locked: &Locked) -> Option<Effects> {
     let facts: Facts = locked.found().map(|(key, version)| fact_about(key, version)).collect();
     let Evaluation { result, missing, writes, key_metas, .. } = evaluate(transaction, &facts);

@@ -120,6 +120,7 @@ impl Commit {
         }
     }
 
+    /// Whether the managers may have the votes. Until then, the coordinator can still abort by itself.
     fn has_proposed(&self) -> bool {
         !matches!(&self.stage, Stage::Stamping(stamping) if stamping.ballot == Ballot::default())
     }

@@ -1,4 +1,4 @@
-//! Decides a transaction with a higher ballot, in all its instances at once.
+//! Decides a transaction by running Paxos among its managers with a higher ballot.
 //! Anyone may do so at any time: it can only confirm a commit, or abort what had not committed.
 
 use std::sync::Arc;

@@ -169,7 +169,7 @@ pub(crate) enum Request {
     /// `at`.
     #[strum(serialize = "Read")]
     Fetch { at: Timestamp, with_value: bool },
-    /// Reads the frontier of a view that stamps, after raising it to `at`.
+    /// Raises the frontier of a stamper's member to `at`, which also marks `at`, and then reads the frontier.
     Mark { at: Timestamp },
     /// Asks one member to find a snapshot's timestamp by fencing. It does that once for all who are waiting.
     Establish {
@@ -205,9 +205,9 @@ pub(crate) enum Request {
         /// Sent only to a replica that has said that it lacks them.
         writes: Option<Vec<Write>>,
     },
-    /// Paxos phase 1, in all of a transaction's instances.
+    /// Paxos phase 1 of the choice of a transaction's outcome.
     PromiseVotes { id: TxnId, ballot: Ballot },
-    /// Paxos phase 2, in all of a transaction's instances.
+    /// Paxos phase 2 of the choice of a transaction's outcome.
     AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
 
     /// Paxos phase 1 of the choice of the next view.
@@ -279,6 +279,7 @@ pub(crate) enum Reply {
     /// there.
     Stamping {
         stamper: SegmentRef,
+        /// The replying node's own frontier. It counts only if the view that was asked is the stamper.
         frontier: Timestamp,
     },
     /// Answers a `Mark`.

@@ -24,7 +24,7 @@ pub(crate) enum ReadMode {
     /// The versions as of the query's timestamp.
     Past,
     /// Like `Past`, but only if nothing has been written since the read began, except by transactions that `but_for`
-    /// stamps.
+    /// stamps. The first round of a snapshot names no stamper, and the round at a cut names the cut's.
     Quiet { but_for: Stamper },
 }
 

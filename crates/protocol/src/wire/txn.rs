@@ -69,7 +69,8 @@ impl TxnPart {
         }
     }
 
-    /// Every key that the part locks, provided that it was not read beforehand and so has only single keys.
+    /// Every key that a blind part locks, in the order in which `Prepared::found` lists their versions. A blind
+    /// part has only single keys.
     pub fn blind_keys(&self) -> impl Iterator<Item = &Key> {
         self.writes.iter().map(|write| &write.key).chain(self.reads.iter().map(|read| &read.range.start))
     }
@@ -159,7 +160,7 @@ pub(crate) struct KeyMeta {
     pub generation: u64,
 }
 
-/// The value Prepared, in the Paxos instance of one segment.
+/// One segment's consent to commit: a majority of its replicas has locked and logged its part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Vote {
     pub scope: KeyRange,
@@ -169,8 +170,8 @@ pub(crate) struct Vote {
     pub key_metas: Vec<KeyMeta>,
 }
 
-/// The values of all of a transaction's instances, in key order. The coordinator proposes them
-/// together, so either all are Prepared or, with no votes at all, every one is Aborted.
+/// The value that a transaction's Paxos instance chooses. The votes of all its segments, in key order, mean that
+/// it commits. The empty list means that it aborts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Votes(pub Vec<Vote>);
 

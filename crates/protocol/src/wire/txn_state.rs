@@ -21,7 +21,9 @@ pub(crate) struct Intent {
     pub part: TxnPart,
     /// The view from which the transaction takes its stamp, if any.
     pub stamper: Stamper,
-    /// The lowest timestamp at which it can commit with this vote. Its locks carry a copy.
+    /// A reader at a lower timestamp need not wait for it here. This is the timestamp that this replica proposed
+    /// or, in the stamper, the stamp that it gave, and `Timestamp::MAX` until it gives one. It is zero if the
+    /// intent was inherited or read from disk. Its locks carry a copy.
     #[serde(skip)]
     pub earliest: Timestamp,
     /// Its seniority, as in `Prepare::first_tried`. Zero when unknown, so that nobody waits for it.
@@ -42,7 +44,7 @@ pub(crate) struct Intent {
 /// transaction touches.
 pub(crate) type IntentKey = (TxnId, Key);
 
-/// What one manager has promised and accepted, in all of a transaction's Paxos instances at once.
+/// What one manager has promised and accepted in a transaction's Paxos instance.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AcceptorState {
     pub promised: Ballot,

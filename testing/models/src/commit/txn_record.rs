@@ -2,7 +2,7 @@
 
 use super::Decision;
 
-/// The values of all instances, which are proposed together, with their ballot. Later ballots are greater.
+/// The proposal that was last accepted, with its ballot. Later ballots are greater.
 pub(super) type Accepted = Option<(u8, Decision)>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -3,8 +3,8 @@
 //! Each member's frontier is the highest timestamp that it has been asked to accept, or told of a cut. Together the
 //! frontiers are a register, which is read at a majority and written back to one. Reading it covers every
 //! transaction and every other cut that had taken effect when the read began. Writing it back makes this cut take
-//! effect: every transaction that it covers holds its locks by then, and no later reader can miss one, even if it
-//! is undecided.
+//! effect: every transaction that it covers holds its locks by then, and no later reader can cut below one, even if
+//! it is still undecided. `docs/protocol/reads.md` has the whole argument.
 //!
 //! A member that has reported the highest frontier need not be told. That is usually the farthest, which got the
 //! request last, so the write-back seldom leaves the reader's site.
@@ -79,7 +79,7 @@ impl Cut {
         Poll::Ready(None)
     }
 
-    /// Rises to the frontiers of a majority of the stamper.
+    /// Raises the cut to the highest frontier among a majority's answers, and notes which members are there already.
     fn cover(&mut self, call: &Call) {
         self.at = call.answers().map(frontier).fold(self.at, Timestamp::max);
         let up_to_date = call.answers().filter(|answered| frontier(answered) == self.at);

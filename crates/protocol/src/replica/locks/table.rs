@@ -12,7 +12,7 @@ use crate::wire::{SegmentRef, TxnId};
 #[derive(Clone, Debug)]
 pub(crate) struct Lock {
     pub id: TxnId,
-    /// If this replica's vote counts towards the commit timestamp, that will be no lower. Zero when unknown.
+    /// A copy of `Intent::earliest`. A reader at a lower timestamp need not wait for this lock.
     pub earliest: Timestamp,
     /// Neighbouring locks mostly share one allocation, which makes them quick to compare.
     pub stamper: Option<Arc<SegmentRef>>,

@@ -18,6 +18,8 @@ const MAX_PARKED: usize = 4096;
 const MAX_PARKED_FOR: Duration = Duration::from_secs(5);
 
 impl Participant {
+    /// `since` is a reading of this node's clock from before the read began. What was applied after it counts as
+    /// concurrent with the read.
     pub(in crate::replica) fn on_read(
         &mut self,
         io: &mut Io,
@@ -36,6 +38,8 @@ impl Participant {
             ConcurrentWriters::Nobody => (PendingReply::Read { query, with_values }, Vec::new()),
             ConcurrentWriters::StampedBy(stamper) => {
                 note_read_conflict(io, replica, &query, stamper.key != replica.range.start);
+                // The cut will be at or above the query's timestamp. Raising the frontier now may save this
+                // member the write-back.
                 if stamper == replica.view.name() {
                     self.note_cut(io, query.at);
                 }

@@ -73,7 +73,8 @@ pub struct Args {
     pub patience: Duration,
 
     /// Fail unless the nodes count EVENT at least N times; may be repeated. Runs of 5 minutes or more with every
-    /// fault require evicted_alive once in 5 minutes, and commit_straddled_handoff 10 times a minute
+    /// fault require evicted_alive once in 5 minutes, and commit_straddled_handoff 10 times a minute, even if they
+    /// leave out the garbled writes, twins, crash loop and wrong clocks
     #[arg(long, value_name = "EVENT=N", value_parser = parse_requirement)]
     pub require: Vec<(String, u64)>,
 
@@ -116,12 +117,13 @@ impl Args {
         self.endpoints.is_empty()
     }
 
-    /// The least that the nodes must have counted. A long run with every fault has to reach the rare paths.
+    /// The least that the nodes must have counted. A long run with the everyday faults has to reach the rare paths.
     pub(crate) fn requirements(&self) -> BTreeMap<&str, u64> {
         let minutes = self.duration.as_secs() / 60;
-        let has_every_fault = Fault::value_variants().iter().all(|fault| self.faults.contains(fault));
+        let mut everyday = Fault::value_variants().iter().filter(|fault| fault.is_everyday());
+        let has_them_all = everyday.all(|fault| self.faults.contains(fault));
         let is_thorough =
-            self.owns_ring() && minutes >= LONG_RUN_MINUTES && has_every_fault && self.nodes > self.replicas;
+            self.owns_ring() && minutes >= LONG_RUN_MINUTES && has_them_all && self.nodes > self.replicas;
         let usual =
             [("evicted_alive", minutes / LONG_RUN_MINUTES), ("commit_straddled_handoff", 10 * minutes)];
         let asked = self.require.iter().map(|(event, count)| (event.as_str(), *count));

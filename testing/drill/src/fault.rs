@@ -55,6 +55,22 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether it is a crash, a pause, a partition, a change of members or a lost disk, and not one of the rarer faults.
+    pub(crate) fn is_everyday(self) -> bool {
+        !matches!(
+            self,
+            Self::Garble
+                | Self::GarbleAll
+                | Self::Twin
+                | Self::TwinDies
+                | Self::TwinStays
+                | Self::CrashLoop
+                | Self::ClockJump
+                | Self::ClockAtRestart
+                | Self::ClockAtJoin
+        )
+    }
+
     pub(crate) fn needs_firewall(self) -> bool {
         matches!(
             self,

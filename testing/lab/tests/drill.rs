@@ -16,12 +16,14 @@ use nix::unistd::Pid;
 const LAB: &str = env!("CARGO_BIN_EXE_torc-lab");
 const WITHOUT_PARTITIONS: &str =
     "--faults=coordinator,kill,restart,pause,leave,join,replace,wipe,rollback,full-disk,blackout";
+const PARTITIONS: &str = "--faults=partition-site,partition-halves,partition-one-way";
 
+/// Only a few faults fit into a minute, so those that have tests of their own below are left out.
 #[test]
 fn a_minute_of_faults_breaks_no_promise() {
-    let mut options = vec!["--duration=1m", "--rate=200", "--require=segment_split=1"];
-    if !can_partition() {
-        options.push(WITHOUT_PARTITIONS);
+    let mut options = vec!["--duration=1m", "--rate=200", "--require=segment_split=1", WITHOUT_PARTITIONS];
+    if can_partition() {
+        options.push(PARTITIONS);
     }
     assert_passes(&options);
 }

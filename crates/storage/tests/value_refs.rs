@@ -104,6 +104,18 @@ fn a_checkpoint_can_be_taken_up_after_any_of_its_steps() {
     assert!(power_cut::during_each_write(edited().path(), "/store/MANIFEST-", check) > STEPS);
 }
 
+/// No write to the manifest follows the last step, so the test above never stops there.
+#[test]
+fn a_finished_checkpoint_may_leave_its_wal_file_behind() {
+    let dir = edited();
+    let before = files(dir.path(), "");
+    drop(open(dir.path()));
+    let after = files(dir.path(), "");
+    restore(dir.path(), &before);
+    restore(dir.path(), &after);
+    assert_whole(&open(dir.path()));
+}
+
 #[test]
 fn a_reference_to_a_row_that_has_changed_sets_the_store_aside() {
     let (dir, other) = (edited(), tempfile::tempdir().unwrap());

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
@@ -23,13 +25,19 @@ fn a_key_whose_tombstone_is_half_collected_can_be_written() {
 /// The wrong clock is gone after the power cut, but the floors that it raised are on disk.
 #[test]
 fn ranges_can_be_read_after_a_clock_from_the_future_and_a_power_cut() {
+    // History outlasts the jump, and only then do all the floors follow it. The power fails before that, and after.
+    for wait in [PROMISE, Tuning::default().history + PROMISE] {
+        cut_the_power_after_a_clock_from_the_future(wait);
+    }
+}
+
+fn cut_the_power_after_a_clock_from_the_future(wait: Duration) {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
     let visitor = ring.add_machine();
     ring.crash(visitor);
     write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
     ring.start_ahead(visitor, 86_400 * SECOND);
-    // History outlasts the jump, and only then do all the floors follow it.
-    ring.run_for(Tuning::default().history + PROMISE);
+    ring.run_for(wait);
     ring.destroy(visitor);
     let members = ring.running();
     members.iter().for_each(|&node| ring.crash(node));

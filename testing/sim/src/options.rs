@@ -13,6 +13,9 @@ pub struct Options {
     /// Exactly these classes of fault, separated by commas, or `none`
     #[arg(long, value_parser = faults)]
     pub faults: Option<FaultList>,
+    /// Never draws these classes of fault, so that the others strike more often
+    #[arg(long, value_parser = faults, conflicts_with = "faults")]
+    pub without: Option<FaultList>,
     /// The size of the ring; never fewer than the replicas
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=1000))]
     pub nodes: Option<u16>,
@@ -60,6 +63,7 @@ impl fmt::Display for Options {
             |faults: &FaultList| if faults.is_empty() { "none".into() } else { comma_separated(faults) };
         let flags = [
             self.faults.as_ref().map(|faults| format!("faults {}", list(faults))),
+            self.without.as_ref().map(|faults| format!("without {}", list(faults))),
             self.nodes.map(|nodes| format!("nodes {nodes}")),
             self.replicas.map(|replicas| format!("replicas {replicas}")),
             self.suspect_rate.map(|rate| format!("suspect-rate {rate}")),

@@ -34,7 +34,10 @@ pub struct Profile {
 impl Profile {
     pub fn draw(dice: &mut Dice, options: &Options) -> Self {
         let share_on = dice.one_of([0.25, 0.5, 0.5, 0.75, 1.0]);
-        let drawn = Fault::VARIANTS.iter().copied().filter(|_| dice.chance(share_on)).collect();
+        let mut drawn: Vec<_> = Fault::VARIANTS.iter().copied().filter(|_| dice.chance(share_on)).collect();
+        if let Some(without) = &options.without {
+            drawn.retain(|fault| !without.contains(fault));
+        }
         let faults: Vec<Fault> = options.faults.clone().unwrap_or(drawn);
         let faults_last = dice.millis(15e3, 30e3);
         let troubled_founding = dice.chance(0.1) && !faults.is_empty();

@@ -1,4 +1,4 @@
-//! Random runs: as many as the cores can do in half a minute.
+//! Random runs: as many as the cores can do in a minute.
 
 use rayon::prelude::*;
 use strum::VariantArray;
@@ -55,6 +55,14 @@ fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
     let untried: Vec<_> =
         events.chain(faults).filter(|name| tally.get(name).is_none_or(|&count| count == 0)).collect();
     assert!(untried.is_empty(), "no seed reached {untried:?}");
+}
+
+/// A run has only so many strikes. In the full mix, the rarer faults take about a quarter of them.
+#[test]
+fn so_do_as_many_seeds_with_only_the_everyday_faults() {
+    use Fault::*;
+    let rarer = vec![GarbledWrite, Twin, CrashLoop, ClockJump, Stranding];
+    pass(seeds(80), Options { without: Some(rarer), ..Options::default() });
 }
 
 #[test]

@@ -49,13 +49,23 @@ fn cut_the_power_after_a_clock_from_the_future(wait: Duration) {
 /// No tombstone is left to say since when the key is gone, and it was there when the read began.
 #[test]
 fn a_read_that_outlasts_a_tombstone_answers_at_a_revision_after_it() {
+    outlast_a_tombstone(Request::of([get("k")]));
+}
+
+/// A lone get takes a shortcut. Any other request reads the key as a page.
+#[test]
+fn a_page_that_outlasts_a_tombstone_answers_at_a_revision_after_it() {
+    outlast_a_tombstone(Request::of([get("k"), get("k")]));
+}
+
+fn outlast_a_tombstone(slow_read: Request) {
     let mut ring = Scenario::calm(1, Layout::even(3, 3), small_and_forgetful());
     let [reader, writer] = [MachineId(0), MachineId(1)];
     write(&mut ring, writer, |attempt| Request::of([put("k", attempt.to_string())]));
     ring.run_for(SECOND);
     // Its own replica answers at once, and the others only after they have collected the tombstone.
     lose(&mut ring, move |envelope| envelope.from == reader && envelope.carries("Read"));
-    ring.submit(reader, 1, Request::of([get("k")]), 6 * PROMISE);
+    ring.submit(reader, 1, slow_read, 6 * PROMISE);
     ring.run_for(SECOND);
     assert_eq!(read(&mut ring, writer, Span::key("k")), ["k"]);
     write(&mut ring, writer, |_| Request::of([Step::Delete(Span::key("k"))]));

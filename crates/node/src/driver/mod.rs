@@ -80,7 +80,9 @@ impl Driver {
             config.tuning.trace_after = config.tuning.trace_after.min(threshold);
         }
         let timer = Timer::new();
-        let node = Node::start(config, Box::new(store), fastrand::u64(..), timer.now(), wall);
+        // Clones of one virtual machine may start at the same uptime, so the seed must not come from a clock.
+        let seed = getrandom::u64().map_err(io::Error::other)?;
+        let node = Node::start(config, Box::new(store), seed, timer.now(), wall);
         let (replies, requests_made, report_requests, identity, is_parting) = Default::default();
         let driver = Self {
             node,

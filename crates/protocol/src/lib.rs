@@ -50,4 +50,4 @@ pub use node::Node;
 pub use types::{
     api, config, events, formats, identity, keys, refusals, report, store, time, trace, transitions,
 };
-pub use wire::Packet;
+pub use wire::{Kind, MessageKind, Packet, ReplyKind, RequestKind};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::Kind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 
@@ -59,8 +60,8 @@ pub fn run_until(ring: &mut Scenario, event: Event) {
     assert!(has_happened, "the script waits in vain for {event:?}");
 }
 
-pub fn carries_any(envelope: &Envelope, kinds: &[&str]) -> bool {
-    kinds.iter().any(|kind| envelope.carries(kind))
+pub fn carries_any(envelope: &Envelope, kinds: &[impl Into<Kind> + Copy]) -> bool {
+    kinds.iter().any(|&kind| envelope.carries(kind))
 }
 
 pub fn lose(ring: &mut Scenario, is_lost: impl Fn(&Envelope) -> bool + 'static) {

@@ -8,6 +8,7 @@ use torc_checker::{Outcome, Request};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::refusals::RefusalReason;
+use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::{PROMISE, SECOND, heal, put, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
@@ -35,8 +36,10 @@ fn a_flood_sends_only_a_few_values_at_a_time() {
     let prepares = Rc::new(Cell::new(0));
     let seen = prepares.clone();
     ring.intercept(move |envelope| {
-        seen.update(|seen| seen + envelope.packet.kinds().filter(|&kind| kind == "Prepare").count());
-        if envelope.carries("Prepared") { Fate::Hold } else { Fate::Deliver }
+        seen.update(|seen| {
+            seen + envelope.packet.kinds().filter(|&kind| kind == RequestKind::Prepare.into()).count()
+        });
+        if envelope.carries(ReplyKind::Prepared) { Fate::Hold } else { Fate::Deliver }
     });
     let (before, everyone) = (ring.events().get(Event::Committed), ring.running());
     flood(&mut ring, &everyone);
@@ -72,7 +75,7 @@ fn a_flood_gets_through_although_a_member_dies_and_permits_go_astray() {
 #[test]
 fn a_queue_that_is_longer_than_the_timeout_still_moves() {
     let mut ring = ring(1);
-    ring.intercept(|envelope| if envelope.carries("Prepared") { Fate::Hold } else { Fate::Deliver });
+    ring.intercept(|envelope| if envelope.carries(ReplyKind::Prepared) { Fate::Hold } else { Fate::Deliver });
     let mut committed = Vec::new();
     for client in 0..1500 {
         let request = Request::of([put(&format!("import/{client:04}"), client.to_string())]);

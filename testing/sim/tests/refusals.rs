@@ -1,6 +1,7 @@
 //! Every refusal is counted under its reason, by the node that the client asked or by a replica.
 
 use torc_checker::Request;
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::refusals::RefusalReason;
@@ -34,7 +35,7 @@ fn a_node_that_is_cut_off_counts_each_request_once() {
 #[test]
 fn a_replica_counts_the_reads_that_it_drops_behind_an_undecided_write() {
     let mut ring = ring(Tuning::default());
-    lose(&mut ring, |envelope| envelope.carries("AcceptVotes"));
+    lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
     ring.submit(MachineId(0), 0, Request::of([put("k", "v")]), SECOND);
     ring.run_for(SECOND / 10);
     for client in 1..=6000 {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use torc_checker::{Request, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Topology};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -58,10 +59,14 @@ fn watch_copies(ring: &mut Scenario, sources: Vec<MachineId>, span: Duration) ->
     let successors = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = successors.clone();
     ring.intercept(move |envelope| {
-        if envelope.carries("Chunk") && envelope.to > VICTIM {
+        if envelope.carries(ReplyKind::Chunk) && envelope.to > VICTIM {
             seen.borrow_mut().insert(envelope.to);
         }
-        if envelope.carries("Pull") && !sources.contains(&envelope.to) { Fate::Drop } else { Fate::Deliver }
+        if envelope.carries(RequestKind::Pull) && !sources.contains(&envelope.to) {
+            Fate::Drop
+        } else {
+            Fate::Deliver
+        }
     });
     let before = ring.events().get(Event::BytesCopied);
     ring.run_for(span);

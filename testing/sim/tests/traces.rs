@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torc_checker::{Request, Step};
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::trace::{Resend, Trace};
 use torc_sim::script::*;
@@ -55,7 +56,7 @@ fn a_prompt_answer_has_no_trace() {
 #[test]
 fn reads_wait_behind_a_writer_whose_packets_were_lost() {
     let mut ring = ring(Tuning::default());
-    lose(&mut ring, |envelope| envelope.carries("AcceptVotes"));
+    lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
     let write = submit(&mut ring, put("k", "v"));
     run_with_traffic(&mut ring, 20);
     let read = submit(&mut ring, get("k"));

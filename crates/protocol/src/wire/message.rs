@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use strum::IntoStaticStr;
+use strum::EnumDiscriminants;
 
 use super::call::{Ballot, CallId, Caller};
 use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply};
@@ -61,17 +61,47 @@ impl Packet {
         self.clock = self.clock - by;
     }
 
-    /// The names of the messages inside, for traces and scripted tests.
-    pub fn kinds(&self) -> impl Iterator<Item = &'static str> {
+    /// The kinds of the messages inside, for traces and scripted tests.
+    pub fn kinds(&self) -> impl Iterator<Item = Kind> {
         self.messages.iter().map(|message| match message {
-            Message::Request { request, .. } | Message::Forwarded { request, .. } => request.into(),
-            Message::Reply { reply, .. } => reply.into(),
-            other => other.into(),
+            Message::Request { request, .. } | Message::Forwarded { request, .. } => {
+                Kind::Request(request.into())
+            }
+            Message::Reply { reply, .. } => Kind::Reply(reply.into()),
+            other => Kind::Message(other.into()),
         })
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
+/// What a message is, without its contents. A request or a reply counts as the one that it wraps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// A message that is neither a request nor a reply.
+    Message(MessageKind),
+    Request(RequestKind),
+    Reply(ReplyKind),
+}
+
+impl From<MessageKind> for Kind {
+    fn from(kind: MessageKind) -> Self {
+        Self::Message(kind)
+    }
+}
+
+impl From<RequestKind> for Kind {
+    fn from(kind: RequestKind) -> Self {
+        Self::Request(kind)
+    }
+}
+
+impl From<ReplyKind> for Kind {
+    fn from(kind: ReplyKind) -> Self {
+        Self::Reply(kind)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), vis(pub), derive(PartialOrd, Ord))]
 pub(crate) enum Message {
     /// Asks a member of the view that `segment` names. The reply repeats `call`.
     Request {
@@ -113,7 +143,6 @@ pub(crate) enum Message {
     Views(Vec<Arc<View>>),
 
     /// One for each segment that the two nodes share and that is due.
-    #[strum(serialize = "Standings")]
     Heartbeats(Vec<Heartbeat>),
     /// Offers the receiver a seat.
     Invite(Invitation),
@@ -138,7 +167,6 @@ pub(crate) enum Message {
     DoneBelow(Timestamp),
 
     /// A bulk write has its locks, or needs its permit no more.
-    #[strum(serialize = "PassReturned")]
     PermitReturned(TxnId),
     /// Goes to the address at which a view seats another run of the sender, to find out whether two copies of one
     /// disk are running.
@@ -155,7 +183,8 @@ pub(crate) enum Message {
 }
 
 /// Asked of the members of one view, and served only in that view's epoch.
-#[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
+#[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(RequestKind), vis(pub), derive(PartialOrd, Ord))]
 pub(crate) enum Request {
     /// Reads ranges of keys.
     Read {
@@ -167,7 +196,6 @@ pub(crate) enum Request {
     },
     /// Reads the newest version of the key that names the segment. The replica then proposes only timestamps above
     /// `at`.
-    #[strum(serialize = "Read")]
     Fetch { at: Timestamp, with_value: bool },
     /// Raises the frontier of a stamper's member to `at`, which also marks `at`, and then reads the frontier.
     Mark { at: Timestamp },
@@ -195,7 +223,6 @@ pub(crate) enum Request {
         takes_over: bool,
     },
     /// Asks the receiver to stamp the votes and pass them on, or to propose them if it is the last.
-    #[strum(serialize = "Baton")]
     ChainedVotes(ChainedVotes),
     /// Announces the outcome of a transaction for its keys in `scope`.
     Decide {
@@ -215,10 +242,8 @@ pub(crate) enum Request {
     /// Paxos phase 2 of the choice of the next view. A split proposes more than one.
     AcceptView { ballot: Ballot, next: Vec<Arc<View>> },
     /// A learner asks what the receiver's copy is good for.
-    #[strum(serialize = "Survey")]
     SourceStatus,
     /// A learner asks for the next page of intents and transaction records.
-    #[strum(serialize = "Ledger")]
     TxnState(TxnStateCursor),
     /// Asks for the next chunk of versions, for a catch-up or for anti-entropy.
     Pull(PullCursor),
@@ -227,10 +252,8 @@ pub(crate) enum Request {
     SharePage(Read),
     /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
     /// at once.
-    #[strum(serialize = "Read")]
     Refetch { at: Timestamp },
     /// Asks one member for a bulk write's permit. It may queue the request for `stay` before it says no.
-    #[strum(serialize = "Pass")]
     Permit { id: TxnId, cost: usize, stay: Duration },
     /// Has the managers remember a commit, however far the transaction GC timestamp rises.
     Retain(Arc<Retained>),
@@ -253,7 +276,8 @@ impl Request {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
+#[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ReplyKind), vis(pub), derive(PartialOrd, Ord))]
 pub(crate) enum Reply {
     /// The request's epoch is over; here is a later view.
     Moved(Arc<View>),
@@ -338,9 +362,7 @@ pub(crate) enum Reply {
     },
     /// The acceptor has promised this ballot, or refuses a coordinator that comes too late.
     Outbid(Ballot),
-    #[strum(serialize = "Surveyed")]
     SourceStatus(SourceStatus),
-    #[strum(serialize = "LedgerPage")]
     TxnStatePage(Box<TxnStatePage>),
     Chunk(Box<Chunk>),
     /// The change index no longer reaches back to where the pull began, so only a full copy will do.
@@ -353,7 +375,6 @@ pub(crate) enum Reply {
         /// Whether the same read answered others too.
         was_shared: bool,
     },
-    #[strum(serialize = "Pass")]
     Permit {
         is_granted: bool,
     },

@@ -19,7 +19,7 @@ pub(crate) use gossip::{Health, Lookup, NodeDescriptor, Position, Probe, ProbeRe
 pub(crate) use heartbeat::{Heartbeat, Watermarks};
 pub(crate) use holds::{Hold, Holds};
 pub(crate) use load::{BalanceHints, Load};
-pub use message::Packet;
+pub use message::{Kind, MessageKind, Packet, ReplyKind, RequestKind};
 pub(crate) use message::{Message, Reply, Request};
 pub(crate) use page::{PackedPage, Packer};
 pub(crate) use read::{FenceId, FenceToken, Newest, Query, ReadMode, Readout, Slice, SliceAnswer};

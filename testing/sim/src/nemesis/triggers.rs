@@ -5,18 +5,20 @@
 
 use std::collections::BTreeSet;
 
+use torc_protocol::Kind;
+
 use crate::dice::Dice;
 use crate::fault::Fault;
 use crate::world::{Envelope, MachineId};
 
 #[derive(Default)]
 pub struct Triggers {
-    kinds: BTreeSet<&'static str>,
-    armed: Vec<(&'static str, Fault)>,
+    kinds: BTreeSet<Kind>,
+    armed: Vec<(Kind, Fault)>,
 }
 
 impl Triggers {
-    pub fn any_kind(&self, dice: &mut Dice) -> Option<&'static str> {
+    pub fn any_kind(&self, dice: &mut Dice) -> Option<Kind> {
         dice.pick(&Vec::from_iter(self.kinds.iter().copied()))
     }
 
@@ -27,8 +29,8 @@ impl Triggers {
 
     /// The fault that was waiting for this packet, and its victim.
     pub fn see(&mut self, envelope: &Envelope, dice: &mut Dice) -> Option<(Fault, MachineId)> {
-        self.kinds.extend(envelope.packet.kinds());
-        let fired = self.armed.iter().position(|(kind, _)| envelope.carries(kind))?;
+        self.kinds.extend(envelope.kinds());
+        let fired = self.armed.iter().position(|(kind, _)| envelope.carries(*kind))?;
         Some((self.armed.remove(fired).1, dice.one_of([envelope.from, envelope.to])))
     }
 }

@@ -5,6 +5,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use torc_protocol::RequestKind;
+
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::healing;
@@ -31,7 +33,7 @@ fn run_until_votes_are_relayed(world: &mut World, clients: &mut Clients) {
     let deadline = world.now() + Duration::from_secs(3);
     while world.now() < deadline {
         if let Some(turn) = world.step(clients.next_at().min(deadline))
-            && world.sent_in(&turn).any(|envelope| envelope.carries("AcceptVotes"))
+            && world.sent_in(&turn).any(|envelope| envelope.carries(RequestKind::AcceptVotes))
         {
             return;
         }

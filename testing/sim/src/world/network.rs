@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use torc_protocol::Packet;
+use torc_protocol::{Kind, MessageKind, Packet, RequestKind};
 
 use super::schedule::Slot;
 use super::tcp::Tcp;
@@ -19,8 +19,26 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    pub fn carries(&self, kind: &str) -> bool {
-        self.packet.kinds().any(|carried| carried == kind)
+    /// The kinds of its messages, as faults and scripts tell them apart.
+    pub fn kinds(&self) -> impl Iterator<Item = Kind> {
+        self.packet.kinds().map(fault_target)
+    }
+
+    /// `Read`, `Fetch` and `Refetch` count as one kind.
+    pub fn carries(&self, kind: impl Into<Kind>) -> bool {
+        let wanted = fault_target(kind.into());
+        self.kinds().any(|carried| carried == wanted)
+    }
+}
+
+/// All reads count as `Read`, so that a script which holds up a read does not depend on the path that it takes.
+fn fault_target(kind: Kind) -> Kind {
+    match kind {
+        Kind::Request(RequestKind::Fetch | RequestKind::Refetch) => Kind::Request(RequestKind::Read),
+        Kind::Message(MessageKind::Request | MessageKind::Forwarded | MessageKind::Reply) => {
+            panic!("{kind:?} would match no packet: name the request or the reply inside it")
+        }
+        other => other,
     }
 }
 
@@ -73,7 +91,7 @@ impl Links {
 /// For a while, some links lose or delay the packets that carry one kind of message.
 #[derive(Clone, Copy, Debug)]
 pub struct MessageFault {
-    pub kind: &'static str,
+    pub kind: Kind,
     pub links: Links,
     /// Without a delay, the packets are lost.
     pub delay: Option<Duration>,
@@ -88,7 +106,7 @@ pub(super) struct Network {
     partition: Option<Partition>,
     message_faults: Vec<MessageFault>,
     /// How long each kind of message may straggle, drawn when it is first sent in bad weather.
-    straggling: BTreeMap<&'static str, Option<Duration>>,
+    straggling: BTreeMap<Kind, Option<Duration>>,
     rule: Option<Rule>,
     held: Vec<Envelope>,
     /// If set, it alone decides when packets arrive.
@@ -98,7 +116,7 @@ pub(super) struct Network {
 impl Network {
     fn message_fault_for(&self, envelope: &Envelope, now: Duration) -> Option<&MessageFault> {
         self.message_faults.iter().find(|MessageFault { kind, links, until, .. }| {
-            now < *until && envelope.carries(kind) && links.include(envelope.from, envelope.to)
+            now < *until && envelope.carries(*kind) && links.include(envelope.from, envelope.to)
         })
     }
 }
@@ -187,7 +205,7 @@ impl World {
             delay += self.dice.millis(50.0, 400.0);
         }
         if self.weather.slow_kinds > 0.0
-            && let Some(kind) = packet.kinds().next()
+            && let Some(kind) = packet.kinds().map(fault_target).next()
         {
             let draw = || self.dice.chance(self.weather.slow_kinds).then(|| self.dice.millis(30.0, 600.0));
             let longest = self.network.straggling.entry(kind).or_insert_with(draw).unwrap_or_default();

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use torc_checker::{Outcome, Request};
 use torc_protocol::events::Event;
+use torc_protocol::{Kind, ReplyKind, RequestKind};
 use torc_sim::script::{PROMISE, SECOND, get, heal};
 use torc_sim::{Envelope, Fate, MachineId};
 
@@ -27,9 +28,9 @@ impl Leg {
 
     fn includes(self, packet: &Envelope, coordinator: MachineId) -> bool {
         let kind = match self {
-            Self::FirstHop | Self::LaterHops => "Baton",
-            Self::Proposal => "AcceptVotes",
-            Self::Acceptance => "AcceptedVotes",
+            Self::FirstHop | Self::LaterHops => Kind::Request(RequestKind::ChainedVotes),
+            Self::Proposal => Kind::Request(RequestKind::AcceptVotes),
+            Self::Acceptance => Kind::Reply(ReplyKind::AcceptedVotes),
         };
         packet.carries(kind) && (packet.from == coordinator) == matches!(self, Self::FirstHop)
     }
@@ -52,11 +53,13 @@ fn survive(Mishap { leg, fate, timeout, aloof, restarts }: Mishap) -> Result<(),
     heat_up(&mut ring, coordinator);
     let (backup, before) = (ring.copy_disk(manager).expect("it has a disk"), ring.events());
     ring.intercept(move |packet| {
-        let is_takeover = packet.carries("Stamp") || packet.carries("AcceptVotes");
+        let is_takeover = packet.carries(RequestKind::Stamp) || packet.carries(RequestKind::AcceptVotes);
         match packet.from == coordinator {
             _ if leg.includes(packet, coordinator) => fate,
-            true if packet.carries("Decide") && anchor.contains(&packet.to) => Fate::Drop,
-            true if packet.carries("PromiseVotes") || is_takeover && packet.to == manager => Fate::Drop,
+            true if packet.carries(RequestKind::Decide) && anchor.contains(&packet.to) => Fate::Drop,
+            true if packet.carries(RequestKind::PromiseVotes) || is_takeover && packet.to == manager => {
+                Fate::Drop
+            }
             _ => Fate::Deliver,
         }
     });
@@ -106,12 +109,14 @@ fn managers_second_a_silent_coordinator_for_a_reader() {
         let (before, mut is_cut_off, mut proposals) = (ring.events(), false, 0);
         ring.intercept(move |packet| {
             let was_cut_off = is_cut_off;
-            is_cut_off |= packet.carries("Baton");
-            proposals += usize::from(packet.carries("AcceptVotes") && packet.from != coordinator);
+            is_cut_off |= packet.carries(RequestKind::ChainedVotes);
+            proposals += usize::from(packet.carries(RequestKind::AcceptVotes) && packet.from != coordinator);
             match was_cut_off && (packet.from == coordinator || packet.to == coordinator) {
                 true if packet.from == coordinator => Fate::Hold,
                 true => Fate::Drop,
-                false if is_proposal_lost && proposals < 5 && packet.carries("AcceptVotes") => Fate::Drop,
+                false if is_proposal_lost && proposals < 5 && packet.carries(RequestKind::AcceptVotes) => {
+                    Fate::Drop
+                }
                 false => Fate::Deliver,
             }
         });

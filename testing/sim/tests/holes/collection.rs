@@ -3,6 +3,7 @@ use std::time::Duration;
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -13,7 +14,7 @@ fn a_key_whose_tombstone_is_half_collected_can_be_written() {
     let (collector, dying) = (MachineId(0), MachineId(4));
     write(&mut ring, collector, |attempt| Request::of([put("k", format!("old {attempt}"))]));
     lose(&mut ring, move |envelope| {
-        envelope.from == dying && envelope.to != collector && envelope.carries("Standings")
+        envelope.from == dying && envelope.to != collector && envelope.carries(MessageKind::Heartbeats)
     });
     write(&mut ring, collector, |_| Request::of([Step::Delete(Span::key("k"))]));
     ring.run_for(PROMISE);
@@ -64,7 +65,7 @@ fn outlast_a_tombstone(slow_read: Request) {
     write(&mut ring, writer, |attempt| Request::of([put("k", attempt.to_string())]));
     ring.run_for(SECOND);
     // Its own replica answers at once, and the others only after they have collected the tombstone.
-    lose(&mut ring, move |envelope| envelope.from == reader && envelope.carries("Read"));
+    lose(&mut ring, move |envelope| envelope.from == reader && envelope.carries(RequestKind::Read));
     ring.submit(reader, 1, slow_read, 6 * PROMISE);
     ring.run_for(SECOND);
     assert_eq!(read(&mut ring, writer, Span::key("k")), ["k"]);

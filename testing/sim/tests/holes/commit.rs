@@ -1,6 +1,7 @@
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
@@ -35,12 +36,12 @@ fn a_recovery_that_finds_a_commit_tells_every_segment() {
         let [recoverer, witness, _] = groups[anchor][..] else { unreachable!("three replicas") };
         read(&mut ring, coordinator, Span::new("a", "zz"));
         ring.intercept(move |envelope| {
-            let is_recovery = envelope.carries("PromiseVotes");
+            let is_recovery = envelope.carries(RequestKind::PromiseVotes);
             match (envelope.from, envelope.to) {
-                (_, to) if envelope.carries("Prepare") && to == recoverer => Fate::Hold,
-                (_, to) if envelope.carries("AcceptVotes") && to != witness => Fate::Drop,
+                (_, to) if envelope.carries(RequestKind::Prepare) && to == recoverer => Fate::Hold,
+                (_, to) if envelope.carries(RequestKind::AcceptVotes) && to != witness => Fate::Drop,
                 pair if is_recovery && pair == (recoverer, witness) => Fate::Deliver,
-                _ if is_recovery || envelope.carries("AcceptedVotes") => Fate::Drop,
+                _ if is_recovery || envelope.carries(ReplyKind::AcceptedVotes) => Fate::Drop,
                 _ => Fate::Deliver,
             }
         });
@@ -51,7 +52,9 @@ fn a_recovery_that_finds_a_commit_tells_every_segment() {
         ring.run_for(3 * SECOND);
 
         let others = groups[1 - anchor].clone();
-        lose(&mut ring, move |envelope| envelope.carries("PromiseVotes") && others.contains(&envelope.from));
+        lose(&mut ring, move |envelope| {
+            envelope.carries(RequestKind::PromiseVotes) && others.contains(&envelope.from)
+        });
         ring.run_for(PROMISE);
         heal(&mut ring);
         ring.run_for(PROMISE);
@@ -85,7 +88,8 @@ fn ring_with_a_write_under_way(fate: impl FnMut(&Envelope) -> Fate + 'static) ->
 /// A coordinator that is still heard is otherwise left alone for over three seconds.
 #[test]
 fn a_lost_outcome_does_not_keep_readers_waiting_for_long() {
-    let is_outcome = |envelope: &Envelope| envelope.from == MachineId(0) && envelope.carries("Decide");
+    let is_outcome =
+        |envelope: &Envelope| envelope.from == MachineId(0) && envelope.carries(RequestKind::Decide);
     let mut ring =
         ring_with_a_write_under_way(move |it| if is_outcome(it) { Fate::Drop } else { Fate::Deliver });
     run_until(&mut ring, Event::Committed);
@@ -96,8 +100,9 @@ fn a_lost_outcome_does_not_keep_readers_waiting_for_long() {
 
 #[test]
 fn a_coordinator_that_is_only_slow_keeps_its_commit() {
-    let mut ring =
-        ring_with_a_write_under_way(|it| if it.carries("AcceptVotes") { Fate::Hold } else { Fate::Deliver });
+    let mut ring = ring_with_a_write_under_way(|it| {
+        if it.carries(RequestKind::AcceptVotes) { Fate::Hold } else { Fate::Deliver }
+    });
     ring.run_for(2 * SECOND);
     heal(&mut ring);
     ring.release(|_| true);

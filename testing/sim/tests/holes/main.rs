@@ -7,6 +7,7 @@ mod commit;
 mod crash_loops;
 mod founding;
 mod moves;
+mod packets;
 mod recovery;
 mod stranded;
 mod twins;

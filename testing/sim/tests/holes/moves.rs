@@ -1,6 +1,7 @@
 //! A disk comes back at another address, and cannot itself ask for a view that names the new one.
 
 use torc_checker::{Request, Span};
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
@@ -15,7 +16,7 @@ fn a_roll_call_reaches_a_predecessor_that_has_moved() {
     write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
     let predecessor = ring.settle().group_of("k").machines()[4];
     // Its successor is seated, but cannot catch up.
-    lose(&mut ring, |envelope| envelope.carries("Survey"));
+    lose(&mut ring, |envelope| envelope.carries(RequestKind::SourceStatus));
     ring.crash(predecessor);
     assert!(ring.step_until(2 * PROMISE, |ring| !sits(ring, predecessor)));
     ring.run_for(SECOND);

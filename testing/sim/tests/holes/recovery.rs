@@ -1,10 +1,13 @@
 use torc_checker::{Outcome, Request, Span};
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_sim::script::*;
 use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
+
+use crate::packets::{spreads_views, spreads_writes};
 
 /// Returns the ids that an operator would have to give up.
 fn destroy(ring: &mut Scenario, machines: &[MachineId]) -> Vec<NodeId> {
@@ -23,13 +26,14 @@ fn an_operator_recovers_the_half_of_a_split_that_the_survivors_never_learned() {
         unreachable!("five replicas")
     };
     write(&mut ring, steward, filler);
-    let is_withheld =
-        move |envelope: &Envelope| envelope.carries("AcceptView") && [survivor, other].contains(&envelope.to);
+    let is_withheld = move |envelope: &Envelope| {
+        envelope.carries(RequestKind::AcceptView) && [survivor, other].contains(&envelope.to)
+    };
     lose(&mut ring, is_withheld);
     run_until(&mut ring, Event::SegmentSplit);
     lose(&mut ring, move |envelope| {
-        let is_news = carries_any(envelope, &["Views", "Moved", "Standings", "PromiseView", "Lookup"]);
-        is_withheld(envelope) || is_news && !(envelope.from == steward && envelope.carries("Read"))
+        let is_news = spreads_views(envelope);
+        is_withheld(envelope) || is_news && !(envelope.from == steward && envelope.carries(RequestKind::Read))
     });
     run_until(&mut ring, Event::ViewChosen);
     // The steward's read tells the others of the upper half alone.
@@ -104,9 +108,8 @@ fn giving_up_a_successor_does_not_give_up_its_predecessor() {
         };
         let successor = ring.running().into_iter().find(|node| ![leaver, laggard, doomed].contains(node));
         lose(&mut ring, move |envelope| {
-            let is_the_write =
-                envelope.to == laggard && carries_any(envelope, &["Prepare", "Decide", "Chunk"]);
-            is_the_write || envelope.carries("Survey")
+            let is_the_write = envelope.to == laggard && spreads_writes(envelope);
+            is_the_write || envelope.carries(RequestKind::SourceStatus)
         });
         write(&mut ring, leaver, |attempt| Request::of([put("k", attempt.to_string())]));
         ring.run_for(SECOND);
@@ -136,12 +139,12 @@ fn a_range_whose_every_replica_is_lost_is_founded_anew() {
         write(&mut ring, former, |attempt| Request::of([put("old", attempt.to_string())]));
         ring.running().into_iter().for_each(|via| _ = read(&mut ring, via, Span::key("old")));
         lose(&mut ring, move |envelope| {
-            envelope.carries("Survey") || [envelope.from, envelope.to].contains(&former)
+            envelope.carries(RequestKind::SourceStatus) || [envelope.from, envelope.to].contains(&former)
         });
         run_until(&mut ring, Event::SeatRepaired);
         ring.run_for(SECOND);
         let members = Topology::of(&ring).group_of("k").machines();
-        lose(&mut ring, |envelope| envelope.carries("Survey"));
+        lose(&mut ring, |envelope| envelope.carries(RequestKind::SourceStatus));
         ring.run_for(3 * SECOND);
         destroy(&mut ring, &members);
         heal(&mut ring);

@@ -3,6 +3,7 @@
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
 
@@ -16,7 +17,7 @@ fn strand(seed: u64) -> Option<(Scenario, Vec<MachineId>)> {
     let [anchor, other] = ["a", "z"].map(|key| topology.group_of(key).machines());
     let absent: Vec<_> = other.into_iter().filter(|node| !anchor.contains(node)).collect();
 
-    lose(&mut ring, |it| it.carries("Decide"));
+    lose(&mut ring, |it| it.carries(RequestKind::Decide));
     let outcome = ring.call(anchor[0], Request::of([put("a", "a"), put("z", "z")]), PROMISE);
     assert!(matches!(outcome, Outcome::Answered(_)));
     let cut_off = absent.clone();
@@ -73,7 +74,7 @@ fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
     };
 
     // The coordinator is the first manager. It reaches only the keeper, and so do the recoveries.
-    lose_besides(&mut ring, |it| carries_any(it, &["Retain", "PromiseVotes"]));
+    lose_besides(&mut ring, |it| carries_any(it, &[RequestKind::Retain, RequestKind::PromiseVotes]));
     ring.run_for(2 * PROMISE);
     assert!(ring.report(keeper).is_some_and(|report| report.retained_commits > 0));
     ring.destroy(managers[0]);
@@ -94,13 +95,17 @@ fn two_managers_that_missed_a_retained_commit_do_not_make_it_forgotten() {
     let ignorant = [managers[3], managers[4]];
     lose(&mut ring, move |it| {
         let is_cut_off = absent.contains(&it.from) || absent.contains(&it.to);
-        is_cut_off || (ignorant.contains(&it.to) && carries_any(it, &["Retain", "Closed", "Promised"]))
+        is_cut_off
+            || (ignorant.contains(&it.to)
+                && (it.carries(RequestKind::Retain)
+                    || it.carries(ReplyKind::Closed)
+                    || it.carries(ReplyKind::Promised)))
     });
     ring.run_for(3 * PROMISE);
     assert!(ignorant.iter().all(|&node| ring.report(node).is_some_and(|it| it.retained_commits == 0)));
 
     // The stranded segment is back, but hears only from those two.
-    lose(&mut ring, |it| carries_any(it, &["Closed", "Decide"]));
+    lose(&mut ring, |it| it.carries(ReplyKind::Closed) || it.carries(RequestKind::Decide));
     ring.run_for(PROMISE);
     heal(&mut ring);
     assert_eq!(read(&mut ring, managers[0], Span::key("z")), ["z"]);

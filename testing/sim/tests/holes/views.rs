@@ -1,8 +1,11 @@
 use torc_checker::{Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
+
+use crate::packets::{spreads_views, spreads_writes};
 
 /// A laggard pulls the whole segment from members who have just heard of its upper half's next view.
 /// If they answered for the lower half alone, it would raise its resolved timestamp past a write that it lacks.
@@ -13,10 +16,12 @@ fn a_source_that_knows_half_of_a_split_does_not_answer_for_the_whole() {
         unreachable!("five replicas")
     };
     let keeps_it_behind = move |envelope: &Envelope| {
-        envelope.to == laggard && (envelope.from == steward || carries_any(envelope, &["Prepare", "Decide"]))
+        envelope.to == laggard
+            && (envelope.from == steward
+                || carries_any(envelope, &[RequestKind::Prepare, RequestKind::Decide]))
     };
     let rule = move |is_lost: bool, envelope: &Envelope| match () {
-        _ if envelope.from == laggard && envelope.carries("Pull") => Fate::Hold,
+        _ if envelope.from == laggard && envelope.carries(RequestKind::Pull) => Fate::Hold,
         _ if is_lost || keeps_it_behind(envelope) => Fate::Drop,
         _ => Fate::Deliver,
     };
@@ -26,9 +31,12 @@ fn a_source_that_knows_half_of_a_split_does_not_answer_for_the_whole() {
     ring.run_for(PROMISE);
 
     let spreads_the_split = move |envelope: &Envelope| {
-        let is_news = carries_any(envelope, &["Views", "Moved", "Standings"]) && !envelope.carries("Read");
-        let is_rival = envelope.from != steward && envelope.carries("PromiseView");
-        is_rival || is_news && (envelope.from == steward || !envelope.carries("Standings"))
+        let is_news = (envelope.carries(MessageKind::Views)
+            || envelope.carries(ReplyKind::Moved)
+            || envelope.carries(MessageKind::Heartbeats))
+            && !envelope.carries(RequestKind::Read);
+        let is_rival = envelope.from != steward && envelope.carries(RequestKind::PromiseView);
+        is_rival || is_news && (envelope.from == steward || !envelope.carries(MessageKind::Heartbeats))
     };
     write(&mut ring, writer, filler);
     ring.intercept(move |envelope| rule(spreads_the_split(envelope), envelope));
@@ -94,8 +102,8 @@ fn an_evicted_member_keeps_its_data_while_its_seat_passes_from_successor_to_succ
     let copies = [first, second].map(|node| (node, ring.copy_disk(node).expect("it has a disk")));
     lose(&mut ring, move |envelope| {
         let spreads_the_write = match [first, second, evicted].contains(&envelope.from) {
-            true => carries_any(envelope, &["Prepare", "Decide", "Chunk"]),
-            false => envelope.carries("Survey"),
+            true => spreads_writes(envelope),
+            false => envelope.carries(RequestKind::SourceStatus),
         };
         spreads_the_write && ![first, second, evicted].contains(&envelope.to)
     });
@@ -136,8 +144,8 @@ fn a_member_that_skipped_a_view_still_answers_the_roll_call_for_half_of_it() {
     write(&mut ring, steward, filler);
     run_until(&mut ring, Event::SegmentSplit);
     lose(&mut ring, move |envelope| {
-        let is_news = carries_any(envelope, &["Views", "Moved", "Standings", "PromiseView", "Lookup"]);
-        is_news && !(envelope.from == steward && envelope.carries("Read"))
+        let is_news = spreads_views(envelope);
+        is_news && !(envelope.from == steward && envelope.carries(RequestKind::Read))
     });
     run_until(&mut ring, Event::ViewChosen);
     // The steward's read tells the others of the upper half alone.
@@ -204,7 +212,7 @@ fn members_that_miss_a_merge_and_the_next_split_still_count_in_a_roll_call() {
 
         if is_evicted {
             // The successors are seated, but never catch up.
-            lose(&mut ring, move |envelope| is_cut(envelope) || envelope.carries("Survey"));
+            lose(&mut ring, move |envelope| is_cut(envelope) || envelope.carries(RequestKind::SourceStatus));
             (0..2).for_each(|_| _ = ring.add_machine());
             ring.run_for(3 * PROMISE);
             assert!(ring.events().get(Event::SeatRepaired) > 0);

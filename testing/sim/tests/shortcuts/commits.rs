@@ -1,5 +1,7 @@
 //! Shortcuts in validating and in recovering a commit.
 
+use torc_protocol::{ReplyKind, RequestKind};
+
 use crate::stage::{Casting, Ends, SECOND, Stage, scan};
 
 pub fn a_write_slips_in_below_the_newest(casting: Casting) -> Stage {
@@ -9,12 +11,13 @@ pub fn a_write_slips_in_below_the_newest(casting: Casting) -> Stage {
     stage.lose(move |packet| packet.from == stamping && packet.to == b);
     stage.lose(move |packet| packet.from == slow && packet.to == a);
     stage.lose(move |packet| packet.from == scanner && packet.to == c);
-    stage.lose(move |packet| packet.to == c && packet.carries("Decide") && packet.from == stamping);
+    stage
+        .lose(move |packet| packet.to == c && packet.carries(RequestKind::Decide) && packet.from == stamping);
     let writing = stage.begin_puts(stamping, ["k2", "z2"]);
     stage.finish(writing);
 
     // A transaction has scanned the range when k1 appears in it. The highest timestamp is still k2's.
-    let prepare = stage.hold(move |packet| packet.carries("Prepare") && packet.from == scanner);
+    let prepare = stage.hold(move |packet| packet.carries(RequestKind::Prepare) && packet.from == scanner);
     let summary = stage.write("summary");
     let summing = stage.begin(scanner, [scan(), summary]);
     stage.await_catch(&prepare);
@@ -29,7 +32,8 @@ pub fn the_coordinator_asks_too_late(casting: Casting) -> Stage {
     let (mut stage, _, [coordinator, reader, _]) = casting.trio(|_| {});
 
     // The managers commit a write without its coordinator, and in time forget all about it.
-    let report = stage.lose(move |packet| packet.carries("AcceptedVotes") && packet.to == coordinator);
+    let report =
+        stage.lose(move |packet| packet.carries(ReplyKind::AcceptedVotes) && packet.to == coordinator);
     let write = stage.write("k");
     let writing = stage.begin(coordinator, [write]);
     stage.await_catch(&report);

@@ -1,6 +1,7 @@
 //! Shortcuts in combining a majority's pages.
 
 use torc_checker::Request;
+use torc_protocol::RequestKind;
 
 use crate::stage::{Casting, Stage, scan};
 
@@ -14,7 +15,7 @@ pub fn one_replica_missed_a_delete(casting: Casting) -> Stage {
 
 pub fn one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it(casting: Casting) -> Stage {
     let (mut stage, [a, b, c], _) = casting.trio(|_| {});
-    stage.lose(|packet| packet.carries("Pull"));
+    stage.lose(|packet| packet.carries(RequestKind::Pull));
     stage.put(a, "k");
     stage.without(c, |stage| stage.delete(a, "k"));
     stage.without(b, |stage| _ = stage.ask(a, Request::of([scan()])));
@@ -24,7 +25,7 @@ pub fn one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it(casting: 
 /// c's page looks just as a's does in the story above, but here the key is alive.
 pub fn one_replica_missed_a_put_but_not_a_later_delete(casting: Casting) -> Stage {
     let (mut stage, [a, b, c], _) = casting.trio(|_| {});
-    stage.lose(|packet| packet.carries("Pull"));
+    stage.lose(|packet| packet.carries(RequestKind::Pull));
     stage.without(c, |stage| ["k1", "k2"].into_iter().for_each(|key| stage.put(a, key)));
     stage.without(b, |stage| {
         stage.delete(a, "k2");

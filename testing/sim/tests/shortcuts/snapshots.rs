@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use torc_checker::{Request, Step};
+use torc_protocol::RequestKind;
 use torc_sim::{CallId, Layout, MachineId};
 
 use crate::stage::{Casting, Ends, Rule, SECOND, Stage, get, scan, scan_z};
@@ -19,8 +20,9 @@ pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
     stage.ask(reader, Request::of([get("a"), get("z")]));
 
     // All replicas of `a` say it is absent, and all replicas of `z` that it has been written.
-    let slow = stage
-        .hold(move |packet| packet.carries("Read") && packet.from == reader && far_end.contains(&packet.to));
+    let slow = stage.hold(move |packet| {
+        packet.carries(RequestKind::Read) && packet.from == reader && far_end.contains(&packet.to)
+    });
     let reading = stage.begin(reader, [get("a"), get("z")]);
     stage.run_for(SECOND / 5);
     let both = [stage.write("a"), stage.write("z")];
@@ -33,7 +35,7 @@ pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
 /// Begins a read that finds its range busy, and holds it where it asks for a fence.
 fn ask_for_fence<const N: usize>(stage: &mut Stage, via: MachineId, steps: [Step; N]) -> (CallId, Rc<Rule>) {
     stage.put(via, "k0");
-    let asking = stage.hold(|packet| packet.carries("Establish"));
+    let asking = stage.hold(|packet| packet.carries(RequestKind::Establish));
     let reading = stage.begin(via, steps);
     stage.await_catch(&asking);
     (reading, asking)
@@ -44,8 +46,9 @@ fn two_writes_overtake_the_mark(casting: Casting, fence_timeout: Duration) -> St
     let (mut stage, Ends { k, fast, slow: [reader, slow, _], .. }) =
         casting.two_ends(|tuning| tuning.fence_timeout = fence_timeout);
     let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
-    let marking = stage
-        .hold(move |packet| k.contains(&packet.to) && (packet.carries("Release") || packet.carries("Read")));
+    let marking = stage.hold(move |packet| {
+        k.contains(&packet.to) && (packet.carries(RequestKind::Release) || packet.carries(RequestKind::Read))
+    });
     stage.lift(asking);
     stage.await_catch(&marking);
     stage.put(fast, "z1");
@@ -68,8 +71,9 @@ pub fn an_acknowledged_writer_is_still_pending(casting: Casting) -> Stage {
     let (reading, asking) = ask_for_fence(&mut stage, reader, [scan()]);
 
     // k1 is acknowledged far above what its replicas have proposed, and they are not told. k2 lies below it.
-    let decision = stage
-        .hold(move |packet| packet.carries("Decide") && packet.from == stamping && k.contains(&packet.to));
+    let decision = stage.hold(move |packet| {
+        packet.carries(RequestKind::Decide) && packet.from == stamping && k.contains(&packet.to)
+    });
     let writing = stage.begin_puts(stamping, ["k1", "z1"]);
     stage.finish(writing);
     stage.put(slow, "k2");
@@ -86,10 +90,10 @@ pub fn a_duplicate_lets_a_writer_through_the_fence(casting: Casting) -> Stage {
     let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
 
     // The youngest pending writer has a fast clock, so slow ones will seem older for a while yet.
-    let decision = stage.hold(move |packet| packet.carries("Decide") && packet.from == fast);
+    let decision = stage.hold(move |packet| packet.carries(RequestKind::Decide) && packet.from == fast);
     stage.put(fast, "z1");
-    let settling = stage.echo(move |packet| packet.carries("Settle") && k.contains(&packet.to));
-    let marking = stage.hold(move |packet| packet.carries("Release") && k.contains(&packet.to));
+    let settling = stage.echo(move |packet| packet.carries(RequestKind::Settle) && k.contains(&packet.to));
+    let marking = stage.hold(move |packet| packet.carries(RequestKind::Release) && k.contains(&packet.to));
     stage.lift(asking);
     stage.await_catch(&settling);
     stage.lift(decision);

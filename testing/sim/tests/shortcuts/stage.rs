@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use torc_checker::{Request, Response, Span, Step};
+use torc_protocol::RequestKind;
 use torc_protocol::config::{Bug, Tuning};
 pub use torc_sim::script::{SECOND, get};
 use torc_sim::script::{put, range};
@@ -66,7 +67,7 @@ impl Casting {
             stage.ask(stamping, Request::of([scan_z()]));
         }
         // Anti-entropy would carry the fast clock from group to group.
-        stage.lose(|packet| packet.carries("Pull"));
+        stage.lose(|packet| packet.carries(RequestKind::Pull));
         stage.set_clock_ahead(fast);
         stage.put(fast, "z0");
         stage.run_for(3 * FAST_BY);

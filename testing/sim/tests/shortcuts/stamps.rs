@@ -2,20 +2,21 @@
 
 use rayon::prelude::*;
 use torc_checker::Request;
+use torc_protocol::RequestKind;
 
 use crate::TELLINGS;
 use crate::stage::{Casting, Ends, SECOND, Stage, scan, scan_z};
 
 pub fn the_last_lock_comes_after_the_cut(casting: Casting) -> Stage {
     let (mut stage, Ends { k, fast, stamping, slow: [p, q, _] }) = casting.two_ends(|_| {});
-    let last_lock = stage.hold(move |packet| packet.carries("Prepare") && k.contains(&packet.to));
+    let last_lock = stage.hold(move |packet| packet.carries(RequestKind::Prepare) && k.contains(&packet.to));
     let writing = stage.begin_puts(stamping, ["k1", "z1"]);
     stage.run_for(SECOND / 5);
 
     // The reader will show z1 but not z2, although k1 is still absent after z2 has been acknowledged.
     let reading = stage.begin(fast, [scan_z()]);
     stage.run_for(SECOND / 3);
-    let repeats = stage.lose(move |packet| packet.carries("Read") && packet.from == fast);
+    let repeats = stage.lose(move |packet| packet.carries(RequestKind::Read) && packet.from == fast);
     stage.put(p, "z2");
     stage.get(q, "k1");
     stage.lift(last_lock);
@@ -38,8 +39,8 @@ pub fn only_the_anchor_hears_the_timestamp(casting: Casting) -> Stage {
 pub fn a_later_reader_cuts_lower(casting: Casting) -> Stage {
     let (mut stage, Ends { fast, stamping, slow: [p, q, _], .. }) = casting.two_ends(|_| {});
     // The coordinator has to gather the stamps itself, so no manager hears of the timestamp yet.
-    stage.lose(move |packet| packet.carries("Baton") && packet.from == stamping);
-    let votes = stage.hold(move |packet| packet.carries("AcceptVotes") && packet.from == stamping);
+    stage.lose(move |packet| packet.carries(RequestKind::ChainedVotes) && packet.from == stamping);
+    let votes = stage.hold(move |packet| packet.carries(RequestKind::AcceptVotes) && packet.from == stamping);
     let writing = stage.begin_puts(stamping, ["z1"]);
     stage.await_catch(&votes);
 
@@ -63,7 +64,7 @@ fn a_range_can_be_read_while_the_view_that_stamped_it_is_out_of_reach() {
             Casting::new(seed, None).two_ends(|tuning| tuning.commit_timeout = SECOND / 4);
         let writing = stage.begin_puts(stamping, ["k1", "z1"]);
         stage.finish(writing);
-        stage.lose(|packet| packet.carries("Mark"));
+        stage.lose(|packet| packet.carries(RequestKind::Mark));
         assert!(stage.ask(reader, Request::of([scan()])).is_some(), "seed {seed}");
         stage.judge().unwrap();
     });

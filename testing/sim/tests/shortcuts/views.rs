@@ -3,6 +3,8 @@
 use rayon::prelude::*;
 use torc_checker::{Compare, Operand, Relation, Request, Span};
 use torc_protocol::config::Bug;
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
+use torc_sim::script::carries_any;
 use torc_sim::{Layout, MachineId};
 
 use crate::TELLINGS;
@@ -27,7 +29,9 @@ fn two_disjoint_majorities(casting: Casting) -> (Stage, usize) {
 
     // a, b and f are a majority of the new view. c, d and e are one of the old, and no gossip tells them.
     stage.cut_off([a, b, f]);
-    stage.lose(|packet| ["Standings", "Views", "Announce"].iter().any(|kind| packet.carries(kind)));
+    stage.lose(|packet| {
+        carries_any(packet, &[MessageKind::Heartbeats, MessageKind::Views, MessageKind::Announce])
+    });
     let commits = [f, e].into_iter().filter(|&via| create(&mut stage, via)).count();
     (stage, commits)
 }
@@ -58,13 +62,13 @@ pub fn the_first_source_missed_the_write(casting: Casting) -> Stage {
     let (mut stage, [a, b, c], [x, ..]) = casting.trio(|_| {});
 
     // A spare has copied the bulk of a's seat, and is about to claim it, when a and b take a write.
-    let claim = stage.hold(|packet| packet.carries("PromiseView"));
+    let claim = stage.hold(|packet| packet.carries(RequestKind::PromiseView));
     stage.leave(a);
     stage.await_catch(&claim);
     stage.without(c, |stage| stage.put(b, "k"));
 
     // Only c tells the newcomer what it has, and those two are a majority.
-    stage.lose(move |packet| packet.carries("Surveyed") && packet.from != c);
+    stage.lose(move |packet| packet.carries(ReplyKind::SourceStatus) && packet.from != c);
     stage.lift(claim);
     stage.run_for(SECOND);
     stage.cut_off([a, b]);

@@ -140,20 +140,20 @@ fn balance(mut trial: Trial, rest: u64, seconds: u64, newcomers: u64) -> io::Res
 /// Fails if a day had a wrong answer or a panic. A missed target is only reported.
 fn play_days(named: &[Day], prints_timeline: bool, setup: &Setup) -> io::Result<bool> {
     let chosen = if named.is_empty() { Day::value_variants() } else { named };
-    let began = Instant::now();
+    // A day takes minutes, so each is printed as soon as it has ended.
     let play = |&day: &Day| {
         let result = days::play(day, setup);
-        eprintln!("{day} has ended after {:.0?}", began.elapsed());
-        (day, result)
-    };
-    let results: Vec<_> = chosen.par_iter().with_max_len(1).map(play).collect();
-
-    for summary in results.iter().filter_map(|(_, result)| result.as_ref().ok()) {
-        writeln!(stdout(), "{}", summary.details())?;
-        if prints_timeline {
-            writeln!(stdout(), "{}", summary.timeline())?;
+        if let Ok(summary) = &result {
+            let mut out = stdout().lock();
+            writeln!(out, "{}", summary.details())?;
+            if prints_timeline {
+                writeln!(out, "{}", summary.timeline())?;
+            }
         }
-    }
+        Ok((day, result))
+    };
+    let results: Vec<_> = chosen.par_iter().with_max_len(1).map(play).collect::<io::Result<_>>()?;
+
     writeln!(stdout(), "{}", Summary::HEADING)?;
     for (day, result) in &results {
         match result {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_protocol::config::Tuning;
+use torc_protocol::config::{Bug, Tuning};
 
 use super::site::SHRINKAGE;
 use super::visits::Kind;
@@ -115,6 +115,9 @@ pub struct Setup {
     /// About how many segments recent changes has in an old ring
     #[arg(long, default_value_t = 1000)]
     pub old_segments: u16,
+    /// Plants this bug, to show whether the checks notice it
+    #[arg(long)]
+    pub bug: Option<Bug>,
 }
 
 impl Setup {
@@ -155,7 +158,7 @@ impl Setup {
     }
 }
 
-pub fn tuning(day: Day) -> Tuning {
+pub fn tuning(day: Day, setup: &Setup) -> Tuning {
     let usual = Tuning::default();
     let mut tuning = Tuning {
         suspect_rate: if day == Day::Calm { 0.0 } else { 0.005 },
@@ -166,6 +169,7 @@ pub fn tuning(day: Day) -> Tuning {
         min_segment_bytes: usual.min_segment_bytes / SHRINKAGE as u64,
         max_segment_bytes: usual.max_segment_bytes / SHRINKAGE as u64,
         trace_after: Kind::Read.limit(),
+        planted_bug: setup.bug,
         ..usual
     };
     if day == Day::OldRing {

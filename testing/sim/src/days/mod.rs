@@ -60,7 +60,7 @@ impl<'a> Play<'a> {
         let mut layout = Layout::even(setup.nodes.into(), REPLICAS);
         // Nodes are dealt to the sites in turn, and a host's name includes its site.
         layout.nodes_per_host = usize::from(setup.nodes_per_machine) * layout.sites.len();
-        let mut ring = Scenario::deserted(setup.seed, layout, day::tuning(day));
+        let mut ring = Scenario::deserted(setup.seed, layout, day::tuning(day, setup));
         ring.ignore_invariants();
         ring.max_packets_a_second = usize::MAX;
         ring.use_tcp();

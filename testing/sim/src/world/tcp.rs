@@ -54,18 +54,34 @@ struct HeldUp {
     slot: Slot,
     /// When it reaches the other machine, which hands it over only once those before it are there.
     arrival: Duration,
-    /// If the retransmission is lost too, it waits for its timeouts.
-    was_lost_once: bool,
+    /// How many of its transmissions are yet to be found lost, and when the latest left.
+    losses: u32,
+    sent_at: Duration,
+}
+
+/// How long it takes to find this many losses of one packet by timeouts alone.
+fn timeouts(losses: u32, one_way: Duration) -> Duration {
+    (LEAST_TIMEOUT + 2 * one_way) * (2u32.pow(losses) - 1)
 }
 
 impl Stream {
-    /// Fast retransmission: the packets that have been lost once arrive by `latest`.
-    fn hasten(&mut self, latest: Duration, now: Duration, schedule: &mut Schedule<WorldEvent>) {
+    /// Fast retransmission: the acknowledgement of a packet that leaves at `departure` shows the gaps before it.
+    fn hasten(
+        &mut self,
+        departure: Duration,
+        one_way: Duration,
+        now: Duration,
+        schedule: &mut Schedule<WorldEvent>,
+    ) {
         self.held_up.retain(|packet| packet.slot.at > now);
         let mut in_order = now;
         for packet in &mut self.held_up {
-            if packet.was_lost_once {
-                packet.arrival = packet.arrival.min(latest);
+            if packet.losses > 0 && packet.sent_at <= departure {
+                packet.losses -= 1;
+                // Linux allows a quarter of a round trip for reordering.
+                packet.sent_at = departure + 2 * one_way + one_way / 2;
+                packet.arrival =
+                    packet.arrival.min(packet.sent_at + timeouts(packet.losses, one_way) + one_way);
             }
             in_order = in_order.max(packet.arrival);
             if let Some(event) = schedule.cancel(packet.slot) {
@@ -135,23 +151,19 @@ impl World {
 
         let stream = &mut connection.streams[usize::from(from < to)];
         let jitter = Duration::from_micros(self.dice.among(0..=MOST_JITTER_MICROS) as u64);
-        let mut arrival = departure + one_way + jitter;
-        let mut timeout = LEAST_TIMEOUT + 2 * one_way;
         let mut losses = 0;
         while tcp.losses.get(&from).is_some_and(|&loss| self.dice.chance(loss)) {
-            arrival += timeout;
-            timeout *= 2;
             losses += 1;
         }
+        let arrival = departure + timeouts(losses, one_way) + one_way + jitter;
         if losses == 0 {
-            // The acknowledgement of this packet shows the gap, and then the retransmission crosses.
-            stream.hasten(arrival + 2 * one_way + one_way / 2, self.now, &mut self.schedule);
+            stream.hasten(departure, one_way, self.now, &mut self.schedule);
         }
         stream.last_arrival = stream.last_arrival.max(arrival);
         let at = stream.last_arrival;
         let slot = self.schedule.plan(at, WorldEvent::Arrival(envelope));
         if losses > 0 || !stream.held_up.is_empty() {
-            stream.held_up.push(HeldUp { slot, arrival, was_lost_once: losses == 1 });
+            stream.held_up.push(HeldUp { slot, arrival, losses, sent_at: departure });
         }
         if let Some(WorldEvent::Arrival(envelope)) = self.schedule.get(slot) {
             self.trace_packet(envelope, format_args!("due {:.6}", at.as_secs_f64()));

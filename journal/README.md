@@ -48,6 +48,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [The runs on 400 nodes](four-hundred-nodes.md) | Both long runs at three sites in full, and the commands to repeat them |
 | [What 400 nodes changed](fleet.md) | Shared pages, funnels, and what only showed between sites |
 | [Where 0.1.0 falls short](shortfalls.md) | Sick machines, lost sites, long listings and the cost of an edit, measured before work on them began |
+| [The harder days in the simulator](harder-days.md) | The on-time share of each day in virtual time, how it compares with real machines, and what the misses come from |
 | [Libraries](libraries.md) | Where the first choice was left |
 | [Layers, and the field's words](layers.md) | How the protocol crate was given walls without changing what it does |
 

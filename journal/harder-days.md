@@ -6,7 +6,7 @@ conditions in virtual time. This entry has its first results, how far they can b
 
 ## Results
 
-These are from seed 0, one run each, with the protocol as it was in `1ecfb94`. No day had a wrong answer. The machine was
+These are from seed 0, one run each, on commits from `1ecfb94` to `07b2ef8`. No run that finished had a wrong answer. The machine was
 too busy to finish every day at the default of 100 nodes, so some rows are from smaller rings or shorter days. A smaller ring flatters a lost
 site, since each node has fewer dead peers to find out about.
 
@@ -16,6 +16,7 @@ site, since each node has fewer dead peers to find out about.
 | `ordinary` | 100 | 99.858% | no | 98.51% | 99.50% | 41, 125, 219, 144 |
 | `slow-disk` | 100 | 99.880% | no | 98.78% | 99.64% | 41, 125, 260, 146 |
 | `slow-disk-tail` | 100 | 99.805% | no | 98.54% | 99.33% | 41, 151, 269, 169 |
+| `packet-loss` | 100, for 20 s | 99.474% | no | 98.28% | 99.27% | 60, 163, 135, 167 |
 | `packet-loss-tail` | 100, for 20 s | 99.827% | no | 98.85% | 99.72% | 41, 166, 195, 195 |
 | `pause` | 100 | 99.857% | no | 98.78% | 99.65% | 41, 138, 257, 146 |
 | `pause-tail` | 100 | 99.803% | no | 98.54% | 99.48% | 41, 150, 358, 198 |
@@ -32,7 +33,7 @@ site, since each node has fewer dead peers to find out about.
 | `crawl` | 100 | 99.832% | no | 98.39% | 99.39% | 41, 139, 247, 177 |
 
 A lost site is held to 99% in its worst ten seconds, and the other days to 99.9% in all.
-A dash means that over 1% were never served. The run of `old-ring` and `packet-loss` did not finish in the time that there was.
+A dash means that over 1% were never served. The run of `old-ring` did not finish in the time that there was.
 
 Even the calm day uses three quarters of the allowance. Half of its misses are pages of recent changes, and most of the rest are reads
 at the far site. The ring is still moving about two seats a second then, which a longer `--warm-up` might end. Every other day

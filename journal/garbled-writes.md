@@ -61,6 +61,24 @@ A node that takes over a minute to fill a file does not reuse it, and so keeps p
 
 Each flush and compaction in RocksDB now also writes the whole manifest and renames `CURRENT`, off the path of requests. That was not timed on a large store.
 
+### On a whole ring
+
+`d2c46d6` is from before this fix. `de8b225` has it, with many other changes to the protocol, so a difference cannot be laid on the WAL alone.
+Release builds of the two ran [the same trial of 25 nodes](layers.md#what-it-cost) in turn. The bytes are all that the machine wrote
+during a trial, its load included, by `pgpgout` in `/proc/vmstat`.
+
+| pair | server CPU an operation, µs: before | after | GiB written: before | after | on time: before | after |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 283 | 292 | 35.4 | 36.8 | 69.1% | 53.8% |
+| 2 | 300 | 298 | 36.2 | 35.2 | 82.9% | 90.1% |
+| 3 | 304 | 301 | 37.8 | 38.2 | 85.0% | 53.6% |
+| 4 | 196 | 215 | 36.8 | 44.4 | 100.000% | 100.000% |
+
+No answer was wrong, and every audit was clean. During the first three pairs the host was crowded, and neither commit held the rate.
+They show no difference in CPU or bytes, though the later commit had fewer answers on time in two of them. In the only quiet pair, the later
+commit took 9% more CPU and wrote 21% more. The eight runs made for the layers all have this fix, and wrote between 37.8 and 41.8 GiB.
+So the ring probably writes about a tenth more than it did. That rests on one quiet run of the old code, and whether the CPU has risen is still open.
+
 ## Finding it at random
 
 The WAL moved to a crate of its own, without RocksDB and behind a trait of two methods. In the seeds that draw `garbled-write`, the simulated

@@ -25,6 +25,8 @@ pub struct Settings {
     pub invitation: Option<PathBuf>,
     /// Shifts the wall clock, for fault drills.
     pub clock_offset_ms: i64,
+    /// Ignores the boot token at the start, for fault drills.
+    pub after_power_cut: bool,
     /// Where a fault drill changes that offset, and the bandwidth for copies, while the node runs.
     pub drill_file: Option<PathBuf>,
     /// Has the allocator return its free memory to the system. It is called only while the node is quiet.

@@ -44,8 +44,7 @@ pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Erro
     let transport =
         Transport::start(ConnectionGate::new(peers, Port::Peers, trust.clone()), advertised.peer, is_joining);
     let meters = Arc::new(Meters::new(settings.data.clone(), trust.clone()));
-    let (driver, node) =
-        Driver::start(config, settings.log_slow_requests, settings.wall_clock(), store, transport, meters)?;
+    let (driver, node) = Driver::start(config, settings, store, transport, meters)?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
     tokio::spawn(client_port::serve(

@@ -45,7 +45,7 @@ mod node;
 #[cfg(test)]
 mod checks;
 
-pub use io::{Output, RequestId, Stop, SyncTicket};
+pub use io::{BootToken, Output, RequestId, Stop, SyncTicket};
 pub use node::Node;
 pub use types::{
     api, config, events, formats, identity, keys, refusals, report, store, time, trace, transitions,

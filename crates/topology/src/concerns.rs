@@ -4,13 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Serialize;
-use torc_protocol::identity::Location;
+use torc_protocol::identity::{Location, Peer};
 use torc_protocol::report::{Report, UnreachablePeer};
 
 use crate::{ReplicaStatus, Segment, Topology, abridge};
 use Severity::{Mending, NeedsPerson, Notice, Well};
 
 const NODES_NAMED: usize = 3;
+/// Somebody has to go to each of these, so more are named.
+const MISSING_NAMED: usize = 20;
 /// Once this share of all the donated space is used, repairs begin to run out of places to go.
 const FULL_SHARE: f64 = 0.85;
 
@@ -69,7 +71,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
             "The ring has {nodes} of the {replicas} nodes that it needs to begin. Start more."
         ));
     }
-    let flaws = flawed_ranges(topology, replicas).chain(fullness(topology));
+    let flaws = flawed_ranges(topology, replicas).chain(awaited(topology)).chain(fullness(topology));
     let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
     strangers(topology).chain(unreachable(topology)).chain(ailments).chain(flaws).collect()
 }
@@ -218,6 +220,28 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         severity,
         text: format!("{flaw} {}. {advice}", abridge::ranges(&ranges)),
     })
+}
+
+/// The machines without which some keys cannot be served.
+fn awaited(topology: &Topology) -> Option<Concern> {
+    let stranded = topology.segments.iter().filter(|segment| !segment.serves() && !segment.may_soon_serve());
+    let missing: BTreeSet<Peer> = stranded.flat_map(Segment::missing).collect();
+    if missing.is_empty() {
+        return None;
+    }
+    // A predecessor is no member any more, but may still be somebody's contact.
+    let members = topology.segments.iter().flat_map(|it| &it.members).map(|it| (it.peer.id, &it.location));
+    let contacts = topology.nodes.iter().flat_map(|it| &it.contacts).map(|it| (it.peer.id, &it.location));
+    let locations: HashMap<_, _> = contacts.chain(members).collect();
+    let describe = |peer: &Peer| match locations.get(&peer.id) {
+        Some(location) => format!("{} ({})", location.host, peer.address),
+        None => peer.address.to_string(),
+    };
+    let text = format!(
+        "The ring is waiting for {}.",
+        name_some(missing.iter().map(describe).collect(), MISSING_NAMED)
+    );
+    Some(Concern { severity: NeedsPerson, text })
 }
 
 /// One full node is no concern, since the ring balances round it.

@@ -84,7 +84,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => node::run(args)?,
         Command::Join(args) => block_on(join::run(args))?,
         Command::Up(args) => block_on(up::run(args))?,
-        Command::Status(args) => block_on(status::run(args))?,
+        Command::Status(args) => return block_on(status::run(args)),
         Command::SafeToStop(args) => block_on(safe_to_stop::run(args))?,
         Command::Recover(args) => block_on(recover::run(args))?,
         Command::Authority(args) => block_on(authority::run(args))?,
@@ -106,6 +106,6 @@ fn print_completions(shell: Shell) -> io::Result<()> {
     io::stdout().write_all(&script)
 }
 
-fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

@@ -95,6 +95,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
     #[arg(value_parser = value_parser!(i64).range(-YEAR_MS..=YEAR_MS), help_heading = "Fault drills")]
     clock_offset_ms: i64,
+    /// Start as if the machine had been rebooted, and so without proof that the data folder is no old copy
+    #[arg(long, help_heading = "Fault drills")]
+    after_power_cut: bool,
     /// Read this JSON file every second; its `clock_offset_ms` and `copy_mib_per_second` override those flags
     #[arg(long, value_name = "FILE", help_heading = "Fault drills")]
     drill_file: Option<PathBuf>,
@@ -183,6 +186,7 @@ impl Args {
             log_slow_requests: self.log_slow_requests,
             invitation: self.invitation,
             clock_offset_ms: self.clock_offset_ms,
+            after_power_cut: self.after_power_cut,
             drill_file: self.drill_file,
             release_memory: crate::allocator::release_memory,
         })

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStringExt;
+use std::process::ExitCode;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -17,6 +18,9 @@ use torc_topology::{
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
+
+/// The exit code when the ring needs a person. With `--json` the report says so instead.
+const NEEDS_PERSON: u8 = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +37,7 @@ pub struct Args {
     locate: Option<OsString>,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<ExitCode> {
     let topology = Caller::new(&args.entrance.certificates)?.look(&args.entrance.endpoint, args.once).await?;
     let text = match args.locate {
         Some(key) => format!("{}\n\n{}", verdict(&topology), replicas_of(&topology, &key.into_vec().into())),
@@ -42,9 +46,11 @@ pub async fn run(args: Args) -> Result<()> {
     };
     match writeln!(io::stdout(), "{text}") {
         // A reader such as `head` has seen all that it wants.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        outcome => Ok(outcome?),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        outcome => outcome?,
     }
+    let needs_person = topology.verdict().severity == Severity::NeedsPerson;
+    Ok(if needs_person && !args.json { ExitCode::from(NEEDS_PERSON) } else { ExitCode::SUCCESS })
 }
 
 fn as_json(topology: &Topology) -> Value {

@@ -21,7 +21,7 @@ const MOST_BLOCKS: usize = 16;
 
 impl Drill<'_> {
     pub async fn garble_last_writes(&mut self, victims: &[Id], outage: Duration) -> Result<()> {
-        self.ring.kill(victims).await?;
+        self.ring.cut_power(victims).await?;
         for &id in victims {
             let node = &self.ring.nodes[id];
             garble_last_write(&node.disk.join("store"), &mut self.rng)

@@ -69,7 +69,12 @@ impl Drill<'_> {
                 self.trials.push(trial);
                 self.ring.start(victims)
             }
-            Fault::Kill | Fault::Blackout => {
+            Fault::Blackout => {
+                self.ring.cut_power(victims).await?;
+                sleep(outage).await;
+                self.ring.start(victims)
+            }
+            Fault::Kill => {
                 self.ring.kill(victims).await?;
                 sleep(outage).await;
                 self.ring.start(victims)

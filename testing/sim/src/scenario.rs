@@ -55,6 +55,7 @@ impl Scenario {
             clock_skew: Duration::ZERO,
             clock_drift: 0.0,
             has_wal: false,
+            share_of_kills: 0.0,
             batching: 0.0,
             tuning,
         };

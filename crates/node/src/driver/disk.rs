@@ -7,9 +7,9 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
-use torc_protocol::SyncTicket;
+use torc_protocol::{BootToken, SyncTicket};
 
-pub struct Disk<Ticket = SyncTicket> {
+pub struct Disk<Ticket = (SyncTicket, BootToken)> {
     newest: Arc<Mutex<Option<Ticket>>>,
     /// Dropping it ends the thread, so it must come first.
     bell: SyncSender<()>,

@@ -3,6 +3,7 @@
 //! Each turn takes in everything that is ready before it asks for outputs, so that under load many
 //! requests share a packet, a write and a sync.
 
+mod boot_token;
 mod disk;
 mod handle;
 mod line_limit;
@@ -17,18 +18,19 @@ use std::io;
 use std::mem;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use crate::Settings;
 use tokio::sync::{mpsc, watch};
 use torc_etcd_api::{Executed, Identity};
 use torc_protocol::config::Config;
 use torc_protocol::report::{Report, Vitals};
-use torc_protocol::time::Timestamp;
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::DiskStore;
 
 use crate::meters::Meters;
 use crate::transport::{Route, Transport};
+use boot_token::TokenFile;
 use disk::Disk;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
@@ -63,26 +65,32 @@ pub struct Driver {
 impl Driver {
     pub fn start(
         mut config: Config,
-        log_slow_requests: Option<Duration>,
-        wall: Timestamp,
+        settings: &Settings,
         store: DiskStore,
         (transport, packets): (Arc<Transport<Packet>>, mpsc::Receiver<Packet>),
         meters: Arc<Meters>,
     ) -> io::Result<(Self, Handle)> {
         let (sender, commands) = mpsc::channel(WAITING_COMMANDS);
         let (syncer, synced, disk_meters) = (store.syncer(), sender.clone(), meters.clone());
-        let disk = Disk::start(move |ticket| {
+        let token_file = TokenFile::open(&settings.data)
+            .inspect_err(|error| tracing::warn!(%error, "no boot token; a restart will count as a power cut"))
+            .ok();
+        let token = token_file.as_ref().filter(|_| !settings.after_power_cut).and_then(TokenFile::read);
+        let disk = Disk::start(move |(ticket, token)| {
             disk_meters.time_sync(|| syncer.sync());
+            if let Some(file) = &token_file {
+                file.note(token);
+            }
             // Nobody is listening only while the process exits.
             let _ = synced.blocking_send(Command::Synced(ticket));
         })?;
-        if let Some(threshold) = log_slow_requests {
+        if let Some(threshold) = settings.log_slow_requests {
             config.tuning.trace_after = config.tuning.trace_after.min(threshold);
         }
         let timer = Timer::new();
         // Clones of one virtual machine may start at the same uptime, so the seed must not come from a clock.
         let seed = getrandom::u64().map_err(io::Error::other)?;
-        let node = Node::start(config, Box::new(store), seed, timer.now(), wall);
+        let node = Node::start(config, Box::new(store), token, seed, timer.now(), settings.wall_clock());
         let (replies, requests_made, report_requests, identity, is_parting) = Default::default();
         let driver = Self {
             node,
@@ -96,7 +104,7 @@ impl Driver {
             requests_made,
             report_requests,
             transition_log: TransitionLog::default(),
-            slow_log: log_slow_requests.map(SlowLog::new),
+            slow_log: settings.log_slow_requests.map(SlowLog::new),
             winding_down: None,
             identity,
             is_parting,
@@ -202,7 +210,7 @@ impl Driver {
                     // The client may have gone away.
                     let _ = reply.sender.send(Executed { result, trace });
                 }
-                Output::Sync(ticket) => self.disk.request(ticket),
+                Output::Sync(ticket, token) => self.disk.request((ticket, token)),
                 Output::Report(report) => self.report_requests.deliver(*report),
                 Output::Transition(transition) => self.transition_log.log(self.timer.now(), &transition),
                 Output::Stop(why) => stop = Some(why),

@@ -10,6 +10,7 @@ use std::{env, fs, iter};
 use strum::VariantArray;
 
 use super::shapes::Shapes;
+use crate::io::Runs;
 use crate::node::Identity;
 use crate::replica::{INDEXED_DELETION, Replica, timeline_key};
 use crate::types::formats::DISK;
@@ -58,6 +59,7 @@ fn records_are_as_their_version_says() {
         .with::<Intent>()
         .with::<TxnRecordRow>()
         .with::<Retained>()
+        .with::<Runs>()
         .with::<Vec<SocketAddr>>();
     let examples = [
         format!("the tables: {:?}", Table::VARIANTS),

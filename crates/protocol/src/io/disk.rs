@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 
-use crate::types::{Change, Instant, Store, Table, Tidied, decode};
+use super::continuity::{BootToken, Continuity};
+use crate::types::{Change, Incarnation, Instant, Store, Table, Tidied, decode};
 
 /// How long a write that nobody waits for may go without asking for a sync of its own.
 const LAZY_SYNC: Duration = Duration::from_millis(40);
@@ -20,6 +21,9 @@ pub struct SyncTicket(u64);
 
 pub(crate) struct Disk {
     store: Box<dyn Store>,
+    continuity: Continuity,
+    /// Whether anything has been written since the last request for a sync.
+    is_dirty: bool,
     written: SyncTicket,
     requested: SyncTicket,
     synced: SyncTicket,
@@ -32,10 +36,12 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn new(store: Box<dyn Store>) -> Self {
+    pub fn new(store: Box<dyn Store>, token: Option<BootToken>, run: Incarnation) -> Self {
         // After a mere process crash the store may show writes that never reached the disk,
         // so what it holds at the start counts as unsynced.
         Self {
+            continuity: Continuity::load(&*store, token, run),
+            is_dirty: false,
             store,
             written: SyncTicket(1),
             requested: SyncTicket(0),
@@ -51,6 +57,11 @@ impl Disk {
         &*self.store
     }
 
+    /// Whether `run` is this one, or an earlier one of which this disk is known to have kept everything.
+    pub fn has_all_of(&self, run: Incarnation) -> bool {
+        self.continuity.includes(run)
+    }
+
     pub fn load<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Option<T> {
         self.store.get(table, key).map(|bytes| decode(&bytes))
     }
@@ -60,6 +71,7 @@ impl Disk {
             self.unrequested_bytes += batch.iter().map(Change::weight).sum::<usize>();
             self.store.write(batch);
             self.written.0 += 1;
+            self.is_dirty = true;
             if self.unrequested_bytes > MOST_UNREQUESTED {
                 self.sync_due = Instant(0);
             }
@@ -99,15 +111,19 @@ impl Disk {
         self.sync_due
     }
 
-    pub fn take_sync_request(&mut self, now: Instant) -> Option<SyncTicket> {
+    pub fn take_sync_request(&mut self, now: Instant) -> Option<(SyncTicket, BootToken)> {
         if self.sync_due > now {
             return None;
+        }
+        // A blank disk stays blank, and an idle one idle.
+        if std::mem::take(&mut self.is_dirty) {
+            self.store.write(self.continuity.advance());
         }
         self.sync_due = Instant::NEVER;
         self.unrequested_bytes = 0;
         self.waiting_since.get_or_insert(now);
         self.requested = self.written;
-        Some(self.requested)
+        Some((self.requested, self.continuity.token()))
     }
 
     pub fn is_slow(&self, now: Instant) -> bool {

@@ -1,6 +1,7 @@
 //! What a node can do without knowing anything of its peers: tell the time, draw random numbers, write and send.
 
 mod clock;
+mod continuity;
 mod disk;
 #[cfg(feature = "invariants")]
 pub(crate) mod facts;
@@ -10,6 +11,9 @@ mod runtime;
 mod throttle;
 
 pub(crate) use clock::{HybridClock, WallClock};
+pub use continuity::BootToken;
+#[cfg(test)]
+pub(crate) use continuity::Runs;
 pub(crate) use disk::Disk;
 pub use disk::SyncTicket;
 #[cfg(feature = "invariants")]

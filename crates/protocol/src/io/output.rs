@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use super::continuity::BootToken;
 use super::disk::SyncTicket;
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
@@ -28,8 +29,9 @@ pub enum Output {
         /// the ring could not serve it.
         trace: Option<Box<Trace>>,
     },
-    /// Make the store durable, then call [`Node::synced`](crate::Node::synced).
-    Sync(SyncTicket),
+    /// Make the store durable, then note the token if there is a place for it, and only then call
+    /// [`Node::synced`](crate::Node::synced).
+    Sync(SyncTicket, BootToken),
     /// A peer's answer to [`Node::enquire`](crate::Node::enquire).
     Report(Box<Report>),
     /// Something that the node has decided. The driver may log it, and need do nothing else.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::identity::Identity;
 use super::restarts::{DuplicateCheck, Restarts};
 use super::tasks::{Span, Task, Tasks};
-use crate::io::{Disk, HybridClock, Io, Output, SyncTicket};
+use crate::io::{BootToken, Disk, HybridClock, Io, Output, SyncTicket};
 use crate::maintenance::Maintenance;
 use crate::quorum::Context;
 use crate::replica::Server;
@@ -54,13 +54,22 @@ pub struct Node {
 }
 
 impl Node {
-    /// `seed` must differ on every start: ids are drawn from it.
-    pub fn start(config: Config, store: Box<dyn Store>, seed: u64, now: Instant, wall: Timestamp) -> Self {
+    /// `seed` must differ on every start: ids are drawn from it. `token` is the last that was noted for this
+    /// disk since the machine booted, and no other process may use it while this one runs.
+    pub fn start(
+        config: Config,
+        store: Box<dyn Store>,
+        token: Option<BootToken>,
+        seed: u64,
+        now: Instant,
+        wall: Timestamp,
+    ) -> Self {
         let Config { address, client_address, location, found_with_replicas, seeds, tuning } = config;
         let mut rng = fastrand::Rng::with_seed(seed);
-        let mut disk = Disk::new(store);
+        let incarnation = Incarnation(rng.u64(1..));
+        let mut disk = Disk::new(store, token, incarnation);
         let identity = Identity::load_or_create(&mut disk, &mut rng, found_with_replicas);
-        let me = Sender { peer: Peer { id: identity.id, address }, incarnation: Incarnation(rng.u64(1..)) };
+        let me = Sender { peer: Peer { id: identity.id, address }, incarnation };
         let restarts = Restarts::count_this_start(&mut disk, &identity, now);
         let mut tasks = Tasks::new(TaskId(rng.u64(..1 << 48)));
         let maintenance_task = tasks.spawn(Task::Maintenance);

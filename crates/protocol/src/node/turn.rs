@@ -30,7 +30,9 @@ impl Node {
         self.start_lookups();
         // Nothing more is written in this turn, so one sync covers all of it. It is asked for ahead of the packets,
         // so that the disk works while they are sent.
-        outputs.extend(self.cx.io.disk.take_sync_request(now).map(Output::Sync));
+        outputs.extend(
+            self.cx.io.disk.take_sync_request(now).map(|(ticket, token)| Output::Sync(ticket, token)),
+        );
         self.take_packets(outputs);
         self.take_answers(outputs);
         outputs.extend(self.cx.io.transitions.drain(..).map(Output::Transition));

@@ -142,7 +142,7 @@ impl Replicas {
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
             }
             [left, right] if left.continues_into(right) && left.range.hull(&right.range) == range => {
-                replica.merge(left, right);
+                replica.merge(io, left, right);
             }
             _ if pieces.iter().any(|old| old.contents != Contents::Nothing) => {
                 replica.contents = Contents::Fragments
@@ -164,6 +164,7 @@ impl Replicas {
             io.hear_clock(since);
             replica.contents = Contents::Whole;
             replica.replica_id = Some(seat.replica_id);
+            replica.caught_up_in = Some(io.me.incarnation);
             replica.vote.caught_up_this_run = true;
             #[cfg(feature = "invariants")]
             io.facts.caught_up(&replica.range, view.epoch);
@@ -173,6 +174,9 @@ impl Replicas {
         {
             // Another run of this disk holds the seat, and may vote for what this one never hears of.
             replica.vote.caught_up_this_run = false;
+        }
+        if view.member(io.me.peer.id).is_some_and(|seat| !io.disk.has_all_of(seat.incarnation)) {
+            replica.caught_up_in = None;
         }
         #[cfg(feature = "invariants")]
         io.facts.adopted(view);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::io::{Io, SyncTicket};
 use crate::replica::stats::Stats;
+use crate::types::Incarnation;
 use crate::types::{Change, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
 use crate::wire::{Ballot, Load, Member, SegmentRef, View, Watermarks};
 
@@ -50,6 +51,8 @@ pub(crate) struct Replica {
     /// With `accepted`, the acceptor's state in the Paxos instance that chooses the next view.
     pub(super) promised: Ballot,
     pub(super) accepted: Option<(Ballot, Vec<Arc<View>>)>,
+    /// The run in which it last caught up, unless a run on another copy of the disk has held the seat since.
+    pub(super) caught_up_in: Option<Incarnation>,
 
     // State of this run.
     #[serde(skip)]
@@ -77,6 +80,7 @@ impl Replica {
             replica_id: None,
             promised: Ballot::default(),
             accepted: None,
+            caught_up_in: None,
             vote: VotingRight::default(),
             last_activity_ts: Timestamp::ZERO,
             common_resolved_ts: Timestamp::ZERO,
@@ -94,7 +98,7 @@ impl Replica {
 
     /// Becomes the merge of two neighbours. Each half may take the other's GC timestamps, since the merge was
     /// proposed only after that had been checked.
-    pub(super) fn merge(&mut self, left: &Replica, right: &Replica) {
+    pub(super) fn merge(&mut self, io: &Io, left: &Replica, right: &Replica) {
         let ours = left.watermarks;
         let theirs = right.watermarks;
         self.watermarks = Watermarks {
@@ -107,6 +111,9 @@ impl Replica {
             left.replica_id.zip(right.replica_id).map(|(left, right)| ReplicaId::merged(left, right));
         self.contents = Contents::Whole;
         self.vote.caught_up_this_run = left.vote.caught_up_this_run && right.vote.caught_up_this_run;
+        if right.has_kept_everything(io) {
+            self.caught_up_in = left.caught_up_in;
+        }
         self.last_activity_ts = left.last_activity_ts.max(right.last_activity_ts);
         self.stats.traffic.expect(left.load().work + right.load().work);
     }
@@ -164,7 +171,17 @@ impl Replica {
         self.view.member(me.peer.id).is_some_and(|member| Some(member.replica_id) == self.replica_id)
     }
 
-    /// Whether this node is sure to remember all that it has said or inherited as a member.
+    /// Whether it is sure to remember all that it has said or inherited as a member. After a restart that is enough to
+    /// help choose a view and to be a learner's source, but not to serve: its memory of the epoch is gone.
+    pub(super) fn is_trusted(&self, io: &Io) -> bool {
+        self.is_voter(io.me) || self.is_complete(io.me) && self.has_kept_everything(io)
+    }
+
+    fn has_kept_everything(&self, io: &Io) -> bool {
+        self.caught_up_in.is_some_and(|run| io.disk.has_all_of(run))
+    }
+
+    /// Whether the view seats this very run, and it has caught up.
     pub fn is_voter(&self, me: Sender) -> bool {
         let seat = self.view.member(me.peer.id);
         self.vote.caught_up_this_run
@@ -181,6 +198,7 @@ impl Replica {
     pub(super) fn invalidate(&mut self, contents: Contents) {
         self.contents = contents;
         self.replica_id = None;
+        self.caught_up_in = None;
         self.vote.caught_up_this_run = false;
         self.stats.bytes = 0;
         self.watermarks = Watermarks { txn_gc_ts: self.watermarks.txn_gc_ts, ..Watermarks::default() };

@@ -18,7 +18,7 @@ pub(super) fn on_view_ballot(
         return io.reply_synced(caller, Reply::Outbid(replica.promised));
     }
     replica.promised = ballot;
-    let voter = replica.is_voter(io.me);
+    let voter = replica.is_trusted(io);
     let complete = replica.is_complete(io.me);
     let reply = match next {
         None => Reply::PromisedView(ViewPromise {

@@ -1,8 +1,11 @@
 //! Ranges without a majority refuse until an operator gives their missing members up.
 
+use std::fs;
 use std::io::{Seek, Write};
+use std::process::Command;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 
@@ -92,7 +95,7 @@ async fn three_survivors_of_a_blackout_lose_nothing() {
     fleet.kill(2..5).await;
     writers.shutdown().await;
 
-    (0..3).for_each(|number| fleet.start(number));
+    (0..3).for_each(|number| fleet.start_after_power_cut(number));
     eventually(async || {
         let status = fleet.status();
         status["nodes"].get(2).map(drop).ok_or(format!("the survivors have not met: {status:#}"))
@@ -107,4 +110,48 @@ async fn three_survivors_of_a_blackout_lose_nothing() {
     (0..2).for_each(|_| fleet.add());
     fleet.await_whole().await;
     receipts.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn three_survivors_serve_after_one_is_killed_or_stopped() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::default();
+    let mut writers = receipts.keep_writing(&fleet);
+    receipts.await_more().await;
+    fleet.kill([3, 4]).await;
+    for signal in [Signal::SIGKILL, Signal::SIGINT] {
+        fleet[2].stop(signal).await;
+        fleet.start(2);
+        receipts.await_more().await;
+    }
+    writers.shutdown().await;
+    receipts.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn a_third_survivor_on_an_old_copy_refuses_and_the_missing_are_named() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::default();
+    let mut writers = receipts.keep_writing(&fleet);
+    let (data, copy) = (fleet[2].data.clone(), fleet.folder().join("copy"));
+    fleet.kill([2]).await;
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    fleet.start(2);
+    fleet.await_whole().await;
+    fleet.kill([3, 4]).await;
+    receipts.await_more().await;
+    writers.shutdown().await;
+
+    fleet.kill([2]).await;
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&copy, &data).unwrap();
+    fleet.start(2);
+    assert_refuses(&fleet).await;
+    eventually(async || {
+        let status = torc().args(["status", &format!("--endpoint={}", fleet.endpoint())]).output().unwrap();
+        let said = String::from_utf8_lossy(&status.stdout);
+        let is_named = |number: usize| said.contains(&format!("node{number} ({})", fleet[number].peer));
+        (!status.status.success() && is_named(3) && is_named(4)).then_some(()).ok_or(said.into_owned())
+    })
+    .await;
 }

@@ -110,6 +110,14 @@ impl Fleet {
     }
 
     pub fn start(&mut self, number: usize) {
+        self.start_with(number, &[]);
+    }
+
+    pub fn start_after_power_cut(&mut self, number: usize) {
+        self.start_with(number, &["--after-power-cut".to_owned()]);
+    }
+
+    fn start_with(&mut self, number: usize, options: &[String]) {
         let others = self.nodes.iter().filter(|node| node.number != number);
         let joins: Vec<_> = others.map(|node| format!("--join={}", node.peer)).collect();
         let invitation =
@@ -119,7 +127,7 @@ impl Fleet {
             Some(invitation) => vec![invitation],
             None => joins,
         };
-        self.nodes[number].start(&[entry, self.options.clone()].concat());
+        self.nodes[number].start(&[&entry[..], &self.options, options].concat());
     }
 
     /// `kill -9`, of all at once.

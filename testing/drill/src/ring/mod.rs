@@ -51,6 +51,8 @@ pub struct Ring<'a> {
     status: Status,
     /// The last counters seen of each run of each node.
     events: BTreeMap<(u16, usize), Vec<(String, u64)>>,
+    /// The nodes that are down after a power cut.
+    without_power: BTreeSet<Id>,
 }
 
 impl<'a> Ring<'a> {
@@ -59,6 +61,7 @@ impl<'a> Ring<'a> {
         Ok(Self {
             args,
             torc: args.find_torc()?,
+            without_power: BTreeSet::new(),
             folder,
             rng,
             browser,
@@ -126,6 +129,12 @@ impl<'a> Ring<'a> {
         Ok(())
     }
 
+    /// Kills the nodes, and has them start next as they would after a reboot.
+    pub async fn cut_power(&mut self, ids: &[Id]) -> Result<()> {
+        self.without_power.extend(ids);
+        self.kill(ids).await
+    }
+
     pub fn start_with_clock(&mut self, id: Id, offset_ms: i64) -> Result<()> {
         self.start_among(id, &self.running().into_iter().collect(), offset_ms)
     }
@@ -143,11 +152,14 @@ impl<'a> Ring<'a> {
         } else {
             vec![format!("--join={}", peers.join(","))]
         };
-        let flaws = vec![
+        let mut flaws = vec![
             format!("--suspect-rate={}", self.args.suspect_rate),
             format!("--clock-offset-ms={offset_ms}"),
             format!("--segment-kib={SEGMENT_KIB}"),
         ];
+        if self.without_power.remove(&id) {
+            flaws.push("--after-power-cut".to_owned());
+        }
         self.set_overrides(&[id], Overrides::default())?;
         self.nodes[id].start(&self.torc, &[entry, flaws].concat())?;
         self.publish_endpoints();

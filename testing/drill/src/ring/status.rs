@@ -72,8 +72,9 @@ impl Status {
             command.env_remove(variable);
         }
         let output = timeout(STATUS_TIMEOUT, command.output()).await.context("torc status hangs")??;
+        // The text comes with this exit code while the ring needs a person, as it may in the middle of a fault.
         ensure!(
-            output.status.success(),
+            output.status.success() || output.status.code() == Some(4),
             "torc status failed: {}",
             String::from_utf8_lossy(&output.stderr).trim()
         );

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use torc_checker::Revision;
+use torc_protocol::BootToken;
 use torc_protocol::Node;
 use torc_protocol::config::Config;
 use torc_protocol::identity::{Location, NodeId};
@@ -67,6 +68,8 @@ pub(super) struct Machine {
     /// On a disk whose operations are capped, syncs take this long each, one after another.
     pub capped_sync: Option<Duration>,
     pub starts: u32,
+    /// In memory that a kill leaves alone, and a power cut does not.
+    pub token: Option<BootToken>,
     pub process: Option<Process>,
 }
 
@@ -102,7 +105,7 @@ impl World {
     /// What the node would know if it were started now from what it has synced.
     pub(crate) fn report_from_disk(&self, id: MachineId) -> Option<Report> {
         let store = Disk::holding(self.copy_disk(id)?).mount();
-        Some(Node::start(self.config(id), store, id.0 as u64, Instant(0), WALL_CLOCK_AT_ZERO).report())
+        Some(Node::start(self.config(id), store, None, id.0 as u64, Instant(0), WALL_CLOCK_AT_ZERO).report())
     }
 
     /// From the node if it runs, and otherwise from its disk.
@@ -138,6 +141,7 @@ impl World {
             disk_busy_until: Duration::ZERO,
             capped_sync: None,
             starts: 0,
+            token: None,
             process: None,
         });
         id
@@ -172,8 +176,9 @@ impl World {
         let wall = self.wall_clock(id) + skew;
 
         self.acting = Some(id);
+        let token = self.machines[id.0].token;
         let mut node =
-            Node::start(self.config(id), store, self.dice.seed(), clock.read(Duration::ZERO), wall);
+            Node::start(self.config(id), store, token, self.dice.seed(), clock.read(Duration::ZERO), wall);
         if forces_clock {
             node.force_clock(clock.read(Duration::ZERO), WALL_CLOCK_AT_ZERO + self.now + skew);
         }
@@ -197,8 +202,17 @@ impl World {
         }
     }
 
-    /// Cuts the power. Does nothing if the machine is not running.
+    /// Cuts the power, or in some seeds only kills the process. Does nothing if the machine is not running.
     pub fn crash(&mut self, id: MachineId) {
+        let share = self.spec.share_of_kills;
+        if self.machines[id.0].process.is_some() && !(share > 0.0 && self.dice.chance(share)) {
+            self.machines[id.0].token = None;
+        }
+        self.kill(id);
+    }
+
+    /// Ends the process without a reboot. What it had not synced may be lost all the same.
+    pub fn kill(&mut self, id: MachineId) {
         let machine = &mut self.machines[id.0];
         let (Some(process), Some(disk)) = (machine.process.take(), &machine.disk) else { return };
         let lost = disk.lose_power(&mut self.dice);

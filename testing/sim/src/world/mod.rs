@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
 use std::time::Duration;
 
+use torc_protocol::BootToken;
 use torc_protocol::SyncTicket;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Events;
@@ -68,6 +69,8 @@ pub(crate) struct RingSpec {
     pub batching: f64,
     /// Whether syncs go through the real WAL, so that a write can be garbled.
     pub has_wal: bool,
+    /// The share of crashes that only kill the process, and leave its boot token.
+    pub share_of_kills: f64,
     pub tuning: Tuning,
 }
 
@@ -87,7 +90,7 @@ pub(crate) struct Weather {
 enum WorldEvent {
     Arrival(Envelope),
     Turn(MachineId),
-    SyncDone { machine: MachineId, start: u32, ticket: SyncTicket, batches: usize },
+    SyncDone { machine: MachineId, start: u32, ticket: SyncTicket, token: BootToken, batches: usize },
 }
 
 pub struct World {
@@ -172,8 +175,8 @@ impl World {
                 WorldEvent::Arrival(Envelope { from, to, packet, .. }) => {
                     self.feed(to, Input::Packet { from, packet });
                 }
-                WorldEvent::SyncDone { machine, start, ticket, batches } => {
-                    self.finish_sync(machine, start, ticket, batches);
+                WorldEvent::SyncDone { machine, start, ticket, token, batches } => {
+                    self.finish_sync(machine, start, ticket, token, batches);
                 }
             }
         }

@@ -5,6 +5,7 @@ use std::hash::Hash;
 use std::mem;
 use std::time::Duration;
 
+use torc_protocol::BootToken;
 use torc_protocol::api::Transaction;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
@@ -268,7 +269,7 @@ impl World {
                 Output::Answer { request, result, trace } => {
                     self.end_call(CallId(request.0), Some(result), trace)
                 }
-                Output::Sync(ticket) => self.begin_sync(id, ticket),
+                Output::Sync(ticket, token) => self.begin_sync(id, ticket, token),
                 Output::Report(_) => unreachable!("no simulated node draws the ring"),
                 Output::Transition(transition) => self.note(format_args!("{id:?} reports: {transition}")),
                 Output::Stop(reason) => stop = Some(reason),
@@ -315,7 +316,7 @@ impl World {
         }
     }
 
-    fn begin_sync(&mut self, id: MachineId, ticket: SyncTicket) {
+    fn begin_sync(&mut self, id: MachineId, ticket: SyncTicket, token: BootToken) {
         let is_slow = self.dice.chance(self.weather.slow_syncs);
         let latency = if is_slow { self.dice.millis(10.0, 600.0) } else { self.dice.millis(0.1, 4.0) };
         let machine = &mut self.machines[id.0];
@@ -326,16 +327,24 @@ impl World {
             Some(sync) => machine.disk_busy_until.max(self.now) + sync,
             None => machine.disk_busy_until.max(self.now + latency),
         };
-        let done = WorldEvent::SyncDone { machine: id, start: machine.starts, ticket, batches };
+        let done = WorldEvent::SyncDone { machine: id, start: machine.starts, ticket, token, batches };
         self.schedule.plan(machine.disk_busy_until, done);
     }
 
-    pub(super) fn finish_sync(&mut self, id: MachineId, start: u32, ticket: SyncTicket, batches: usize) {
-        let machine = &self.machines[id.0];
+    pub(super) fn finish_sync(
+        &mut self,
+        id: MachineId,
+        start: u32,
+        ticket: SyncTicket,
+        token: BootToken,
+        batches: usize,
+    ) {
+        let machine = &mut self.machines[id.0];
         if let (Some(disk), Some(_)) = (&machine.disk, &machine.process)
             && machine.starts == start
         {
             disk.persist(batches);
+            machine.token = Some(token);
             self.feed(id, Input::Synced(ticket));
         }
     }

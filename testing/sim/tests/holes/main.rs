@@ -10,5 +10,6 @@ mod moves;
 mod packets;
 mod recovery;
 mod stranded;
+mod survivors;
 mod twins;
 mod views;

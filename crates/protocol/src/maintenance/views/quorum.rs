@@ -1,7 +1,7 @@
 //! Whose answers suffice for either phase of a change of view.
 //!
-//! The usual quorum is a majority of voters. A voter has not restarted since it caught up, so it has forgotten
-//! nothing. Any other member may be running on an old copy of its disk. With too few voters it therefore takes a
+//! The usual quorum is a majority of voters. A voter has not restarted since it caught up, or can show that its
+//! disk has kept everything since, so it has forgotten nothing. Any other member may be running on an old copy of its disk. With too few voters it therefore takes a
 //! roll call, which is an answer from every member. That overlaps any earlier quorum in a majority of the disks,
 //! and only a minority may be old.
 

@@ -59,7 +59,7 @@ impl Node {
         let me = Sender { peer, incarnation: Incarnation(1) };
         let tuning =
             Tuning { chunk_rows: rng.usize(1..6), copy_bandwidth: 1, sample_bytes: 64, ..Tuning::default() };
-        let disk = Disk::new(Box::new(Memory::default()));
+        let disk = Disk::new(Box::new(Memory::default()), None, me.incarnation);
         let mut io = Io::new(me, tuning, rng.fork(), disk, TaskId(0), Instant(0), Timestamp::ZERO);
         let mut server = Server::load(&mut io);
         let border = start_of(1);

@@ -20,7 +20,7 @@ pub(crate) fn source_status(
     let earlier_runs =
         if replica.vote.caught_up_this_run { Timestamp::ZERO } else { participant.ceiling_at_start };
     Reply::SourceStatus(SourceStatus {
-        voter: replica.is_serving(io.me),
+        voter: replica.is_trusted(io) && replica.is_intact(),
         caught_up_this_run: replica.vote.caught_up_this_run,
         replica_id: replica.replica_id,
         whole: replica.contents == Contents::Whole,
@@ -50,6 +50,7 @@ impl Server {
         self.participant.assume_busy(io, &replica.range);
         replica.replica_id = replica.view.member(io.me.peer.id).map(|seat| seat.replica_id);
         replica.vote.caught_up_this_run = true;
+        replica.caught_up_in = Some(io.me.incarnation);
         replica.last_activity_ts = replica.last_activity_ts.max(io.timestamp());
         replica.vote.catch_up_write = io.disk.write(vec![replica.record()]);
         #[cfg(feature = "invariants")]

@@ -1,6 +1,7 @@
 # Thin voters and the same-boot token
 
-**Nothing on this page is built yet.** It is a design that has been checked in models, and a plan for building it. Every
+**Thin voters are not built yet.** They are a design that has been checked in models, with a plan for building it. The
+same-boot token is built, and [its entry](boot-token.md) says where it departs from this page. Every
 figure comes from a model. [The protocol's description](../docs/protocol.md) says what torc does today.
 
 ## The problem

@@ -106,3 +106,17 @@ These trials came before the last correction to the model of loss. With that, th
 A sync of 30 ms is far below the 250 ms at which a node reports a slow disk, so the node keeps its rank. With a replica of the tail that slow, the median
 edit at site a took 124 ms and not 67, and reads behind those edits were the largest cause of misses. The fix to try is to report a disk as slow once its
 syncs take longer than the way to the next replica. It has not been tried.
+
+## Avoiding a silent peer for longer
+
+A peer whose reply is overdue used to be asked first again a second later, however long it had been silent. It is now avoided
+for as long as its silence has lasted, up to 30 s, and any packet from it ends that at once. These are seeds 0, 1 and 2 of
+`torc-sim days power-loss lost-site-a --nodes 36 --seconds 20`.
+
+| | before | after |
+|---|---|---|
+| a lost site, the worst 10 s | 96.95, 97.88, 97.68% | 97.95, 98.40, 98.24% |
+| a lost site, the whole day | 98.20, 98.41, 98.40% | 98.49, 98.70, 98.66% |
+| a power loss, the whole day | 99.44, 99.71, 99.58% | 99.41, 99.74, 99.63% |
+
+It helps a lost site on every seed, and makes no clear difference to the loss of one machine. Neither day meets its target yet.

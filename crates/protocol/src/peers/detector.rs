@@ -159,7 +159,9 @@ impl Detector {
         let peer = self.peers.entry(node).or_default();
         peer.last_contact = now;
         if peer.heard_at.is_none_or(|heard_at| heard_at <= asked_at) {
-            peer.late_until = now + LATE_FOR;
+            // Each new try costs some request a hedge, so the longer the silence has lasted, the rarer they are.
+            let silence = peer.heard_at.map_or(LATE_FOR, |heard_at| now - heard_at);
+            peer.late_until = now + silence.clamp(LATE_FOR, REMEASURE_AFTER);
         }
     }
 

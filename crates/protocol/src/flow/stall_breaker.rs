@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::io::RequestId;
 use crate::types::Instant;
-use crate::wire::{SegmentRef, View};
+use crate::wire::{View, ViewRef};
 
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 const MOST_STUCK: usize = 16;
@@ -28,7 +28,7 @@ pub(crate) struct StallBreaker {
     /// The size of each bulk write. These wait where others are refused, so their memory needs a bound of its own.
     bulk: FxHashMap<RequestId, usize>,
     /// The segments in which a call has lately failed to reach a majority, and when.
-    stalled: BTreeMap<SegmentRef, Instant>,
+    stalled: BTreeMap<ViewRef, Instant>,
 }
 
 impl StallBreaker {

@@ -11,7 +11,7 @@ use crate::replica::PassedOn;
 use crate::request::{ClientRequest, SharedPage};
 use crate::types::transitions::Transition;
 use crate::types::{Event, KeyRange, Peer, Read, RefusalReason, Sender};
-use crate::wire::{Caller, Message, Origin, Reply, Request, SegmentRef, View};
+use crate::wire::{Caller, Message, Origin, Reply, Request, View, ViewRef};
 
 /// How many different shared pages may be open to further callers at once.
 const MAX_OPEN_SHARED_PAGES: usize = 16;
@@ -121,7 +121,7 @@ impl Node {
         self.tasks.wake(self.maintenance_task);
     }
 
-    fn serve(&mut self, caller: Caller, segment: &SegmentRef, request: Request) {
+    fn serve(&mut self, caller: Caller, segment: &ViewRef, request: Request) {
         let Self { cx, server, .. } = self;
         let is_overloaded = cx.flow.load_shedder.is_far_behind();
         match server.serve(&mut cx.io, caller, segment, request, is_overloaded) {
@@ -172,13 +172,7 @@ impl Node {
     }
 
     /// Adds a reader to the task that fences the same segments, and starts that task if there is none.
-    fn add_fenced_reader(
-        &mut self,
-        caller: Caller,
-        segment: &SegmentRef,
-        ranges: Vec<KeyRange>,
-        failures: u32,
-    ) {
+    fn add_fenced_reader(&mut self, caller: Caller, segment: &ViewRef, ranges: Vec<KeyRange>, failures: u32) {
         let start_of =
             |key| self.cx.peers.views.view_at(key).map(|view| view.range.start.clone()).unwrap_or_default();
         let first = ranges.iter().map(|range| &range.start).min().unwrap_or(&segment.key);

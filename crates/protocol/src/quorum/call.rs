@@ -13,7 +13,7 @@ use super::context::Context;
 use crate::io::Io;
 use crate::types::trace::Resend;
 use crate::types::{Event, Instant, Key, Peer, Sender};
-use crate::wire::{CallId, Message, Reply, Request, SegmentRef, Shed, View};
+use crate::wire::{CallId, Message, Reply, Request, Shed, View, ViewRef};
 
 const FIRST_REPEAT: Duration = Duration::from_millis(250);
 const SLOWEST_REPEAT: Duration = Duration::from_secs(1);
@@ -89,7 +89,7 @@ impl Call {
     pub fn broadcast(io: &mut Io, view: &Arc<View>, key: &Key, request: Request) {
         let call = io.new_call_id();
         for peer in view.peers() {
-            let segment = SegmentRef { key: key.clone(), epoch: view.epoch };
+            let segment = ViewRef { key: key.clone(), epoch: view.epoch };
             io.send(peer, Message::Request { call, segment, request: request.clone() });
         }
     }
@@ -420,7 +420,7 @@ impl Call {
     fn ask(&mut self, cx: &mut Context, index: usize) {
         let target = &mut self.targets[index];
         target.state = State::Asked;
-        let segment = SegmentRef { key: self.key.clone(), epoch: self.view.epoch };
+        let segment = ViewRef { key: self.key.clone(), epoch: self.view.epoch };
         let peer = cx.peers.detector.locate(cx.io.now, target.peer);
         cx.io.send(peer, Message::Request { call: self.id, segment, request: target.request.clone() });
     }

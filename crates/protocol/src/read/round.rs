@@ -8,7 +8,7 @@ use super::scan::Scan;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
 use crate::types::{Direction, Peer, Refusal, Timestamp};
-use crate::wire::{Member, Query, ReadMode, Reply, Request, SegmentRef, Slice, View};
+use crate::wire::{Member, Query, ReadMode, Reply, Request, Slice, View, ViewRef};
 
 /// How long a reader waits for one view, or for a node that reads on its behalf, before it tries another way.
 pub(crate) fn timeout(cx: &Context) -> Duration {
@@ -102,7 +102,7 @@ pub(super) struct ViewQuery {
 
 impl ViewQuery {
     /// The view among whose stamps its timestamp was cut, if it belongs to the second round of such a snapshot.
-    pub fn stamper(&self) -> Option<&SegmentRef> {
+    pub fn stamper(&self) -> Option<&ViewRef> {
         match &self.query.mode {
             ReadMode::Quiet { but_for } => but_for.as_ref(),
             _ => None,
@@ -181,7 +181,7 @@ impl Round {
         self.calls.iter().flat_map(|(_, call)| call.replies())
     }
 
-    pub fn includes(&self, view: &SegmentRef) -> bool {
+    pub fn includes(&self, view: &ViewRef) -> bool {
         self.calls.iter().any(|(query, _)| query.view.name() == *view)
     }
 

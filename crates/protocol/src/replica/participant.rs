@@ -153,10 +153,10 @@ impl Participant {
         self.frontier = self.frontier.max(at);
     }
 
-    /// Serves a `Request::Mark`, by which a reader reads the frontier or writes its cut back.
-    pub(super) fn on_cut(&mut self, io: &mut Io, caller: Caller, at: Timestamp) {
+    /// Serves a `Request::RaiseFrontier`, by which a reader reads the frontier or writes its cut back.
+    pub(super) fn on_raise_frontier(&mut self, io: &mut Io, caller: Caller, at: Timestamp) {
         self.note_cut(io, at);
-        io.reply(caller, Reply::Marked { frontier: self.frontier });
+        io.reply(caller, Reply::Frontier { frontier: self.frontier });
     }
 
     /// A reader is about to take its cut at `at`.

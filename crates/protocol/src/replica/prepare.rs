@@ -126,7 +126,7 @@ impl Participant {
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.
     /// Returns whether it had all of that scope's writes to hand.
-    pub fn resolve(
+    pub fn apply_decision(
         &mut self,
         io: &mut Io,
         replicas: &mut Replicas,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::state::{Contents, PREFIX, PREFIX_END, Replica};
 use crate::io::Io;
 use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
-use crate::wire::{Ballot, Epoch, Load, Reply, SegmentRef, View, Watermarks};
+use crate::wire::{Ballot, Epoch, Load, Reply, View, ViewRef, Watermarks};
 
 #[derive(Debug, Default)]
 pub(crate) struct Replicas(RangeMap<Replica>);
@@ -96,7 +96,7 @@ impl Replicas {
     pub(super) fn admit(
         &mut self,
         io: &Io,
-        segment: &SegmentRef,
+        segment: &ViewRef,
         needs_voter: bool,
     ) -> Result<&mut Replica, Reply> {
         let Some(replica) = self.0.get_mut(&segment.key) else { return Err(Reply::Behind) };

@@ -14,7 +14,7 @@ use crate::io::{Io, Urgency};
 use crate::replica::transfer::txn_state::txn_state_page;
 use crate::replica::transfer::vote::source_status;
 use crate::types::{Key, KeyRange, Read, RefusalReason};
-use crate::wire::{Ballot, Caller, Decision, Message, PullCursor, Reply, Request, SegmentRef, TxnId};
+use crate::wire::{Ballot, Caller, Decision, Message, PullCursor, Reply, Request, TxnId, ViewRef};
 
 /// A request that has passed the epoch check, but that a higher layer must answer.
 pub(crate) enum PassedOn {
@@ -30,7 +30,7 @@ struct Admitted<'a> {
     participant: &'a mut Participant,
     manager: &'a mut TxnManager,
     caller: Caller,
-    segment: &'a SegmentRef,
+    segment: &'a ViewRef,
     /// For a `Decide`: whether its writes have just been stored.
     has_applied: bool,
 }
@@ -42,7 +42,7 @@ impl Server {
         &mut self,
         io: &mut Io,
         caller: Caller,
-        segment: &SegmentRef,
+        segment: &ViewRef,
         request: Request,
         is_overloaded: bool,
     ) -> Option<PassedOn> {
@@ -50,7 +50,8 @@ impl Server {
         let mut has_applied = false;
         match &request {
             Request::Decide { id, scope, decision, writes } => {
-                let had_writes = self.participant.resolve(io, &mut self.replicas, *id, scope, decision);
+                let had_writes =
+                    self.participant.apply_decision(io, &mut self.replicas, *id, scope, decision);
                 if **decision == Decision::Abort {
                     return None;
                 }
@@ -137,7 +138,7 @@ impl Admitted<'_> {
             Request::Read { query, since, with_values } => {
                 participant.on_read(io, replica, caller, query, since, with_values)
             }
-            Request::Mark { at } => participant.on_cut(io, caller, at),
+            Request::RaiseFrontier { at } => participant.on_raise_frontier(io, caller, at),
             Request::Fence { id, ranges, timeout } => {
                 let reply = participant.on_fence(io, replica, id, ranges, timeout);
                 io.reply(caller, reply);

@@ -9,7 +9,7 @@ use super::state::Replica;
 use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::types::{Bug, Key, KeyRange, Timestamp};
-use crate::wire::{Ballot, Caller, ChainedVotes, Message, Reply, Request, SegmentRef, Votes};
+use crate::wire::{Ballot, Caller, ChainedVotes, Message, Reply, Request, ViewRef, Votes};
 
 impl ChainedVotes {
     /// Adds this replica's stamp and sends the votes to the next one. The last replica proposes them at ballot 0.
@@ -20,7 +20,7 @@ impl ChainedVotes {
         participant: &mut Participant,
         manager: &mut TxnManager,
         caller: Caller,
-        segment: &SegmentRef,
+        segment: &ViewRef,
     ) {
         let id = self.id;
         let view = replica.view.clone();

@@ -10,7 +10,7 @@ use crate::io::{Io, SyncTicket};
 use crate::replica::stats::Stats;
 use crate::types::Incarnation;
 use crate::types::{Change, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
-use crate::wire::{Ballot, Load, Member, SegmentRef, View, Watermarks};
+use crate::wire::{Ballot, Load, Member, View, ViewRef, Watermarks};
 
 pub(super) const PREFIX: &[u8] = b"segment/";
 pub(super) const PREFIX_END: &[u8] = b"segment0";
@@ -152,8 +152,8 @@ impl Replica {
         Load { bytes: self.stats.bytes, work: self.stats.traffic.rate() as u64 }
     }
 
-    pub fn segment(&self) -> SegmentRef {
-        SegmentRef { key: self.range.start.clone(), epoch: self.view.epoch }
+    pub fn segment(&self) -> ViewRef {
+        ViewRef { key: self.range.start.clone(), epoch: self.view.epoch }
     }
 
     /// Whether no later view has taken a part of its view's range.

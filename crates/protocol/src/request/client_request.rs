@@ -37,7 +37,7 @@ enum Stage {
     clippy::large_enum_variant,
     reason = "it is only returned, and a box would cost an allocation at each stage"
 )]
-enum Transition {
+enum Next {
     To(Stage),
     End(Ending),
 }
@@ -180,28 +180,28 @@ impl ClientRequest {
         cx.io.wake_at(self.deadline);
         loop {
             match ready!(self.poll_stage(cx, finishers)) {
-                Transition::To(stage) => self.stage = stage,
-                Transition::End(ending) => return Poll::Ready(ending),
+                Next::To(stage) => self.stage = stage,
+                Next::End(ending) => return Poll::Ready(ending),
             }
         }
     }
 
-    fn poll_stage(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Transition> {
+    fn poll_stage(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Next> {
         Poll::Ready(match &mut self.stage {
             Stage::Admitting(gate) => match ready!(gate.poll(cx, &self.transaction)) {
-                Ok(()) => Transition::To(
+                Ok(()) => Next::To(
                     SharedPageCall::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing),
                 ),
-                Err(reason) => Transition::End(Ending::Refuse(reason)),
+                Err(reason) => Next::End(Ending::Refuse(reason)),
             },
             Stage::Sharing(call) => match ready!(call.advance(cx)) {
-                Some(answer) => Transition::End(Ending::Answer(answer)),
-                None => Transition::To(Stage::Evaluating),
+                Some(answer) => Next::End(Ending::Answer(answer)),
+                None => Next::To(Stage::Evaluating),
             },
             Stage::Evaluating => ready!(self.evaluate(cx)),
             Stage::SyncingClock(reading) => {
                 self.planner.has_synced_clock = ready!(reading.advance(cx)).is_ok();
-                Transition::To(Stage::Evaluating)
+                Next::To(Stage::Evaluating)
             }
             Stage::Reading(reading) => {
                 let result = ready!(reading.advance(cx));
@@ -225,22 +225,22 @@ impl ClientRequest {
                     Ok(timestamp) => {
                         cx.io.count(Event::Committed);
                         let outcome = outcome.take_committed_at(timestamp);
-                        Transition::End(Ending::Answer(Answer { timestamp, outcome }))
+                        Next::End(Ending::Answer(Answer { timestamp, outcome }))
                     }
-                    Err(Failure::Forgotten) => Transition::End(Ending::Refuse(RefusalReason::OutcomeUnknown)),
+                    Err(Failure::Forgotten) => Next::End(Ending::Refuse(RefusalReason::OutcomeUnknown)),
                     Err(Failure::Aborted) => self.after_abort(cx, LockFailure::Conflict),
                 }
             }
             Stage::BackingOff(until) => {
                 ready!(cx.io.sleep_until(*until));
                 // Another attempt costs as much as a new request, so it may be shed like one.
-                Transition::To(Stage::Admitting(ShedGate::new(true)))
+                Next::To(Stage::Admitting(ShedGate::new(true)))
             }
         })
     }
 
     /// Pending only while it cannot begin to lock, because it lacks a bulk write's permit or a view.
-    fn evaluate(&mut self, cx: &mut Context) -> Poll<Transition> {
+    fn evaluate(&mut self, cx: &mut Context) -> Poll<Next> {
         let planned_part;
         let (part, effects) = match &self.blind_part {
             Some(part) => (part, None),
@@ -251,25 +251,25 @@ impl ClientRequest {
                 }
                 Plan::SyncClock(need) => {
                     let reading = Reading::new(cx, Consistency::Latest, [need], Audience::OneClient);
-                    return Poll::Ready(Transition::To(Stage::SyncingClock(reading)));
+                    return Poll::Ready(Next::To(Stage::SyncingClock(reading)));
                 }
                 Plan::Read(consistency, needs) => {
                     let reading = Reading::new(cx, consistency, needs, self.audience);
-                    return Poll::Ready(Transition::To(Stage::Reading(reading)));
+                    return Poll::Ready(Next::To(Stage::Reading(reading)));
                 }
-                Plan::WaitUntil(until) => return Poll::Ready(Transition::To(Stage::BackingOff(until))),
-                Plan::Answer(answer) => return Poll::Ready(Transition::End(Ending::Answer(answer))),
-                Plan::Reject(refusal) => return Poll::Ready(Transition::End(Ending::Reject(refusal))),
+                Plan::WaitUntil(until) => return Poll::Ready(Next::To(Stage::BackingOff(until))),
+                Plan::Answer(answer) => return Poll::Ready(Next::End(Ending::Answer(answer))),
+                Plan::Reject(refusal) => return Poll::Ready(Next::End(Ending::Reject(refusal))),
             },
         };
         if let Some(permit) = &mut self.permit
             && let Err(reason) = ready!(permit.obtain(cx, &self.transaction))
         {
-            return Poll::Ready(Transition::End(Ending::Refuse(reason)));
+            return Poll::Ready(Next::End(Ending::Refuse(reason)));
         }
         let is_blind = effects.is_none();
         let locking = ready!(Locking::begin(cx, part, is_blind, &mut self.first_tried));
-        Poll::Ready(Transition::To(Stage::Locking(locking, effects)))
+        Poll::Ready(Next::To(Stage::Locking(locking, effects)))
     }
 
     fn after_reading(
@@ -277,7 +277,7 @@ impl ClientRequest {
         cx: &mut Context,
         consistency: Consistency,
         result: Result<Findings, Refusal>,
-    ) -> Transition {
+    ) -> Next {
         match result {
             Ok(findings) => {
                 if findings.has_read_a_stamper
@@ -286,39 +286,37 @@ impl ClientRequest {
                     cx.peers.popular_pages.note(cx.io.now, read);
                 }
                 self.planner.learn(consistency, findings);
-                Transition::To(Stage::Evaluating)
+                Next::To(Stage::Evaluating)
             }
             // The client did not choose that timestamp, and a later one will do.
-            Err(Refusal::Collected) if consistency == Consistency::Snapshot => {
-                Transition::To(Stage::Evaluating)
-            }
-            Err(Refusal::Unavailable) => Transition::End(Ending::Refuse(RefusalReason::UnexpectedReply)),
-            Err(refusal) => Transition::End(Ending::Reject(refusal)),
+            Err(Refusal::Collected) if consistency == Consistency::Snapshot => Next::To(Stage::Evaluating),
+            Err(Refusal::Unavailable) => Next::End(Ending::Refuse(RefusalReason::UnexpectedReply)),
+            Err(refusal) => Next::End(Ending::Reject(refusal)),
         }
     }
 
-    fn after_locking(&mut self, cx: &mut Context, locked: Locked, effects: Option<Effects>) -> Transition {
+    fn after_locking(&mut self, cx: &mut Context, locked: Locked, effects: Option<Effects>) -> Next {
         let effects =
             effects.or_else(|| blind_effects(&self.transaction, self.blind_part.as_ref()?, &locked));
         let Some(Effects { outcome, key_metas }) = effects else {
             // The blind attempt has locked for writes that it will not make, so start again by reading.
             locked.abort(&mut cx.io);
             self.blind_part = None;
-            return Transition::To(Stage::Evaluating);
+            return Next::To(Stage::Evaluating);
         };
-        Transition::To(Stage::Committing(Commit::begin(cx, locked, &key_metas), outcome))
+        Next::To(Stage::Committing(Commit::begin(cx, locked, &key_metas), outcome))
     }
 
     /// Decides whether, when and how to try again.
-    fn after_abort(&mut self, cx: &mut Context, failure: LockFailure) -> Transition {
+    fn after_abort(&mut self, cx: &mut Context, failure: LockFailure) -> Next {
         if failure == LockFailure::NoRoom {
-            return Transition::End(Ending::Refuse(RefusalReason::NoSpace));
+            return Next::End(Ending::Refuse(RefusalReason::NoSpace));
         }
         cx.io.count(Event::Aborted);
         self.tracer.note_abort(cx.io.now);
         self.planner.forget_present();
         if failure == LockFailure::Superseded {
-            return Transition::To(Stage::Evaluating);
+            return Next::To(Stage::Evaluating);
         }
         // Reading first finds a lost race, or waits for an absent segment, without holding anyone up.
         if failure == LockFailure::NoMajority || !self.transaction.conditions.is_empty() {
@@ -327,7 +325,7 @@ impl ClientRequest {
         self.conflicts += 1;
         let unit = cx.peers.detector.slow_round_trip() + Duration::from_millis(1);
         let longest = (unit * (1 << self.conflicts.min(8))).min(LONGEST_BACKOFF);
-        Transition::To(Stage::BackingOff(cx.io.now + cx.io.jitter(longest)))
+        Next::To(Stage::BackingOff(cx.io.now + cx.io.jitter(longest)))
     }
 
     /// At the deadline: lets go of whatever the present stage holds.

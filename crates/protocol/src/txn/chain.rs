@@ -10,7 +10,7 @@ use super::locking::LockedPart;
 use crate::quorum::{AwaitedReply, Context, ReplyState};
 use crate::types::trace::Delay;
 use crate::types::{Instant, Key, Peer, Timestamp};
-use crate::wire::{CallId, ChainedVotes, Message, Reply, Request, SegmentRef, TxnId, Votes};
+use crate::wire::{CallId, ChainedVotes, Message, Reply, Request, TxnId, ViewRef, Votes};
 
 #[derive(Debug)]
 pub(super) enum ChainEnd {
@@ -51,7 +51,7 @@ impl Chain {
         let chained =
             ChainedVotes { id, votes: votes.clone(), onward: onward.map(|arc| arc as u8).collect() };
         let call = cx.io.new_call_id();
-        let segment = SegmentRef { key: anchor.clone(), epoch: part.view.epoch };
+        let segment = ViewRef { key: anchor.clone(), epoch: part.view.epoch };
         cx.io.send(named[0], Message::Request { call, segment, request: Request::ChainedVotes(chained) });
         // This allows for the trip to the farthest member and back, and for the steps within a site.
         let timeout = named.iter().map(|peer| cx.peers.detector.timeout(cx.io.now, peer.id));

@@ -159,7 +159,7 @@ fn apply(
             return None;
         }
     };
-    server.participant.resolve(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
+    server.participant.apply_decision(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
     Some((decision, votes.0.iter().map(|vote| Unconfirmed::without_writes(&vote.scope)).collect()))
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::view::SegmentRef;
+use super::view::ViewRef;
 use crate::types::Timestamp;
 
 /// How far a copy of a segment is known to be complete, and how much of its past may have been deleted.
@@ -24,7 +24,7 @@ pub(crate) struct Watermarks {
 /// What a member tells the others about its replica, once a tick unless the segment is quiescent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
-    pub segment: SegmentRef,
+    pub segment: ViewRef,
     /// Whether it serves the segment as a voter.
     pub voting: bool,
     /// Whether its disk has caught up with its seat, in this run or an earlier one.

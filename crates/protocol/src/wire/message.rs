@@ -19,7 +19,7 @@ use super::transfer::{
 };
 use super::txn::{ChainedVotes, Decision, Prepare, Prepared, TxnId, Votes, Write};
 use super::txn_state::Retained;
-use super::view::{SegmentRef, View};
+use super::view::{View, ViewRef};
 use crate::types::{
     Incarnation, Instant, Key, KeyRange, NodeId, Page, Peer, Read, Report, RingConfig, Sender, Timestamp,
     Versioned, Versions, WIRE,
@@ -106,13 +106,13 @@ pub(crate) enum Message {
     /// Asks a member of the view that `segment` names. The reply repeats `call`.
     Request {
         call: CallId,
-        segment: SegmentRef,
+        segment: ViewRef,
         request: Request,
     },
     /// A request from one member to another, whose reply goes to a third.
     Forwarded {
         caller: Caller,
-        segment: SegmentRef,
+        segment: ViewRef,
         request: Request,
     },
     Reply {
@@ -198,7 +198,7 @@ pub(crate) enum Request {
     /// `at`.
     Fetch { at: Timestamp, with_value: bool },
     /// Raises the frontier of a stamper's member to `at`, which also marks `at`, and then reads the frontier.
-    Mark { at: Timestamp },
+    RaiseFrontier { at: Timestamp },
     /// Asks one member to find a snapshot's timestamp by fencing. It does that once for all who are waiting.
     Establish {
         ranges: Vec<KeyRange>,
@@ -301,13 +301,13 @@ pub(crate) enum Reply {
     },
     /// The range has been written, but only by transactions that `stamper` stamps, so the reader can take a cut
     /// there.
-    Stamping {
-        stamper: SegmentRef,
+    StampedWriters {
+        stamper: ViewRef,
         /// The replying node's own frontier. It counts only if the view that was asked is the stamper.
         frontier: Timestamp,
     },
-    /// Answers a `Mark`.
-    Marked {
+    /// Answers a `RaiseFrontier`.
+    Frontier {
         frontier: Timestamp,
     },
     /// The read's timestamp is below the history GC timestamp.

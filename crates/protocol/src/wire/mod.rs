@@ -33,4 +33,4 @@ pub(crate) use txn::{
     Vote, Votes, Write,
 };
 pub(crate) use txn_state::{AcceptorState, Intent, IntentKey, Retained, TxnRecord, TxnRecordRow};
-pub(crate) use view::{Epoch, Member, Merging, Origin, SegmentRef, View};
+pub(crate) use view::{Epoch, Member, Merging, Origin, View, ViewRef};

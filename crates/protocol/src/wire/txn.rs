@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::call::Ballot;
 use super::row::{Row, Version, size_of_row};
-use super::view::{SegmentRef, View};
+use super::view::{View, ViewRef};
 use crate::types::{Key, KeyRange, Timestamp, Value};
 
 /// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
@@ -93,7 +93,7 @@ impl TxnPart {
 }
 
 /// The view that stamps a transaction, named by the start of its range. Unstamped ones have none.
-pub(crate) type Stamper = Option<SegmentRef>;
+pub(crate) type Stamper = Option<ViewRef>;
 
 /// How many writers a segment has, if its range readers keep meeting them.
 ///

@@ -18,7 +18,7 @@ impl Epoch {
 
 /// Names a view: the one that held `key` in `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct SegmentRef {
+pub(crate) struct ViewRef {
     pub key: Key,
     pub epoch: Epoch,
 }
@@ -136,8 +136,8 @@ impl Member {
 }
 
 impl View {
-    pub fn name(&self) -> SegmentRef {
-        SegmentRef { key: self.range.start.clone(), epoch: self.epoch }
+    pub fn name(&self) -> ViewRef {
+        ViewRef { key: self.range.start.clone(), epoch: self.epoch }
     }
 
     pub fn majority(&self) -> usize {

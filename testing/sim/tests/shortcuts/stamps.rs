@@ -64,7 +64,7 @@ fn a_range_can_be_read_while_the_view_that_stamped_it_is_out_of_reach() {
             Casting::new(seed, None).two_ends(|tuning| tuning.commit_timeout = SECOND / 4);
         let writing = stage.begin_puts(stamping, ["k1", "z1"]);
         stage.finish(writing);
-        stage.lose(|packet| packet.carries(RequestKind::Mark));
+        stage.lose(|packet| packet.carries(RequestKind::RaiseFrontier));
         assert!(stage.ask(reader, Request::of([scan()])).is_some(), "seed {seed}");
         stage.judge().unwrap();
     });

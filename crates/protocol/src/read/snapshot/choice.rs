@@ -25,7 +25,7 @@ use crate::read::round::{
 };
 use crate::read::scan::Scan;
 use crate::types::{Event, Instant, Refusal, Timestamp, trace};
-use crate::wire::{Query, ReadMode, Reply, SegmentRef};
+use crate::wire::{Query, ReadMode, Reply, ViewRef};
 
 const UNFENCED_ATTEMPTS: u32 = 3;
 
@@ -43,10 +43,10 @@ enum RoundOutcome {
     /// No writer casts doubt on the round's timestamp.
     Confirmed,
     /// A first round has its majorities, and all the writers that it met take their stamps from this view.
-    OneStamper(SegmentRef),
+    OneStamper(ViewRef),
     /// The replies so far all name this stamper, which is none of the views that were asked. The rest would
     /// add nothing that the next round does not check, and the nearest reply comes far sooner.
-    OutsideStamper(SegmentRef),
+    OutsideStamper(ViewRef),
     /// It met writers that no one cut can order.
     Disturbed,
     /// A replica sees so many of those that only a fence will help.
@@ -218,7 +218,7 @@ fn judge(io: &mut Io, round: &Round) -> RoundOutcome {
         match reply {
             Reply::Readout(_) => {}
             Reply::Disturbed { .. } => is_disturbed = true,
-            Reply::Stamping { stamper, .. } => stampers.push(stamper),
+            Reply::StampedWriters { stamper, .. } => stampers.push(stamper),
             other => return RoundOutcome::Failed(refusal_for(other)),
         }
     }
@@ -248,7 +248,7 @@ fn confirmed_by(io: &mut Io, round: Round) -> Chosen {
 }
 
 /// Turns the queries of a first round into those of the second.
-fn at_cut(mut queries: Vec<ViewQuery>, stamper: &SegmentRef, at: Timestamp) -> Vec<ViewQuery> {
+fn at_cut(mut queries: Vec<ViewQuery>, stamper: &ViewRef, at: Timestamp) -> Vec<ViewQuery> {
     for ViewQuery { query, .. } in &mut queries {
         let mode = ReadMode::Quiet { but_for: Some(stamper.clone()) };
         *query = Arc::new(Query { mode, at, slices: query.slices.clone() });
@@ -261,19 +261,19 @@ fn timestamp_of(round: &Round) -> Timestamp {
 }
 
 /// The stamper that a second round names. A first round has none.
-fn stamper_of(round: &Round) -> Option<&SegmentRef> {
+fn stamper_of(round: &Round) -> Option<&ViewRef> {
     round.calls[0].0.stamper()
 }
 
-fn stamper_in(reply: &Reply) -> Option<&SegmentRef> {
+fn stamper_in(reply: &Reply) -> Option<&ViewRef> {
     match reply {
-        Reply::Stamping { stamper, .. } => Some(stamper),
+        Reply::StampedWriters { stamper, .. } => Some(stamper),
         _ => None,
     }
 }
 
 /// The stamper that all the replies which met writers agree on, if it is none of the views that were asked.
-fn outside_stamper(round: &Round) -> Option<&SegmentRef> {
+fn outside_stamper(round: &Round) -> Option<&ViewRef> {
     let mut with_writers = round.replies().filter(|reply| !matches!(reply, Reply::Readout(_)));
     let stamper = stamper_in(with_writers.next()?)?;
     let is_unanimous = with_writers.all(|reply| stamper_in(reply) == Some(stamper));

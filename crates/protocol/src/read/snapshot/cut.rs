@@ -14,11 +14,11 @@ use std::task::{Poll, ready};
 use crate::quorum::{Answered, Call, Context};
 use crate::read::round::timeout;
 use crate::types::{Instant, NodeId, Timestamp};
-use crate::wire::{Reply, Request, SegmentRef};
+use crate::wire::{Reply, Request, ViewRef};
 
 #[derive(Debug)]
 pub(super) struct Cut {
-    pub stamper: SegmentRef,
+    pub stamper: ViewRef,
     at: Timestamp,
     /// The members whose frontiers have reached `at`. It is unknown until a majority has been read.
     up_to_date: Option<Vec<NodeId>>,
@@ -31,7 +31,7 @@ impl Cut {
     /// Each of `calls` must have its majority. If one of them went to the stamper, that saves a round.
     pub fn new<'a>(
         cx: &Context,
-        stamper: SegmentRef,
+        stamper: ViewRef,
         at: Timestamp,
         mut calls: impl Iterator<Item = &'a Call>,
     ) -> Self {
@@ -69,7 +69,7 @@ impl Cut {
             // If our view is older than the stamper's, the answers will bring the newer one.
             let members = cx.nearest_first(&view, self.at.0 as usize % view.members.len());
             let behind = members.iter().filter(|member| !up_to_date.contains(&member.peer.id));
-            let targets = behind.map(|member| (member.peer, Request::Mark { at: self.at }));
+            let targets = behind.map(|member| (member.peer, Request::RaiseFrontier { at: self.at }));
             self.call = Some(if asks_all {
                 Call::each(cx, &view, &self.stamper.key, targets)
             } else {
@@ -89,7 +89,7 @@ impl Cut {
 
 fn frontier(answered: &Answered) -> Timestamp {
     match &answered.reply {
-        Reply::Stamping { frontier, .. } | Reply::Marked { frontier } => *frontier,
+        Reply::StampedWriters { frontier, .. } | Reply::Frontier { frontier } => *frontier,
         Reply::Readout(readout) => readout.frontier,
         _ => Timestamp::ZERO,
     }

@@ -10,7 +10,7 @@ use super::waiters::WaitingPrepare;
 use crate::io::Io;
 use crate::replica::state::Replica;
 use crate::types::{Instant, KeyRange, RefusalReason, Timestamp};
-use crate::wire::{Caller, FenceId, FenceToken, Prepare, SegmentRef, TxnId, TxnPart};
+use crate::wire::{Caller, FenceId, FenceToken, Prepare, TxnId, TxnPart, ViewRef};
 
 const MAX_DEFERRED: usize = 4096;
 
@@ -18,7 +18,7 @@ const MAX_DEFERRED: usize = 4096;
 pub(crate) struct Fence {
     pub id: FenceId,
     pub token: FenceToken,
-    pub segment: SegmentRef,
+    pub segment: ViewRef,
     pub ranges: Vec<KeyRange>,
     pub set_at: Instant,
     pub expires: Instant,

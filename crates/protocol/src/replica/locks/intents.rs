@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::table::{Lock, Locks};
 use crate::io::Io;
 use crate::types::{Change, Direction, Key, KeyRange, Source, Table, Timestamp, Value, decode, encoded_size};
-use crate::wire::{Intent, IntentKey, Observation, SegmentRef, TxnId, TxnPart, Write};
+use crate::wire::{Intent, IntentKey, Observation, TxnId, TxnPart, ViewRef, Write};
 
 /// The keys of all of one transaction's intents.
 fn of(id: TxnId) -> Range<IntentKey> {
@@ -22,7 +22,7 @@ pub(crate) struct Intents {
     write_locks: Locks,
     key_read_locks: Locks,
     range_read_locks: Vec<(KeyRange, TxnId)>,
-    last_stamper: Option<Arc<SegmentRef>>,
+    last_stamper: Option<Arc<ViewRef>>,
 }
 
 impl Intents {
@@ -185,7 +185,7 @@ impl Intent {
         })
     }
 
-    fn lock(&self, last_stamper: &mut Option<Arc<SegmentRef>>) -> Lock {
+    fn lock(&self, last_stamper: &mut Option<Arc<ViewRef>>) -> Lock {
         let stamper = self.stamper.as_ref().map(|stamper| {
             last_stamper.take_if(|last| **last != *stamper);
             last_stamper.get_or_insert_with(|| Arc::new(stamper.clone())).clone()

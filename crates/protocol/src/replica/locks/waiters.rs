@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use crate::io::Io;
 use crate::types::{Instant, KeyRange};
-use crate::wire::{Caller, Prepare, Reply, SegmentRef, TxnId};
+use crate::wire::{Caller, Prepare, Reply, TxnId, ViewRef};
 
 const MAX_WAITERS: usize = 1024;
 
@@ -20,7 +20,7 @@ const MAX_WAITERS: usize = 1024;
 #[derive(Debug)]
 pub(crate) struct WaitingPrepare {
     pub caller: Caller,
-    pub segment: SegmentRef,
+    pub segment: ViewRef,
     pub prepare: Arc<Prepare>,
 }
 

@@ -4,13 +4,13 @@
 use crate::replica::locks::table::{Lock, ids};
 use crate::replica::participant::Participant;
 use crate::types::Timestamp;
-use crate::wire::{Query, ReadMode, SegmentRef, TxnId};
+use crate::wire::{Query, ReadMode, TxnId, ViewRef};
 
 pub(super) enum ConcurrentWriters {
     /// There are none, or none that matter to this query.
     Nobody,
     /// All take their stamps from this view, so the reader can take a cut between them.
-    StampedBy(SegmentRef),
+    StampedBy(ViewRef),
     /// Some take no stamp, or take it from another view than the others or than the reader's cut.
     Mixed,
 }
@@ -47,7 +47,7 @@ impl Participant {
 }
 
 /// The locks' stampers, once for each run of locks that share one.
-fn stampers_of<'a>(locks: impl Iterator<Item = &'a Lock>) -> impl Iterator<Item = Option<&'a SegmentRef>> {
+fn stampers_of<'a>(locks: impl Iterator<Item = &'a Lock>) -> impl Iterator<Item = Option<&'a ViewRef>> {
     let mut previous = None;
     let stampers = locks.map(|lock| &lock.stamper);
     stampers.filter(move |&stamper| previous.replace(stamper) != Some(stamper)).map(Option::as_deref)

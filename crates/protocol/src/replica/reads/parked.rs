@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::types::{Instant, Key, Timestamp};
-use crate::wire::{Caller, Intent, Query, ReadMode, SegmentRef, Slice, TxnId};
+use crate::wire::{Caller, Intent, Query, ReadMode, Slice, TxnId, ViewRef};
 
 /// A parked read is tried again early only after more commits than this.
 const COMMITS_BEFORE_RETRY: usize = 16;
@@ -21,7 +21,7 @@ pub(super) enum PendingReply {
 #[derive(Debug)]
 pub(crate) struct ParkedRead {
     pub(super) caller: Caller,
-    pub segment: SegmentRef,
+    pub segment: ViewRef,
     pub(super) pending: PendingReply,
     /// The transactions that it waits for, sorted.
     pub(super) awaited: Vec<TxnId>,

@@ -43,7 +43,7 @@ impl Participant {
                 if stamper == replica.view.name() {
                     self.note_cut(io, query.at);
                 }
-                return io.reply(caller, Reply::Stamping { stamper, frontier: self.frontier });
+                return io.reply(caller, Reply::StampedWriters { stamper, frontier: self.frontier });
             }
             ConcurrentWriters::Mixed => {
                 note_read_conflict(io, replica, &query, false);
@@ -163,7 +163,7 @@ impl Participant {
             }
             PendingReply::Read { query, with_values } => {
                 let readout = self.read_out(io, replica, &query, with_values);
-                let awaited = self.in_doubt(&query, &readout);
+                let awaited = self.undecided_writers(&query, &readout);
                 if awaited.is_empty() {
                     self.reply_marked(io, caller, query.at, Reply::Readout(readout));
                 } else {
@@ -176,7 +176,7 @@ impl Participant {
 
     /// The writers that may yet commit at or below the query's timestamp, among the keys that the pages cover. A slow
     /// writer beyond a page's end holds nobody up.
-    fn in_doubt(&self, query: &Query, readout: &Readout) -> Vec<TxnId> {
+    fn undecided_writers(&self, query: &Query, readout: &Readout) -> Vec<TxnId> {
         let slices = query.slices.iter().filter(|slice| slice.limit > 0 && query.mode != ReadMode::Latest);
         let writers = slices.zip(&readout.pages).flat_map(|(slice, answer)| match answer {
             SliceAnswer::Page(PackedPage { last_key: Some(last_key), .. }) => {

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::last_writes::LastWrites;
 use crate::types::{Instant, Key, KeyRange, Timestamp};
-use crate::wire::{SegmentRef, Stamper};
+use crate::wire::{Stamper, ViewRef};
 
 const MAX_STAMPERS: usize = 4;
 const HASH_SLOTS: usize = 1 << 15;
@@ -15,7 +15,7 @@ const HASH_SLOTS: usize = 1 << 15;
 #[derive(Debug, Default)]
 pub(crate) struct RecentWrites {
     unstamped: LastWrites,
-    stamped: Vec<(SegmentRef, LastWrites)>,
+    stamped: Vec<(ViewRef, LastWrites)>,
     /// The time of the last write, by the hash of its key, which is quicker to ask about one key. Empty until the
     /// first write.
     by_hash: Vec<Timestamp>,
@@ -56,7 +56,7 @@ impl RecentWrites {
         &'a self,
         range: &'a KeyRange,
         since: Timestamp,
-    ) -> impl Iterator<Item = Option<&'a SegmentRef>> {
+    ) -> impl Iterator<Item = Option<&'a ViewRef>> {
         let all = [(None, &self.unstamped)]
             .into_iter()
             .chain(self.stamped.iter().map(|(stamper, written)| (Some(stamper), written)));

@@ -14,7 +14,8 @@ use torc_etcd_api::pb::{MemberListRequest, MemberListResponse};
 use torc_tls::Connector;
 use torc_topology::Topology;
 
-use super::store::MAX_PAGE_BYTES;
+/// A larger answer is refused unread, and asked for again in smaller pages.
+pub const MAX_PAGE_BYTES: usize = 32 << 20;
 use crate::flags;
 
 /// Enough to spread the work.

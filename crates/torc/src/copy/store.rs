@@ -20,8 +20,6 @@ use super::nodes::{Node, Nodes};
 use crate::caller::Caller;
 use crate::flags::Entrance;
 
-/// A larger answer is refused unread, and asked for again in smaller pages.
-pub const MAX_PAGE_BYTES: usize = 32 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);

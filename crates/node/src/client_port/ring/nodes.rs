@@ -8,7 +8,9 @@ use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::report::{DiskSpace, Report};
 use torc_topology::{ReplicaStatus, Topology, client_ops_per_second};
 
-use super::picture::id;
+pub fn id(node: NodeId) -> String {
+    format!("{:016x}", node.0)
+}
 
 #[derive(Serialize)]
 pub struct Node<'a> {

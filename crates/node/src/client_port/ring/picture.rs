@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use torc_protocol::identity::NodeId;
 use torc_protocol::keys::Key;
 use torc_protocol::report::ClientTraffic;
 use torc_topology::{Member, Move, Segment, Topology, abridge};
 
-use super::nodes;
+use super::nodes::{self, id};
 
 /// `lifetime` is how long the node will serve this picture before it collects another.
 pub fn of(topology: &Topology, lifetime: Duration) -> Value {
@@ -47,8 +46,4 @@ fn segment(segment: &Segment) -> Value {
 
 fn movement(&Move { segment, arc, from, to, purpose }: &Move) -> Value {
     json!({ "segment": segment, "arc": arc, "from": id(from), "to": id(to), "purpose": purpose })
-}
-
-pub fn id(node: NodeId) -> String {
-    format!("{:016x}", node.0)
 }

@@ -10,7 +10,7 @@ use std::io::{BufRead, ErrorKind, Write};
 use anyhow::{Result, anyhow, ensure};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::copy::store::MAX_PAGE_BYTES;
+use crate::copy::nodes::MAX_PAGE_BYTES;
 
 /// A damaged length must not make a reader ask for gigabytes.
 pub const MAX_FRAME_BYTES: usize = 2 * MAX_PAGE_BYTES;

@@ -136,3 +136,18 @@ impl Disk {
         self.waiting_since = (self.requested > self.synced).then_some(now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::memory_store::Memory;
+
+    /// A folder with rows in it is taken for that of a ring's member.
+    #[test]
+    fn a_sync_with_nothing_to_cover_writes_no_position() {
+        let mut disk = Disk::new(Box::new(Memory::default()), None, Incarnation(1));
+        disk.sync_by(Instant(0));
+        let (_, token) = disk.take_sync_request(Instant(0)).unwrap();
+        assert_eq!(token.position, 0);
+    }
+}

@@ -16,6 +16,8 @@ mod stamps;
 mod state;
 mod stats;
 mod transfer;
+#[cfg(test)]
+mod trust_tests;
 mod txn_manager;
 mod view_acceptor;
 mod watermarks;

@@ -1,7 +1,8 @@
 //! Two of five members are gone for good, and a third is started again.
 
-use torc_checker::{Outcome, Request, Span};
+use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -93,4 +94,61 @@ fn a_survivor_is_not_trusted_once_its_copy_has_held_the_seat() {
     heal(&mut ring);
     ring.start(THIRD);
     assert_refuses(&mut ring);
+}
+
+fn restart_third_without_two(ring: &mut Scenario) {
+    lose_two(ring);
+    ring.kill(THIRD);
+    ring.start(THIRD);
+}
+
+/// It owes its vote to a catch-up, and not to having founded the segment.
+#[test]
+fn a_survivor_is_trusted_again_once_it_has_caught_up_after_a_power_cut() {
+    let mut ring = ring();
+    ring.crash(THIRD);
+    ring.start(THIRD);
+    ring.settle();
+    restart_third_without_two(&mut ring);
+    assert_eq!(read(&mut ring, A, Span::key("k")), ["k"]);
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_survivor_is_trusted_after_a_split_and_after_a_merge() {
+    for merges in [false, true] {
+        let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+        write(&mut ring, A, filler);
+        assert!(ring.settle().groups.len() > 1);
+        if merges {
+            write(&mut ring, A, |_| Request::of([Step::Delete(Span::new("m02", "m30"))]));
+            run_until(&mut ring, Event::SegmentsMerged);
+            ring.run_for(SECOND);
+        }
+        restart_third_without_two(&mut ring);
+        assert_eq!(read(&mut ring, A, Span::new("m", "n")).len(), if merges { 4 } else { 32 });
+        ring.judge().unwrap();
+    }
+}
+
+/// Only the ceiling on its disk tells the other two how far the clock had got at the last read.
+#[test]
+fn a_survivor_passes_on_the_clock_of_its_last_run() {
+    for tenths in 1..10 {
+        let mut ring = ring();
+        let ahead = GONE[0];
+        lose(&mut ring, |it| [A, B].contains(&it.from) != [A, B].contains(&it.to));
+        let spare = ring.add_machine();
+        ring.crash(spare);
+        ring.start_ahead(spare, 20 * SECOND);
+        ring.run_for(2 * SECOND);
+        write(&mut ring, ahead, |attempt| Request::of([put("new", format!("new {attempt}"))]));
+        ring.run_for(SECOND / 10 * tenths);
+        read(&mut ring, ahead, Span::new("a", "z"));
+        ring.destroy(spare);
+        restart_third_without_two(&mut ring);
+        heal(&mut ring);
+        write(&mut ring, A, |attempt| Request::of([put("later", format!("later {attempt}"))]));
+        ring.judge().unwrap();
+    }
 }

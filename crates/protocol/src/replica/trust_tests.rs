@@ -1,0 +1,84 @@
+//! When a replica is still trusted although it has lost all that it had only in memory.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use super::server::Server;
+use super::state::Replica;
+use super::transfer::vote::source_status;
+use crate::io::{Disk, Io};
+use crate::types::config::Tuning;
+use crate::types::memory_store::Memory;
+use crate::types::{
+    Incarnation, Instant, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Sender, Timestamp,
+};
+use crate::wire::{Epoch, Member, Merging, Origin, Reply, TaskId, View};
+
+const THIS_RUN: Incarnation = Incarnation(1);
+const ANOTHER_COPY: Incarnation = Incarnation(2);
+const SEAT: ReplicaId = ReplicaId(100);
+
+struct Node {
+    io: Io,
+    server: Server,
+}
+
+impl Node {
+    fn new() -> Self {
+        let peer = Peer { id: NodeId(0), address: (Ipv4Addr::LOCALHOST, 0).into() };
+        let me = Sender { peer, incarnation: THIS_RUN };
+        let disk = Disk::new(Box::new(Memory::default()), None, THIS_RUN);
+        let rng = fastrand::Rng::with_seed(0);
+        let mut io = Io::new(me, Tuning::default(), rng, disk, TaskId(0), Instant(0), Timestamp::ZERO);
+        let server = Server::load(&mut io);
+        Self { io, server }
+    }
+
+    /// Adopts a view of which it is the only member. In epoch 1 it is a founder.
+    fn adopt(&mut self, range: KeyRange, epoch: u64, incarnation: Incarnation, replica_id: ReplicaId) {
+        let origin = if epoch == 1 { Origin::Founder } else { Origin::Established };
+        let peer = self.io.me.peer;
+        let members = vec![Member { peer, location: Location::default(), incarnation, replica_id, origin }];
+        let view = View { range, epoch: Epoch(epoch), members, merging: Merging::No };
+        self.server.adopt(&mut self.io, &Arc::new(view));
+    }
+
+    /// Whether it is a source that counts, once it has lost what was only in memory.
+    fn is_trusted_source(&mut self, key: &'static str) -> bool {
+        let Server { replicas, participant, manager } = &Server::load(&mut self.io);
+        let replica: &Replica = replicas.get(&Key::from(key)).unwrap();
+        let reply = source_status(&mut self.io, replica, participant, manager);
+        matches!(reply, Reply::SourceStatus(status) if status.voter)
+    }
+}
+
+#[test]
+fn a_catch_up_for_an_earlier_seat_does_not_count() {
+    let mut node = Node::new();
+    node.adopt(KeyRange::new("a", "z"), 1, THIS_RUN, SEAT);
+    assert!(node.is_trusted_source("a"));
+    node.adopt(KeyRange::new("a", "z"), 3, THIS_RUN, ReplicaId(101));
+    assert!(!node.is_trusted_source("a"));
+}
+
+#[test]
+fn a_merged_replica_is_trusted_only_if_both_halves_were() {
+    for (left, right) in [(THIS_RUN, THIS_RUN), (ANOTHER_COPY, THIS_RUN), (THIS_RUN, ANOTHER_COPY)] {
+        let mut node = Node::new();
+        for (range, run) in [(KeyRange::new("a", "m"), left), (KeyRange::new("m", "z"), right)] {
+            node.adopt(range.clone(), 1, THIS_RUN, SEAT);
+            node.adopt(range, 2, run, SEAT);
+        }
+        node.adopt(KeyRange::new("a", "z"), 3, THIS_RUN, ReplicaId::merged(SEAT, SEAT));
+        assert_eq!(node.is_trusted_source("a"), left == right);
+    }
+}
+
+#[test]
+fn what_is_left_of_a_split_range_is_no_source() {
+    let mut node = Node::new();
+    node.adopt(KeyRange::new("a", "z"), 1, THIS_RUN, SEAT);
+    node.adopt(KeyRange::new("a", "m"), 2, THIS_RUN, SEAT);
+    assert!(node.is_trusted_source("a"));
+    assert!(!node.is_trusted_source("m"));
+}

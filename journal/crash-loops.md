@@ -44,3 +44,6 @@ their last restart, as told below.
   flagged, and its offer lapsed with each restart. Nodes that have restarted within the hour now come last as stewards.
 - A copy still begins anew if its source restarts, or if the segment splits. Going on from another source would have to
   join two replicas' versions in the middle of a key, and was not tried.
+- We treated a flagged node as a dead one, whose seat goes to the best candidate wherever that is. When the nodes of one site kept
+  restarting, their seats went to another site, which then held a majority. A flagged node now keeps its seat unless it can be replaced
+  without crowding a site.

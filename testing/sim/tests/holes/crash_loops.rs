@@ -136,3 +136,19 @@ fn a_copy_that_is_mostly_old_versions_is_not_given_up_as_too_slow() {
         assert!(!sits(&ring, dead), "seed {seed}");
     }
 }
+
+#[test]
+fn restarts_at_one_site_give_no_other_site_a_majority() {
+    let layout = Layout { sites: &[0, 1, 2, 0, 1, 2, 0], ..Layout::even(7, 5) };
+    let mut ring = Scenario::calm(1, layout, Tuning::default());
+    ring.settle();
+    for _ in 0..8 {
+        for node in [MachineId(1), MachineId(4)] {
+            ring.crash(node);
+            ring.start(node);
+        }
+        ring.run_for(3 * SECOND);
+    }
+    let members = Topology::of(&ring).group_of("k").machines();
+    assert!(members.iter().filter(|&&member| ring.site(member) == 0).count() <= 2, "{members:?}");
+}

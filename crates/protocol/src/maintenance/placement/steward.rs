@@ -88,7 +88,9 @@ impl<'a, 'b> Group<'a, 'b> {
             return None;
         }
         let moves = self.arcs().filter_map(|arc| {
-            let candidate = self.candidate_for(arc).filter(|candidate| !candidate.keeps_restarting)?;
+            let candidate = self
+                .candidate_for(arc)
+                .filter(|candidate| !candidate.keeps_restarting || !self.is_mostly_steady())?;
             Some((Shortfall::with(view, arc, &candidate.location), arc, candidate))
         });
         let (after, arc, candidate) =
@@ -124,13 +126,26 @@ impl<'a, 'b> Group<'a, 'b> {
             && self.replica.view.peers().all(|peer| peer == suspect || self.reconciler.has_voted(peer.id))
     }
 
+    /// A member that is up part of the time is still better than a site with a majority of the replicas.
     fn restarts_too_often(&self, arc: usize) -> bool {
+        let is_better = |candidate: &Arc<NodeDescriptor>| {
+            !candidate.keeps_restarting && !self.would_crowd(arc, candidate)
+        };
+        self.is_mostly_steady()
+            && !self.candidates.is_steady(self.replica.view.members[arc].peer.id)
+            && self.candidate_for(arc).is_some_and(is_better)
+    }
+
+    /// If most of a group keep restarting, the cause is something that they share, such as their power or their
+    /// operator, and it says nothing against any one node.
+    fn is_mostly_steady(&self) -> bool {
         let view = &self.replica.view;
-        // If most of a group keep restarting, the cause is something that they share, such as their power or their
-        // operator, and replacing them would not help.
         view.peers().filter(|peer| self.candidates.is_steady(peer.id)).count() >= view.majority()
-            && !self.candidates.is_steady(view.members[arc].peer.id)
-            && self.candidate_for(arc).is_some_and(|candidate| !candidate.keeps_restarting)
+    }
+
+    fn would_crowd(&self, arc: usize, candidate: &NodeDescriptor) -> bool {
+        let view = &self.replica.view;
+        Shortfall::with(view, arc, &candidate.location).sites > Shortfall::of_view(view).sites
     }
 
     /// A whole site that is away usually comes back. So a repair that would crowd another site waits for a while.
@@ -140,9 +155,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let site = &view.members[arc].location.site;
         let is_site_away = view.member(io.me.peer.id).is_some_and(|steward| steward.location.site != *site)
             && self.candidates.live.iter().all(|descriptor| descriptor.location.site != *site);
-        let would_crowd =
-            Shortfall::with(view, arc, &candidate.location).sites > Shortfall::of_view(view).sites;
-        is_site_away && would_crowd && io.now - absent_since < io.tuning.site_grace
+        is_site_away && self.would_crowd(arc, candidate) && io.now - absent_since < io.tuning.site_grace
     }
 
     /// A node that has begun to copy keeps the offer, even if a better one has turned up.

@@ -37,3 +37,7 @@ either a pause, after which the peers will tell the time, or a jump of the monot
   found it in 1 of 100,000 seeds, with no wrong answer.
 - Starting a node at its logged ceiling looked natural. The ceiling is up to two seconds ahead, so a crash loop would have
   hurried the ring's time along.
+- We avoided that at the start of a node, and left it in the catch-up, which took the ceilings of restarted sources as the time.
+  We thought that such catch-ups were rare. A check of recorded client traffic showed history ending early after a series of quick restarts
+  of the whole ring. A learner now waits for those ceilings, which adds up to two seconds to such a catch-up, and prefers sources
+  that have not restarted.

@@ -22,7 +22,7 @@ use crate::wire::{Caller, Intent, Reply, Row};
 
 const CEILING_KEY: &[u8] = b"ceiling";
 /// Marks are not logged one by one. A ceiling above them all is, in steps of this size.
-const CEILING_STEP: Duration = Duration::from_secs(2);
+pub(super) const CEILING_STEP: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Participant {

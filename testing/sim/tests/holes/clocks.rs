@@ -149,3 +149,24 @@ fn history_outlasts_a_pause_of_every_node() {
     ring.run_for(PROMISE);
     assert!(page(&mut ring, MachineId(0), Some(before)).is_some());
 }
+
+/// Each catch-up must take the ring's time past the restarted nodes' ceilings, which lie up to two seconds ahead.
+#[test]
+fn quick_restarts_do_not_hurry_the_rings_time() {
+    for restarting in [1, 6] {
+        let (mut ring, before) = ring_with_a_revision();
+        let began = ring.now();
+        let mut nodes = ring.settle().group_of("k").machines();
+        nodes.truncate(restarting);
+        for round in 0..12 {
+            for &node in &nodes {
+                ring.kill(node);
+                ring.start(node);
+            }
+            write(&mut ring, nodes[0], |attempt| Request::of([put("k", format!("{round} {attempt}"))]));
+            ring.run_for(SECOND);
+        }
+        let now = page(&mut ring, nodes[0], None).expect("the ring serves");
+        assert!(Duration::from_micros((now - before).cast_unsigned()) < ring.now() - began + SECOND);
+    }
+}

@@ -28,7 +28,7 @@ enum Stage {
     /// Asks the members and their predecessors what they have.
     Asking { call: Call, deadline: Instant },
     /// The next step is the last in the list.
-    Copying { sources: Sources, steps: Vec<Step> },
+    Copying { sources: Sources, steps: Vec<Step>, not_before: Instant },
 }
 
 #[derive(Debug)]
@@ -80,13 +80,16 @@ impl CatchUp {
                             SourceChoice::TooFewAnswers => return Poll::Pending,
                         };
                     let steps = plan(&mut cx.io, destination, &sources)?;
-                    self.0 = Stage::Copying { sources, steps };
+                    // To jump to a ceiling would be as safe as to wait for it, but would cut the history short.
+                    let not_before = cx.io.now + sources.until_ceilings(cx.io.timestamp());
+                    self.0 = Stage::Copying { sources, steps, not_before };
                 }
-                Stage::Copying { sources, steps } => {
+                Stage::Copying { sources, steps, not_before } => {
                     while let Some(step) = steps.last_mut() {
                         ready!(step.advance(cx, destination))?;
                         steps.pop();
                     }
+                    ready!(cx.io.sleep_until(*not_before));
                     return Poll::Ready(finish(&mut cx.io, destination, sources));
                 }
             }

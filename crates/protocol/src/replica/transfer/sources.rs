@@ -4,7 +4,10 @@
 //! Failing that, the learner takes a *roll call*: it needs an answer for every seat, since any minority of the disks
 //! may be old copies.
 
-use crate::types::{NodeId, Sender};
+use std::time::Duration;
+
+use crate::replica::participant::CEILING_STEP;
+use crate::types::{NodeId, Sender, Timestamp};
 use crate::wire::{Member, Origin, SourceStatus, View};
 
 /// Enough replicas to know, between them, all that any majority has ever logged. Only [`choose_sources`] makes one.
@@ -17,6 +20,14 @@ pub(crate) struct Sources {
 impl Sources {
     pub fn iter(&self) -> impl Iterator<Item = &(Sender, SourceStatus)> {
         self.statuses.iter()
+    }
+
+    /// How long it takes until `now` has passed the ceilings of the sources that have restarted. Any lead beyond a
+    /// ceiling's step only shows that this node's clock is behind.
+    pub fn until_ceilings(&self, now: Timestamp) -> Duration {
+        let restarted = self.iter().filter(|(_, status)| !status.caught_up_this_run);
+        let ceiling = restarted.map(|(_, status)| status.clock).max().unwrap_or_default();
+        Duration::from_micros(ceiling.0.saturating_sub(now.0)).min(CEILING_STEP)
     }
 
     pub fn is_roll_call(&self) -> bool {
@@ -40,6 +51,8 @@ pub(crate) fn choose_sources(
     needed: usize,
 ) -> SourceChoice {
     let mut sources: Vec<_> = statuses.iter().filter(|(_, status)| status.voter).copied().collect();
+    // The others are dearer, since the learner has to wait for their ceilings.
+    sources.sort_by_key(|(_, status)| !status.caught_up_this_run);
     let learner = view.member(me).expect("only a member catches up");
     if let Some(predecessor) = stand_in(learner, &statuses) {
         sources.push(predecessor);

@@ -10,7 +10,9 @@ use super::clock::{HybridClock, WallClock};
 use super::disk::Disk;
 use super::outbox::{Outbox, Urgency};
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Event, Events, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning};
+use crate::types::{
+    Bug, Event, Events, HOLD_LASTS, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning,
+};
 use crate::wire::{Ballot, CallId, Caller, Hold, Holds, Message, Reply, TaskId};
 
 /// A longer gap between two readings of the clock, in probe intervals, is a pause. A running node reads it at least
@@ -92,7 +94,7 @@ impl Io {
         if let Some(jump) = self.clock.jump_to(self.now, theirs) {
             let before = self.timestamp();
             self.holds.add(Hold { at: before - self.tuning.history, until: before + self.tuning.history });
-            self.holds.prolong(jump);
+            self.holds.prolong(jump, theirs + self.tuning.history.max(HOLD_LASTS));
         }
         self.clock.hear(self.now, theirs);
     }

@@ -43,9 +43,10 @@ impl Holds {
         theirs.0.into_iter().for_each(|hold| self.add(hold));
     }
 
-    pub fn prolong(&mut self, by: Duration) {
+    /// A hold that was made for a timestamp beyond this node's clock already allows for the jump, hence `latest`.
+    pub fn prolong(&mut self, by: Duration, latest: Timestamp) {
         for hold in &mut self.0 {
-            hold.until = hold.until + by;
+            hold.until = (hold.until + by).min(latest).max(hold.until);
         }
     }
 
@@ -71,5 +72,14 @@ mod tests {
         }
         let oldest = [19, 20, 30].map(|now| holds.in_force(Timestamp(now)).oldest());
         assert_eq!(oldest, [Timestamp(1), Timestamp(5), Timestamp::MAX]);
+    }
+
+    #[test]
+    fn a_jump_from_a_clock_that_was_never_set_does_not_make_a_hold_last_for_ever() {
+        let mut holds = Holds::default();
+        holds.add(Hold { at: Timestamp(1000), until: Timestamp(1005) });
+        holds.prolong(Duration::from_micros(1002), Timestamp(1007));
+        let oldest = [1006, 1007].map(|now| holds.in_force(Timestamp(now)).oldest());
+        assert_eq!(oldest, [Timestamp(1000), Timestamp::MAX]);
     }
 }

@@ -152,3 +152,23 @@ fn a_survivor_passes_on_the_clock_of_its_last_run() {
         ring.judge().unwrap();
     }
 }
+
+/// A ceiling is up to two seconds ahead of the clock, and the other four can vouch for the true time.
+#[test]
+fn a_restart_among_healthy_members_does_not_push_the_rings_time() {
+    let mut ring = ring();
+    let lead_in_micros = |ring: &mut Scenario| {
+        let request = Request::of([put("k", format!("{:?}", ring.now()))]);
+        let Outcome::Answered(response) = ring.call(A, request, PROMISE) else { panic!("four are healthy") };
+        response.revision - ring.now().as_micros() as i64
+    };
+    let before = lead_in_micros(&mut ring);
+    for victim in (1..5).cycle().take(20).map(MachineId) {
+        ring.kill(victim);
+        ring.start(victim);
+        ring.run_for(SECOND);
+        lead_in_micros(&mut ring);
+    }
+    let pushed = lead_in_micros(&mut ring) - before;
+    assert!(pushed < 100_000, "the ring's time was pushed {pushed} µs ahead");
+}

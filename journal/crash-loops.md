@@ -45,5 +45,5 @@ their last restart, as told below.
 - A copy still begins anew if its source restarts, or if the segment splits. Going on from another source would have to
   join two replicas' versions in the middle of a key, and was not tried.
 - We treated a flagged node as a dead one, whose seat goes to the best candidate wherever that is. When the nodes of one site kept
-  restarting, their seats went to another site, which then held a majority. A flagged node now keeps its seat unless it can be replaced
-  without crowding a site.
+  restarting, their seats went to another site, which then held a majority. Our first mend never replaced a flagged node at the cost of crowding,
+  and about 230 of 100,000 seeds failed because one kept its seat for good. Now that holds only while its whole site is flagged.

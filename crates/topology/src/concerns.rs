@@ -305,7 +305,7 @@ mod tests {
         check([1, 2, 3], &[1, 2, 3], Well, &[]);
         check([1, 2, 3], &[1, 2, 6], Mending, &["Replicas are missing"]);
         check([1, 2, 3], &[1, 2], NeedsPerson, &["Replicas are missing"]);
-        check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves"]);
+        check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves", "The ring is waiting for host-2"]);
         check([1, 2, 4], &[1, 2, 3, 4], Mending, &["One site"]);
         check([1, 4, 7], &[1, 2, 4, 7], Mending, &["One site"]);
     }

@@ -126,14 +126,23 @@ impl<'a, 'b> Group<'a, 'b> {
             && self.replica.view.peers().all(|peer| peer == suspect || self.reconciler.has_voted(peer.id))
     }
 
-    /// A member that is up part of the time is still better than a site with a majority of the replicas.
     fn restarts_too_often(&self, arc: usize) -> bool {
         let is_better = |candidate: &Arc<NodeDescriptor>| {
-            !candidate.keeps_restarting && !self.would_crowd(arc, candidate)
+            !candidate.keeps_restarting && (self.is_site_steady(arc) || !self.would_crowd(arc, candidate))
         };
         self.is_mostly_steady()
             && !self.candidates.is_steady(self.replica.view.members[arc].peer.id)
             && self.candidate_for(arc).is_some_and(is_better)
+    }
+
+    /// A whole site that keeps restarting is like one that is away, and is no reason to crowd another.
+    fn is_site_steady(&self, arc: usize) -> bool {
+        let members = &self.replica.view.members;
+        let contacts = self.candidates.live.iter().map(|contact| (contact.peer, &contact.location));
+        let mut nodes = members.iter().map(|member| (member.peer, &member.location)).chain(contacts);
+        nodes.any(|(peer, location)| {
+            location.site == members[arc].location.site && self.candidates.is_steady(peer.id)
+        })
     }
 
     /// If most of a group keep restarting, the cause is something that they share, such as their power or their

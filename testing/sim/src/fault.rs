@@ -42,7 +42,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// Whether the nemesis injects it as an event. The others are set in the [`Weather`](crate::world::Weather) or
+    /// Whether the nemesis injects it as an event. The others are set in the weather or
     /// the ring's spec and never let up, or come after the healing.
     pub fn strikes(self) -> bool {
         !matches!(

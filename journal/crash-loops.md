@@ -47,3 +47,7 @@ their last restart, as told below.
 - We treated a flagged node as a dead one, whose seat goes to the best candidate wherever that is. When the nodes of one site kept
   restarting, their seats went to another site, which then held a majority. Our first mend never replaced a flagged node at the cost of crowding,
   and about 230 of 100,000 seeds failed because one kept its seat for good. Now that holds only while its whole site is flagged.
+- We counted dead members as steady. In a drill, two members died just after a series of blackouts, and the steward offered
+  the seat of a third, which was flagged. The rules for views rightly refused to give up a voter that the majority needed. But the offer
+  that is being copied comes first, so the dead were not replaced for 90 s. The ring served throughout. We blamed the throttle, the
+  links and the drill's ballast before a drill of only `--faults blackout,garble-all,replace` with debug logs showed the offer.

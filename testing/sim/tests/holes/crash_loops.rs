@@ -152,3 +152,25 @@ fn restarts_at_one_site_give_no_other_site_a_majority() {
     let members = Topology::of(&ring).group_of("k").machines();
     assert!(members.iter().filter(|&&member| ring.site(member) == 0).count() <= 2, "{members:?}");
 }
+
+/// The spares arrive before the dead are suspected for long enough, so the first offer is for the restarter's seat.
+#[test]
+fn a_member_that_has_kept_restarting_does_not_hold_up_the_repair_of_two_dead_ones() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    for _ in 0..4 {
+        ring.crash(members[4]);
+        ring.start(members[4]);
+        ring.run_for(3 * SECOND);
+    }
+    let dead = &members[2..4];
+    dead.iter().for_each(|&node| ring.destroy(node));
+    for _ in dead {
+        ring.add_machine();
+    }
+    for second in 0..20 {
+        write(&mut ring, members[0], |attempt| Request::of([put("m", format!("{second} {attempt}"))]));
+        ring.run_for(SECOND);
+    }
+    assert!(!dead.iter().any(|&node| sits(&ring, node)));
+}

@@ -146,10 +146,13 @@ impl<'a, 'b> Group<'a, 'b> {
     }
 
     /// If most of a group keep restarting, the cause is something that they share, such as their power or their
-    /// operator, and it says nothing against any one node.
+    /// operator, and it says nothing against any one node. The dead do not count as steady, since a group cannot
+    /// give up a voter that it needs for its majority.
     fn is_mostly_steady(&self) -> bool {
         let view = &self.replica.view;
-        view.peers().filter(|peer| self.candidates.is_steady(peer.id)).count() >= view.majority()
+        let is_reliable =
+            |peer: &Peer| self.candidates.is_steady(peer.id) && self.reconciler.is_healthy(self.cx, peer.id);
+        view.peers().filter(is_reliable).count() >= view.majority()
     }
 
     fn would_crowd(&self, arc: usize, candidate: &NodeDescriptor) -> bool {

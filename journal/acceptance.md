@@ -83,7 +83,23 @@ They had crowds at one key, values of up to 100 KB read at past revisions, and p
 
 Its two runs on one machine were repeated on `df2468b`: 808,850 calls and 70 faults, with no promise broken.
 
+### The check after the boot token
+
+Two new recorders, each with its own list of promises, used the JSON gateway. The first made 2.67 million calls on `54a3073` and `bd1691b`, with 17 power
+cuts of a whole ring of seven machines. The second made 1.66 million on `af7c76b`, on 5 to 8 nodes of one machine. Neither found a wrong
+answer or a lost write. They found these lesser faults:
+
+| finding | state |
+|---|---|
+| Quick restarts of the whole ring ended a history of 30 s after 20.5 s. | [Mended](ring-time.md#wrong-guesses), but for two runs with 29.5 and 29.96 s. |
+| Restarts of one site's nodes gave another site a majority. | [Mended](crash-loops.md#wrong-guesses) for quick restarts. It remains when each node is down for 6 s, because a repair prefers a steady node to a well placed one. |
+| A repair stalled for up to 99 s behind the offer of a restarter's seat. | Mended in `9f8ff32`, on which the recorders have not run. |
+| A kill just after a handoff, with two members away, called for an operator. | [Open](boot-token.md#not-covered). |
+
 ## Seeds
+
+On `9f8ff32`, seeds 0 to 100,019 pass, with twins, crash loops, jumping clocks and garbled writes among the faults. A few commits earlier,
+100,000 others passed without those faults and without stranding, so that the older ones are not thinned out.
 
 On `91f867a`, seeds 0 to 99,999 pass. On `df2468b` the first 25,000 were run again, and 48 on 100 nodes.
 

@@ -31,3 +31,6 @@ blackouts, and the test of three survivors of one, start their nodes with `--aft
 
 A reboot clears the token, so two lost members and a rebooted third still need an operator. A clean stop could be made to count
 across a reboot if each record of one could be used only once, but that would not help with two members gone, and was not built.
+
+A predecessor stands in for a learner only if it has not restarted, with a token or without. A recorder of client traffic met that case once in
+about 45 faults that killed a majority while two members were away. Extending the token to predecessors has to be modelled first.

@@ -50,13 +50,26 @@ torc-lab drill --nodes NODES --duration 30m --seed SEED
 | `4a0e4b3` | 100 | 202 | 158 | 1,028,489 | 1,516 | 4.6 s | 5,655 | 1,906 | passed |
 | `0f4efdb` | 9 | 201 | 205 | 935,881 | 2,414 | 1.7 s | 3,271 | 2,250 | passed |
 | `0f4efdb` | 100 | 202 | 169 | 1,142,522 | 1,215 | 2.9 s | 2,775 | 1,984 | passed |
+| `5cb71ef` | 9 | 1 | 125 | 486,557 | 2,838 | 1.1 s | 2,194 | 1,253 | passed |
+| `5cb71ef` | 100 | 1 | 139 | 624,968 | 1,788 | 1.1 s | 1,572 | 1,242 | passed |
+| `bd1691b` | 9 | 2 | 150 | 818,229 | 2,208 | 0.65 s | 4,105 | 1,631 | passed |
+| `bd1691b` | 100 | 2 | 153 | 1,014,519 | 1,149 | 0.79 s | 2,354 | 1,598 | passed |
+| `00b3797` | 9 | 3 | 29 | 161,290 | 477 | 0.51 s | 200 | 306 | **failed** after 7 minutes |
+| `af7c76b` | 9 | 4 | 146 | 843,191 | 1,992 | 2.2 s | 3,992 | 1,634 | passed |
+| `af7c76b` | 100 | 4 | 146 | 974,732 | 1,394 | 0.72 s | 2,086 | 1,663 | passed |
+| `9f8ff32` | 9 | 3 | 77 | 431,930 | 1,006 | 0.56 s | 941 | 779 | passed, in 15 minutes |
+| `9f8ff32` | 100 | 3 | 75 | 491,323 | 539 | 1.9 s | 913 | 873 | passed, in 15 minutes |
 
 The figures in brackets are of an earlier, looser counter, which took any change of view for a handoff.
 
-The run that failed kept every promise, but the drill also demands 300 commits that straddle a handoff, and on 100 nodes few
+The run that failed on `6a2863e` kept every promise, but the drill also demands 300 commits that straddle a handoff, and on 100 nodes few
 handoffs met a commit. The demand and the seeds have stayed, and the drill now [aims further commits](../docs/testing-drill.md) at the segments
 that are moving. Those are judged with the rest, but they are uncontended, so the count no longer proves that the contended mix straddled
 anything. The later runs also shared their cores with much else, and slow commits straddle more.
+
+From `5cb71ef` on, the faults include twins, crash loops, jumping clocks and garbled writes. The run that failed on `00b3797` had no
+wrong answer, but [a repair stalled](crash-loops.md#wrong-guesses), which `9f8ff32` mends. Before that mend, one of four drills
+with `--faults blackout,garble-all,replace` met the same stall in 8 minutes. After it, six such drills of 12 minutes passed.
 
 ## A check from outside
 

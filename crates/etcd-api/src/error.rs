@@ -24,8 +24,6 @@ pub enum Invalid {
     IgnoredValue,
     #[error("etcdserver: lease is provided")]
     IgnoredLease,
-    #[error("etcdserver: requested lease not found")]
-    Lease,
     #[error("etcdserver: duplicate key given in txn request")]
     DuplicateKey,
     #[error("etcdserver: too many operations in txn request")]
@@ -44,10 +42,7 @@ pub enum Invalid {
 
 impl From<Invalid> for Status {
     fn from(invalid: Invalid) -> Self {
-        match invalid {
-            Invalid::Lease => Status::not_found(invalid.to_string()),
-            _ => Status::invalid_argument(invalid.to_string()),
-        }
+        Status::invalid_argument(invalid.to_string())
     }
 }
 
@@ -56,6 +51,7 @@ pub fn refused(refusal: Refusal) -> Status {
         Refusal::Collected => Status::out_of_range("etcdserver: mvcc: required revision has been compacted"),
         Refusal::Future => Status::out_of_range("etcdserver: mvcc: required revision is a future revision"),
         Refusal::KeyNotFound => Status::invalid_argument(KEY_NOT_FOUND),
+        Refusal::LeaseNotFound => Status::not_found("etcdserver: requested lease not found"),
         Refusal::TooLarge => Status::invalid_argument(TOO_LARGE),
         Refusal::Overloaded => Status::resource_exhausted("etcdserver: too many requests"),
         Refusal::NoRoom => Status::resource_exhausted("etcdserver: mvcc: database space exceeded"),

@@ -22,5 +22,6 @@ mod translate;
 pub use backend::{Backend, Executed, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;
 pub use memory::{Account, Budget};
-pub use rights::{Rights, prefix_range};
+pub use rights::Rights;
 pub use timing::ServerTiming;
+pub use torc_protocol::keys::prefix_range;

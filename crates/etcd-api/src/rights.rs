@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use torc_protocol::api::{Operation, Transaction};
 use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::reserved::escape_range;
 
-/// Each list is in key order, and no two of its ranges touch.
+/// Each list is in key order, and no two of its ranges touch. The keys are escaped, as the ring stores them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rights {
     readable: Vec<KeyRange>,
@@ -13,8 +14,10 @@ pub struct Rights {
 
 impl Rights {
     /// Whatever may be written may be read too, since a write can ask for the value that it replaces.
-    pub fn new(mut readable: Vec<KeyRange>, writable: Vec<KeyRange>) -> Self {
-        readable.extend_from_slice(&writable);
+    /// The ranges are given as a client would name them.
+    pub fn new(readable: Vec<KeyRange>, writable: Vec<KeyRange>) -> Self {
+        let readable = readable.iter().chain(&writable).map(escape_range).collect();
+        let writable = writable.iter().map(escape_range).collect();
         Self { readable: join(readable), writable: join(writable) }
     }
 
@@ -36,22 +39,14 @@ impl Rights {
         let is_writable = |key: &Bytes| self.writable.iter().any(|allowed| allowed.contains(key));
         let is_allowed = |operation: &Operation| match operation {
             Operation::Read(read) => self.may_read(&read.range),
-            Operation::Put { key, .. } | Operation::Touch { key } => is_writable(key),
+            Operation::Put { key, .. } | Operation::Update { key, .. } => is_writable(key),
             Operation::Delete { range } => self.may_write(range),
             Operation::Nested(nested) => self.allow(nested),
+            Operation::Record { .. } => false,
         };
         transaction.conditions.iter().all(|condition| self.may_read(&condition.range))
             && transaction.then.iter().chain(&transaction.otherwise).all(is_allowed)
     }
-}
-
-/// All the keys that begin with `prefix`.
-pub fn prefix_range(prefix: &[u8]) -> KeyRange {
-    let end = match prefix.iter().rposition(|&byte| byte < u8::MAX) {
-        Some(last) => End::Before([&prefix[..last], &[prefix[last] + 1]].concat().into()),
-        None => End::Open,
-    };
-    KeyRange { start: Bytes::copy_from_slice(prefix), end }
 }
 
 /// Makes one range of any that overlap or touch.
@@ -71,6 +66,7 @@ fn join(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use torc_protocol::keys::prefix_range;
 
     use super::*;
 
@@ -105,8 +101,8 @@ mod tests {
             let rights = Rights::new(prefixes.iter().map(|prefix| prefix_range(prefix)).collect(), Vec::new());
             let has_prefix = |key: &Vec<u8>| prefixes.iter().any(|prefix| key.starts_with(prefix));
             let expected = all_keys().iter().filter(|key| range.contains(key)).all(has_prefix);
-            prop_assert_eq!(rights.may_read(&range), expected);
-            prop_assert!(!rights.may_write(&range));
+            prop_assert_eq!(rights.may_read(&escape_range(&range)), expected);
+            prop_assert!(!rights.may_write(&escape_range(&range)));
         }
     }
 }

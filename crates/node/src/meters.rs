@@ -139,7 +139,10 @@ impl Kind {
             Operation::Read(read) if read.range.only_key().is_some() => Kind::Read,
             Operation::Read(_) => Kind::Scan,
             Operation::Nested(inner) => Kind::of(inner),
-            Operation::Put { .. } | Operation::Touch { .. } | Operation::Delete { .. } => Kind::Write,
+            Operation::Put { .. }
+            | Operation::Update { .. }
+            | Operation::Delete { .. }
+            | Operation::Record { .. } => Kind::Write,
         });
         kinds.max().unwrap_or(Kind::Read)
     }

@@ -48,6 +48,6 @@ mod checks;
 pub use io::{BootToken, Output, RequestId, Stop, SyncTicket};
 pub use node::Node;
 pub use types::{
-    api, config, events, formats, identity, keys, refusals, report, store, time, trace, transitions,
+    api, config, events, formats, identity, keys, refusals, report, reserved, store, time, trace, transitions,
 };
 pub use wire::{Kind, MessageKind, Packet, ReplyKind, RequestKind};

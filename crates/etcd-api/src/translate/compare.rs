@@ -1,6 +1,6 @@
 //! The compares of a `Txn`.
 
-use torc_protocol::api::{Condition, Operand, Relation};
+use torc_protocol::api::{Condition, LeaseId, Operand, Relation};
 use torc_protocol::keys::Value;
 
 use super::key_range;
@@ -25,25 +25,13 @@ pub fn condition(compare: &pb::Compare) -> Result<Condition, Invalid> {
         | (CompareTarget::Lease, &Some(TargetUnion::Lease(number))) => number,
         _ => 0,
     };
-    let (relation, operand) = match (target, &compare.target_union) {
-        (CompareTarget::Version, _) => (relation, Operand::Generation(number)),
-        (CompareTarget::Create, _) => (relation, Operand::Created(number)),
-        (CompareTarget::Mod, _) => (relation, Operand::Modified(number)),
-        (CompareTarget::Value, Some(TargetUnion::Value(value))) => (relation, Operand::Value(value.clone())),
-        (CompareTarget::Value, _) => (relation, Operand::Value(Value::new())),
-        (CompareTarget::Lease, _) => on_lease(relation, number),
+    let operand = match (target, &compare.target_union) {
+        (CompareTarget::Version, _) => Operand::Generation(number),
+        (CompareTarget::Create, _) => Operand::Created(number),
+        (CompareTarget::Mod, _) => Operand::Modified(number),
+        (CompareTarget::Value, Some(TargetUnion::Value(value))) => Operand::Value(value.clone()),
+        (CompareTarget::Value, _) => Operand::Value(Value::new()),
+        (CompareTarget::Lease, _) => Operand::Lease(LeaseId(number)),
     };
     Ok(Condition { range, relation, operand })
-}
-
-/// Every key's lease is zero, so the answer is known already. It is put as a comparison that always
-/// holds, or never does: no generation is negative.
-fn on_lease(relation: Relation, lease: i64) -> (Relation, Operand) {
-    let holds = match relation {
-        Relation::Equal => lease == 0,
-        Relation::NotEqual => lease != 0,
-        Relation::Less => lease > 0,
-        Relation::Greater => lease < 0,
-    };
-    (if holds { Relation::NotEqual } else { Relation::Equal }, Operand::Generation(-1))
 }

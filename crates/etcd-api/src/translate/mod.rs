@@ -11,6 +11,7 @@ mod write;
 use bytes::Bytes;
 use torc_protocol::api::{Effect, Entry, MAX_KEY_BYTES, Operation, Outcome, Page, Transaction};
 use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::reserved::{escape, unescape};
 
 use crate::error::Invalid;
 use crate::pb;
@@ -88,23 +89,23 @@ fn check_key(key: &[u8]) -> Result<(), Invalid> {
 
 fn key_range(key: &Bytes, range_end: &Bytes) -> Result<KeyRange, Invalid> {
     if key.is_empty() || range_end.is_empty() {
-        return check_key(key).map(|()| KeyRange::single(key));
+        return check_key(key).map(|()| KeyRange::single(&escape(key)));
     }
     // A bound may be the successor of the longest key, which is how a client turns the page after it.
     if key.len().max(range_end.len()) > MAX_KEY_BYTES + 1 {
         return Err(Invalid::KeyTooLarge);
     }
-    let end = if range_end[..] == [0] { End::Open } else { End::Before(range_end.max(key).clone()) };
-    Ok(KeyRange { start: key.clone(), end })
+    let end = if range_end[..] == [0] { End::Open } else { End::Before(escape(range_end.max(key))) };
+    Ok(KeyRange { start: escape(key), end })
 }
 
 fn key_value(entry: Entry) -> pb::KeyValue {
     pb::KeyValue {
-        key: entry.key,
+        key: unescape(entry.key),
         create_revision: entry.created.0.cast_signed(),
         mod_revision: entry.modified.0.cast_signed(),
         version: entry.generation.cast_signed(),
         value: entry.value,
-        lease: 0,
+        lease: entry.lease.0,
     }
 }

@@ -1,7 +1,8 @@
 //! `Put` and `DeleteRange`. `prev_kv` is a read just before the write, in the same transaction.
 
-use torc_protocol::api::{Condition, MAX_VALUE_BYTES, Operand, Operation, Read, Relation, Transaction};
-use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::api::{LeaseId, MAX_VALUE_BYTES, Operation, Read};
+use torc_protocol::keys::KeyRange;
+use torc_protocol::reserved::escape;
 
 use super::{Effects, Step, check_key, key_range, key_value};
 use crate::error::Invalid;
@@ -12,14 +13,15 @@ impl Step for pb::PutRequest {
 
     fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid> {
         self.check()?;
+        let key = escape(&self.key);
         if self.prev_kv {
-            branch.push(Operation::Read(Read::of(KeyRange::single(&self.key))));
+            branch.push(Operation::Read(Read::of(KeyRange::single(&key))));
         }
-        let key = self.key.clone();
-        branch.push(match (self.ignore_value, self.ignore_lease) {
-            (true, _) => Operation::Touch { key },
-            (false, true) => if_present(&self.key, Operation::Put { key, value: self.value.clone() }),
-            (false, false) => Operation::Put { key, value: self.value.clone() },
+        let value = (!self.ignore_value).then(|| self.value.clone());
+        let lease = (!self.ignore_lease).then_some(LeaseId(self.lease));
+        branch.push(match (value, lease) {
+            (Some(value), Some(LeaseId::NONE)) => Operation::Put { key, value },
+            (value, lease) => Operation::Update { key, value, lease },
         });
         Ok(())
     }
@@ -37,25 +39,10 @@ impl pb::PutRequest {
         match self {
             Self { ignore_value: true, value, .. } if !value.is_empty() => Err(Invalid::IgnoredValue),
             Self { value, .. } if value.len() > MAX_VALUE_BYTES => Err(Invalid::ValueTooLarge),
-            Self { lease: 0, .. } => Ok(()),
-            Self { ignore_lease: true, .. } => Err(Invalid::IgnoredLease),
-            _ => Err(Invalid::Lease),
+            Self { ignore_lease: true, lease, .. } if *lease != 0 => Err(Invalid::IgnoredLease),
+            _ => Ok(()),
         }
     }
-}
-
-/// Runs `operation` if `key` exists. If not, touching it fails the transaction with "key not found".
-fn if_present(key: &Key, operation: Operation) -> Operation {
-    let present = Condition {
-        range: KeyRange::single(key),
-        relation: Relation::Greater,
-        operand: Operand::Generation(0),
-    };
-    Operation::Nested(Transaction {
-        conditions: vec![present],
-        then: vec![operation],
-        otherwise: vec![Operation::Touch { key: key.clone() }],
-    })
 }
 
 impl Step for pb::DeleteRangeRequest {

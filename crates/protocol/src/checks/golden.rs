@@ -14,10 +14,11 @@ use crate::io::Runs;
 use crate::node::Identity;
 use crate::replica::{INDEXED_DELETION, Replica, timeline_key};
 use crate::types::formats::DISK;
-use crate::types::{Table, Timestamp, WIRE};
+use crate::types::{LeaseId, Table, Timestamp, WIRE};
 use crate::wire::{Intent, Packer, Packet, Retained, TxnRecordRow, Version};
 
-const VERSION: Version = Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8 };
+const VERSION: Version =
+    Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8, lease: LeaseId::NONE };
 
 #[expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
 fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
@@ -63,7 +64,8 @@ fn records_are_as_their_version_says() {
         .with::<Vec<SocketAddr>>();
     let examples = [
         format!("the tables: {:?}", Table::VARIANTS),
-        format!("a version: {:02x?}", VERSION.to_bytes()),
+        format!("a version: {:02x?}", &VERSION.record(&[])[..]),
+        format!("a version with a lease: {:02x?}", &Version { lease: LeaseId(9), ..VERSION }.record(&[])[..]),
         format!("a key in a timeline: {:02x?}", timeline_key(b"a\0b", VERSION.at)),
         format!("a deletion in the change index: {INDEXED_DELETION:02x?}"),
     ];

@@ -160,6 +160,7 @@ fn answer_from(
         created: version.created,
         modified: version.at,
         generation: version.generation,
+        lease: version.lease,
     }));
     let page = Page { count: entries.len() as u64, entries, more: false };
     Answer {

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::read::{Facts, Need, Seen};
 use crate::types::{
-    Condition, Detail, Effect, Entry, Key, KeyRange, MAX_ANSWER_BYTES, Operand, Operation, Outcome, Page,
-    Read, Refusal, Relation, Timestamp, Transaction, Value,
+    Answer, Condition, Detail, Effect, Entry, Key, KeyRange, LeaseId, MAX_ANSWER_BYTES, MAX_VALUE_BYTES,
+    Operand, Operation, Outcome, Page, Read, Refusal, Relation, Timestamp, Transaction, Value, decode,
+    encoded_size,
 };
 use crate::wire::{KeyMeta, Observation, Row, TxnPart, Version, Write};
 
@@ -15,6 +16,9 @@ use crate::wire::{KeyMeta, Observation, Row, TxnPart, Version, Write};
 const MAX_COMMIT_BYTES: usize = 24 << 20;
 /// Stands for the transaction's own timestamp, which is chosen last.
 const AT_COMMIT: Timestamp = Timestamp::MAX;
+/// What a key that does not exist passes on to its first version.
+const NOT_YET_CREATED: Version =
+    Version { at: AT_COMMIT, created: AT_COMMIT, generation: 0, lease: LeaseId::NONE };
 
 pub(super) struct Evaluation<'a> {
     /// Meaningless unless nothing is missing.
@@ -46,7 +50,8 @@ pub(super) fn evaluate<'a>(transaction: &Transaction, facts: &'a Facts) -> Evalu
         refusal: None,
     };
     let outcome = run.transaction(transaction);
-    let Run { missing, used, writes, answer_bytes, mut refusal, .. } = run;
+    let result = run.result(outcome);
+    let Run { missing, used, writes, .. } = run;
     let key_meta = |Row { key, version, .. }: &Row| KeyMeta {
         key: key.clone(),
         created: version.created,
@@ -54,16 +59,21 @@ pub(super) fn evaluate<'a>(transaction: &Transaction, facts: &'a Facts) -> Evalu
     };
     let existed_before = |row: &&Row| row.version.is_live() && row.version.created != AT_COMMIT;
     let key_metas = writes.values().filter(existed_before).map(key_meta).collect();
-    let write = |Row { key, version, value }| Write { key, value: version.is_live().then_some(value) };
-    let writes: Vec<Write> = writes.into_values().map(write).collect();
-    let read_bytes =
-        || used.values().flat_map(|seen| &seen.rows).map(|row| row.without_value().weight()).sum::<usize>();
-    if answer_bytes > MAX_ANSWER_BYTES
-        || (!writes.is_empty() && Write::weigh(&writes) + read_bytes() > MAX_COMMIT_BYTES)
-    {
-        refusal = Some(Refusal::TooLarge);
+    let write = |Row { key, version, value }| Write {
+        key,
+        lease: version.lease,
+        value: version.is_live().then_some(value),
+    };
+    let writes = writes.into_values().map(write).collect();
+    Evaluation { result, missing, used, writes, key_metas }
+}
+
+impl Answer {
+    /// The result that an [`Operation::Record`] has stored after its label, in a row that was written `at`.
+    pub fn recorded(result: &[u8], at: Timestamp) -> Result<Answer, Refusal> {
+        let mut outcome = decode::<Result<Outcome, Refusal>>(result)?;
+        Ok(Answer { timestamp: at, outcome: outcome.take_committed_at(at) })
     }
-    Evaluation { result: refusal.map_or(Ok(outcome), Err), missing, used, writes, key_metas }
 }
 
 impl Outcome {
@@ -91,9 +101,12 @@ impl Transaction {
     /// What to lock, if the success branch only writes single keys, each once, and the conditions
     /// need no values. Locking then tells all that there is to know.
     pub(super) fn blind_part(&self) -> Option<TxnPart> {
+        let lease = LeaseId::NONE;
         let write = |operation: &Operation| match operation {
-            Operation::Put { key, value } => Some(Write { key: key.clone(), value: Some(value.clone()) }),
-            Operation::Delete { range } => Some(Write { key: range.only_key()?.clone(), value: None }),
+            Operation::Put { key, value } => {
+                Some(Write { key: key.clone(), lease, value: Some(value.clone()) })
+            }
+            Operation::Delete { range } => Some(Write { key: range.only_key()?.clone(), lease, value: None }),
             _ => None,
         };
         let mut writes: Vec<Write> = self.then.iter().map(write).collect::<Option<_>>()?;
@@ -130,6 +143,20 @@ struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
+    /// `outcome`, unless what has run so far must be refused.
+    fn result(&self, outcome: Outcome) -> Result<Outcome, Refusal> {
+        let commit_bytes = || {
+            let read = self.used.values().flat_map(|seen| &seen.rows).map(|row| row.without_value().weight());
+            read.chain(self.writes.values().map(Row::weight)).sum::<usize>()
+        };
+        if self.answer_bytes > MAX_ANSWER_BYTES
+            || (!self.writes.is_empty() && commit_bytes() > MAX_COMMIT_BYTES)
+        {
+            return Err(Refusal::TooLarge);
+        }
+        self.refusal.map_or(Ok(outcome), Err)
+    }
+
     fn transaction(&mut self, transaction: &Transaction) -> Outcome {
         let verdicts: Vec<Option<bool>> =
             transaction.conditions.iter().map(|condition| self.holds(condition)).collect();
@@ -150,6 +177,7 @@ impl<'a> Run<'a> {
                 Operand::Created(number) => (version.created.0 as i64).cmp(number),
                 Operand::Modified(number) => (version.at.0 as i64).cmp(number),
                 Operand::Generation(number) => (version.generation as i64).cmp(number),
+                Operand::Lease(lease) => version.lease.cmp(lease),
                 Operand::Value(other) => value.cmp(other),
             };
             match relation {
@@ -172,36 +200,81 @@ impl<'a> Run<'a> {
     fn operation(&mut self, operation: &Operation) -> Effect {
         match operation {
             Operation::Read(read) => Effect::Read(self.read(read)),
-            Operation::Put { key, value } => self.put(key, Some(value)),
-            Operation::Touch { key } => self.put(key, None),
+            Operation::Put { key, value } => self.put(key, Some(value), Some(LeaseId::NONE)),
+            Operation::Update { key, value, lease } => self.put(key, value.as_ref(), *lease),
             Operation::Delete { range } => {
                 let doomed = self.live_rows(Need::all(range.clone(), Detail::Keys));
                 let count = doomed.len() as u64;
-                for Row { key, .. } in doomed {
-                    self.writes.insert(
-                        key.clone(),
-                        Row { key, version: Version::tombstone(AT_COMMIT), value: Value::new() },
-                    );
+                for Row { key, version, .. } in doomed {
+                    self.move_between_leases(&key, version.lease, LeaseId::NONE);
+                    self.write(key, Version::tombstone(AT_COMMIT), Value::new());
                 }
                 Effect::Deleted { count }
             }
             Operation::Nested(nested) => Effect::Nested(self.transaction(nested)),
+            Operation::Record { key, label, transaction } => self.record(key, label, transaction),
         }
     }
 
-    fn put(&mut self, key: &Key, value: Option<&Value>) -> Effect {
+    fn put(&mut self, key: &Key, value: Option<&Value>, lease: Option<LeaseId>) -> Effect {
         let detail = if value.is_some() { Detail::Keys } else { Detail::Values };
         let before = self.live_rows(Need::all(KeyRange::single(key), detail)).pop();
-        let (created, generation) =
-            before.as_ref().map_or((AT_COMMIT, 0), |row| (row.version.created, row.version.generation));
-        match value.cloned().or(before.map(|row| row.value)) {
-            Some(value) => {
-                let version = Version { at: AT_COMMIT, created, generation: generation + 1 };
-                self.writes.insert(key.clone(), Row { key: key.clone(), version, value });
+        let old = before.as_ref().map_or(NOT_YET_CREATED, |row| row.version);
+        let lease = lease.or(before.as_ref().map(|row| row.version.lease));
+        let (Some(value), Some(lease)) = (value.cloned().or(before.map(|row| row.value)), lease) else {
+            self.refusal.get_or_insert(Refusal::KeyNotFound);
+            return Effect::Written;
+        };
+        if lease != LeaseId::NONE {
+            // Reading the lease's row keeps the lease from ending before this commits.
+            if self.live_rows(Need::all(KeyRange::single(&lease.key()), Detail::Keys)).is_empty() {
+                self.refusal.get_or_insert(Refusal::LeaseNotFound);
             }
-            None => self.refusal = Some(Refusal::KeyNotFound),
+            // A queue is ordered by the revisions at which its keys were created, and only transactions that
+            // conflict are sure to have different ones. So all who join one queue write the same tombstone.
+            if !old.is_live()
+                && let Some(queue) = lease.queue_of(key)
+            {
+                self.write(queue, Version::tombstone(AT_COMMIT), Value::new());
+            }
         }
+        self.move_between_leases(key, old.lease, lease);
+        self.write(
+            key.clone(),
+            Version { at: AT_COMMIT, generation: old.generation + 1, lease, ..old },
+            value,
+        );
         Effect::Written
+    }
+
+    /// Keeps each lease's list of its keys exact. The key's own lock guards its entries, so they need not be read.
+    fn move_between_leases(&mut self, key: &Key, from: LeaseId, to: LeaseId) {
+        if from != to && from != LeaseId::NONE {
+            self.write(from.attachment(key), Version::tombstone(AT_COMMIT), Value::new());
+        }
+        if from != to && to != LeaseId::NONE {
+            self.write(to.attachment(key), Version { generation: 1, ..NOT_YET_CREATED }, Value::new());
+        }
+    }
+
+    fn record(&mut self, key: &Key, label: &Value, transaction: &Transaction) -> Effect {
+        let earlier_writes = self.writes.clone();
+        let earlier_refusal = self.refusal.take();
+        let outcome = self.transaction(transaction);
+        let mut result = self.result(outcome);
+        if encoded_size(&result) > MAX_VALUE_BYTES {
+            result = Err(Refusal::TooLarge);
+        }
+        if result.is_err() {
+            self.writes = earlier_writes;
+        }
+        self.refusal = earlier_refusal;
+        let receipt = postcard::to_extend(&result, label.to_vec()).expect("an outcome is plain data");
+        self.put(key, Some(&receipt.into()), Some(LeaseId::NONE))
+    }
+
+    fn write(&mut self, key: Key, version: Version, value: Value) {
+        self.writes.insert(key.clone(), Row { key, version, value });
     }
 
     fn read(&mut self, read: &Read) -> Page {
@@ -248,6 +321,7 @@ impl<'a> Run<'a> {
                 created: version.created,
                 modified: version.at,
                 generation: version.generation,
+                lease: version.lease,
             }
         };
         let more = count > rows.len();

@@ -151,7 +151,9 @@ fn queue_timeout(cx: &Context) -> Duration {
 fn puts<'a>(io: &Io, transaction: &'a Transaction) -> impl Iterator<Item = (&'a Key, usize)> + use<'a> {
     let overhead = io.tuning.bulk_write_bytes / BULK_PUTS;
     transaction.then.iter().filter_map(move |operation| match operation {
-        Operation::Put { key, value } => Some((key, overhead + key.len() + value.len())),
+        Operation::Put { key, value } | Operation::Update { key, value: Some(value), .. } => {
+            Some((key, overhead + key.len() + value.len()))
+        }
         _ => None,
     })
 }

@@ -140,11 +140,14 @@ fn read_past(io: &mut Io, at: Timestamp, needs: Vec<Need>) -> Plan {
 }
 
 /// Evaluates a blind attempt on the versions that the replicas reported when they locked `part`. Gives nothing unless
-/// it writes exactly what was locked. A condition may be false, for instance, or a key to be deleted may be absent.
+/// it writes exactly what was locked. A condition may be false, for instance, a key to be deleted may be absent, or a
+/// key may have a lease from which it must be detached.
 pub(super) fn blind_effects(transaction: &Transaction, part: &TxnPart, locked: &Locked) -> Option<Effects> {
     let facts: Facts = locked.found().map(|(key, version)| fact_about(key, version)).collect();
     let Evaluation { result, missing, writes, key_metas, .. } = evaluate(transaction, &facts);
     let outcome = result.ok()?;
-    let is_as_planned = outcome.conditions_held && missing.is_empty() && writes.len() == part.writes.len();
+    let writes_what_it_locked =
+        writes.iter().map(|write| &write.key).eq(part.writes.iter().map(|write| &write.key));
+    let is_as_planned = outcome.conditions_held && missing.is_empty() && writes_what_it_locked;
     is_as_planned.then_some(Effects { outcome, key_metas })
 }

@@ -40,8 +40,8 @@ impl Transaction {
     pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let operations = self.then.iter().filter_map(|operation| match operation {
             Operation::Read(Read { range, .. }) | Operation::Delete { range } => Some(range.clone()),
-            Operation::Put { key, .. } | Operation::Touch { key } => Some(KeyRange::single(key)),
-            Operation::Nested(_) => None,
+            Operation::Put { key, .. } | Operation::Update { key, .. } => Some(KeyRange::single(key)),
+            Operation::Nested(_) | Operation::Record { .. } => None,
         });
         self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
     }
@@ -51,7 +51,10 @@ impl Transaction {
         self.then.iter().chain(&self.otherwise).any(|operation| match operation {
             Operation::Read(_) => false,
             Operation::Nested(nested) => nested.may_write(),
-            Operation::Put { .. } | Operation::Touch { .. } | Operation::Delete { .. } => true,
+            Operation::Put { .. }
+            | Operation::Update { .. }
+            | Operation::Delete { .. }
+            | Operation::Record { .. } => true,
         })
     }
 }
@@ -85,24 +88,43 @@ pub enum Operand {
     Created(i64),
     Modified(i64),
     Generation(i64),
+    Lease(LeaseId),
     Value(Value),
 }
 
 #[derive(Clone, Debug)]
 pub enum Operation {
     Read(Read),
+    /// The key has no lease afterwards.
     Put {
         key: Key,
         value: Value,
     },
-    /// Writes a key's present value again; the key must exist.
-    Touch {
+    /// Writes a key's value and its lease. Whichever is left out stays as it is, and the key must then exist.
+    Update {
         key: Key,
+        value: Option<Value>,
+        lease: Option<LeaseId>,
     },
     Delete {
         range: KeyRange,
     },
     Nested(Transaction),
+    /// Runs `transaction`, and puts `label` at `key`, followed by the result as [`Answer::recorded`] reads it. If
+    /// the transaction is refused for what it finds, that is its result, and it writes nothing else.
+    Record {
+        key: Key,
+        label: Value,
+        transaction: Transaction,
+    },
+}
+
+/// Names a lease. Clients may choose any number but zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaseId(pub i64);
+
+impl LeaseId {
+    pub const NONE: LeaseId = LeaseId(0);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +161,7 @@ pub struct Entry {
     pub modified: Timestamp,
     /// How often the key has been written since it was created, counting from 1.
     pub generation: u64,
+    pub lease: LeaseId,
 }
 
 #[derive(Clone, Debug)]
@@ -148,14 +171,14 @@ pub struct Answer {
     pub outcome: Outcome,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
     pub conditions_held: bool,
     /// One for each operation of the branch that ran.
     pub effects: Vec<Effect>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Effect {
     Read(Page),
     Written,
@@ -179,7 +202,7 @@ impl Page {
 }
 
 /// Why there is no answer. After all but [`Refusal::OutcomeUnknown`], nothing was changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the timestamp is older than the history that is kept")]
     Collected,
@@ -187,6 +210,8 @@ pub enum Refusal {
     Future,
     #[error("the key does not exist")]
     KeyNotFound,
+    #[error("the lease does not exist")]
+    LeaseNotFound,
     #[error("the range is too large to hold at once; work through it in pages")]
     TooLarge,
     #[error("the ring is overloaded; nothing was changed")]

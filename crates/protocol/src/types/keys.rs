@@ -15,6 +15,15 @@ pub fn successor(key: &[u8]) -> Key {
     [key, &[0]].concat().into()
 }
 
+/// All the keys that begin with `prefix`.
+pub fn prefix_range(prefix: &[u8]) -> KeyRange {
+    let end = match prefix.iter().rposition(|&byte| byte < u8::MAX) {
+        Some(last) => End::Before([&prefix[..last], &[prefix[last] + 1]].concat().into()),
+        None => End::Open,
+    };
+    KeyRange { start: Bytes::copy_from_slice(prefix), end }
+}
+
 /// The exclusive upper end of a range.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum End {

@@ -11,14 +11,15 @@ pub(crate) mod memory_store;
 mod range_map;
 pub mod refusals;
 pub mod report;
+pub mod reserved;
 pub mod store;
 pub mod time;
 pub mod trace;
 pub mod transitions;
 
 pub(crate) use api::{
-    Answer, Condition, Detail, Effect, Entry, HOLD_LASTS, MAX_ANSWER_BYTES, Operand, Operation, Outcome,
-    Page, Read, Refusal, Relation, Transaction,
+    Answer, Condition, Detail, Effect, Entry, HOLD_LASTS, LeaseId, MAX_ANSWER_BYTES, MAX_VALUE_BYTES,
+    Operand, Operation, Outcome, Page, Read, Refusal, Relation, Transaction,
 };
 pub(crate) use config::{Bug, Config, Tuning};
 pub(crate) use events::{Event, Events};

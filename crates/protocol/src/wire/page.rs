@@ -43,7 +43,7 @@ impl PackedPage {
         while !heads.is_empty() {
             let key_bytes = heads.try_get_u32_le().ok()?;
             let value_bytes = heads.try_get_u32_le().ok()?;
-            let version = Version::from_bytes(heads.split_off(..Version::BYTES)?.first_chunk()?);
+            let version = Version::decode(&mut heads)?;
             let key = self.heads.slice_ref(heads.split_off(..key_bytes as usize)?);
             let value = if with_values {
                 self.values.slice_ref(values.split_off(..value_bytes as usize)?)
@@ -78,7 +78,7 @@ impl Packer {
         }
         self.heads.put_u32_le(key.len() as u32);
         self.heads.put_u32_le(value.len() as u32);
-        self.heads.extend_from_slice(&version.to_bytes());
+        version.encode(&mut self.heads);
         self.heads.extend_from_slice(key);
         if self.with_values {
             self.values.extend_from_slice(value);

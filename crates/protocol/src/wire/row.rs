@@ -1,11 +1,13 @@
 //! Versions of keys.
 
-use bytes::Buf;
+use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Key, Timestamp, Value};
+use crate::types::{Key, LeaseId, Timestamp, Value};
 
 const ROW_OVERHEAD: usize = 32;
+/// Set in an encoded generation if a lease follows it. A key without a lease so pays nothing for them.
+const HAS_LEASE: u64 = 1 << 63;
 
 /// The metadata of one version of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,29 +18,51 @@ pub(crate) struct Version {
     pub created: Timestamp,
     /// Counts writes since the key was created. A tombstone's is zero.
     pub generation: u64,
+    pub lease: LeaseId,
 }
 
 impl Version {
+    /// Its encoded size, if it has no lease.
     pub const BYTES: usize = 24;
 
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        let numbers = [self.at.0, self.created.0, self.generation].map(u64::to_le_bytes);
-        *numbers.as_flattened().first_chunk().expect("three numbers")
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.put_u64_le(self.at.0);
+        out.put_u64_le(self.created.0);
+        if self.lease == LeaseId::NONE {
+            out.put_u64_le(self.generation);
+        } else {
+            out.put_u64_le(self.generation | HAS_LEASE);
+            out.put_i64_le(self.lease.0);
+        }
     }
 
-    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
-        let number = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
-        Self { at: Timestamp(number(0)), created: Timestamp(number(1)), generation: number(2) }
+    /// Takes an encoded version off the front of `bytes`. Returns `None` if they are too short.
+    #[inline]
+    pub fn decode(bytes: &mut impl Buf) -> Option<Self> {
+        let at = Timestamp(bytes.try_get_u64_le().ok()?);
+        let created = Timestamp(bytes.try_get_u64_le().ok()?);
+        let generation = bytes.try_get_u64_le().ok()?;
+        let lease = if generation & HAS_LEASE == 0 { 0 } else { bytes.try_get_i64_le().ok()? };
+        Some(Self { at, created, generation: generation & !HAS_LEASE, lease: LeaseId(lease) })
+    }
+
+    /// The stored record of this version, which is its encoding followed by its value.
+    pub fn record(self, value: &[u8]) -> Value {
+        let lease_bytes = if self.lease == LeaseId::NONE { 0 } else { size_of::<LeaseId>() };
+        let mut record = Vec::with_capacity(Self::BYTES + lease_bytes + value.len());
+        self.encode(&mut record);
+        record.extend_from_slice(value);
+        record.into()
     }
 
     /// Takes the encoded version off a stored record, which leaves the value.
     pub fn strip(mut record: Value) -> Value {
-        record.advance(Self::BYTES);
+        Self::decode(&mut record);
         record
     }
 
     pub fn tombstone(at: Timestamp) -> Self {
-        Self { at, created: Timestamp::ZERO, generation: 0 }
+        Self { at, created: Timestamp::ZERO, generation: 0, lease: LeaseId::NONE }
     }
 
     pub fn is_live(&self) -> bool {

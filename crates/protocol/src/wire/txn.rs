@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::call::Ballot;
 use super::row::{Row, Version, size_of_row};
 use super::view::{View, ViewRef};
-use crate::types::{Key, KeyRange, Timestamp, Value};
+use crate::types::{Key, KeyRange, LeaseId, Timestamp, Value};
 
 /// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub(crate) struct Observation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Write {
     pub key: Key,
+    pub lease: LeaseId,
+    /// It comes last, so that the WAL can refer to it as the end of the encoded write.
     pub value: Option<Value>,
 }
 
@@ -209,7 +211,7 @@ impl Decision {
     }
 
     /// The version that a write becomes, if it commits.
-    pub fn row(&self, Write { key, value }: &Write) -> Option<Row> {
+    pub fn row(&self, Write { key, lease, value }: &Write) -> Option<Row> {
         let Decision::Commit { at, key_metas } = self else { return None };
         let version = match (value, key_metas.binary_search_by(|key_meta| key_meta.key.cmp(key))) {
             (None, _) => Version::tombstone(*at),
@@ -217,8 +219,9 @@ impl Decision {
                 at: *at,
                 created: key_metas[index].created,
                 generation: key_metas[index].generation,
+                lease: *lease,
             },
-            (Some(_), Err(_)) => Version { at: *at, created: *at, generation: 1 },
+            (Some(_), Err(_)) => Version { at: *at, created: *at, generation: 1, lease: *lease },
         };
         Some(Row { key: key.clone(), version, value: value.clone().unwrap_or_default() })
     }

@@ -218,6 +218,7 @@ mod tests {
             created: Timestamp(10),
             modified: Timestamp(10 + 10 * u64::from(update)),
             generation: 1,
+            lease: Default::default(),
         };
         let page = Page { entries: shown.iter().map(entry).collect(), ..Page::default() };
         let query = Query::page(SiteKey::ALL, Direction::Ascending, 10);

@@ -31,7 +31,14 @@ impl Backend for Gate {
         self.calls.send_modify(|calls| *calls += 1);
         self.open.subscribe().wait_for(|&open| open).await.unwrap();
         let (timestamp, value) = (Timestamp(1), Bytes::from_static(&VALUE));
-        let entry = Entry { key: "k".into(), value, created: timestamp, modified: timestamp, generation: 1 };
+        let entry = Entry {
+            key: "k".into(),
+            value,
+            created: timestamp,
+            modified: timestamp,
+            generation: 1,
+            lease: Default::default(),
+        };
         let page = Page { entries: vec![entry], more: false, count: 1 };
         let outcome = Outcome { conditions_held: true, effects: vec![Effect::Read(page)] };
         Executed::untraced(Ok(Answer { timestamp, outcome }))

@@ -210,13 +210,17 @@ impl Intent {
 mod tests {
     use super::*;
     use crate::types::Instant;
+    use crate::types::LeaseId;
     use crate::wire::Epoch;
 
     #[test]
     fn an_intent_knows_where_its_values_lie() {
-        let write =
-            |size: usize| Write { key: size.to_string().into(), value: Some(vec![size as u8; size].into()) };
-        let deletion = Write { key: "gone".into(), value: None };
+        let write = |size: usize| Write {
+            key: size.to_string().into(),
+            lease: LeaseId(7),
+            value: Some(vec![size as u8; size].into()),
+        };
+        let deletion = Write { key: "gone".into(), lease: LeaseId::NONE, value: None };
         let writes = [deletion].into_iter().chain((0..200).map(|index| write(100 * index))).collect();
         let reads = vec![Observation { range: KeyRange::single(b"read"), rows: Vec::new() }];
         let intent = Intent {

@@ -93,7 +93,7 @@ mod tests {
     /// How many reads it takes to find a key's first version, if the later ones are at these seconds. Another key is
     /// written every second.
     fn reads_back_over(seconds: impl Iterator<Item = u64>) -> usize {
-        let record = |at| Value::copy_from_slice(&Version::tombstone(at).to_bytes());
+        let record = |at| Version::tombstone(at).record(&[]);
         let link = |key, at, older| Change::Put {
             table: Table::History,
             key: timeline_key(key, at),

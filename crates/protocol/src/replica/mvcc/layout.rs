@@ -15,9 +15,9 @@ const BUCKETS_WALKED: u64 = 16;
 const TERMINATOR: [u8; 2] = [0, 0];
 
 /// A stored version is its encoded [`Version`], followed by its value.
-pub(crate) fn parse(record: &[u8]) -> (Version, &[u8]) {
-    let (version, value) = record.split_first_chunk().expect("a stored version is never this short");
-    (Version::from_bytes(version), value)
+pub(crate) fn parse(mut record: &[u8]) -> (Version, &[u8]) {
+    let version = Version::decode(&mut record).expect("a stored version is never this short");
+    (version, record)
 }
 
 /// Keeps the order of keys whatever follows them: a zero byte becomes `0 1`, and `0 0` ends the key.

@@ -231,7 +231,7 @@ mod tests {
     use crate::wire::Version;
 
     fn write(store: &mut Memory, tombstone_runs: &mut TombstoneRuns, key: Key, version: Version) {
-        let value = version.to_bytes().to_vec().into();
+        let value = version.record(&[]);
         store.write(vec![Change::Put { table: Table::Current, key: key.to_vec(), value }]);
         tombstone_runs.note_stored(store, &KeyRange::ALL, &[Row { key, version, value: Key::new() }]);
     }

@@ -91,7 +91,7 @@ pub(crate) fn store(
     batch: &mut Vec<Change>,
 ) {
     let Row { key, version, value } = row;
-    let record = Value::from([&version.to_bytes()[..], value].concat());
+    let record = version.record(value);
     let (VersionPosition::Newest { after } | VersionPosition::Superseded { after, .. }) = &position;
     // The older version is filed first, while its value reference still points at it.
     batch.extend(after.clone().and_then(|older| history::retire(replica, key, older, version.at)));

@@ -130,7 +130,7 @@ impl Group {
             0 => Row { key, version: Version::tombstone(at), value: Value::new() },
             _ => Row {
                 key,
-                version: Version { at, created: at, generation: 1 },
+                version: Version { created: at, generation: 1, ..Version::tombstone(at) },
                 value: at.0.to_string().into(),
             },
         };

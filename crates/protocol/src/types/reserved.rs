@@ -1,0 +1,105 @@
+//! The keys that the store keeps for itself, below all of its clients' keys.
+//!
+//! A client may use any key, so room is made by escaping: a client's key that begins with a zero byte gets `0 1` in
+//! its place. That keeps the keys' order, and leaves free all those that begin with `0 0`. No client's range reaches
+//! them, so a client neither sees these rows nor conflicts with their writers.
+
+use super::api::LeaseId;
+use super::keys::{End, Key, KeyRange, prefix_range};
+
+const ESCAPED_ZERO: &[u8] = b"\0\x01";
+
+/// Every key that a client can name, as the ring stores it.
+pub const CLIENT_KEYS: KeyRange = KeyRange { start: Key::from_static(ESCAPED_ZERO), end: End::Open };
+
+/// One row for each lease that exists. A key can be attached to the lease for as long as it is there.
+pub const LEASES: &[u8] = b"\0\0lease/";
+/// One row for each lease, which every renewal writes. It is apart so that renewals do not conflict with puts.
+pub const RENEWALS: &[u8] = b"\0\0renewal/";
+const ATTACHMENTS: &[u8] = b"\0\0attached/";
+const RECEIPTS: &[u8] = b"\0\0receipt/";
+const QUEUES: &[u8] = b"\0\0queue/";
+
+/// The key under which the ring stores a client's key.
+pub fn escape(key: &Key) -> Key {
+    match key.strip_prefix(&[0]) {
+        Some(rest) => [ESCAPED_ZERO, rest].concat().into(),
+        None => key.clone(),
+    }
+}
+
+pub fn escape_range(range: &KeyRange) -> KeyRange {
+    let end = range.end.key().map_or(End::Open, |end| End::Before(escape(end)));
+    KeyRange { start: escape(&range.start).max(CLIENT_KEYS.start), end }
+}
+
+/// The client's key that the ring stores under `key`.
+pub fn unescape(key: Key) -> Key {
+    match key.strip_prefix(ESCAPED_ZERO) {
+        Some(rest) => [&[0], rest].concat().into(),
+        None => key,
+    }
+}
+
+impl LeaseId {
+    pub fn key(self) -> Key {
+        self.row_in(LEASES, &[])
+    }
+
+    /// The row that exists exactly while `key` is attached to this lease.
+    pub fn attachment(self, key: &[u8]) -> Key {
+        self.row_in(ATTACHMENTS, key)
+    }
+
+    pub fn attachments(self) -> KeyRange {
+        prefix_range(&self.attachment(&[]))
+    }
+
+    /// The row with the outcome of the last request that had this name.
+    pub fn receipt(self, name: &[u8]) -> Key {
+        self.row_in(RECEIPTS, name)
+    }
+
+    pub fn receipts(self) -> KeyRange {
+        prefix_range(&self.receipt(&[]))
+    }
+
+    /// Those who wait for one of etcd's locks or elections each create a key that ends in the id of its own lease.
+    /// If `key` is such a key, this gives a row that stands for the whole queue.
+    pub(crate) fn queue_of(self, key: &[u8]) -> Option<Key> {
+        let sign = if self.0 < 0 { "-" } else { "" };
+        let spellings = [format!("{sign}{:x}", self.0.unsigned_abs()), self.0.to_string()];
+        let queue = spellings.iter().find_map(|id| key.strip_suffix(id.as_bytes()))?;
+        Some([QUEUES, queue].concat().into())
+    }
+
+    fn row_in(self, table: &[u8], rest: &[u8]) -> Key {
+        [table, &self.0.to_be_bytes(), rest].concat().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escaping_keeps_keys_and_their_order_and_stays_clear_of_the_stores_own_rows() {
+        let keys = ["\0", "\0\0", "\0\0lease/", "\0\x01", "\0a", "\x01", "a", "a\0"].map(Key::from);
+        assert!(keys.iter().map(escape).is_sorted_by(|a, b| a < b));
+        for key in keys {
+            assert!(CLIENT_KEYS.contains(&escape(&key)));
+            assert_eq!(unescape(escape(&key)), key);
+        }
+        assert_eq!(escape_range(&KeyRange::ALL), CLIENT_KEYS);
+        assert!(!CLIENT_KEYS.contains(&LeaseId(-1).key()));
+    }
+
+    #[test]
+    fn waiters_share_a_queue_however_they_spell_their_leases() {
+        let queue = LeaseId(0x1f).queue_of(b"lock/1f");
+        assert!(queue.is_some());
+        assert_eq!(LeaseId(-0x2f).queue_of(b"lock/-2f"), queue);
+        assert_eq!(LeaseId(77).queue_of(b"lock/77"), queue);
+        assert_eq!(LeaseId(77).queue_of(b"lock/job"), None);
+    }
+}

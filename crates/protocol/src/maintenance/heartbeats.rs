@@ -27,8 +27,10 @@ impl Maintenance {
         let mut partners = BTreeMap::new();
         for (seat, _) in replicas.seats(io) {
             let reconciler = self.reconcilers.get(&seat.range.start);
-            for peer in seat.view.peers().filter(|peer| peer.id != io.me.peer.id) {
-                let partner = partners.entry(peer.id).or_insert(Partner { peer, is_quiescent: true });
+            for member in seat.view.members.iter().filter(|member| member.peer.id != io.me.peer.id) {
+                let peer = member.peer;
+                let site = member.location.site.clone();
+                let partner = partners.entry(peer.id).or_insert(Partner { peer, site, is_quiescent: true });
                 partner.peer = peer;
                 partner.is_quiescent &=
                     reconciler.is_some_and(|reconciler| reconciler.hears_of_quiescence(peer.id));
@@ -54,11 +56,17 @@ impl Maintenance {
             let mut heartbeat = server.heartbeat(&mut cx.io, replica);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
             heartbeat.is_full = is_full;
+            for (arc, peer) in replica.view.peers().enumerate() {
+                if cx.peers.detector.has_missed_probes(peer.id) {
+                    heartbeat.silent_arcs.push(arc as u8);
+                }
+            }
             heartbeat.watermarks.resolved_ts =
                 heartbeat.watermarks.resolved_ts.min(reconciler.pinned_resolved_ts(cx.io.now));
             heartbeat.is_quiescent = may_quiesce
                 && heartbeat.voting
                 && !heartbeat.is_offering
+                && heartbeat.silent_arcs.is_empty()
                 && replica.load().work < cx.io.tuning.light_work
                 && reconciler.is_uneventful(cx, &replica.view);
             let stays_quiescent = reconciler.is_quiescent && heartbeat.is_quiescent;
@@ -75,7 +83,14 @@ impl Maintenance {
         }
     }
 
-    pub fn on_heartbeat(&mut self, io: &mut Io, server: &mut Server, from: Sender, heartbeat: Heartbeat) {
+    pub fn on_heartbeat(
+        &mut self,
+        cx: &mut Context,
+        server: &mut Server,
+        from: Sender,
+        heartbeat: Heartbeat,
+    ) {
+        let io = &mut cx.io;
         let key = heartbeat.segment.key.clone();
         let epoch = server.replicas.epoch_at(&key);
         if epoch < heartbeat.segment.epoch {
@@ -90,6 +105,16 @@ impl Maintenance {
         }
         let Some(reconciler) = self.reconcilers.get_mut(&key) else { return };
         if replica.view.arc_of(from.peer.id).is_some() {
+            let silent =
+                heartbeat.silent_arcs.iter().filter_map(|&arc| replica.view.members.get(usize::from(arc)));
+            for member in silent.filter(|_| from != io.me) {
+                // A heartbeat that has waited for a disk may be about a silence that is over.
+                if member.peer.id != io.me.peer.id
+                    && !cx.peers.detector.heard_within(io.now, member.peer.id, io.tuning.probe_interval / 2)
+                {
+                    cx.peers.detector.doubt(io.now, member.peer.id).has_witness = true;
+                }
+            }
             server.note_heartbeat(io, &heartbeat);
             reconciler.hear(io.now, from, heartbeat);
         } else if replica

@@ -132,9 +132,12 @@ impl Reconciler {
         self.last_heard.get(&node).copied().unwrap_or(self.opened)
     }
 
-    /// Whether the member has lately said that it votes, and is not suspected.
+    /// Whether the member has lately said that it votes, and is neither suspected nor known to be silent.
     pub fn is_healthy(&self, cx: &Context, node: NodeId) -> bool {
-        self.is_talking(&cx.io, node) && self.has_voted(node) && !cx.peers.detector.suspects(node)
+        self.is_talking(&cx.io, node)
+            && self.has_voted(node)
+            && !cx.peers.detector.suspects(node)
+            && cx.peers.detector.silent_for(cx.io.now, node).is_none()
     }
 
     pub fn is_talking(&self, io: &Io, node: NodeId) -> bool {

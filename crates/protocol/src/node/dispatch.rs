@@ -42,6 +42,7 @@ impl Node {
 
             Message::Probe(probe) => ring.on_probe(cx, probe),
             Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
+            Message::Alerts(alerts) => alerts.into_iter().for_each(|alert| ring.on_alert(cx, alert)),
             Message::ForeignRing
             | Message::Relayed(_)
             | Message::AreYouRunning { .. }
@@ -63,7 +64,7 @@ impl Node {
             Message::Heartbeats(heartbeats) => {
                 heartbeats
                     .into_iter()
-                    .for_each(|heartbeat| self.maintenance.on_heartbeat(&mut cx.io, server, from, heartbeat));
+                    .for_each(|heartbeat| self.maintenance.on_heartbeat(cx, server, from, heartbeat));
             }
             Message::Invite(invitation) => {
                 self.learn(&invitation.view, true);

@@ -29,6 +29,7 @@ impl Node {
             self.relays.note_packet(now, &packet, through);
             self.cx.io.holds.hear(packet.holds);
             self.cx.peers.detector.note_packet(now, packet.from, packet.clock, packet.health);
+            self.ring.inquiries.note_packet(packet.from.peer.id);
             self.maintenance.note_alive(packet.from.peer.id);
             for message in packet.messages {
                 match message {

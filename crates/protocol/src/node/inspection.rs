@@ -4,7 +4,7 @@ use super::state_machine::Node;
 use crate::invariants::{Memory, check};
 use crate::io::Fact;
 use crate::replica::versions;
-use crate::types::{Key, RingId, Timestamp, Tuning};
+use crate::types::{Key, NodeId, RingId, Timestamp, Tuning};
 use crate::wire::Packet;
 
 impl Node {
@@ -26,6 +26,15 @@ impl Node {
 
     pub fn anchors_of_open_txn_records(&self) -> Vec<Key> {
         self.server.manager.open_txn_records().map(|(_, txn_record)| txn_record.anchor.clone()).collect()
+    }
+
+    /// Whether the peer has vanished, as this node and another have both found.
+    pub fn knows_to_be_silent(&self, node: NodeId) -> bool {
+        self.cx.peers.detector.silent_for(self.cx.io.now, node).is_some()
+    }
+
+    pub fn takes_site_to_be_away(&self, site: &str) -> bool {
+        self.cx.peers.detector.is_site_away(site)
     }
 
     /// Some settings are read only at the start, and `sample_bytes` must never change.

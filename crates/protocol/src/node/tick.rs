@@ -22,6 +22,7 @@ impl Node {
         self.next_tick =
             cx.io.now + cx.io.tuning.probe_interval * 7 / 8 + cx.io.jitter(cx.io.tuning.probe_interval / 4);
         cx.io.running.task = self.maintenance_task;
+        ring.survey_sites(cx);
         maintenance.tick(cx, server, ring);
         ring.tick(cx);
         ring.probe_seeds_while_new(cx, &self.unconfirmed_seeds);

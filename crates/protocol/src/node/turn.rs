@@ -28,6 +28,7 @@ impl Node {
         self.run_until_idle();
 
         self.start_lookups();
+        self.ring.inquire(&mut self.cx);
         // Nothing more is written in this turn, so one sync covers all of it. It is asked for ahead of the packets,
         // so that the disk works while they are sent.
         outputs.extend(
@@ -65,6 +66,7 @@ impl Node {
         };
         let first = outputs.len();
         cx.io.outbox.flush(now, &blank, outputs);
+        self.ring.alerts.add_to(cx, &mut outputs[first..]);
         // A packet that goes through a relay returns to the outbox as a message for it. The second flush bundles those.
         outputs.extract_if(first.., |output| self.relays.divert(cx, output)).for_each(drop);
         cx.io.outbox.flush(now, &blank, outputs);
@@ -87,6 +89,8 @@ impl Node {
         let own = self
             .next_tick
             .min(self.watchdog.next_round)
+            .min(self.ring.inquiries.next_due())
+            .min(self.ring.alerts.next_due())
             .min(self.admission_queue.next_due(&self.cx.io))
             .min(self.cx.io.disk.sync_due())
             .min(self.cx.io.outbox.next_due());

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::doubt::Doubt;
 use super::silences::Silences;
 use crate::types::{Incarnation, Instant, NodeId, Peer, Sender, Timestamp};
 use crate::wire::{Health, Member, Shed};
@@ -21,7 +22,7 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(8);
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
 /// A peer whose shortest round trip is this long is taken to be at another site.
 const FAR: Duration = Duration::from_millis(12);
-/// How long a peer is avoided after a reply was overdue, and how long what it says of its health is believed.
+/// A longer round trip is not measured. What a peer says of its health is believed for as long.
 const LATE_FOR: Duration = Duration::from_secs(1);
 /// Nobody asks a peer that seems far away, so after this long it is taken to be as near as its site.
 const REMEASURE_AFTER: Duration = Duration::from_secs(30);
@@ -46,7 +47,7 @@ struct Observations {
     shortest_trip: Option<Duration>,
     unanswered: u32,
     suspected_since: Option<Instant>,
-    late_until: Instant,
+    doubt: Option<Doubt>,
     health: Health,
     silences: Silences,
 }
@@ -79,6 +80,10 @@ pub(crate) struct Detector {
     overloads_until: Instant,
     /// Those of all peers at once.
     silences: Silences,
+    last_packet_at: Instant,
+    /// The peers that have just become doubtful by missing a request, and have yet to be probed.
+    overdue: Vec<Peer>,
+    away_sites: Vec<Arc<str>>,
 }
 
 impl Detector {
@@ -89,7 +94,8 @@ impl Detector {
         }
         peer.last_contact = now;
         peer.heard_at = Some(now);
-        peer.late_until = now;
+        peer.doubt = None;
+        self.last_packet_at = now;
         if peer.address.is_none_or(|(address, _)| address != from.peer.address) {
             peer.address = Some((from.peer.address, now));
         }
@@ -158,11 +164,63 @@ impl Detector {
     pub fn note_waiting(&mut self, now: Instant, node: NodeId, asked_at: Instant) {
         let peer = self.peers.entry(node).or_default();
         peer.last_contact = now;
-        if peer.heard_at.is_none_or(|heard_at| heard_at <= asked_at) {
-            // Each new try costs some request a hedge, so the longer the silence has lasted, the rarer they are.
-            let silence = peer.heard_at.map_or(LATE_FOR, |heard_at| now - heard_at);
-            peer.late_until = now + silence.clamp(LATE_FOR, REMEASURE_AFTER);
+        if peer.doubt.is_none() && peer.heard_at.is_none_or(|heard_at| heard_at <= asked_at) {
+            peer.doubt = Some(Doubt::default());
+            if let Some((address, _)) = peer.address {
+                self.overdue.push(Peer { id: node, address });
+            }
         }
+    }
+
+    pub fn take_overdue(&mut self) -> Vec<Peer> {
+        std::mem::take(&mut self.overdue)
+    }
+
+    /// Makes the peer doubtful until it is next heard, if it is not already.
+    pub fn doubt(&mut self, now: Instant, node: NodeId) -> &mut Doubt {
+        let peer = self.peers.entry(node).or_default();
+        peer.last_contact = now;
+        peer.doubt.get_or_insert_default()
+    }
+
+    /// Whether the peer is doubtful, and it is time for a request to try it all the same.
+    pub fn take_try(&mut self, now: Instant, node: NodeId) -> bool {
+        let Some(Observations { doubt: Some(doubt), last_contact, .. }) = self.peers.get_mut(&node) else {
+            return false;
+        };
+        *last_contact = now;
+        doubt.take_try(now)
+    }
+
+    /// Whether the peer has sent nothing since this node began a series of probes.
+    pub fn has_missed_probes(&self, node: NodeId) -> bool {
+        self.doubt_about(node).is_some_and(|doubt| doubt.unanswered_since.is_some())
+    }
+
+    /// For how long the peer has left this node's probes unanswered, provided that another node gets no answer either.
+    /// Unlike a suspicion, this ends with any packet, and `Tuning::suspect_rate` does not bring it about.
+    pub fn silent_for(&self, now: Instant, node: NodeId) -> Option<Duration> {
+        let doubt = self.doubt_about(node).filter(|doubt| doubt.has_witness)?;
+        Some(now - doubt.unanswered_since?)
+    }
+
+    /// Whether all of another site has vanished, or is only just coming back. That is known by the time that a member
+    /// there has been silent for two probe intervals.
+    pub fn is_site_away(&self, site: &str) -> bool {
+        self.away_sites.iter().any(|away| **away == *site)
+    }
+
+    pub fn set_away_sites(&mut self, sites: Vec<Arc<str>>) {
+        self.away_sites = sites;
+    }
+
+    pub fn has_heard_anyone_since(&self, since: Instant) -> bool {
+        self.last_packet_at > since
+    }
+
+    /// The clock in the peer's latest packet, whichever run sent it.
+    pub fn last_clock_of(&self, node: NodeId) -> Timestamp {
+        self.peers.get(&node).map_or(Timestamp::ZERO, |peer| peer.clock.1)
     }
 
     /// The address at which to reach a peer that a view names.
@@ -188,9 +246,9 @@ impl Detector {
         self.suspected_since(node).is_some()
     }
 
-    /// Whether the peer is a suspect, or has lately left a request unanswered.
-    pub fn is_doubtful(&self, now: Instant, node: NodeId) -> bool {
-        let doubtful = |peer: &Observations| peer.suspected_since.is_some() || peer.late_until > now;
+    /// Whether the peer is a suspect, or has not been heard since it left some node's request or probe unanswered.
+    pub fn is_doubtful(&self, _now: Instant, node: NodeId) -> bool {
+        let doubtful = |peer: &Observations| peer.suspected_since.is_some() || peer.doubt.is_some();
         self.peers.get(&node).is_some_and(doubtful)
     }
 
@@ -280,6 +338,10 @@ impl Detector {
             None => site() + NEARNESS_STEP,
         };
         distance.as_micros() / NEARNESS_STEP.as_micros()
+    }
+
+    fn doubt_about(&self, node: NodeId) -> Option<&Doubt> {
+        self.peers.get(&node)?.doubt.as_ref()
     }
 
     fn round_trip(&self, node: NodeId) -> Option<RoundTrip> {

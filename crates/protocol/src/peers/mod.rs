@@ -1,6 +1,7 @@
 //! What a node has learned about others: who seems alive and near, and which view holds which keys.
 
 mod detector;
+mod doubt;
 mod knowledge;
 mod popular_pages;
 mod silences;

@@ -33,6 +33,8 @@ enum State {
     /// It is asked only if the others decline or are slow.
     InReserve,
     Asked,
+    /// It is doubtful, so it has been asked in addition to those on which the call relies.
+    Tried,
     Declined,
     Answered(Answered),
 }
@@ -111,8 +113,22 @@ impl Call {
         for _ in 0..count {
             call.ask_reserve(cx);
         }
+        if count >= view.majority() {
+            call.try_doubtful_reserves(cx);
+        }
         call.schedule_hedge(cx);
         call
+    }
+
+    /// Thus a wrong doubt costs a request no time, and ends with the member's answer.
+    fn try_doubtful_reserves(&mut self, cx: &mut Context) {
+        for index in 0..self.targets.len() {
+            let Target { peer, state, .. } = &self.targets[index];
+            if matches!(state, State::InReserve) && cx.peers.detector.take_try(cx.io.now, peer.id) {
+                self.ask(cx, index);
+                self.targets[index].state = State::Tried;
+            }
+        }
     }
 
     /// Times the hedge by the nearest member that has yet to reply. Its silence shows long before a distant
@@ -275,7 +291,8 @@ impl Call {
     }
 
     fn take_in(&mut self, cx: &mut Context, from: Sender, reply: Reply) -> Result<(), Superseded> {
-        let unanswered = |target: &Target| matches!(target.state, State::Asked | State::Declined);
+        let unanswered =
+            |target: &Target| matches!(target.state, State::Asked | State::Tried | State::Declined);
         let Some(index) =
             self.targets.iter().position(|target| target.peer.id == from.peer.id && unanswered(target))
         else {
@@ -285,6 +302,9 @@ impl Call {
             Reply::Moved(_) => {
                 self.targets[index].state = State::Declined;
                 return Err(Superseded);
+            }
+            Reply::Behind | Reply::NotServing if matches!(self.targets[index].state, State::Tried) => {
+                self.targets[index].state = State::InReserve;
             }
             Reply::Behind if matches!(self.targets[index].state, State::Asked) => {
                 cx.io.send(from.peer, Message::Views(vec![self.view.clone()]));
@@ -343,7 +363,7 @@ impl Call {
             }
         }
         let is_missing = |target: &&Target| match target.state {
-            State::Asked => cx.peers.detector.is_doubtful(cx.io.now, target.peer.id),
+            State::Asked | State::Tried => cx.peers.detector.is_doubtful(cx.io.now, target.peer.id),
             State::Declined => true,
             State::InReserve | State::Answered(_) => false,
         };
@@ -373,7 +393,7 @@ impl Call {
             match target.state {
                 State::Asked => self.awaited_reply(target, ReplyState::Missing).report(cx),
                 State::Declined => self.awaited_reply(target, ReplyState::Declined).report(cx),
-                State::InReserve | State::Answered(_) => {}
+                State::InReserve | State::Tried | State::Answered(_) => {}
             }
         }
     }

@@ -31,6 +31,7 @@ impl Server {
             is_offering: false,
             is_full: false,
             is_quiescent: false,
+            silent_arcs: Vec::new(),
         }
     }
 

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use super::alerts::Alerts;
 use super::contacts::{Contacts, clockwise};
+use super::inquiries::Inquiries;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::types::{Change, Event, Instant, NodeId, Peer, Table};
@@ -28,10 +30,19 @@ const REMEMBERED: usize = 8;
 
 /// A node that shares a segment with this one, and so sends it heartbeats anyway. It does so at every tick, unless
 /// all the segments that they share are quiescent.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(crate) struct Partner {
     pub peer: Peer,
+    pub site: Arc<str>,
     pub is_quiescent: bool,
+}
+
+/// A site that is away.
+#[derive(Debug)]
+pub(super) struct Outage {
+    /// The last tick at which nobody there had been heard, and the last at which most were doubtful.
+    pub all_missing_at: Instant,
+    pub most_missing_at: Instant,
 }
 
 #[derive(Debug)]
@@ -48,6 +59,9 @@ pub(crate) struct Ring {
     /// Peers to probe at the next tick besides the ring's own choice.
     watched: BTreeMap<NodeId, Peer>,
     pub partners: BTreeMap<NodeId, Partner>,
+    pub inquiries: Inquiries,
+    pub alerts: Alerts,
+    pub(super) outages: BTreeMap<Arc<str>, Outage>,
     last_partner: NodeId,
     last_sampled: NodeId,
     last_rank: usize,
@@ -75,6 +89,9 @@ impl Ring {
             remembered,
             watched: BTreeMap::new(),
             partners: BTreeMap::new(),
+            inquiries: Inquiries::default(),
+            alerts: Alerts::default(),
+            outages: BTreeMap::new(),
             last_partner: NodeId::default(),
             last_sampled: NodeId::default(),
             last_rank: 0,
@@ -97,6 +114,10 @@ impl Ring {
 
     pub fn successors(&self) -> &[NodeId] {
         &self.successors
+    }
+
+    pub(super) fn is_neighbour(&self, node: NodeId) -> bool {
+        self.successors.contains(&node) || self.predecessors.contains(&node)
     }
 
     pub fn update_descriptor(&mut self, io: &mut Io, change: impl FnOnce(&mut NodeDescriptor)) {
@@ -140,6 +161,7 @@ impl Ring {
             if cx.peers.detector.note_probe(cx.io.now, peer.id) {
                 cx.io.count(Event::Suspected);
             }
+            self.inquiries.begin(cx, peer, false);
             let probe = self.probe(cx, rank);
             cx.io.send(peer, probe);
         }
@@ -161,7 +183,8 @@ impl Ring {
     ///
     /// These are everyone who is watched or in doubt, some partners, one other contact, the successor and one
     /// pointer. While most partners are quiescent, one partner is enough, and the last three take turns. The
-    /// successor and the pointer are still asked at every tick while pointers are changing.
+    /// successor and the pointer are still asked at every tick while pointers are changing, and the successor is always
+    /// asked at least whether it is alive.
     fn choose_probes(&mut self, cx: &Context) -> BTreeMap<NodeId, (Peer, Option<u8>)> {
         let is_quiescent =
             2 * self.partners.values().filter(|it| it.is_quiescent).count() > self.partners.len();
@@ -170,6 +193,7 @@ impl Ring {
         let asks_successor = !is_quiescent || is_shifting || self.ticks % 3 == 1;
         let asks_pointer = !is_quiescent || is_shifting || self.ticks % 3 == 2;
         self.watch_stale_neighbours();
+        self.watch_nearest_neighbours(cx);
         self.watch_some_partners(cx, if is_quiescent { 1 } else { PARTNERS_PER_TICK });
 
         let mut probes = BTreeMap::new();
@@ -206,21 +230,44 @@ impl Ring {
         self.watched.extend(stale.map(|descriptor| (descriptor.peer.id, descriptor.peer)));
     }
 
+    /// Every node is probed at every tick by its predecessor, which is how a death is noticed where nothing else is
+    /// going on. The successor expects those probes. Neighbours may vanish together, so a doubt widens the watch.
+    fn watch_nearest_neighbours(&mut self, cx: &Context) {
+        let now = cx.io.now;
+        let detector = &cx.peers.detector;
+        let successor = self.successors.first();
+        let predecessor = self.predecessors.last();
+        let is_expected =
+            |&node: &NodeId| !detector.heard_within(now, node, cx.io.tuning.probe_interval * 5 / 4);
+        let mut nodes: Vec<NodeId> = successor.into_iter().copied().collect();
+        nodes.extend(predecessor.copied().filter(is_expected));
+        if successor.is_some_and(|&node| detector.is_doubtful(now, node)) {
+            nodes.extend(&self.successors);
+        }
+        if predecessor.is_some_and(|&node| detector.is_doubtful(now, node)) {
+            nodes.extend(&self.predecessors);
+        }
+        for descriptor in nodes.into_iter().filter_map(|node| self.contacts.get(node)) {
+            self.watched.insert(descriptor.peer.id, descriptor.peer);
+        }
+    }
+
     /// Watches the partners that have fallen silent or are not yet contacts, and `per_tick` others in rotation. A
     /// node that is leaving probes them all, so that they hear of it.
     fn watch_some_partners(&mut self, cx: &Context, per_tick: usize) {
-        let mut partners: Vec<Partner> = self.partners.values().copied().collect();
+        let mut partners: Vec<&Partner> = self.partners.values().collect();
         let next = partners.partition_point(|partner| partner.peer.id <= self.last_partner);
         partners.rotate_left(next);
-        for (index, Partner { peer, is_quiescent }) in partners.into_iter().enumerate() {
+        for (index, &Partner { peer, is_quiescent, .. }) in partners.into_iter().enumerate() {
             let pause = cx.io.tuning.probe_interval * if is_quiescent { QUIESCENT_TICKS } else { 1 };
             let is_familiar = self.contacts.get(peer.id).is_some()
+                && !cx.peers.detector.is_doubtful(cx.io.now, peer.id)
                 && cx.peers.detector.heard_within(cx.io.now, peer.id, pause * 5 / 4);
             if index < per_tick {
                 self.last_partner = peer.id;
             }
             if index < per_tick || !is_familiar || self.descriptor.leaving {
-                self.watch(peer);
+                self.watched.insert(peer.id, peer);
             }
         }
     }

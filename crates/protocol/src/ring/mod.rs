@@ -1,9 +1,13 @@
 //! Chord# routing and gossip. All of it is a hint: it decides whom to ask, and no answer rests on it.
 
+mod alerts;
 mod chord;
 mod contacts;
+mod follow_up;
+mod inquiries;
 mod relays;
 mod routing;
+mod sites;
 
 pub(crate) use chord::{Partner, QUIESCENT_TICKS, Ring};
 pub(crate) use relays::Relays;

@@ -53,6 +53,8 @@ pub enum Event {
     Relayed,
     LookupBegun,
     Suspected,
+    /// This node told the ring that a peer has stopped answering.
+    AlertRaised,
     ViewChosen,
     /// A proposer found that another node had claimed the same change of view first.
     RivalClaim,

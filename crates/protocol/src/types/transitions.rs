@@ -3,6 +3,7 @@
 //! These reports never leave the node in a packet, and nothing in the protocol depends on them.
 
 use std::fmt;
+use std::sync::Arc;
 
 use strum::{Display, IntoStaticStr};
 
@@ -14,25 +15,69 @@ use super::time::Timestamp;
 #[strum(serialize_all = "snake_case")]
 pub enum Transition {
     /// This node has invited `candidate` to copy the segment and then take `member`'s seat.
-    SeatOffered { view: ViewName, member: Peer, candidate: Peer, cause: OfferCause },
+    SeatOffered {
+        view: ViewName,
+        member: Peer,
+        candidate: Peer,
+        cause: OfferCause,
+    },
     /// An offer of this node's has ended in an eviction. Only this node knows what was wrong with the member.
-    MemberEvicted { view: ViewName, member: Peer, newcomer: Peer, absence: Absence },
+    MemberEvicted {
+        view: ViewName,
+        member: Peer,
+        newcomer: Peer,
+        absence: Absence,
+    },
     /// A quorum has accepted a view that this node proposed. A split is reported once for each half.
-    ViewChosen { view: ViewName, cause: ViewCause, changes: Vec<SeatChange> },
+    ViewChosen {
+        view: ViewName,
+        cause: ViewCause,
+        changes: Vec<SeatChange>,
+    },
     /// This node has moved on to a view. The changes are since the last view that it knew, if it knew one.
-    ViewAdopted { view: ViewName, changes: Vec<SeatChange> },
+    ViewAdopted {
+        view: ViewName,
+        changes: Vec<SeatChange>,
+    },
     /// This node was a voter, and has learned that it was replaced without having given its seat away.
-    EvictedAlive { view: ViewName },
+    EvictedAlive {
+        view: ViewName,
+    },
     /// This node was a learner, and may now vote.
-    CaughtUp { view: ViewName, sources: Vec<Peer>, by_roll_call: bool },
+    CaughtUp {
+        view: ViewName,
+        sources: Vec<Peer>,
+        by_roll_call: bool,
+    },
     /// This node has settled a stalled transaction with a higher ballot.
-    CommitRecovered { txn: TxnName, outcome: TxnOutcome, cause: RecoveryCause },
+    CommitRecovered {
+        txn: TxnName,
+        outcome: TxnOutcome,
+        cause: RecoveryCause,
+    },
     /// This node set out to do so, and found that somebody else had finished the transaction.
-    OutcomeLearned { txn: TxnName, outcome: TxnOutcome, cause: RecoveryCause },
+    OutcomeLearned {
+        txn: TxnName,
+        outcome: TxnOutcome,
+        cause: RecoveryCause,
+    },
     /// Readers were waiting for a silent coordinator, so this node repeated its proposal to learn the outcome.
-    CommitSeconded { txn: TxnName, outcome: TxnOutcome },
+    CommitSeconded {
+        txn: TxnName,
+        outcome: TxnOutcome,
+    },
     /// These ranges did not confirm a commit in good time, so its managers will go on announcing it.
-    CommitRetained { txn: TxnName, unconfirmed: Vec<KeyRange> },
+    CommitRetained {
+        txn: TxnName,
+        unconfirmed: Vec<KeyRange>,
+    },
+    /// No node of another site answers any more.
+    SiteAway {
+        site: Arc<str>,
+    },
+    SiteBack {
+        site: Arc<str>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -157,7 +202,9 @@ impl Transition {
             Self::MemberEvicted { .. }
             | Self::EvictedAlive { .. }
             | Self::CommitRecovered { .. }
-            | Self::CommitRetained { .. } => false,
+            | Self::CommitRetained { .. }
+            | Self::SiteAway { .. }
+            | Self::SiteBack { .. } => false,
         }
     }
 }
@@ -197,6 +244,8 @@ impl fmt::Display for Transition {
             Self::CommitRetained { txn, unconfirmed } => {
                 write!(f, "left {txn} with its managers: {unconfirmed:?} did not confirm the commit in time")
             }
+            Self::SiteAway { site } => write!(f, "no node at site {site} answers"),
+            Self::SiteBack { site } => write!(f, "site {site} answers again"),
         }
     }
 }

@@ -44,4 +44,6 @@ pub(crate) struct Heartbeat {
     pub is_full: bool,
     /// Unless something happens, its next heartbeat is several ticks away.
     pub is_quiescent: bool,
+    /// The seats whose members have left its last few probes unanswered.
+    pub silent_arcs: Vec<u8>,
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
+use super::alert::Alert;
 use super::call::{Ballot, CallId, Caller};
 use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply};
 use super::heartbeat::Heartbeat;
@@ -129,6 +130,7 @@ pub(crate) enum Message {
 
     Probe(Probe),
     ProbeReply(ProbeReply),
+    Alerts(Vec<Alert>),
     /// Answers a probe from a node of another ring.
     ForeignRing,
     Lookup(Lookup),

@@ -1,5 +1,6 @@
 //! Every type that travels in a packet, apart from the logic that sends or answers it.
 
+mod alert;
 mod call;
 mod gossip;
 mod heartbeat;
@@ -14,6 +15,7 @@ mod txn;
 mod txn_state;
 mod view;
 
+pub(crate) use alert::{Alert, Reach};
 pub(crate) use call::{Ballot, CallId, Caller, TaskId};
 pub(crate) use gossip::{Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, RingPlace, Shed};
 pub(crate) use heartbeat::{Heartbeat, Watermarks};

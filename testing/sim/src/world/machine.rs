@@ -102,6 +102,11 @@ impl World {
         self.process(id).map(|process| process.node.report())
     }
 
+    /// The node that runs on the machine, if any does.
+    pub fn node(&self, id: MachineId) -> Option<&Node> {
+        self.process(id).map(|process| &process.node)
+    }
+
     /// What the node would know if it were started now from what it has synced.
     pub(crate) fn report_from_disk(&self, id: MachineId) -> Option<Report> {
         let store = Disk::holding(self.copy_disk(id)?).mount();

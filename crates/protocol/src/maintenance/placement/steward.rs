@@ -165,8 +165,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let io = &self.cx.io;
         let view = &self.replica.view;
         let site = &view.members[arc].location.site;
-        let is_site_away = view.member(io.me.peer.id).is_some_and(|steward| steward.location.site != *site)
-            && self.candidates.live.iter().all(|descriptor| descriptor.location.site != *site);
+        let is_site_away = self.cx.peers.detector.is_site_away(site);
         is_site_away && self.would_crowd(arc, candidate) && io.now - absent_since < io.tuning.site_grace
     }
 

@@ -1,0 +1,134 @@
+//! How soon an idle ring knows that a node or a site has vanished, and that it does not imagine it.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use torc_checker::Request;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::script::{SECOND, put};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
+
+const STEP: Duration = Duration::from_millis(20);
+
+/// Large enough for its segments to be quiescent.
+fn idle_ring(suspect_rate: f64) -> Scenario {
+    let tuning = Tuning { sample_bytes: 16, min_segment_bytes: 256, suspect_rate, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(60, 5), tuning);
+    for first in (0..2000).step_by(40) {
+        let deadline = ring.now() + 10 * SECOND;
+        let puts = |attempt| {
+            Request::of(
+                (first..first + 40)
+                    .map(|number| put(&format!("k{number:04}"), format!("{attempt} {number}"))),
+            )
+        };
+        ring.insist(MachineId(0), deadline, puts).unwrap();
+    }
+    ring.run_for(60 * SECOND);
+    ring.settle();
+    ring
+}
+
+fn partners(ring: &Scenario, node: MachineId) -> BTreeSet<MachineId> {
+    let groups = Topology::of(ring).groups.into_iter().map(|group| group.machines());
+    groups.filter(|members| members.contains(&node)).flatten().filter(|&other| other != node).collect()
+}
+
+fn time_until(ring: &mut Scenario, is_done: impl Fn(&Scenario) -> bool) -> Duration {
+    let began = ring.now();
+    while !is_done(ring) && ring.now() < began + 30 * SECOND {
+        ring.run_for(STEP);
+    }
+    ring.now() - began
+}
+
+#[test]
+fn all_partners_know_of_a_death_within_a_second_and_a_half() {
+    let mut ring = idle_ring(0.0);
+    for victim in (0..60).step_by(7).map(MachineId) {
+        let id = ring.report(victim).unwrap().peer.id;
+        let partners = partners(&ring, victim);
+        ring.pause(victim);
+        let took = time_until(&mut ring, |ring| {
+            partners.iter().all(|&partner| ring.node(partner).unwrap().knows_to_be_silent(id))
+        });
+        println!("{} partners of {victim:?} knew after {took:?}", partners.len());
+        assert!(took <= SECOND * 3 / 2, "{took:?}");
+
+        ring.resume(victim);
+        ring.run_for(SECOND);
+        assert!(partners.iter().all(|&partner| !ring.node(partner).unwrap().knows_to_be_silent(id)));
+        ring.run_for(10 * SECOND + STEP * 7);
+    }
+}
+
+#[test]
+fn wrong_suspicion_raises_no_alert() {
+    let mut ring = idle_ring(0.005);
+    let before = ring.events();
+    ring.run_for(120 * SECOND);
+    let counted = |event| ring.events().get(event) - before.get(event);
+    assert!(counted(Event::Suspected) > 50);
+    assert_eq!(counted(Event::AlertRaised), 0);
+}
+
+#[test]
+fn one_broken_link_makes_nobody_silent() {
+    let mut ring = idle_ring(0.0);
+    let one = MachineId(7);
+    let other = partners(&ring, one).pop_first().unwrap();
+    let ids = [one, other].map(|machine| ring.report(machine).unwrap().peer.id);
+    ring.intercept(move |envelope| {
+        let is_between = [(one, other), (other, one)].contains(&(envelope.from, envelope.to));
+        if is_between { Fate::Drop } else { Fate::Deliver }
+    });
+    let took = time_until(&mut ring, |ring| {
+        let mut nodes = ring.running().into_iter().filter_map(|machine| ring.node(machine));
+        nodes.any(|node| ids.iter().any(|&id| node.knows_to_be_silent(id)))
+    });
+    assert!(took >= 30 * SECOND, "a node was taken for silent after {took:?}");
+}
+
+#[test]
+fn a_site_is_away_from_soon_after_a_cut_until_most_of_it_is_back() {
+    let mut ring = idle_ring(0.0);
+    let (lost, mut others): (Vec<_>, Vec<_>) = ring.running().into_iter().partition(|&id| ring.site(id) == 0);
+    others.retain(|&id| !partners(&ring, id).is_empty());
+    let site = ring.location(lost[0]).site;
+    let count_away = |ring: &Scenario| {
+        others.iter().filter(|&&id| ring.node(id).unwrap().takes_site_to_be_away(&site)).count()
+    };
+
+    ring.pause(lost[0]);
+    ring.pause(lost[1]);
+    assert!(time_until(&mut ring, |ring| count_away(ring) > 0) >= 30 * SECOND);
+    ring.resume(lost[0]);
+    ring.resume(lost[1]);
+    ring.settle();
+
+    // The first few of the lost nodes can be reached.
+    let reachable = Rc::new(Cell::new(0));
+    let limit = reachable.clone();
+    let nodes = lost.clone();
+    ring.intercept(move |envelope| {
+        let cut_off = &nodes[limit.get()..];
+        if cut_off.contains(&envelope.from) == cut_off.contains(&envelope.to) {
+            Fate::Deliver
+        } else {
+            Fate::Drop
+        }
+    });
+    let seated = others.iter().filter(|&&id| !partners(&ring, id).is_empty()).count();
+    let took = time_until(&mut ring, |ring| count_away(ring) >= seated);
+    assert!(took <= 4 * SECOND, "{took:?}");
+
+    reachable.set(2);
+    ring.run_for(10 * SECOND);
+    assert!(count_away(&ring) >= seated);
+    reachable.set(lost.len());
+    let took = time_until(&mut ring, |ring| count_away(ring) == 0);
+    assert!(took <= 15 * SECOND, "{took:?}");
+}

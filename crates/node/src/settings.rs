@@ -19,6 +19,8 @@ pub struct Settings {
     /// Starts a new ring with so many replicas, unless the data folder belongs to one.
     pub found_with_replicas: Option<u8>,
     pub tuning: Tuning,
+    /// For a node whose clients know of no other.
+    pub keeps_clients_when_sick: bool,
     /// Logs the requests that take this long, and those that are refused.
     pub log_slow_requests: Option<Duration>,
     /// The file of this node's certificate. With it, both ports speak only TLS.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::prctl::{get_thp_disable, set_thp_disable};
-use tokio::time::{sleep, sleep_until};
+use nix::time::ClockId;
+use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
 use torc_storage::{DiskStore, Folder, Syncer};
 
@@ -18,6 +19,7 @@ use crate::{Error, Settings, client_port, drill_file, health_log};
 
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
+const MEASURE_CPU_OVER: Duration = Duration::from_secs(2);
 
 /// Opens both ports and the data folder, and starts every task but the driver's.
 pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Error> {
@@ -50,6 +52,7 @@ pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Erro
     tokio::spawn(client_port::serve(
         ConnectionGate::new(clients, Port::Clients, trust.clone()),
         node.clone(),
+        settings.keeps_clients_when_sick,
     ));
     tokio::spawn(seeds.follow(node.clone()));
     if let Some(file) = settings.drill_file.clone() {
@@ -58,6 +61,7 @@ pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Erro
     tokio::spawn(health_log::run(node.clone()));
     tokio::spawn(keep_tidy(node.clone(), settings.release_memory));
     tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
+    tokio::spawn(follow_cpu_share(node.clone()));
     tokio::spawn(keep_vitals_fresh(node.clone()));
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
@@ -76,6 +80,17 @@ async fn follow_wall_clock(node: Handle, settings: Settings) {
     loop {
         sleep(READ_WALL_CLOCK_EVERY).await;
         node.note_wall_clock(settings.wall_clock()).await;
+    }
+}
+
+/// All tasks run on the node's thread, so this thread's clock is that of the node.
+async fn follow_cpu_share(node: Handle) {
+    let cpu_time = || ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default();
+    loop {
+        let began = Instant::now();
+        let used_before = cpu_time();
+        sleep(MEASURE_CPU_OVER).await;
+        node.note_cpu_share(cpu_time().saturating_sub(used_before).div_duration_f32(began.elapsed())).await;
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Serialize;
 use torc_protocol::identity::{Location, Peer};
-use torc_protocol::report::{Report, UnreachablePeer};
+use torc_protocol::report::{Ailment, Report, UnreachablePeer};
 
 use crate::{ReplicaStatus, Segment, Topology, abridge};
 use Severity::{Mending, NeedsPerson, Notice, Well};
@@ -73,7 +73,12 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
     }
     let flaws = flawed_ranges(topology, replicas).chain(awaited(topology)).chain(fullness(topology));
     let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
-    strangers(topology).chain(unreachable(topology)).chain(ailments).chain(flaws).collect()
+    strangers(topology)
+        .chain(unreachable(topology))
+        .chain(ailments)
+        .chain(sick(topology))
+        .chain(flaws)
+        .collect()
 }
 
 /// The ring replaces such nodes as it does dead ones, so only somebody who asks at one of them has to act.
@@ -113,6 +118,22 @@ fn restarting(topology: &Topology) -> Option<Concern> {
         name_some(nodes, NODES_NAMED)
     );
     Some(Concern { severity: Notice, text })
+}
+
+/// One concern for each ailment.
+fn sick(topology: &Topology) -> impl Iterator<Item = Concern> {
+    [Ailment::LatePackets, Ailment::SlowDisk].into_iter().filter_map(|ailment| {
+        let name = |node: &Report| format!("{} ({})", node.location.host, node.client_address);
+        let nodes = Vec::from_iter(topology.nodes.iter().filter(|node| node.sick == Some(ailment)).map(name));
+        if nodes.is_empty() {
+            return None;
+        }
+        let text = format!(
+            "The torc on {} is sick: {ailment}. Its replicas and its clients go to other nodes until it has recovered.",
+            name_some(nodes, NODES_NAMED)
+        );
+        Some(Concern { severity: Notice, text })
+    })
 }
 
 fn wrong_clocks(topology: &Topology) -> Option<Concern> {

@@ -45,6 +45,8 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         position: None,
         leaving: false,
         keeps_restarting: false,
+        slow: None,
+        sick: None,
         clock_offset_ms: 0,
         bytes: 0,
         max_bytes: None,

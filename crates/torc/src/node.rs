@@ -75,6 +75,13 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = Tuning::default().site_grace.as_secs())]
     #[arg(value_parser = value_parser!(u64).range(..=YEAR_SECS))]
     site_grace_secs: u64,
+    /// How long this node may be slower than its peers before it gives up its replicas and its clients
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().sick_after.as_secs())]
+    #[arg(value_parser = value_parser!(u64).range(1..=YEAR_SECS))]
+    sick_after_secs: u64,
+    /// Go on serving gRPC clients even then, since they know of no other node
+    #[arg(long)]
+    keep_clients_when_sick: bool,
     /// The most that this node fetches for repairs and moves, and the most that it sends
     #[arg(long, value_name = "N", default_value_t = Tuning::default().copy_bandwidth / MIB)]
     #[arg(value_parser = flags::allowance())]
@@ -179,10 +186,12 @@ impl Args {
                 suspect_rate: self.suspect_rate,
                 history: Duration::from_secs(self.history_secs),
                 site_grace: Duration::from_secs(self.site_grace_secs),
+                sick_after: Duration::from_secs(self.sick_after_secs),
                 copy_bandwidth: self.copy_mib_per_second * MIB,
                 max_bytes: self.max_data_gib.map_or(sizes.max_bytes, |gib| gib * GIB),
                 ..sizes
             },
+            keeps_clients_when_sick: self.keep_clients_when_sick,
             log_slow_requests: self.log_slow_requests,
             invitation: self.invitation,
             clock_offset_ms: self.clock_offset_ms,

@@ -68,6 +68,8 @@ fn as_json(topology: &Topology) -> Value {
             "ops_per_second": node.ops_per_second,
             "clock_offset_ms": node.clock_offset_ms,
             "keeps_restarting": node.keeps_restarting,
+            "slow": node.slow,
+            "sick": node.sick,
             "client_ops_per_second": client_ops_per_second(node),
             "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
         })

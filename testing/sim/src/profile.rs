@@ -123,6 +123,7 @@ fn shorten_timings(tuning: &mut Tuning, dice: &mut Dice) {
     tuning.fence_timeout = dice.millis(20.0, 150.0);
     tuning.history = dice.millis(2e3, 10e3);
     tuning.steady_after = dice.millis(5e3, 60e3);
+    tuning.sick_after = tuning.steady_after / 8;
 }
 
 fn weather(dice: &mut Dice, faults: &[Fault]) -> Weather {

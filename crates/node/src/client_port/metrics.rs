@@ -134,6 +134,8 @@ fn describe_place(registry: &mut Registry, report: &Report) {
             report.retained_commits,
         ),
         ("keeps_restarting", "1 if this node's last runs were all short", report.keeps_restarting.into()),
+        ("slow", "1 if this node is much slower than its peers", report.slow.is_some().into()),
+        ("sick", "1 if it has long been so, and gives up its replicas", report.sick.is_some().into()),
     ] {
         gauge(registry, name, help, value);
     }

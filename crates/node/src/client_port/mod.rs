@@ -1,6 +1,9 @@
 //! One port for clients and operators: etcd's API and the node's own pages, over HTTP/1 and HTTP/2.
 //!
 //! A node that is about to go closes the port and asks its clients to move on, while it still answers what they have sent.
+//!
+//! A sick node asks the same of them, but keeps the port open for operators. It hangs up on each new HTTP/2 connection,
+//! so gRPC clients back off and use their other endpoints. HTTP/1 is still served, and its health check fails.
 
 mod access;
 mod http2;
@@ -10,6 +13,7 @@ mod relay;
 mod ring;
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::io::{self, Cursor};
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,6 +25,7 @@ use axum::response::IntoResponse;
 use axum::{BoxError, Router};
 use bytes::Bytes;
 use futures_util::FutureExt;
+use futures_util::future::select;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -46,7 +51,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(600);
 /// After this long without a sign of life from the client's machine, the connection is broken.
 const LONGEST_SILENCE_MS: u32 = 60_000;
 
-pub async fn serve(gate: ConnectionGate, node: Handle) {
+pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: bool) {
     let pages = operator::routes(node.clone())
         .merge(ring::routes(node.clone()))
         .merge(gate.trust().map(access::revocations).unwrap_or_default());
@@ -61,7 +66,12 @@ pub async fn serve(gate: ConnectionGate, node: Handle) {
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();
         let parting = node.parting();
         let account = node.meters.budget.open_account();
-        Client { node, routes, slot, account }.attend(stream, parting)
+        let falling_sick = if keeps_clients_when_sick {
+            pending().left_future()
+        } else {
+            node.falling_sick().right_future()
+        };
+        Client { node, routes, slot, account }.attend(stream, parting, falling_sick)
     };
     tokio::select! {
         () = gate.serve(host) => {}
@@ -78,24 +88,40 @@ struct Client<B> {
 }
 
 impl<B: Backend> Client<B> {
-    async fn attend(self, stream: Stream, parting: impl Future<Output = ()>) -> io::Result<()> {
+    async fn attend(
+        self,
+        stream: Stream,
+        parting: impl Future<Output = ()>,
+        falling_sick: impl Future<Output = ()>,
+    ) -> io::Result<()> {
         setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
         setsockopt(stream.socket(), sockopt::TcpKeepIdle, &(LONGEST_SILENCE_MS / 1000))?;
         setsockopt(stream.socket(), sockopt::TcpUserTimeout, &LONGEST_SILENCE_MS)?;
         tokio::select! {
             biased;
-            outcome = self.converse(stream, parting) => outcome.map_err(io::Error::other),
+            outcome = self.converse(stream, parting, falling_sick) => outcome.map_err(io::Error::other),
             () = self.account.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 
-    async fn converse(&self, mut stream: Stream, parting: impl Future<Output = ()>) -> Result<(), BoxError> {
+    async fn converse(
+        &self,
+        mut stream: Stream,
+        parting: impl Future<Output = ()>,
+        falling_sick: impl Future<Output = ()>,
+    ) -> Result<(), BoxError> {
         let mut opening = [0; HTTP2_OPENING.len()];
         timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
         let (reader, writer) = tokio::io::split(stream);
         let stream = tokio::io::join(Cursor::new(opening).chain(reader), writer);
         if opening == HTTP2_OPENING {
-            return http2::serve(stream, self, parting).await;
+            let mut falling_sick = pin!(falling_sick);
+            // A gRPC client would take a finished handshake for a sign that it may send its calls here.
+            if falling_sick.as_mut().now_or_never().is_some() {
+                return Ok(());
+            }
+            let parting = pin!(parting);
+            return http2::serve(stream, self, select(parting, falling_sick).map(drop)).await;
         }
         let service = service_fn(|request: Request<_>| {
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))

@@ -55,10 +55,14 @@ async fn health(State(node): State<Handle>) -> impl IntoResponse {
     }
 }
 
-/// Healthy means that peers can connect, as far as is known, and that a real read has just been served.
+/// Healthy means that peers can connect, as far as is known, that the node is not sick, and that a real read has just
+/// been served.
 async fn check_health(node: &Handle) -> Result<(), String> {
     if let Some(reason) = node.transport.call_backs.verdict() {
         return Err(reason);
+    }
+    if let Some(ailment) = node.sickness() {
+        return Err(format!("this node has long been slower than its peers: {ailment}"));
     }
     let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(b"health")) };
     match node.execute(Operation::Read(read).into(), HEALTH_TIMEOUT).await.result {

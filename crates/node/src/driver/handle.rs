@@ -11,7 +11,7 @@ use torc_protocol::api::{Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
-use torc_protocol::report::Report;
+use torc_protocol::report::{Ailment, Report};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Packet, SyncTicket};
 
@@ -35,6 +35,7 @@ pub enum Command {
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
     WallClock(Timestamp),
+    CpuShare(f32),
     SetSeeds(Vec<SocketAddr>),
     RefreshVitals,
     Tidy(oneshot::Sender<bool>),
@@ -55,6 +56,7 @@ pub struct Handle {
     /// Unset until the node has reached its ring.
     identity: Arc<OnceLock<Identity>>,
     is_parting: watch::Receiver<bool>,
+    sickness: watch::Receiver<Option<Ailment>>,
     /// The rights of the client on whose behalf this handle is used.
     rights: Arc<Rights>,
     pub meters: Arc<Meters>,
@@ -66,10 +68,19 @@ impl Handle {
         commands: mpsc::Sender<Command>,
         identity: Arc<OnceLock<Identity>>,
         is_parting: watch::Receiver<bool>,
+        sickness: watch::Receiver<Option<Ailment>>,
         meters: Arc<Meters>,
         transport: Arc<Transport<Packet>>,
     ) -> Self {
-        Self { commands, identity, is_parting, rights: Arc::new(Rights::everything()), meters, transport }
+        Self {
+            commands,
+            identity,
+            is_parting,
+            sickness,
+            rights: Arc::new(Rights::everything()),
+            meters,
+            transport,
+        }
     }
 
     pub fn on_behalf_of(&self, rights: Rights) -> Self {
@@ -86,6 +97,10 @@ impl Handle {
 
     pub async fn note_wall_clock(&self, wall: Timestamp) {
         self.command(Command::WallClock(wall)).await;
+    }
+
+    pub async fn note_cpu_share(&self, share: f32) {
+        self.command(Command::CpuShare(share)).await;
     }
 
     /// Has the store give up idle memory, and says whether it was quiet enough for that.
@@ -106,6 +121,17 @@ impl Handle {
     pub fn parting(&self) -> impl Future<Output = ()> + use<> {
         let mut is_parting = self.is_parting.clone();
         async move { drop(is_parting.wait_for(|&is_parting| is_parting).await) }
+    }
+
+    /// Why clients should use other nodes for the time being, if they should.
+    pub fn sickness(&self) -> Option<Ailment> {
+        *self.sickness.borrow()
+    }
+
+    /// Ready once [`sickness`](Self::sickness) has a reason.
+    pub fn falling_sick(&self) -> impl Future<Output = ()> + use<> {
+        let mut sickness = self.sickness.clone();
+        async move { drop(sickness.wait_for(Option::is_some).await) }
     }
 
     /// This and those that follow give `None` once the node has stopped.

@@ -16,6 +16,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::mem;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Instant;
@@ -24,7 +25,7 @@ use crate::Settings;
 use tokio::sync::{mpsc, watch};
 use torc_etcd_api::{Executed, Identity};
 use torc_protocol::config::Config;
-use torc_protocol::report::{Report, Vitals};
+use torc_protocol::report::{Ailment, Report, Vitals};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::DiskStore;
 
@@ -60,6 +61,8 @@ pub struct Driver {
     winding_down: Option<watch::Sender<bool>>,
     identity: Arc<OnceLock<Identity>>,
     is_parting: watch::Sender<bool>,
+    /// Why clients are sent elsewhere, while they are.
+    sickness: watch::Sender<Option<Ailment>>,
 }
 
 impl Driver {
@@ -108,11 +111,13 @@ impl Driver {
             winding_down: None,
             identity,
             is_parting,
+            sickness: watch::Sender::default(),
         };
         let handle = Handle::new(
             sender,
             driver.identity.clone(),
             driver.is_parting.subscribe(),
+            driver.sickness.subscribe(),
             meters,
             driver.transport.clone(),
         );
@@ -133,6 +138,7 @@ impl Driver {
             if self.node.is_parting() {
                 self.is_parting.send_if_modified(|was| !mem::replace(was, true));
             }
+            self.publish_sickness();
             if let Some(stop) = self.carry_out(&mut outputs) {
                 return (stop, self.node.report());
             }
@@ -178,6 +184,7 @@ impl Driver {
             }
             Command::Hold(at) => self.node.hold(now, at),
             Command::WallClock(wall) => self.node.note_wall_clock(now, wall),
+            Command::CpuShare(share) => self.node.note_cpu_share(share),
             Command::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
             Command::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),
@@ -227,6 +234,15 @@ impl Driver {
         if let Some(ring) = report.ring_config.and_then(|ring_config| ring_config.ring) {
             tracing::info!(?ring, node = ?report.peer.id, "belongs to a ring");
             self.identity.get_or_init(|| Identity { ring: ring.0, node: report.peer.id.0 });
+        }
+    }
+
+    fn publish_sickness(&self) {
+        let sickness = self.node.reason_to_send_clients_away();
+        let has_changed = self.sickness.send_if_modified(|was| mem::replace(was, sickness) != sickness);
+        if has_changed && let Some(trust) = &self.meters.trust {
+            // A sick node turns HTTP/2 away, and browsers and Prometheus must still get in.
+            trust.prefers_http1.store(sickness.is_some(), Relaxed);
         }
     }
 

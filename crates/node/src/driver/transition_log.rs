@@ -13,12 +13,14 @@ use super::line_limit::LineLimit;
 pub struct TransitionLog {
     views: LineLimit,
     commits: LineLimit,
+    health: LineLimit,
 }
 
 impl TransitionLog {
     pub fn log(&mut self, now: Instant, transition: &Transition) {
         let limit = match transition {
             Transition::CommitRecovered { .. } | Transition::CommitRetained { .. } => &mut self.commits,
+            Transition::BecameSlow { .. } | Transition::NoLongerSlow => &mut self.health,
             _ => &mut self.views,
         };
         let kind: &str = transition.into();
@@ -31,7 +33,9 @@ impl TransitionLog {
 
     /// Must be called before the transitions of each turn.
     pub fn end_periods(&mut self, now: Instant) {
-        for (limit, subject) in [(&mut self.views, "views"), (&mut self.commits, "commits")] {
+        for (limit, subject) in
+            [(&mut self.views, "views"), (&mut self.commits, "commits"), (&mut self.health, "health")]
+        {
             let left_out = limit.end_period(now);
             if left_out > 0 {
                 tracing::info!(

@@ -7,6 +7,7 @@ use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -33,6 +34,8 @@ pub struct Trust {
     stored_list: PathBuf,
     stored_edition: Mutex<u64>,
     pub refusals: Counter,
+    /// While this is set, a client that speaks both versions of HTTP is given the first.
+    pub prefers_http1: AtomicBool,
 }
 
 pub struct TlsState {
@@ -41,6 +44,7 @@ pub struct TlsState {
     credentials: Arc<Credentials>,
     from_peers: Acceptor,
     from_clients: Acceptor,
+    from_clients_by_http1: Acceptor,
     to_peers: Dialler,
 }
 
@@ -53,6 +57,7 @@ impl TlsState {
         Ok(Self {
             from_peers: credentials.acceptor(&[Protocol::Peer], &revocations)?,
             from_clients: credentials.acceptor(&[Protocol::Http2, Protocol::Http1], &revocations)?,
+            from_clients_by_http1: credentials.acceptor(&[Protocol::Http1, Protocol::Http2], &revocations)?,
             to_peers: credentials.dialler(Protocol::Peer, Some(&revocations))?,
             certificate,
             credentials,
@@ -88,6 +93,7 @@ impl Trust {
             addresses,
             stored_list,
             refusals: Counter::default(),
+            prefers_http1: false.into(),
         }))
     }
 
@@ -103,6 +109,7 @@ impl Trust {
     pub(super) async fn accept(&self, port: Port, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
         let acceptor = match port {
             Port::Peers => self.tls().from_peers.clone(),
+            Port::Clients if self.prefers_http1.load(Relaxed) => self.tls().from_clients_by_http1.clone(),
             Port::Clients => self.tls().from_clients.clone(),
         };
         let accepted = acceptor.accept(socket).await;

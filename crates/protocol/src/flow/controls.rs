@@ -1,8 +1,10 @@
 //! The state of a node's admission control.
 
 use super::bulk_limiter::BulkLimiter;
+use super::checkup::Checkup;
 use super::concurrency_limit::ConcurrencyLimit;
 use super::load_shedder::LoadShedder;
+use super::sickness::Sickness;
 use super::stall_breaker::StallBreaker;
 
 #[derive(Default)]
@@ -11,6 +13,8 @@ pub(crate) struct Flow {
     pub concurrency_limit: ConcurrencyLimit,
     pub stall_breaker: StallBreaker,
     pub bulk_limiter: BulkLimiter,
+    pub checkup: Checkup,
+    pub sickness: Sickness,
     /// Before a restart, the node takes no new requests and has readers ask other replicas first.
     pub is_stopping: bool,
 }

@@ -10,11 +10,17 @@
 //! 4. `bulk_limiter` runs at the replicas. A large write waits for a permit from it before it sends its values.
 //!
 //! The request's side of all four is in `request/`.
+//!
+//! A node that is slower than its peers says so too, and is then asked last. `checkup` judges that, from the disk's
+//! times and from `lateness`, and `sickness` decides when it has lasted too long.
 
 mod bulk_limiter;
+mod checkup;
 mod concurrency_limit;
 mod controls;
+mod lateness;
 mod load_shedder;
+mod sickness;
 mod stall_breaker;
 
 pub(crate) use bulk_limiter::LONGEST_STAY;

@@ -33,6 +33,8 @@ pub(crate) struct Disk {
     waiting_since: Option<Instant>,
     /// How long the last sync took.
     pub last_wait: Duration,
+    /// The sum and the number of the waits since their mean was last taken.
+    waits: (Duration, u32),
 }
 
 impl Disk {
@@ -50,6 +52,7 @@ impl Disk {
             unrequested_bytes: 0,
             waiting_since: None,
             last_wait: Duration::ZERO,
+            waits: (Duration::ZERO, 0),
         }
     }
 
@@ -134,6 +137,21 @@ impl Disk {
         self.synced = self.synced.max(ticket);
         self.last_wait = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
         self.waiting_since = (self.requested > self.synced).then_some(now);
+        self.note_wait(self.last_wait);
+    }
+
+    fn note_wait(&mut self, wait: Duration) {
+        // One sync may be reported for several tickets at once.
+        if !wait.is_zero() {
+            self.waits.0 += wait;
+            self.waits.1 += 1;
+        }
+    }
+
+    /// How long the disk has taken since the last call, unless it was idle. A sync that hangs counts too.
+    pub fn take_mean_wait(&mut self, now: Instant) -> Option<Duration> {
+        let (sum, count) = std::mem::take(&mut self.waits);
+        sum.checked_div(count).or(self.waiting_since.map(|since| now - since))
     }
 }
 

@@ -69,6 +69,7 @@ impl Maintenance {
             leaving: live_and_me().filter(|descriptor| descriptor.leaving).map(id).collect(),
             restarting: known().filter(|descriptor| descriptor.keeps_restarting).map(id).collect(),
             restarted: known().filter(|descriptor| descriptor.has_restarted_lately).map(id).collect(),
+            sick: known().filter(|descriptor| descriptor.is_sick).map(id).collect(),
             scale: Scale::new(&io.tuning, live_and_me().map(|descriptor| &**descriptor)),
         }
     }

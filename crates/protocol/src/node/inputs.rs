@@ -27,6 +27,7 @@ impl Node {
         {
             self.cx.io.hear_clock(packet.clock);
             self.relays.note_packet(now, &packet, through);
+            self.time_arrival(&packet, through.is_some());
             self.cx.io.holds.hear(packet.holds);
             self.cx.peers.detector.note_packet(now, packet.from, packet.clock, packet.health);
             self.ring.inquiries.note_packet(packet.from.peer.id);

@@ -4,6 +4,7 @@
 //! runs the tasks and hands out the outputs.
 
 mod dispatch;
+mod health;
 mod identity;
 mod inputs;
 #[cfg(feature = "invariants")]

@@ -62,6 +62,8 @@ impl Node {
             position: descriptor.position.clone().map(|position| (position.arc, position.key)),
             leaving: descriptor.leaving,
             keeps_restarting: descriptor.keeps_restarting,
+            slow: cx.flow.checkup.ailment(),
+            sick: cx.flow.sickness.cause(),
             clock_offset_ms: descriptor
                 .wall_lead
                 .map_or(0, |lead| lead.saturating_sub(ring.median_wall_lead(cx)) / 1000),

@@ -51,6 +51,8 @@ pub struct Node {
     /// Stays at zero until a leave has ended, well or badly.
     pub(super) ticks_since_leave: u32,
     pub(super) vitals: Vitals,
+    /// As of the last tick at which this node was slow or sick.
+    pub(super) are_most_peers_well: bool,
 }
 
 impl Node {
@@ -94,6 +96,7 @@ impl Node {
             leaving: false,
             is_enrolled: false,
             keeps_restarting: restarts.are_frequent() && !cx.io.planted(Bug::HideRestarts),
+            is_sick: false,
             has_restarted_lately: identity.ring_config.is_some_and(|ring_config| ring_config.ring.is_some()),
             wall_lead: None,
             issued: cx.io.timestamp(),
@@ -121,6 +124,7 @@ impl Node {
             unconfirmed_seeds: seeds,
             ticks_since_leave: 0,
             vitals: Vitals::default(),
+            are_most_peers_well: true,
         }
     }
 

@@ -16,6 +16,7 @@ impl Node {
             self.cx.io.clock.hear(self.cx.io.now, self.cx.io.wall_clock.read(self.cx.io.now));
         }
         self.note_steady_run();
+        self.check_own_health();
         self.ask_after_other_runs();
         let Self { cx, server, ring, maintenance, .. } = self;
         // Uneven ticks keep the nodes of a ring that started together from acting in step.

@@ -9,7 +9,7 @@ use crate::quorum::Ended;
 use crate::request::Admitted;
 use crate::txn::Finisher;
 use crate::types::{Event, Instant, Refusal, Sender};
-use crate::wire::{CallId, Packet, Reply, TaskId};
+use crate::wire::{CallId, Packet, Pulse, Reply, TaskId};
 
 impl Node {
     /// Ends a turn: runs whatever is due, and appends what the driver must do.
@@ -60,6 +60,7 @@ impl Node {
             to: None,
             clock,
             health: cx.health(),
+            pulse: Pulse { sent_at: now, late_packets: 0, symptoms: cx.flow.checkup.symptoms() },
             is_crowded: self.relays.is_crowded(),
             holds: cx.io.holds.in_force(clock).clone(),
             messages: Vec::new(),
@@ -70,6 +71,7 @@ impl Node {
         // A packet that goes through a relay returns to the outbox as a message for it. The second flush bundles those.
         outputs.extract_if(first.., |output| self.relays.divert(cx, output)).for_each(drop);
         cx.io.outbox.flush(now, &blank, outputs);
+        self.report_late_packets(&mut outputs[first..]);
     }
 
     fn take_answers(&mut self, outputs: &mut Vec<Output>) {

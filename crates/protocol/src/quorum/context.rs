@@ -29,6 +29,7 @@ impl Context {
             is_stopping: self.flow.is_stopping,
             shed: self.flow.load_shedder.shed(),
             has_slow_disk: self.io.disk.is_slow(self.io.now),
+            is_slow: self.flow.checkup.ailment().is_some(),
         }
     }
 
@@ -41,8 +42,14 @@ impl Context {
         if node == self.io.me.peer.id {
             self.health()
         } else {
-            self.peers.detector.health_of(self.io.now, node)
+            let is_slow = self.flow.checkup.is_peer_slow(node);
+            Health { is_slow, ..self.peers.detector.health_of(self.io.now, node) }
         }
+    }
+
+    /// Whether a peer is silent or slow, so that another should be given any job that only one member does.
+    pub fn avoids(&self, node: NodeId) -> bool {
+        self.peers.detector.is_doubtful(self.io.now, node) || self.flow.checkup.is_peer_slow(node)
     }
 
     /// The members in the order in which to ask them: responsive and healthy ones first, and among those the

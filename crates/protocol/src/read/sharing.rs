@@ -47,10 +47,7 @@ impl SharedPageCall {
         let tile = if read.direction == Direction::Ascending { tiles.first() } else { tiles.last() }?;
         let nearest = cx.nearest_first(&tile.view, 0);
         let local = tile.view.members.iter().filter(|member| member.location.site == cx.io.location.site);
-        let replica = local
-            .chain(nearest)
-            .find(|member| !cx.peers.detector.is_doubtful(cx.io.now, member.peer.id))?
-            .peer;
+        let replica = local.chain(nearest).find(|member| !cx.avoids(member.peer.id))?.peer;
         let call =
             Call::each(cx, &tile.view, &tile.range.start, [(replica, Request::SharePage(read.clone()))]);
         Some(Self {

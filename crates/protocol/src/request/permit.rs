@@ -106,7 +106,7 @@ impl Permit {
         }
         // Distance hardly matters now, and the queues should be equally long.
         cx.io.rng.shuffle(&mut members);
-        members.sort_by_key(|member| cx.peers.detector.is_doubtful(cx.io.now, member.peer.id));
+        members.sort_by_key(|member| cx.avoids(member.peer.id));
         let stay = self.waits_until - cx.io.now;
         let targets = members.iter().map(|member| (member.peer, request(stay)));
         Call::hedged(cx, view, &self.key, targets, 1).with_timeout(2 * queue_timeout(cx))

@@ -30,6 +30,8 @@ pub struct Tuning {
     pub site_grace: Duration,
     /// How long a run must last not to count as short. A node whose last few were all short loses its seats.
     pub steady_after: Duration,
+    /// How long a node must have been slower than its peers before it gives up its seats and its clients.
+    pub sick_after: Duration,
     /// The unit of every timeout in a commit. Others finish a commit whose coordinator is silent well within it.
     pub commit_timeout: Duration,
     /// How long a commit may take to reach its managers. Decisions are remembered at least this long.
@@ -76,6 +78,7 @@ impl Default for Tuning {
             repair_after: Duration::from_secs(4),
             site_grace: Duration::from_secs(600),
             steady_after: Duration::from_secs(120),
+            sick_after: Duration::from_secs(120),
             commit_timeout: Duration::from_millis(400),
             max_lateness: Duration::from_secs(5),
             fence_timeout: Duration::from_millis(150),

@@ -55,6 +55,10 @@ pub enum Event {
     Suspected,
     /// This node told the ring that a peer has stopped answering.
     AlertRaised,
+    /// This node found itself much slower than its peers.
+    BecameSlow,
+    /// It stayed so for long enough to give up its seats.
+    FellSick,
     ViewChosen,
     /// A proposer found that another node had claimed the same change of view first.
     RivalClaim,

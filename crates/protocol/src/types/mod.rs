@@ -30,6 +30,6 @@ pub(crate) use identity::{
 pub(crate) use keys::{Direction, End, Key, KeyRange, Value};
 pub(crate) use range_map::{RangeMap, Ranged};
 pub(crate) use refusals::RefusalReason;
-pub(crate) use report::{ContactReport, CopyReport, Purpose, Report, SeatReport, Vitals};
+pub(crate) use report::{Ailment, ContactReport, CopyReport, Purpose, Report, SeatReport, Vitals};
 pub(crate) use store::{Change, Source, Store, Table, Tidied, decode, encoded_size};
 pub(crate) use time::{Instant, Timestamp};

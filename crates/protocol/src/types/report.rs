@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use strum::{IntoStaticStr, VariantArray};
+use strum::{Display, IntoStaticStr, VariantArray};
 
 use super::formats::Versions;
 use super::identity::{Location, NodeId, Peer, RingConfig};
@@ -33,6 +33,12 @@ pub struct Report {
     pub leaving: bool,
     /// Whether its last few runs were all short.
     pub keeps_restarting: bool,
+    /// Why it is slower than its peers at present, if it is. Others then ask it last.
+    #[serde(default)]
+    pub slow: Option<Ailment>,
+    /// Why it is giving up its seats and its clients, if it has been slow for so long.
+    #[serde(default)]
+    pub sick: Option<Ailment>,
     /// How far its wall clock is ahead of the median of its contacts' and its own. Zero while that is unknown.
     pub clock_offset_ms: i64,
     pub bytes: u64,
@@ -57,6 +63,16 @@ pub struct Report {
     pub open_txn_records: usize,
     /// Commits that this node remembers for segments which cannot confirm them.
     pub retained_commits: usize,
+}
+
+/// The way in which a node does much worse than its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ailment {
+    #[strum(to_string = "its packets are late, as on a lossy link or a starved or paused machine")]
+    LatePackets,
+    #[strum(to_string = "its disk is slow")]
+    SlowDisk,
 }
 
 impl Report {

@@ -9,6 +9,7 @@ use strum::{Display, IntoStaticStr};
 
 use super::identity::Peer;
 use super::keys::{Key, KeyRange};
+use super::report::Ailment;
 use super::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, IntoStaticStr)]
@@ -78,6 +79,16 @@ pub enum Transition {
     SiteBack {
         site: Arc<str>,
     },
+    /// This node does much worse than its peers, which will ask it last.
+    BecameSlow {
+        ailment: Ailment,
+    },
+    NoLongerSlow,
+    /// It has done so for long, and gives up its seats and its clients.
+    FellSick {
+        ailment: Ailment,
+    },
+    NoLongerSick,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -129,6 +140,8 @@ pub enum OfferCause {
     Repair(Absence),
     #[strum(to_string = "it is leaving")]
     Leave,
+    #[strum(to_string = "it has long been slower than its peers")]
+    Sickness,
     #[strum(to_string = "the group should be spread over more sites or hosts")]
     Placement,
     #[strum(to_string = "it has more than its share of the load")]
@@ -204,7 +217,11 @@ impl Transition {
             | Self::CommitRecovered { .. }
             | Self::CommitRetained { .. }
             | Self::SiteAway { .. }
-            | Self::SiteBack { .. } => false,
+            | Self::SiteBack { .. }
+            | Self::BecameSlow { .. }
+            | Self::NoLongerSlow
+            | Self::FellSick { .. }
+            | Self::NoLongerSick => false,
         }
     }
 }
@@ -246,6 +263,17 @@ impl fmt::Display for Transition {
             }
             Self::SiteAway { site } => write!(f, "no node at site {site} answers"),
             Self::SiteBack { site } => write!(f, "site {site} answers again"),
+            Self::BecameSlow { ailment } => write!(f, "this node is slower than its peers: {ailment}"),
+            Self::NoLongerSlow => f.write_str("this node keeps up with its peers again"),
+            Self::FellSick { ailment } => {
+                write!(
+                    f,
+                    "this node has long been slow, and gives up its replicas and its clients: {ailment}"
+                )
+            }
+            Self::NoLongerSick => {
+                f.write_str("this node has recovered, and takes replicas and clients again")
+            }
         }
     }
 }

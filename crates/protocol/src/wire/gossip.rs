@@ -39,6 +39,8 @@ pub(crate) struct NodeDescriptor {
     pub is_enrolled: bool,
     /// Whether its last few runs were all short, so that it should hold no seats.
     pub keeps_restarting: bool,
+    /// Whether it has long been slower than its peers, so that it should hold no seats that others could have.
+    pub is_sick: bool,
     /// Whether it has restarted so recently that this run may yet end before a slow copy would.
     pub has_restarted_lately: bool,
     /// How many microseconds its wall clock is ahead of the ring's time, once it knows that.
@@ -108,5 +110,26 @@ pub(crate) struct Shed(pub u8);
 pub(crate) struct Health {
     pub is_stopping: bool,
     pub has_slow_disk: bool,
+    /// Its symptoms are much worse than its peers'.
+    pub is_slow: bool,
     pub shed: Shed,
+}
+
+/// How a node has fared in the last few seconds. Each node compares its own with its peers'.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Symptoms {
+    /// How many in a thousand of the packets to or from it were late.
+    pub late_permille: u16,
+    /// How long its disk takes for a sync or a read.
+    pub disk_millis: u16,
+}
+
+/// What every packet carries so that both its ends can judge their own health.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    /// By the sender's monotonic clock.
+    pub sent_at: Instant,
+    /// How many of the receiver's packets have come late since the sender last told it.
+    pub late_packets: u8,
+    pub symptoms: Symptoms,
 }

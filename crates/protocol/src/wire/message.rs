@@ -10,7 +10,7 @@ use strum::EnumDiscriminants;
 
 use super::alert::Alert;
 use super::call::{Ballot, CallId, Caller};
-use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply};
+use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply, Pulse};
 use super::heartbeat::Heartbeat;
 use super::holds::Holds;
 use super::read::{FenceId, FenceToken, Newest, Query, Readout, SliceAnswer};
@@ -38,6 +38,7 @@ pub struct Packet {
     /// A reading of the sender's hybrid logical clock.
     pub(crate) clock: Timestamp,
     pub(crate) health: Health,
+    pub(crate) pulse: Pulse,
     /// The sender gets so many packets that it uses relays. Answers should go back the way that this packet came.
     pub(crate) is_crowded: bool,
     /// The timestamps that the sender knows are to be kept readable.

@@ -17,7 +17,9 @@ mod view;
 
 pub(crate) use alert::{Alert, Reach};
 pub(crate) use call::{Ballot, CallId, Caller, TaskId};
-pub(crate) use gossip::{Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, RingPlace, Shed};
+pub(crate) use gossip::{
+    Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, Pulse, RingPlace, Shed, Symptoms,
+};
 pub(crate) use heartbeat::{Heartbeat, Watermarks};
 pub(crate) use holds::{Hold, Holds};
 pub(crate) use load::{BalanceHints, Load};

@@ -5,6 +5,7 @@ mod disk;
 mod peer_port;
 mod receipts;
 mod recover;
+mod sick;
 mod signals;
 mod slow_requests;
 #[path = "../support/mod.rs"]

@@ -277,10 +277,15 @@ impl World {
         *busy_until = (self.now + span).max(*busy_until);
     }
 
-    pub(crate) fn cap_disk(&mut self, id: MachineId, operations_per_second: f64) {
+    pub fn cap_disk(&mut self, id: MachineId, operations_per_second: f64) {
         self.note(format_args!("{id:?} has its disk capped at {operations_per_second} operations a second"));
         let sync = Duration::from_micros((1e6 * OPERATIONS_PER_SYNC / operations_per_second) as u64);
         self.machines[id.0].capped_sync = Some(sync);
+    }
+
+    pub fn lift_disk_cap(&mut self, id: MachineId) {
+        self.note(format_args!("{id:?} has a fast disk again"));
+        self.machines[id.0].capped_sync = None;
     }
 
     /// The disks that no longer exist, and since when.

@@ -178,7 +178,7 @@ impl World {
         self.note(format_args!("{id:?} is paused"));
     }
 
-    pub(crate) fn overload(&mut self, id: MachineId, turn_length: Duration, span: Duration) {
+    pub fn overload(&mut self, id: MachineId, turn_length: Duration, span: Duration) {
         let Some(process) = &mut self.machines[id.0].process else { return };
         process.overload = (turn_length, self.now + span);
         self.note(format_args!("{id:?} takes {turn_length:.3?} over each turn, for {span:.3?}"));

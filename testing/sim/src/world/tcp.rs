@@ -120,12 +120,12 @@ impl Connection {
 
 impl World {
     /// From now on packets travel as over TCP. The weather, partitions and scripts no longer affect them.
-    pub(crate) fn use_tcp(&mut self) {
+    pub fn use_tcp(&mut self) {
         self.network.tcp = Some(Tcp::default());
     }
 
     /// The network loses this share of what the machine sends.
-    pub(crate) fn make_lossy(&mut self, id: MachineId, share: f64) {
+    pub fn make_lossy(&mut self, id: MachineId, share: f64) {
         self.note(format_args!("{id:?} loses {share} of its packets"));
         self.tcp().losses.insert(id, share);
     }

@@ -35,6 +35,7 @@ enum Condition {
     /// It runs, but peers cannot connect to it.
     Unreachable,
     KeepsRestarting,
+    Sick,
     DiskNearlyFull,
     WrongClock,
     CatchingUp,
@@ -76,6 +77,7 @@ fn present<'a>(topology: &Topology, report: &'a Report) -> Node<'a> {
     let mut conditions = Vec::new();
     for (condition, is_present) in [
         (Condition::KeepsRestarting, report.keeps_restarting),
+        (Condition::Sick, report.sick.is_some()),
         (Condition::DiskNearlyFull, report.vitals.disk.is_some_and(DiskSpace::is_nearly_full)),
         (Condition::WrongClock, report.has_wrong_clock()),
         (Condition::CatchingUp, report.seats.iter().any(|seat| !seat.voting)),

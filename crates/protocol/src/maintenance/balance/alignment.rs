@@ -47,6 +47,7 @@ pub(in crate::maintenance) fn alignment<'a>(
     let is_unfit = |descriptor: &NodeDescriptor| {
         scale.is_saturated(descriptor)
             || descriptor.keeps_restarting
+            || descriptor.is_sick
             || descriptor.terms.room <= replica.stats.bytes
     };
     if wanted.iter().any(|(_, descriptor)| is_unfit(descriptor)) {

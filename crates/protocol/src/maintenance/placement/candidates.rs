@@ -23,6 +23,8 @@ pub(in crate::maintenance) struct Candidates<'a> {
     pub restarting: Vec<NodeId>,
     /// Every known node that has restarted lately, even if only once.
     pub restarted: Vec<NodeId>,
+    /// Every known node that is sick, this one included.
+    pub sick: Vec<NodeId>,
     pub scale: Scale,
 }
 
@@ -33,7 +35,7 @@ impl<'a> Candidates<'a> {
 
     /// The nodes that are reliable enough to be given a seat when nothing is urgent.
     pub fn steady(&self) -> impl Iterator<Item = &'a Arc<NodeDescriptor>> {
-        self.willing.iter().copied().filter(|descriptor| !descriptor.keeps_restarting)
+        self.willing.iter().copied().filter(|descriptor| !descriptor.keeps_restarting && !descriptor.is_sick)
     }
 
     /// Finds a node that may go on with a copy that it has begun, even if it has declined another.
@@ -58,6 +60,7 @@ impl<'a> Candidates<'a> {
             (
                 descriptor.keeps_restarting,
                 Shortfall::with(view, arc, &descriptor.location),
+                descriptor.is_sick,
                 replica.stats.bytes >= descriptor.terms.room,
                 need,
                 lot,

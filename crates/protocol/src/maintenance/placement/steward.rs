@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::candidates::Candidates;
 use super::seat_offer::SeatOffer;
-use super::spread::Shortfall;
+use super::spread::{Shortfall, fits};
 use crate::maintenance::reconciler::Reconciler;
 use crate::quorum::Context;
 use crate::replica::Replica;
@@ -46,7 +46,7 @@ pub(in crate::maintenance) fn vacancy<'a>(
         return None;
     }
     let group = Group { cx, replica, reconciler, candidates, healthy };
-    group.repair().or_else(|| group.leave()).or_else(|| group.placement())
+    group.repair().or_else(|| group.leave()).or_else(|| group.placement()).or_else(|| group.sickness())
 }
 
 /// What a steward knows of one group.
@@ -96,6 +96,25 @@ impl<'a, 'b> Group<'a, 'b> {
         let (after, arc, candidate) =
             moves.min_by_key(|(after, _, candidate)| (*after, !candidate.is_spare()))?;
         (after < shortfall).then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Placement))
+    }
+
+    /// A sick member still votes, so nothing is urgent. Its seat moves only while all the others are there, and only to
+    /// a node that is well, has room, and spreads the group no worse.
+    fn sickness(&self) -> Option<SeatOffer<'a>> {
+        let members = &self.replica.view.members;
+        let mut sick = self.arcs().filter(|&arc| self.candidates.sick.contains(&members[arc].peer.id));
+        sick.find_map(|arc| {
+            let is_there =
+                |other: usize| other == arc || self.reconciler.is_healthy(self.cx, members[other].peer.id);
+            let candidate = self.candidate_for(arc)?;
+            let has_begun = self.reconciler.offer.is_some_and(|offer| offer.candidate == candidate.peer);
+            let is_better = !candidate.is_sick
+                && !candidate.keeps_restarting
+                && (has_begun || self.replica.stats.bytes < candidate.terms.room)
+                && fits(self.replica, arc, candidate);
+            (is_better && self.arcs().all(is_there))
+                .then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Sickness))
+        })
     }
 
     /// What is wrong with a member and since when, if that is bad enough to replace it.

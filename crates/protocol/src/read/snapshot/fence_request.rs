@@ -26,7 +26,7 @@ impl FenceRequest {
         let Some(last) = ranges.iter().max_by_key(|range| &range.end) else { return Poll::Pending };
         let Some(tile) = ready!(cx.tile(last)).pop() else { return Poll::Pending };
         let mut members: Vec<_> = tile.view.peers().collect();
-        members.sort_by_key(|peer| cx.peers.detector.is_doubtful(cx.io.now, peer.id));
+        members.sort_by_key(|peer| cx.avoids(peer.id));
         let member = members[failures as usize / FAILURES_PER_MEMBER % members.len()];
         let timeout =
             (cx.io.tuning.fence_timeout + 8 * cx.peers.detector.slow_round_trip()) * (2 + failures.min(16));

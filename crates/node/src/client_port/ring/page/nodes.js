@@ -10,6 +10,7 @@ const CONDITIONS = {
   unreachable: { text: "peers cannot connect", colour: "down" },
   down: { text: "down", colour: "down" },
   keeps_restarting: { text: "keeps restarting", colour: "short" },
+  sick: { text: "too slow to hold data", colour: "short" },
   disk_nearly_full: { text: "disk nearly full", colour: "short" },
   wrong_clock: { text: "wrong clock", colour: "short" },
   catching_up: { text: "catching up", colour: "short" },

@@ -1,0 +1,119 @@
+//! A node's judgement of its own health, and what its peers say of theirs.
+//!
+//! A node is *slow* while its packets are late, or its disk takes long, and its peers do much better. Every packet
+//! says so, and others then ask it last. If all nodes do badly, the ring is merely busy, and none of them is slow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::lateness::{LATE, Lateness};
+use crate::types::{Ailment, Instant, NodeId};
+use crate::wire::Symptoms;
+
+/// The time constant of the moving averages.
+const MEMORY: Duration = Duration::from_secs(6);
+/// One pause, however long, counts as no more than this.
+const LONGEST_TICK: Duration = Duration::from_secs(1);
+/// Likewise for one wait for the disk, so that a single stall is forgiven.
+const LONGEST_DISK_WAIT: Duration = Duration::from_millis(120);
+/// No node is slow below these. A disk that takes this long is as bad as a trip to the next site.
+const TOLERABLE: Symptoms = Symptoms { late_permille: 15, disk_millis: 20 };
+/// Nor unless it does this many times worse than its median peer.
+const TIMES_THE_USUAL: u16 = 3;
+const FEWEST_PEERS: usize = 2;
+/// A node that uses this much of a core is late through its own work, which is the load shedder's business.
+const BUSY_SHARE: f32 = 0.6;
+/// Nobody asks a slow peer, so its packets are rare, and what they say has to be believed for a while.
+const BELIEVED_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(crate) struct Checkup {
+    pub lateness: Lateness,
+    /// The share of a core that the node's thread has used lately.
+    pub cpu_share: f32,
+    last_tick: Option<Instant>,
+    /// A moving average of the share of the time for which this node did not run although it was due to.
+    stalled_share: f32,
+    disk_millis: f32,
+    symptoms: Symptoms,
+    ailment: Option<Ailment>,
+    /// When each last said that it is slow.
+    slow_peers: BTreeMap<NodeId, Instant>,
+}
+
+impl Checkup {
+    pub fn symptoms(&self) -> Symptoms {
+        self.symptoms
+    }
+
+    /// Why this node is slow, if it is.
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.ailment
+    }
+
+    pub fn note_peer(&mut self, now: Instant, node: NodeId, is_slow: bool) {
+        if is_slow {
+            self.slow_peers.insert(node, now);
+        } else {
+            self.slow_peers.remove(&node);
+        }
+    }
+
+    pub fn is_peer_slow(&self, node: NodeId) -> bool {
+        self.slow_peers.contains_key(&node)
+    }
+
+    /// Whether at least two thirds of the nodes that this one hears, itself included, are not slow.
+    pub fn are_most_well(&self, now: Instant) -> bool {
+        let heard = self.lateness.symptoms_of_peers(now, BELIEVED_FOR).count();
+        3 * (self.slow_peers.len() + 1) <= heard + 1
+    }
+
+    /// `overdue` is how late this tick is. `disk_wait` is how long the disk has taken since the last, if it was used.
+    pub fn tick(&mut self, now: Instant, overdue: Duration, disk_wait: Option<Duration>) {
+        let Some(last_tick) = self.last_tick.replace(now) else { return };
+        self.slow_peers.retain(|_, said_at| now - *said_at < BELIEVED_FOR);
+        // The last tick's symptoms are judged, so that peers with the same trouble have had time to report it.
+        self.ailment = self.diagnose(now);
+
+        let weight = (now - last_tick).min(LONGEST_TICK).div_duration_f32(MEMORY);
+        let stalled = overdue.saturating_sub(LATE).min(LONGEST_TICK).div_duration_f32(MEMORY);
+        self.stalled_share = self.stalled_share * (1.0 - weight) + stalled;
+        let late_share =
+            self.lateness.end_tick(now, 1.0 - weight, |node| self.slow_peers.contains_key(&node));
+        if let Some(wait) = disk_wait {
+            let millis = wait.min(LONGEST_DISK_WAIT).as_secs_f32() * 1000.0;
+            self.disk_millis += (millis - self.disk_millis) * weight;
+        }
+        self.symptoms = Symptoms {
+            late_permille: (late_share.max(self.stalled_share) * 1000.0) as u16,
+            disk_millis: self.disk_millis as u16,
+        };
+    }
+
+    fn diagnose(&self, now: Instant) -> Option<Ailment> {
+        if self.cpu_share > BUSY_SHARE {
+            None
+        } else if self.stands_out(now, |symptoms| symptoms.late_permille) {
+            Some(Ailment::LatePackets)
+        } else if self.stands_out(now, |symptoms| symptoms.disk_millis) {
+            Some(Ailment::SlowDisk)
+        } else {
+            None
+        }
+    }
+
+    fn stands_out(&self, now: Instant, measure: fn(Symptoms) -> u16) -> bool {
+        let mut own = measure(self.symptoms);
+        // A node that is slow must get well below the line before it is let off, so that it does not flicker.
+        if self.ailment.is_some() {
+            own = own.saturating_add(own / 2);
+        }
+        if own < measure(TOLERABLE) {
+            return false;
+        }
+        let mut others: Vec<u16> = self.lateness.symptoms_of_peers(now, BELIEVED_FOR).map(measure).collect();
+        others.sort_unstable();
+        others.len() >= FEWEST_PEERS && own / TIMES_THE_USUAL >= others[others.len() / 2]
+    }
+}

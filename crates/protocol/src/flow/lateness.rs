@@ -1,0 +1,135 @@
+//! Measures what share of the packets to and from this node arrive late.
+//!
+//! A lossy link, a starved processor and a pause all show in the same way: some packets take much longer than the
+//! fastest ones from the same sender. Each packet says when it left, by its sender's own clock. The offset between
+//! the two clocks is unknown but steady, so it cancels out. The receiver counts the late packets, and tells the
+//! sender about them in its next packet.
+//!
+//! Each peer sees too few of a lossy node's packets to judge it, but the node itself sums over all of them.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::types::{Incarnation, Instant, NodeId, Sender};
+use crate::wire::{Pulse, Symptoms};
+
+/// A packet is late if it takes this much longer than the fastest.
+pub(super) const LATE: Duration = Duration::from_millis(25);
+/// The fastest packet is that of the last two such windows, so that a change of route or of clock is soon accepted.
+const WINDOW: Duration = Duration::from_secs(2);
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// In one tick, no peer counts for more than so many packets, or for more than so many late ones. Otherwise a single
+/// bad peer would make this node look bad.
+const MOST_PACKETS: u32 = 20;
+const MOST_LATE: u32 = 4;
+/// So many timely packets are always assumed, so that two or three late ones mean nothing on an idle node.
+const ASSUMED_PACKETS: f32 = 100.0;
+/// Sums are kept in fractions of a packet.
+const PARTS: u32 = 256;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Count {
+    packets: u32,
+    late: u32,
+}
+
+#[derive(Debug, Default)]
+struct Link {
+    run: Incarnation,
+    heard_at: Instant,
+    symptoms: Symptoms,
+    /// The least difference between arrival and departure in this window and in the last, in microseconds.
+    fastest: [i64; 2],
+    window_began: Instant,
+    /// Late packets from the peer that it has yet to be told of.
+    unreported: u8,
+    /// These two are since the last tick.
+    inbound: Count,
+    outbound: Count,
+}
+
+/// Sums in which the past fades.
+#[derive(Debug, Default)]
+struct Share {
+    packets: f32,
+    late: f32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Lateness {
+    links: FxHashMap<NodeId, Link>,
+    inbound: Share,
+    outbound: Share,
+}
+
+impl Count {
+    fn add_capped(&mut self, one_peer: Count) {
+        let Count { packets, late } = one_peer;
+        let late = late.saturating_mul(PARTS * MOST_PACKETS) / packets.max(MOST_PACKETS);
+        self.packets += PARTS * packets.min(MOST_PACKETS);
+        self.late += late.min(PARTS * MOST_LATE);
+    }
+}
+
+impl Share {
+    fn add(&mut self, kept: f32, parts: Count) -> f32 {
+        self.packets = self.packets * kept + parts.packets as f32 / PARTS as f32;
+        self.late = self.late * kept + parts.late as f32 / PARTS as f32;
+        self.late / (self.packets + ASSUMED_PACKETS)
+    }
+}
+
+impl Lateness {
+    pub fn note_arrival(&mut self, now: Instant, from: Sender, pulse: &Pulse) {
+        let transit = now.0.wrapping_sub(pulse.sent_at.0) as i64;
+        let link = self.links.entry(from.peer.id).or_default();
+        if link.run != from.incarnation {
+            *link = Link { run: from.incarnation, fastest: [transit; 2], ..Link::default() };
+        }
+        if now - link.window_began >= WINDOW {
+            link.fastest = [transit, link.fastest[0]];
+            link.window_began = now;
+        }
+        link.fastest[0] = link.fastest[0].min(transit);
+        if transit.abs_diff(link.fastest[0].min(link.fastest[1])) > LATE.as_micros() as u64 {
+            link.inbound.late += 1;
+            link.unreported = link.unreported.saturating_add(1);
+        }
+        link.inbound.packets += 1;
+        link.outbound.late += u32::from(pulse.late_packets);
+        link.heard_at = now;
+        link.symptoms = pulse.symptoms;
+    }
+
+    /// Returns how many late packets the one that is leaving should report.
+    pub fn note_departure(&mut self, to: NodeId) -> u8 {
+        let Some(link) = self.links.get_mut(&to) else { return 0 };
+        link.outbound.packets += 1;
+        std::mem::take(&mut link.unreported)
+    }
+
+    /// Returns the late share in the worse direction. The past counts with the weight `kept`, and peers that are known
+    /// to be slow do not count at all.
+    #[expect(clippy::disallowed_methods, reason = "sums of integers are the same in any order")]
+    pub(super) fn end_tick(&mut self, now: Instant, kept: f32, is_slow: impl Fn(NodeId) -> bool) -> f32 {
+        let mut inbound = Count::default();
+        let mut outbound = Count::default();
+        self.links.retain(|&node, link| {
+            if !is_slow(node) {
+                inbound.add_capped(link.inbound);
+                outbound.add_capped(link.outbound);
+            }
+            link.inbound = Count::default();
+            link.outbound = Count::default();
+            now - link.heard_at < FORGET_AFTER
+        });
+        self.inbound.add(kept, inbound).max(self.outbound.add(kept, outbound))
+    }
+
+    /// What each peer that was heard within `span` has said of itself, in no particular order.
+    #[expect(clippy::disallowed_methods, reason = "callers only count these, or take their median")]
+    pub(super) fn symptoms_of_peers(&self, now: Instant, span: Duration) -> impl Iterator<Item = Symptoms> {
+        self.links.values().filter(move |link| now - link.heard_at < span).map(|link| link.symptoms)
+    }
+}

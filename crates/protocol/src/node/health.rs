@@ -1,0 +1,95 @@
+//! Feeds the node's measurements of itself, and acts when it falls sick or recovers.
+
+use super::state_machine::Node;
+use crate::io::Output;
+use crate::types::transitions::Transition;
+use crate::types::{Ailment, Change, Event, Table};
+use crate::wire::{Message, Packet};
+
+/// The row is never read. Writing it only gives an idle disk something to sync.
+const DISK_TRIAL_KEY: &[u8] = b"disk trial";
+
+impl Node {
+    /// Says what share of a core the thread that runs this node has used in the last second or so.
+    pub fn note_cpu_share(&mut self, share: f32) {
+        self.cx.flow.checkup.cpu_share = share;
+    }
+
+    /// Why clients should turn to other nodes, if they should. A sick node is still better than none, so it keeps
+    /// them unless most of its peers are well.
+    pub fn reason_to_send_clients_away(&self) -> Option<Ailment> {
+        self.cx.flow.sickness.cause().filter(|_| self.are_most_peers_well)
+    }
+
+    /// A packet that is bulky or has been relayed is slow by nature.
+    pub(super) fn time_arrival(&mut self, packet: &Packet, was_relayed: bool) {
+        let now = self.cx.io.now;
+        let checkup = &mut self.cx.flow.checkup;
+        checkup.note_peer(now, packet.from.peer.id, packet.health.is_slow);
+        if !was_relayed && !packet.messages.first().is_some_and(Message::is_bulk) {
+            checkup.lateness.note_arrival(now, packet.from, &packet.pulse);
+        }
+    }
+
+    pub(super) fn report_late_packets(&mut self, outputs: &mut [Output]) {
+        for output in outputs {
+            if let Output::Send { packet, bulk: false, .. } = output
+                && let Some(to) = packet.to
+            {
+                packet.pulse.late_packets = self.cx.flow.checkup.lateness.note_departure(to);
+            }
+        }
+    }
+
+    /// Must run before the next tick is scheduled.
+    pub(super) fn check_own_health(&mut self) {
+        let io = &mut self.cx.io;
+        let checkup = &mut self.cx.flow.checkup;
+        let disk_wait = io.disk.take_mean_wait(io.now);
+        let before = checkup.ailment();
+        checkup.tick(io.now, io.now - self.next_tick, disk_wait);
+        let ailment = checkup.ailment();
+        if ailment.is_some() && disk_wait.is_none() {
+            io.disk.write(vec![Change::put(Table::Meta, DISK_TRIAL_KEY, &())]);
+            io.disk.sync_soon(io.now);
+        }
+        match (before, ailment) {
+            (None, Some(ailment)) => {
+                io.count(Event::BecameSlow);
+                io.log(Transition::BecameSlow { ailment });
+            }
+            (Some(_), None) => io.log(Transition::NoLongerSlow),
+            _ => {}
+        }
+        if ailment.is_some() || self.cx.flow.sickness.cause().is_some() {
+            self.are_most_peers_well = checkup.are_most_well(io.now);
+        }
+        self.follow_sickness(ailment);
+    }
+
+    fn follow_sickness(&mut self, ailment: Option<Ailment>) {
+        let is_alone = ailment.is_some() && self.are_most_peers_well && !self.has_a_slow_group();
+        let io = &mut self.cx.io;
+        let sickness = &mut self.cx.flow.sickness;
+        sickness.tick(io.now, io.tuning.sick_after, ailment, is_alone);
+        let cause = sickness.cause();
+        if cause.is_some() == self.ring.descriptor.is_sick {
+            return;
+        }
+        self.ring.update_descriptor(io, |descriptor| descriptor.is_sick = cause.is_some());
+        if let Some(ailment) = cause {
+            io.count(Event::FellSick);
+            io.log(Transition::FellSick { ailment });
+        } else {
+            io.log(Transition::NoLongerSick);
+        }
+    }
+
+    /// If most of a group are slow, the cause is its traffic, and would only follow the seats to other nodes.
+    fn has_a_slow_group(&self) -> bool {
+        self.server.replicas.seats(&self.cx.io).any(|(seat, _)| {
+            let slow = seat.view.peers().filter(|peer| self.cx.health_of(peer.id).is_slow);
+            slow.count() >= seat.view.majority()
+        })
+    }
+}

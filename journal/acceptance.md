@@ -107,7 +107,7 @@ answer or a lost write. They found these lesser faults:
 | Quick restarts of the whole ring ended a history of 30 s after 20.5 s. | [Mended](ring-time.md#wrong-guesses), but for two runs with 29.5 and 29.96 s. |
 | Restarts of one site's nodes gave another site a majority. | [Mended](crash-loops.md#wrong-guesses) for quick restarts. It remains when each node is down for 6 s, because a repair prefers a steady node to a well placed one. |
 | A repair stalled for up to 99 s behind the offer of a restarter's seat. | Mended in `9f8ff32`, on which the recorders have not run. |
-| A kill just after a handoff, with two members away, called for an operator. | [Open](boot-token.md#not-covered). |
+| A kill just after a handoff, with two members away, called for an operator. | [Mended](boot-token.md#kills-in-the-middle-of-a-handoff). |
 
 ## Seeds
 

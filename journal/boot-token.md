@@ -27,10 +27,51 @@ on the disk, and peers who remember having seen that stop: a copy of the disk br
 A `kill -9` of every node no longer stands in for a power cut, since the ring now comes back without a roll call. The drill's
 blackouts, and the test of three survivors of one, start their nodes with `--after-power-cut`. That keeps the roll call under test.
 
+## Kills in the middle of a handoff
+
+At first the token helped only members that had caught up. A recorder of client traffic then met a range that refused with three
+intact disks up, once in about 45 faults that killed a majority while two members were away. The third seat had just passed to a
+learner, and its predecessor had been killed.
+
+The models had checked only that tokens are safe. So `handover` got a second property: from every state, and for every minority of the
+nodes that might vanish, the others get a majority of voters by a fixed plan. It showed that the reported case was one of six. Each is
+now a `--flaw` that the tests must refute.
+
+| the old rule | how a group got stuck | the new rule |
+|---|---|---|
+| A predecessor stands in only during the run that had the seat. | It is killed. | Any run that the token links to that one stands in. |
+| Only voters make up the majority that chooses a view. | The learner, or one of the two voters, is killed and cannot be seated again. | A promise counts if the disk has kept everything since the seated run. |
+| Any restart of a learner leaves a gap. | The learner is killed, and its predecessor no longer counts. | A learner whose disk has kept everything knows that it never voted. |
+| Only the first predecessor stands in. | A learner is replaced before it has caught up. | Holders that are sure never to have voted are passed over. |
+| Only the learner's own predecessor stands in. | Two learners and one voter are left, even without any kill. | Any seat may be spoken for by its predecessor. |
+| A predecessor may take another seat at once. | It dies together with one more member, which is three seats. | It has to wait until its successor votes. |
+
+The new rules have traps of their own, which are flaws of the model too. A holder whose copy was cleared for a new offer must still
+remember that it once voted. A gap must stay in the list of predecessors when the seat passes on. A predecessor whose token is good may
+still not have been the last copy of its disk to hold the seat.
+
+| members | spares | changes of view | restarts | states |
+|---|---|---|---|---|
+| 3 | 1 | 2 | 2 | 3,908,237 |
+| 3 | 1 | 3 | 1 | 3,994,833 |
+| 5 | 2 | 2 | 0 | 3,631,931 |
+
+```sh
+cargo run -p torc-models --example exhaust -- handover --tokens --flaw killed-predecessor-is-doubted
+```
+
+Random seeds had tokens before, but hardly ever had exactly a minority away while one mattered. Two [ordeals](../docs/simulator.md) now
+bring that about. With the first or the second of the old rules planted, about a fifth of the seeds of `survivors` fail. With a token
+that ignores the position, 5 of 120 seeds of `old-survivor` lose a write.
+
+**A wrong guess.** It seemed harmless to let the smaller quorum choose an operator's recovery too. But a recovery strikes lost
+predecessors only from the seats whose members have answered, and in one seed the two slowest never did. The group chose 120 recoveries
+in a row. A recovery therefore waits for the same answers as before.
+
 ## Not covered
 
 A reboot clears the token, so two lost members and a rebooted third still need an operator. A clean stop could be made to count
 across a reboot if each record of one could be used only once, but that would not help with two members gone, and was not built.
 
-A predecessor stands in for a learner only if it has not restarted, with a token or without. A recorder of client traffic met that case once in
-about 45 faults that killed a majority while two members were away. Extending the token to predecessors has to be modelled first.
+A disk lists 256 runs. A node that is restarted more often than that without ever being seated again counts as rebooted. So does a
+founder that is replaced before it has heard of the first view.

@@ -104,7 +104,7 @@ The token is a few bytes of memory that outlive the process but not the boot, su
 5. A replica is attested if it caught up in a listed run. It stops being so when it adopts a view that gives its seat to a run
    that is not listed.
 6. An attested replica counts as a voter in the choice of a view and as a source, for its own catch-up too. It serves clients only
-   after a new view and a catch-up, as today. It does not stand for its seat as a predecessor.
+   after a new view and a catch-up, as today. [Later rules](boot-token.md#kills-in-the-middle-of-a-handoff) extend this to learners and predecessors.
 
 This assumes that memory is never rolled back, so a snapshot of a virtual machine with its memory defeats it. It does not help
 after a power cut. In the first six flaws below, X accepts a view with one other member, forgets that, and chooses another view
@@ -140,7 +140,7 @@ number of disks are old or dead at one time. Every property held in these:
 | | 5 members, 12 writes, 2 failures, restarts: random walks only | 60 million steps in 300,000 walks | 3,000 walks |
 | `choice` | 3 members, 2 proposers, 2 starts with tokens | 563,395 | yes |
 | | 3 members, 2 proposers, 3 starts with tokens | 9,097,318 | |
-| `handover` | 3 members, 1 spare, 2 changes, 2 restarts, tokens | 2,505,616 | yes |
+| `handover` | 3 members, 1 spare, 2 changes, 2 restarts, tokens | 3,908,237 | yes |
 
 Five members with two failures were not exhausted. An earlier version of the model had used almost 5 GB on them when it was stopped.
 
@@ -154,8 +154,7 @@ cargo run -p torc-models --example exhaust -- walk-thin --members 5 --writes 12 
 step each, and a catch-up can be interrupted only after it has cleared the range. So it has no intents, transaction records,
 concurrent commits, seals, splits, merges, old revisions or snapshots of several keys. A learner that is replaced loses its disk,
 and a node never takes one seat while it is a predecessor in another, so the second half of rule 4 is only reasoned. Its roll call
-does without the dead, which in truth takes an operator. Tokens and thin voters are not modelled together, and the token's models
-check safety only. Nothing is said about more than a minority of lost disks.
+does without the dead, which in truth takes an operator. Tokens and thin voters are not modelled together. Nothing is said about more than a minority of lost disks.
 
 ## How often an operator would be needed
 

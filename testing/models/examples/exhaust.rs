@@ -16,6 +16,13 @@ enum Command {
     Handover(Handover),
     Commit(Commit),
     Thin(Thin),
+    /// Random walks through the model of handovers.
+    WalkHandover {
+        #[command(flatten)]
+        model: Handover,
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+    },
     /// Random walks through the model of thin voters, for configurations that are too large to exhaust.
     WalkThin {
         #[command(flatten)]
@@ -31,6 +38,7 @@ fn main() -> ExitCode {
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),
+        Command::WalkHandover { model, seeds } => walk(&model, 0..seeds),
         Command::WalkThin { model, seeds } => walk(&model, 0..seeds),
     };
     match &result {

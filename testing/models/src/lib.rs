@@ -1,7 +1,7 @@
 //! The protocol's most delicate rules, restated so briefly that every schedule can be tried.
 //!
 //! - [`choice`]: one view never gets two successors, though members restart and disks roll back;
-//! - [`handover`]: given that, an acknowledged write is seen in every later view;
+//! - [`handover`]: given that, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
 //!

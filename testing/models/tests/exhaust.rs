@@ -56,11 +56,34 @@ fn a_write_survives_two_view_changes_and_two_restarts() {
 }
 
 #[test]
-fn a_write_survives_when_attested_members_are_sources() {
+fn tokens_lose_no_write_and_leave_no_group_stuck() {
     use handover::Flaw::*;
-    check(&[AttestedDespiteAnotherRun, AttestedWithoutCatchUp], |flaw| {
-        exhaust(Handover { tokens: true, flaw, ..HANDOVER })
-    });
+    let flaws = [
+        AttestedDespiteAnotherRun,
+        AttestedWithoutCatchUp,
+        AttestedPredecessorWasNotTheHolder,
+        LearnerNeverLeavesGap,
+        AnyPredecessorCounts,
+        WipedMeansNeverCaughtUp,
+        KilledPredecessorIsDoubted,
+        OnlyVotersChoose,
+        KilledLearnerLeavesGap,
+        OnlyFirstPredecessorStandsIn,
+    ];
+    check(&flaws, |flaw| exhaust(Handover { tokens: true, flaw, ..HANDOVER }));
+}
+
+#[test]
+fn a_gap_is_remembered_when_the_seat_passes_on() {
+    let flaws = [handover::Flaw::GapForgottenInChain];
+    check(&flaws, |flaw| exhaust(Handover { tokens: true, changes: 3, restarts: 1, flaw, ..HANDOVER }));
+}
+
+#[test]
+fn two_handoffs_at_once_leave_no_group_of_five_stuck() {
+    use handover::Flaw::*;
+    const FIVE: Handover = Handover { members: 5, spares: 2, restarts: 0, tokens: true, ..HANDOVER };
+    check(&[OnlyOwnPredecessorStandsIn, OneNodeInTwoSeats], |flaw| exhaust(Handover { flaw, ..FIVE }));
 }
 
 #[test]

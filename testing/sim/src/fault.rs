@@ -39,6 +39,10 @@ pub enum Fault {
     ClockJump,
     /// After the healing, a segment loses its majority in the midst of commits.
     Stranding,
+    /// After the healing, a minority of a group is destroyed in the midst of handoffs, and the others are killed.
+    Survivors,
+    /// After the healing, a minority of a group is away, and another member starts on an old disk with a live token.
+    OldSurvivor,
 }
 
 impl Fault {
@@ -47,7 +51,14 @@ impl Fault {
     pub fn strikes(self) -> bool {
         !matches!(
             self,
-            Self::Loss | Self::Duplication | Self::Delay | Self::Clock | Self::Suspicion | Self::Stranding
+            Self::Loss
+                | Self::Duplication
+                | Self::Delay
+                | Self::Clock
+                | Self::Suspicion
+                | Self::Stranding
+                | Self::Survivors
+                | Self::OldSurvivor
         )
     }
 }

@@ -42,7 +42,7 @@ impl Profile {
         let faults_last = dice.millis(15e3, 30e3);
         let troubled_founding = dice.chance(0.1) && !faults.is_empty();
         let has_only_jumps = faults.contains(&Fault::ClockJump) && !faults.contains(&Fault::Clock);
-        let mut ordeals = vec![Fault::Stranding, Fault::CrashLoop];
+        let mut ordeals = vec![Fault::Stranding, Fault::Survivors, Fault::OldSurvivor, Fault::CrashLoop];
         ordeals.retain(|fault| dice.chance(0.3) && faults.contains(fault));
         Self {
             spec: spec(&mut dice.fork(), options, &faults),

@@ -122,6 +122,12 @@ impl Run {
             ordeals::strand_a_participant(world, clients, dice)?;
         }
         healing::await_no_leftovers(world)?;
+        if profile.ordeals.contains(&Fault::Survivors) {
+            ordeals::outlive_a_minority(world, clients, healing, dice)?;
+        }
+        if profile.ordeals.contains(&Fault::OldSurvivor) {
+            ordeals::start_an_old_survivor(world, healing, dice)?;
+        }
         if profile.ordeals.contains(&Fault::CrashLoop) {
             ordeals::repair_beside_a_crash_loop(world, healing, &mut nemesis.budget, dice)?;
         }

@@ -8,7 +8,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 
 use crate::scenario::Scenario;
-use crate::world::{Envelope, Fate, MachineId};
+use crate::world::{Envelope, Fate, MachineId, World};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const PROMISE: Duration = Duration::from_secs(10);
@@ -64,7 +64,7 @@ pub fn carries_any(envelope: &Envelope, kinds: &[impl Into<Kind> + Copy]) -> boo
     kinds.iter().any(|&kind| envelope.carries(kind))
 }
 
-pub fn lose(ring: &mut Scenario, is_lost: impl Fn(&Envelope) -> bool + 'static) {
+pub fn lose(ring: &mut World, is_lost: impl Fn(&Envelope) -> bool + 'static) {
     ring.intercept(move |envelope| if is_lost(envelope) { Fate::Drop } else { Fate::Deliver });
 }
 

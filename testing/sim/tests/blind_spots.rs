@@ -49,3 +49,23 @@ fn a_monotonic_clock_that_drags_the_ring() {
 fn a_stranded_participant_that_keeps_a_txn_record_open() {
     assert_found(Bug::NeverRetain, Fault::Stranding, "a transaction record stays open");
 }
+
+#[test]
+fn a_killed_predecessor_that_no_longer_stands_in() {
+    assert_found(Bug::DoubtKilledPredecessor, Fault::Survivors, "the survivors need an operator");
+}
+
+#[test]
+fn a_killed_learner_that_cannot_be_seated_again() {
+    assert_found(Bug::OnlyVotersChoose, Fault::Survivors, "the survivors need an operator");
+}
+
+#[test]
+fn an_old_copy_that_passes_for_the_disk_of_its_run() {
+    assert_found(Bug::TokenWithoutPosition, Fault::OldSurvivor, "\"zy\"");
+}
+
+#[test]
+fn a_predecessor_that_stands_in_although_its_twin_had_the_seat() {
+    assert_found(Bug::SpeakForAnotherRun, Fault::OldSurvivor, "\"zy\"");
+}

@@ -16,6 +16,7 @@ mod stamps;
 mod state;
 mod stats;
 mod transfer;
+mod trust;
 #[cfg(test)]
 mod trust_tests;
 mod txn_manager;

@@ -140,6 +140,9 @@ impl Replicas {
                 let promised = Ballot::default();
                 let replica_id = old.replica_id_in(view, io.me);
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
+                replica
+                    .caught_up_as
+                    .retain(|&id| view.stays_of(io.me.peer.id).any(|stay| stay.replica_id == id));
             }
             [left, right] if left.continues_into(right) && left.range.hull(&right.range) == range => {
                 replica.merge(io, left, right);
@@ -151,7 +154,7 @@ impl Replicas {
         }
         if let Some(seat) = view.member(io.me.peer.id)
             && let Some(since) = seat.origin.founded_at()
-            && seat.incarnation == io.me.incarnation
+            && io.disk.has_all_of(seat.incarnation)
             && replica.contents == Contents::Nothing
         {
             // A founder starts as if everything earlier had been deleted and collected, so no older copy is used.

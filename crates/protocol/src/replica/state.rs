@@ -10,7 +10,7 @@ use crate::io::{Io, SyncTicket};
 use crate::replica::stats::Stats;
 use crate::types::Incarnation;
 use crate::types::{Change, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
-use crate::wire::{Ballot, Load, Member, View, ViewRef, Watermarks};
+use crate::wire::{Ballot, Load, View, ViewRef, Watermarks};
 
 pub(super) const PREFIX: &[u8] = b"segment/";
 pub(super) const PREFIX_END: &[u8] = b"segment0";
@@ -53,6 +53,8 @@ pub(crate) struct Replica {
     pub(super) accepted: Option<(Ballot, Vec<Arc<View>>)>,
     /// The run in which it last caught up, unless a run on another copy of the disk has held the seat since.
     pub(super) caught_up_in: Option<Incarnation>,
+    /// The replica ids under which it has ever caught up, as far as the view still names them. They outlast the copy.
+    pub(super) caught_up_as: Vec<ReplicaId>,
 
     // State of this run.
     #[serde(skip)]
@@ -81,6 +83,7 @@ impl Replica {
             promised: Ballot::default(),
             accepted: None,
             caught_up_in: None,
+            caught_up_as: Vec::new(),
             vote: VotingRight::default(),
             last_activity_ts: Timestamp::ZERO,
             common_resolved_ts: Timestamp::ZERO,
@@ -122,10 +125,7 @@ impl Replica {
     /// its seat under a new id, or finds that it has been replaced under that id. A merge waits until every member
     /// votes in both halves, so only an old copy of a disk can have missed two.
     pub(super) fn replica_id_in(&self, later: &View, me: Sender) -> Option<ReplicaId> {
-        let seats = later.members.iter().map(Member::as_predecessor);
-        let former = later.members.iter().flat_map(Member::predecessors).copied();
-        let mut mine =
-            seats.chain(former).filter(|holder| holder.peer.id == me.peer.id).map(|holder| holder.replica_id);
+        let mut mine = later.stays_of(me.peer.id).map(|stay| stay.replica_id);
         self.replica_id.map(|held| mine.find(|replica_id| replica_id.is_merged_from(held)).unwrap_or(held))
     }
 
@@ -162,8 +162,14 @@ impl Replica {
     }
 
     /// Whether others may copy from it. They ask for the view's whole range, so a part will not do.
-    pub fn is_source(&self) -> bool {
-        self.contents == Contents::Whole && self.is_intact()
+    pub fn is_source(&self, me: Sender) -> bool {
+        self.contents == Contents::Whole && self.is_intact() && !self.is_head_start(me)
+    }
+
+    /// Whether this node is a predecessor, but what it has is only a candidate's copy. A learner that has asked it
+    /// before must not take that for the copy which it had in its seat.
+    pub(super) fn is_head_start(&self, me: Sender) -> bool {
+        !self.has_replica_id() && self.view.mentions(me.peer.id) && self.view.arc_of(me.peer.id).is_none()
     }
 
     /// Whether the disk has caught up with the seat that the view gives this node.
@@ -171,13 +177,7 @@ impl Replica {
         self.view.member(me.peer.id).is_some_and(|member| Some(member.replica_id) == self.replica_id)
     }
 
-    /// Whether it is sure to remember all that it has said or inherited as a member. After a restart that is enough to
-    /// help choose a view and to be a learner's source, but not to serve: its memory of the epoch is gone.
-    pub(super) fn is_trusted(&self, io: &Io) -> bool {
-        self.is_voter(io.me) || self.is_complete(io.me) && self.has_kept_everything(io)
-    }
-
-    fn has_kept_everything(&self, io: &Io) -> bool {
+    pub(super) fn has_kept_everything(&self, io: &Io) -> bool {
         self.caught_up_in.is_some_and(|run| io.disk.has_all_of(run))
     }
 

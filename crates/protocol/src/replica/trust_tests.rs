@@ -48,7 +48,7 @@ impl Node {
         let Server { replicas, participant, manager } = &Server::load(&mut self.io);
         let replica: &Replica = replicas.get(&Key::from(key)).unwrap();
         let reply = source_status(&mut self.io, replica, participant, manager);
-        matches!(reply, Reply::SourceStatus(status) if status.voter)
+        matches!(reply, Reply::SourceStatus(status) if status.is_trusted)
     }
 }
 

@@ -18,12 +18,12 @@ pub(super) fn on_view_ballot(
         return io.reply_synced(caller, Reply::Outbid(replica.promised));
     }
     replica.promised = ballot;
-    let voter = replica.is_trusted(io);
-    let complete = replica.is_complete(io.me);
+    let is_continuous = replica.is_continuous(io);
     let reply = match next {
         None => Reply::PromisedView(ViewPromise {
-            voter,
-            complete,
+            is_continuous,
+            voter: replica.is_trusted_member(io),
+            complete: replica.is_complete(io.me),
             location: io.location.clone(),
             accepted: replica.accepted.clone(),
         }),
@@ -31,7 +31,7 @@ pub(super) fn on_view_ballot(
             #[cfg(feature = "invariants")]
             io.facts.accepted_views(ballot, &next);
             replica.accepted = Some((ballot, next));
-            Reply::AcceptedView { voter }
+            Reply::AcceptedView { is_continuous }
         }
     };
     replica.save(io);

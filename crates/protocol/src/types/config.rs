@@ -153,6 +153,14 @@ pub enum Bug {
     VoteAfterAnotherRun,
     /// Two runs of one disk do not check whether the other is running.
     IgnoreOtherRuns,
+    /// A disk speaks for a stay of its node, although another copy of it was the last to hold the seat.
+    SpeakForAnotherRun,
+    /// A predecessor that has been killed no longer stands in for its successor.
+    DoubtKilledPredecessor,
+    /// A learner's promise counts only in a roll call, and its restart always leaves a gap.
+    OnlyVotersChoose,
+    /// A disk passes for intact if it has the token's run, however little of it.
+    TokenWithoutPosition,
     /// Every new view throws away the copy that is under way.
     RestartCopies,
     /// A node that keeps restarting does not say so.

@@ -359,9 +359,9 @@ pub(crate) enum Reply {
     Forgotten,
 
     PromisedView(ViewPromise),
-    /// The proposal is accepted. `voter` says whether that counts towards a majority, or only in a roll call.
+    /// The proposal is accepted. Unless the member is continuous, that counts only in a roll call.
     AcceptedView {
-        voter: bool,
+        is_continuous: bool,
     },
     /// The acceptor has promised this ballot, or refuses a coordinator that comes too late.
     Outbid(Ballot),

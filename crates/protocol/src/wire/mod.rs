@@ -37,4 +37,4 @@ pub(crate) use txn::{
     Vote, Votes, Write,
 };
 pub(crate) use txn_state::{AcceptorState, Intent, IntentKey, Retained, TxnRecord, TxnRecordRow};
-pub(crate) use view::{Epoch, Member, Merging, Origin, View, ViewRef};
+pub(crate) use view::{Epoch, Member, Merging, Origin, Predecessor, View, ViewRef};

@@ -16,7 +16,10 @@ use crate::types::{Key, Location, ReplicaId, Sender, Timestamp};
 /// A member's answer in phase 1 of the choice of the next view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ViewPromise {
-    /// Whether the promise counts towards a majority, or only in a roll call of all the members.
+    /// Whether its disk has kept everything since the run that the view seats. If not, the promise counts only in a
+    /// roll call of all the members.
+    pub is_continuous: bool,
+    /// Whether it is sure, moreover, to have all the data that its seat is counted on for.
     pub voter: bool,
     /// Whether its disk has caught up with its seat, in this run or an earlier one.
     pub complete: bool,
@@ -54,10 +57,12 @@ pub(crate) enum Reason {
 }
 
 /// What a member, or a predecessor of one, tells a learner about its copy.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SourceStatus {
-    /// Whether it serves the segment as a voter.
-    pub voter: bool,
+    /// Whether it is sure to remember all that it has said or inherited under `replica_id`.
+    pub is_trusted: bool,
+    /// Those of its stays in the view in which it is sure never to have caught up, and so never to have voted.
+    pub voteless_stays: Vec<ReplicaId>,
     /// Whether it has caught up during this run, so that its disk cannot be an old copy.
     pub caught_up_this_run: bool,
     /// The replica id under which its disk has caught up, if any.

@@ -65,6 +65,8 @@ pub(crate) struct Predecessor {
     pub peer: Peer,
     pub incarnation: Incarnation,
     pub replica_id: ReplicaId,
+    /// The `has_gap` of its own origin, which concerns the next predecessor in the list.
+    pub has_gap: bool,
 }
 
 /// How a member came by its seat. That says where the seat's past is to be found until the member has caught up.
@@ -118,7 +120,13 @@ impl Origin {
 impl Member {
     /// How a later view would name this member, once it has been replaced.
     pub fn as_predecessor(&self) -> Predecessor {
-        Predecessor { peer: self.peer, incarnation: self.incarnation, replica_id: self.replica_id }
+        let has_gap = matches!(self.origin, Origin::Relieves { has_gap: true, .. });
+        Predecessor { peer: self.peer, incarnation: self.incarnation, replica_id: self.replica_id, has_gap }
+    }
+
+    /// This member's stay in the seat, and then the earlier ones that still matter, the most recent first.
+    pub fn stays(&self) -> impl Iterator<Item = Predecessor> {
+        [self.as_predecessor()].into_iter().chain(self.predecessors().iter().copied())
     }
 
     /// Whether an operator has declared this node lost.
@@ -165,6 +173,11 @@ impl View {
 
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.peer.id == node)
+    }
+
+    /// Each stay of `node` that this view names, as a member or as a predecessor.
+    pub fn stays_of(&self, node: NodeId) -> impl Iterator<Item = Predecessor> {
+        self.members.iter().flat_map(Member::stays).filter(move |stay| stay.peer.id == node)
     }
 
     /// The arcs on which a member has taken over from `node`, and may still need its data.

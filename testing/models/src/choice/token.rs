@@ -1,5 +1,5 @@
-//! The same-boot token, which lets a process that was killed and started again count as a voter in the choice.
-//! This is a design, and the protocol does not have it yet: `journal/thin-voters.md` describes it.
+//! The boot token, which lets a process that was killed and started again count towards a majority in the choice.
+//! It need not have caught up, since an acceptor needs none of the segment's data.
 //!
 //! The token lies in memory that outlives the process but not the boot. It names the machine's latest run, and how
 //! long that run's log was when it last replied. A start is attested if its disk is that run's, and that long.

@@ -3,6 +3,7 @@
 //! That each view has one successor is left to [`choice`](crate::choice), so here a quorum chooses in
 //! one step. A catch-up is one step too, from any set of sources that the rules allow.
 
+mod progress;
 mod rules;
 
 use std::sync::Arc;
@@ -24,7 +25,7 @@ pub struct Handover {
     /// In all, with and without a rollback.
     #[arg(long, default_value_t = 2)]
     pub restarts: u8,
-    /// Whether a same-boot token attests restarts on intact disks. This is a design, and not built yet.
+    /// Whether a boot token attests restarts on intact disks.
     #[arg(long)]
     pub tokens: bool,
     #[arg(long)]
@@ -45,6 +46,24 @@ pub enum Flaw {
     AttestedDespiteAnotherRun,
     /// A token vouches for a disk that had not caught up since it was last in doubt.
     AttestedWithoutCatchUp,
+    /// A predecessor with a token stands in, although a copy of its disk was the last to hold the seat.
+    AttestedPredecessorWasNotTheHolder,
+    /// A restarted learner is believed when it says that it never caught up, with a token or without.
+    LearnerNeverLeavesGap,
+    /// Another seat's predecessor stands in, whatever has become of its successor.
+    AnyPredecessorCounts,
+    /// A holder that has replaced its copy is taken never to have had one.
+    WipedMeansNeverCaughtUp,
+    /// A seat that passes on forgets the gap behind its last holder.
+    GapForgottenInChain,
+    /// This flaw and the following ones give no wrong answer, but leave a group stuck after mere kills.
+    KilledPredecessorIsDoubted,
+    OnlyVotersChoose,
+    KilledLearnerLeavesGap,
+    OnlyFirstPredecessorStandsIn,
+    OnlyOwnPredecessorStandsIn,
+    /// A node takes one seat while another still depends on its disk.
+    OneNodeInTwoSeats,
 }
 
 /// A view's place in the order of views.
@@ -52,14 +71,20 @@ type Epoch = u8;
 /// Names one stay in a seat, by the epoch in which it began.
 type ReplicaId = Epoch;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Seat {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Holder {
     node: u8,
     run: u8,
     replica_id: ReplicaId,
-    /// The latest first. None are left once the member is known to have caught up.
-    predecessors: Vec<(u8, ReplicaId)>,
+    /// Whether an earlier run of this stay may have voted, and then lost its disk.
     has_gap: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Seat {
+    member: Holder,
+    /// The latest first. None are left once the member is known to have caught up.
+    predecessors: Vec<Holder>,
 }
 
 type View = Vec<Seat>;
@@ -72,9 +97,15 @@ struct Node {
     run: u8,
     /// Whether it caught up during this run.
     fresh: bool,
-    /// The earlier runs that tokens link to this one without a break, back to the one that caught up.
+    /// The earlier runs that tokens link to this one without a break.
     attested_runs: Set,
+    /// Whether it caught up during this run or one of those, and no copy of its disk has held the seat since.
+    has_kept_everything: bool,
+    /// Every stay in which it has caught up.
+    stays: Set,
     rolled_back: bool,
+    /// Whether anything worse than a kill has ever happened to it.
+    has_failed: bool,
 }
 
 /// It reaches nobody after a majority, since more copies could only help.
@@ -116,6 +147,10 @@ pub enum Action {
         sources: Set,
     },
     LetGo {
+        node: u8,
+    },
+    /// A former member is offered a seat, and its copy begins by clearing the range. That counts as an old disk.
+    Wipe {
         node: u8,
     },
     Restart {
@@ -162,7 +197,7 @@ impl Handover {
 
     /// Arcs and newcomers. Nodes are alike until one is moved, so the first move may as well be this one.
     fn replacements(&self, state: &State) -> impl Iterator<Item = (usize, u8)> {
-        let has_moved = state.views.iter().flatten().any(|seat| seat.replica_id > 0);
+        let has_moved = state.views.iter().flatten().any(|seat| seat.member.replica_id > 0);
         let (arcs, newcomers) = if has_moved {
             (self.members, state.ids())
         } else {
@@ -171,35 +206,45 @@ impl Handover {
         newcomers.flat_map(move |newcomer| (0..arcs.into()).map(move |arc| (arc, newcomer)))
     }
 
-    fn restart_attested(&self, state: &mut State, node: u8, before: Node) -> Option<()> {
-        let mut attested_runs = before.attested_runs;
-        if before.fresh || attested_runs.count() > 0 || self.has(Flaw::AttestedWithoutCatchUp) {
-            attested_runs.add(before.run);
-        }
+    fn restart_attested(&self, state: &mut State, node: u8, mut before: Node) -> Option<()> {
+        before.attested_runs.add(before.run);
+        before.has_kept_everything |= self.has(Flaw::AttestedWithoutCatchUp);
         self.restart(state, node)?;
         let node = state.node_mut(node);
-        *node = Node { run: node.run, fresh: false, attested_runs, ..before };
+        *node = Node { run: node.run, fresh: false, ..before };
         Some(())
     }
 
     fn adopt(&self, state: &mut State, node: u8, epoch: Epoch) {
         state.node_mut(node).epoch = epoch;
-        let Node { run, attested_runs, .. } = *state.node(node);
-        let seats_another_run =
-            state.seat_of(node).is_some_and(|seat| seat.run != run && !attested_runs.has(seat.run));
+        let seats_another_run = state.seat_of(node).is_some_and(|seat| !state.is_continuous(&seat.member));
         if seats_another_run && !self.has(Flaw::AttestedDespiteAnotherRun) {
-            state.node_mut(node).attested_runs = Set::default();
+            state.node_mut(node).has_kept_everything = false;
         }
     }
 
     fn restart(&self, state: &mut State, node: u8) -> Option<()> {
         let runs: u8 = state.nodes.iter().map(|node| node.run).sum();
-        let rolled_back = state.nodes.iter().filter(|node| node.rolled_back).count();
         let node = state.node_mut(node);
         node.run += 1;
         node.fresh = false;
         node.attested_runs = Set::default();
-        (runs < self.restarts && rolled_back <= minority(self.members).into()).then_some(())
+        node.has_kept_everything = false;
+        node.has_failed = true;
+        demand(runs < self.restarts && self.is_within_promise(state))
+    }
+
+    fn is_within_promise(&self, state: &State) -> bool {
+        state.nodes.iter().filter(|node| node.rolled_back).count() <= minority(self.members).into()
+    }
+}
+
+impl Node {
+    fn clear(&mut self) {
+        self.replica_id = None;
+        self.fresh = false;
+        self.has_kept_everything = false;
+        self.has_write = false;
     }
 }
 
@@ -208,9 +253,10 @@ impl Model for Handover {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let seat = |node| Seat { node, run: 0, replica_id: 0, predecessors: Vec::new(), has_gap: false };
-        let mut nodes =
-            vec![Node { replica_id: Some(0), fresh: true, ..Node::default() }; self.members.into()];
+        let founder = |node| Holder { node, run: 0, replica_id: 0, has_gap: false };
+        let seat = |node| Seat { member: founder(node), predecessors: Vec::new() };
+        let voter = Node { replica_id: Some(0), fresh: true, has_kept_everything: true, ..Node::default() };
+        let mut nodes = vec![voter; self.members.into()];
         nodes.extend(vec![Node::default(); self.spares.into()]);
         vec![State {
             views: Arc::new(vec![(0..self.members).map(seat).collect()]),
@@ -228,6 +274,7 @@ impl Model for Handover {
             actions.extend((state.node(node).epoch + 1..=latest).map(|epoch| Action::Adopt { node, epoch }));
             if self.tokens {
                 actions.extend([Action::RestartAttested { node }, Action::MoveToCopy { node }]);
+                actions.push(Action::Wipe { node });
             }
             let catch_ups = sets().filter(|&sources| self.may_catch_up(state, node, sources));
             actions.extend(catch_ups.map(|sources| Action::CatchUp { node, sources }));
@@ -251,22 +298,18 @@ impl Model for Handover {
                 next.choose(self.replaced(state, quorum, arc, newcomer)?)
             }
             Action::Adopt { node, epoch } => self.adopt(&mut next, node, epoch),
-            Action::CatchUp { node, sources } => {
-                let replica_id = state.seat_of(node).map(|seat| seat.replica_id);
-                let found = sources.iter().any(|source| state.node(source).has_write);
-                let node = next.node_mut(node);
-                *node = Node { replica_id, fresh: true, has_write: node.has_write || found, ..*node };
-            }
+            Action::CatchUp { node, sources } => next.catch_up(node, sources)?,
             Action::LetGo { node } => {
-                state.is_unneeded(node).then_some(())?;
-                let node = next.node_mut(node);
-                *node = Node {
-                    replica_id: None,
-                    fresh: false,
-                    attested_runs: Set::default(),
-                    has_write: false,
-                    ..*node
-                };
+                demand(state.is_unneeded(node))?;
+                next.node_mut(node).clear();
+            }
+            Action::Wipe { node } => {
+                demand(state.seat_of(node).is_none() && state.node(node).replica_id.is_some())?;
+                let disk = next.node_mut(node);
+                disk.clear();
+                disk.rolled_back = true;
+                disk.has_failed = true;
+                demand(self.is_within_promise(&next))?;
             }
             Action::Restart { node } => self.restart(&mut next, node)?,
             Action::RestartAttested { node } => self.restart_attested(&mut next, node, *state.node(node))?,
@@ -278,12 +321,13 @@ impl Model for Handover {
             }
             Action::ReturnToOriginal => {
                 let (node, original) = next.original.take()?;
-                self.restart_attested(&mut next, node, original)?
+                self.restart_attested(&mut next, node, Node { has_failed: true, ..original })?
             }
             Action::RollBack { node, keeps_replica_id } => {
                 let disk = next.node_mut(node);
                 let replica_id = disk.replica_id.filter(|_| keeps_replica_id);
-                *disk = Node { epoch: 0, replica_id, has_write: false, rolled_back: true, ..*disk };
+                let stays = replica_id.into_iter().collect();
+                *disk = Node { epoch: 0, replica_id, stays, has_write: false, rolled_back: true, ..*disk };
                 self.restart(&mut next, node)?
             }
         }
@@ -292,6 +336,9 @@ impl Model for Handover {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
+            Property::always("a minority of failures needs no operator", |model: &Self, state: &State| {
+                !model.tokens || model.survives_any_minority(state)
+            }),
             Property::always("every read sees an acknowledged write", |model: &Self, state: &State| {
                 state.write != Write::Acknowledged || !model.can_miss_write(state)
             }),

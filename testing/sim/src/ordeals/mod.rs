@@ -2,7 +2,12 @@
 //! other faults nothing can be demanded by any deadline.
 
 mod crash_loop;
+mod handoffs;
+mod old_survivor;
 mod stranding;
+mod survivors;
 
 pub use crash_loop::repair_beside_a_crash_loop;
+pub use old_survivor::start_an_old_survivor;
 pub use stranding::strand_a_participant;
+pub use survivors::outlive_a_minority;

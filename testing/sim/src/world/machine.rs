@@ -8,7 +8,7 @@ use std::time::Duration;
 use torc_checker::Revision;
 use torc_protocol::BootToken;
 use torc_protocol::Node;
-use torc_protocol::config::Config;
+use torc_protocol::config::{Bug, Config};
 use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::Report;
@@ -181,7 +181,10 @@ impl World {
         let wall = self.wall_clock(id) + skew;
 
         self.acting = Some(id);
-        let token = self.machines[id.0].token;
+        let mut token = self.machines[id.0].token;
+        if self.spec.tuning.planted_bug == Some(Bug::TokenWithoutPosition) {
+            token = token.map(|token| BootToken { position: 0, ..token });
+        }
         let mut node =
             Node::start(self.config(id), store, token, self.dice.seed(), clock.read(Duration::ZERO), wall);
         if forces_clock {

@@ -3,8 +3,9 @@
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 const A: MachineId = MachineId(0);
 const B: MachineId = MachineId(1);
@@ -100,6 +101,84 @@ fn restart_third_without_two(ring: &mut Scenario) {
     lose_two(ring);
     ring.kill(THIRD);
     ring.start(THIRD);
+}
+
+/// Gives the seat of `member` to a new node, and leaves `member` down.
+fn hand_over_halfway(ring: &mut Scenario, member: MachineId) -> MachineId {
+    ring.kill(member);
+    let site = ring.site(member);
+    let learner = ring.add_machine_at(site);
+    let seats_learner = |ring: &mut Scenario| Topology::of(ring).groups[0].machines().contains(&learner);
+    for _ in 0..600 {
+        if !seats_learner(ring) {
+            ring.run_for(SECOND / 10);
+        }
+    }
+    assert!(seats_learner(ring));
+    learner
+}
+
+/// Only the third member and the two that will be gone have the key `new`, and no learner can catch up.
+fn ring_with_stalled_learners() -> Scenario {
+    let mut ring = ring();
+    lose(&mut ring, |it| {
+        let brings_data =
+            carries_any(it, &[RequestKind::Prepare, RequestKind::Decide]) || it.carries(ReplyKind::Chunk);
+        brings_data && [A, B].contains(&it.to) || it.carries(RequestKind::SourceStatus)
+    });
+    write(&mut ring, THIRD, |attempt| Request::of([put("new", format!("new {attempt}"))]));
+    ring
+}
+
+fn assert_serves_after_killing(ring: &mut Scenario, victims: &[MachineId]) {
+    lose_two(ring);
+    for &victim in victims {
+        ring.kill(victim);
+    }
+    for machine in ring.machines() {
+        ring.start(machine);
+    }
+    heal(ring);
+    assert_eq!(read(ring, A, Span::key("new")), ["new"], "after kills of {victims:?}");
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_killed_predecessor_stands_in_for_a_learner_whoever_else_is_killed() {
+    let learner = MachineId(5);
+    for victims in [&[][..], &[learner], &[A], &[A, B, learner]] {
+        let mut ring = ring_with_stalled_learners();
+        assert_eq!(hand_over_halfway(&mut ring, THIRD), learner);
+        assert_serves_after_killing(&mut ring, victims);
+    }
+}
+
+#[test]
+fn it_stands_in_for_the_successor_of_a_learner_too() {
+    let mut ring = ring_with_stalled_learners();
+    let first = hand_over_halfway(&mut ring, THIRD);
+    let second = hand_over_halfway(&mut ring, first);
+    assert_serves_after_killing(&mut ring, &[second]);
+}
+
+#[test]
+fn two_killed_predecessors_stand_in_for_two_learners() {
+    let mut ring = ring_with_stalled_learners();
+    hand_over_halfway(&mut ring, THIRD);
+    hand_over_halfway(&mut ring, B);
+    assert_serves_after_killing(&mut ring, &[A]);
+}
+
+#[test]
+fn a_predecessor_on_an_old_copy_does_not_stand_in() {
+    let old = ring().copy_disk(THIRD).expect("it has a disk");
+    let mut ring = ring_with_stalled_learners();
+    hand_over_halfway(&mut ring, THIRD);
+    lose_two(&mut ring);
+    ring.roll_back(THIRD, old);
+    ring.start(THIRD);
+    heal(&mut ring);
+    assert_refuses(&mut ring);
 }
 
 /// It owes its vote to a catch-up, and not to having founded the segment.

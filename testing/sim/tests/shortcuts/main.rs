@@ -45,6 +45,10 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::KeepCollectedKeys => disks::backups_outlive_a_tombstone,
         Bug::VoteAfterAnotherRun
         | Bug::IgnoreOtherRuns
+        | Bug::SpeakForAnotherRun
+        | Bug::DoubtKilledPredecessor
+        | Bug::OnlyVotersChoose
+        | Bug::TokenWithoutPosition
         | Bug::RestartCopies
         | Bug::HideRestarts
         | Bug::TrustWallClock

@@ -49,10 +49,16 @@ impl<'a> Candidates<'a> {
 
     /// The best candidate for a seat. A small segment goes to a spare if there is one. Otherwise a failed node's
     /// segments scatter over the nodes that are not busy, which can copy them all at once and need not pass them on.
-    pub fn best_for(&self, io: &Io, replica: &Replica, arc: usize) -> Option<&'a Arc<NodeDescriptor>> {
+    pub fn best_for(
+        &self,
+        io: &Io,
+        replica: &Replica,
+        arc: usize,
+        is_free: impl Fn(NodeId) -> bool,
+    ) -> Option<&'a Arc<NodeDescriptor>> {
         let view = &replica.view;
         let is_small = replica.stats.bytes <= io.tuning.copy_bandwidth;
-        self.outside(view).min_by_key(|descriptor| {
+        self.outside(view).filter(|descriptor| is_free(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), self.scale.is_busy(descriptor));
             // Ties are broken by a hash, so that rival stewards agree and different segments do not.
             let lot =

@@ -12,7 +12,7 @@ use crate::maintenance::reconciler::Reconciler;
 use crate::quorum::Context;
 use crate::replica::Replica;
 use crate::types::transitions::{Absence, OfferCause};
-use crate::types::{Instant, Peer};
+use crate::types::{Instant, NodeId, Peer};
 use crate::wire::{Merging, NodeDescriptor, Reason};
 
 /// In probe intervals: how old a view must be before a suspect that still sends heartbeats is evicted from it.
@@ -190,10 +190,18 @@ impl<'a, 'b> Group<'a, 'b> {
 
     /// A node that has begun to copy keeps the offer, even if a better one has turned up.
     fn candidate_for(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
-        let begun = self.reconciler.offer.filter(|offer| offer.arc == arc);
+        let is_free = |node| !self.is_needed_elsewhere(node, arc);
+        let begun = self.reconciler.offer.filter(|offer| offer.arc == arc && is_free(offer.candidate.id));
         begun
             .and_then(|offer| self.candidates.descriptor_of(offer.candidate))
-            .or_else(|| self.candidates.best_for(&self.cx.io, self.replica, arc))
+            .or_else(|| self.candidates.best_for(&self.cx.io, self.replica, arc, is_free))
+    }
+
+    /// Whether `node` may have to stand in for a seat other than `arc`. No view would give it a second one.
+    fn is_needed_elsewhere(&self, node: NodeId, arc: usize) -> bool {
+        let view = &self.replica.view;
+        let is_voting = |other: usize| self.reconciler.is_healthy(self.cx, view.members[other].peer.id);
+        view.relievers_of(node).any(|other| other != arc && !is_voting(other))
     }
 
     fn arcs(&self) -> impl Iterator<Item = usize> {

@@ -70,15 +70,14 @@ impl CatchUp {
                         return Poll::Ready(Err(Failed));
                     }
                     let needed = if cx.io.planted(Bug::CatchUpFromOne) { 1 } else { call.view().majority() };
-                    let sources =
-                        match choose_sources(call.view(), cx.io.me.peer.id, statuses_in(call), needed) {
-                            SourceChoice::Found(sources) => sources,
-                            SourceChoice::Outdated => {
-                                *verdict = DiskVerdict::Outdated.max(*verdict);
-                                return Poll::Pending;
-                            }
-                            SourceChoice::TooFewAnswers => return Poll::Pending,
-                        };
+                    let sources = match choose_sources(call.view(), statuses_in(call), needed) {
+                        SourceChoice::Found(sources) => sources,
+                        SourceChoice::Outdated => {
+                            *verdict = DiskVerdict::Outdated.max(*verdict);
+                            return Poll::Pending;
+                        }
+                        SourceChoice::TooFewAnswers => return Poll::Pending,
+                    };
                     let steps = plan(&mut cx.io, destination, &sources)?;
                     // To jump to a ceiling would be as safe as to wait for it, but would cut the history short.
                     let not_before = cx.io.now + sources.until_ceilings(cx.io.timestamp());
@@ -126,8 +125,8 @@ impl Step {
 }
 
 fn statuses_in(call: &Call) -> Vec<(Sender, SourceStatus)> {
-    let statuses = call.answers().filter_map(|answered| match answered.reply {
-        Reply::SourceStatus(status) => Some((answered.from, status)),
+    let statuses = call.answers().filter_map(|answered| match &answered.reply {
+        Reply::SourceStatus(status) => Some((answered.from, status.clone())),
         _ => None,
     });
     statuses.collect()

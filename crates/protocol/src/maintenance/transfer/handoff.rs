@@ -15,7 +15,7 @@ use crate::maintenance::views::proposal::ViewProposal;
 use crate::quorum::Context;
 use crate::replica::Replica;
 use crate::types::{CopyReport, Instant, Purpose};
-use crate::wire::{Ballot, Invitation, Member, NodeDescriptor, Origin, Reason, View};
+use crate::wire::{Ballot, Invitation, NodeDescriptor, Origin, Reason, View};
 
 /// In probe intervals: how long an invitation holds unless it is renewed.
 pub(in crate::maintenance) const INVITATION_LIFETIME: u32 = 5;
@@ -61,7 +61,8 @@ impl Handoff {
         let Invitation { view: old, arc, reason, source, .. } = &self.invitation;
         let new = &replica.view;
         let arc = usize::from(*arc);
-        let source_in = |view: &View| view.member(source.peer.id).map(Member::as_predecessor);
+        let source_in =
+            |view: &View| view.member(source.peer.id).map(|seat| (seat.incarnation, seat.replica_id));
         let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
         self.pull.ask_again();
         self.is_copying()

@@ -92,8 +92,9 @@ impl ViewChange {
         let mut answers = Vec::new();
         for answered in self.call.answers() {
             match answered.reply {
-                Reply::PromisedView(ViewPromise { voter, .. }) | Reply::AcceptedView { voter } => {
-                    answers.push(Answer { node: answered.from.peer.id, is_voter: voter })
+                Reply::PromisedView(ViewPromise { is_continuous, .. })
+                | Reply::AcceptedView { is_continuous } => {
+                    answers.push(Answer { node: answered.from.peer.id, is_continuous })
                 }
                 Reply::Outbid(rival) => return Poll::Ready(ViewChangeEnd::Outbid(rival)),
                 _ => return Poll::Ready(ViewChangeEnd::UnexpectedReply),

@@ -4,6 +4,7 @@
 //! voted for. An origin that claims too much would let a member vote without an acknowledged write.
 
 use super::proposal::ViewProposal;
+use super::quorum::is_roll_call;
 use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender};
 use crate::wire::{Member, Merging, Origin, Reason, View, ViewPromise};
 
@@ -29,17 +30,26 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             reseat(&mut next, promises)?;
         }
         ViewProposal::Recover { stand_ins, range, .. } => {
+            // A member that has not promised would go on waiting for its lost predecessors, and ask for another recovery.
+            let has_promised = |node| promises.iter().any(|(from, _)| from.peer.id == node);
+            if voters(promises).count() < view.majority() && !is_roll_call(view, has_promised, proposal) {
+                return None;
+            }
             reseat(&mut next, promises)?;
             give_up(&mut next, promises, stand_ins, proposal);
             next.range = range.clone();
         }
-        // After a mere roll call nothing else may change, because that could leave the only copies behind.
+        // Without a majority of voters nothing else may change, because that could leave the only copies behind.
         _ if voters(promises).count() < view.majority() => return None,
         ViewProposal::Replace { arc, newcomer, reason } => {
             let incumbent = &next.members[*arc];
             // The voters that stay must be a majority by themselves, since the newcomer does not vote yet.
             let staying = voters(promises).filter(|voter| voter.peer.id != incumbent.peer.id);
             if staying.count() < view.majority() {
+                return None;
+            }
+            // If two seats depended on one disk, a minority of failures could take a majority of the seats.
+            if next.relievers_of(newcomer.peer.id).any(|other| other != *arc) {
                 return None;
             }
             let origin = origin_after(incumbent, matches!(reason, Reason::Repair { .. }));
@@ -63,7 +73,7 @@ fn origin_after(incumbent: &Member, evicted: bool) -> Origin {
         return Origin::excused(incumbent.predecessors().to_vec());
     }
     Origin::Relieves {
-        predecessors: [&[incumbent.as_predecessor()], incumbent.predecessors()].concat(),
+        predecessors: incumbent.stays().collect(),
         evicted,
         has_gap: false,
         is_excused: matches!(incumbent.origin, Origin::Relieves { is_excused: true, .. }),
@@ -83,8 +93,9 @@ fn reseat(next: &mut View, promises: &[Promise]) -> Option<()> {
         member.location = promise.location.clone();
         match &mut member.origin {
             origin if promise.complete => *origin = Origin::Established,
-            // The earlier run may have caught up and voted, so the predecessor no longer speaks for the seat.
-            Origin::Relieves { has_gap, .. } => *has_gap = true,
+            // Unless the disk would know of it, the earlier run may have caught up and voted. Then the predecessor no
+            // longer speaks for the seat.
+            Origin::Relieves { has_gap, .. } => *has_gap |= !promise.is_continuous,
             Origin::Established => {}
             // Only the run that founded a segment may vote without catching up, and a lost member is back.
             Origin::Founder | Origin::Refounder { .. } | Origin::Excused | Origin::Lost { .. } => {

@@ -45,6 +45,13 @@ fn relieves_excused(nodes: &[u64]) -> Origin {
     relieves(nodes, true, true, true)
 }
 
+fn gap_behind_first(mut origin: Origin) -> Origin {
+    if let Origin::Relieves { predecessors, .. } = &mut origin {
+        predecessors[0].has_gap = true;
+    }
+    origin
+}
+
 fn lost(nodes: &[u64]) -> Origin {
     Origin::Lost { predecessors: nodes.iter().map(|&node| member(node).as_predecessor()).collect() }
 }
@@ -62,18 +69,19 @@ fn second_run(node: u64) -> Sender {
 }
 
 /// One letter for each node says how it has promised: `V` as a voter, `l` as a learner, `R` after a restart with a
-/// complete copy, `r` after a restart without one, and `-` not at all.
+/// complete copy, `r` after a restart without one, `k` as a learner that was merely killed, and `-` not at all.
 fn next(view: &View, pattern: &str, proposal: &ViewProposal) -> Option<Vec<View>> {
     let mut promises = Vec::new();
     for (node, letter) in (0..).zip(pattern.chars()).filter(|&(_, letter)| letter != '-') {
         let first_run = Sender { peer: member(node).peer, incarnation: Incarnation(1) };
         let promise = ViewPromise {
+            is_continuous: "Vlk".contains(letter),
             voter: letter == 'V',
             complete: letter.is_uppercase(),
             location: Location { site: "new site".into(), host: "new host".into() },
             accepted: None,
         };
-        promises.push((if "Rr".contains(letter) { second_run(node) } else { first_run }, promise));
+        promises.push((if "Rrk".contains(letter) { second_run(node) } else { first_run }, promise));
     }
     let promises: Vec<_> = promises.iter().map(|(from, promise)| (*from, promise)).collect();
     next_views(view, &promises, proposal)
@@ -109,33 +117,34 @@ fn merge(right_epoch: u64) -> ViewProposal {
 }
 
 #[test]
-fn a_quorum_is_a_majority_of_voters_or_a_roll_call() {
+fn a_quorum_is_a_majority_of_continuous_members_or_a_roll_call() {
     let plain = view(Origin::Established);
     let with_lost = view(lost(&[]));
     let of_three = View { members: (0..3).map(member).collect(), ..plain.clone() };
     let of_seven = View { members: (0..7).map(member).collect(), ..plain.clone() };
     let table = [
-        (&plain, "VVV--", ViewProposal::Learn, true),
-        (&plain, "VV---", ViewProposal::Learn, false),
-        (&plain, "VVll-", ViewProposal::Learn, false),
-        (&plain, "VVlll", ViewProposal::Learn, true),
-        (&plain, "lllll", ViewProposal::Learn, true),
-        (&plain, "-llll", ViewProposal::Learn, false),
-        (&with_lost, "-llll", ViewProposal::Learn, true),
-        (&with_lost, "--lll", ViewProposal::Learn, false),
-        (&plain, "---ll", recover(&[0, 1, 2], None), true),
-        (&plain, "----l", recover(&[0, 1, 2], None), false),
-        (&plain, "---ll", recover(&[0, 1, 9], None), false),
-        (&with_lost, "--lll", recover(&[1], None), true),
-        (&of_three, "VV-", ViewProposal::Learn, true),
-        (&of_three, "Vl-", ViewProposal::Learn, false),
-        (&of_seven, "VVVV---", ViewProposal::Learn, true),
-        (&of_seven, "VVVlll-", ViewProposal::Learn, false),
+        (&plain, "CCC--", ViewProposal::Learn, true),
+        (&plain, "CC---", ViewProposal::Learn, false),
+        (&plain, "CCrr-", ViewProposal::Learn, false),
+        (&plain, "CCrrr", ViewProposal::Learn, true),
+        (&plain, "rrrrr", ViewProposal::Learn, true),
+        (&plain, "-rrrr", ViewProposal::Learn, false),
+        (&with_lost, "-rrrr", ViewProposal::Learn, true),
+        (&with_lost, "--rrr", ViewProposal::Learn, false),
+        (&plain, "---rr", recover(&[0, 1, 2], None), true),
+        (&plain, "----r", recover(&[0, 1, 2], None), false),
+        (&plain, "---rr", recover(&[0, 1, 9], None), false),
+        (&with_lost, "--rrr", recover(&[1], None), true),
+        (&of_three, "CC-", ViewProposal::Learn, true),
+        (&of_three, "Cr-", ViewProposal::Learn, false),
+        (&of_seven, "CCCC---", ViewProposal::Learn, true),
+        (&of_seven, "CCCrrr-", ViewProposal::Learn, false),
     ];
     for (view, pattern, proposal, expected) in table {
         let answered = (0..).zip(pattern.chars()).filter(|&(_, letter)| letter != '-');
-        let answers: Vec<_> =
-            answered.map(|(node, letter)| Answer { node: NodeId(node), is_voter: letter == 'V' }).collect();
+        let answers: Vec<_> = answered
+            .map(|(node, letter)| Answer { node: NodeId(node), is_continuous: letter == 'C' })
+            .collect();
         assert_eq!(is_quorum(view, &answers, &proposal), expected, "{pattern} for {proposal:?}");
     }
 }
@@ -148,6 +157,9 @@ fn each_proposal_needs_its_own_promises() {
         // A roll call is enough to reseat and to recover, and for nothing else.
         ("RRRRR", reseat(0), true),
         ("---rr", recover(&[0, 1, 2], None), true),
+        ("llV--", reseat(0), false),
+        ("klV--", reseat(0), true),
+        ("llV--", recover(&[4], None), false),
         ("llVVl", split(), false),
         ("llVVl", ViewProposal::SetMerging(Merging::Absorbing), false),
         ("llVVl", merge(3), false),
@@ -211,9 +223,14 @@ fn a_newcomer_relieves_all_who_may_have_its_seats_data() {
         // The incumbent may not have caught up, unless it has promised as a voter.
         (relieves_plainly(&[8, 7]), "lVVVV", Reason::Leave, relieves_plainly(&[0, 8, 7])),
         (relieves_plainly(&[8, 7]), "VVVVV", Reason::Leave, relieves_plainly(&[0])),
-        // A gap concerns only the first predecessor, but an operator's excuse stays with the seat.
-        (relieves(&[8], true, true, false), "-VVVV", Reason::Leave, relieves_plainly(&[0, 8])),
-        (relieves_excused(&[8]), "-VVVV", REPAIR, relieves(&[0, 8], true, false, true)),
+        // A gap stays with the holder that left it, but an operator's excuse stays with the seat.
+        (
+            relieves(&[8], true, true, false),
+            "-VVVV",
+            Reason::Leave,
+            gap_behind_first(relieves_plainly(&[0, 8])),
+        ),
+        (relieves_excused(&[8]), "-VVVV", REPAIR, gap_behind_first(relieves(&[0, 8], true, false, true))),
         (relieves_excused(&[8]), "VVVVV", Reason::Leave, relieves_plainly(&[0])),
         // Nobody waits for a lost member, but its predecessors still count.
         (lost(&[]), "-VVVV", REPAIR, Origin::Excused),
@@ -231,10 +248,21 @@ fn a_newcomer_relieves_all_who_may_have_its_seats_data() {
 }
 
 #[test]
+fn a_node_gets_no_seat_while_another_may_depend_on_its_disk() {
+    let mut before = view(Origin::Established);
+    before.members[4].origin = relieves_plainly(&[9]);
+    assert!(next(&before, "-VVVl", &replace(REPAIR)).is_none());
+    assert!(next(&before, "-VVVV", &replace(REPAIR)).is_some());
+    assert!(next(&view(relieves_plainly(&[9])), "-VVV-", &replace(REPAIR)).is_some());
+}
+
+#[test]
 fn a_restarted_member_keeps_its_replica_id_and_claims_no_more_than_it_has() {
     let mut table = vec![
         (Origin::Established, "rVVV-", Origin::Established),
         (relieves_plainly(&[8]), "rVVV-", relieves(&[8], false, true, false)),
+        (relieves_plainly(&[8]), "kVV--", relieves_plainly(&[8])),
+        (relieves(&[8], false, true, false), "kVV--", relieves(&[8], false, true, false)),
         (relieves(&[8], true, false, true), "rVVV-", relieves_excused(&[8])),
         (Origin::Founder, "rVVV-", Origin::Excused),
         (Origin::Refounder { since: Timestamp(5) }, "rVVV-", Origin::Excused),

@@ -29,7 +29,7 @@ pub(crate) fn next_chunk(
     cursor: &PullCursor,
     uplink: &mut Throttle,
 ) -> Reply {
-    if !replica.is_source() {
+    if !replica.is_source(io.me) {
         return Reply::NotServing;
     }
     let (rows, next) = match &cursor.from {

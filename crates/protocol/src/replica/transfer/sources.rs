@@ -1,8 +1,8 @@
 //! From whom a learner must catch up before it may vote.
 //!
-//! The sources are a majority of voters, and the learner's predecessor may stand in for the learner's own seat.
-//! Failing that, the learner takes a *roll call*: it needs an answer for every seat, since any minority of the disks
-//! may be old copies.
+//! The sources must speak for a majority of the seats. A seat is spoken for by the last of its holders that caught up,
+//! if that one is sure to have forgotten nothing. Failing that, the learner takes a *roll call*: it needs an answer for
+//! every seat, since any minority of the disks may be old copies.
 
 use std::time::Duration;
 
@@ -46,17 +46,13 @@ pub(crate) enum SourceChoice {
 /// `needed` is a majority of the view, unless a bug is planted.
 pub(crate) fn choose_sources(
     view: &View,
-    me: NodeId,
     statuses: Vec<(Sender, SourceStatus)>,
     needed: usize,
 ) -> SourceChoice {
-    let mut sources: Vec<_> = statuses.iter().filter(|(_, status)| status.voter).copied().collect();
+    let speakers = view.members.iter().filter_map(|member| speaker_for(member, &statuses));
+    let mut sources: Vec<_> = speakers.cloned().collect();
     // The others are dearer, since the learner has to wait for their ceilings.
-    sources.sort_by_key(|(_, status)| !status.caught_up_this_run);
-    let learner = view.member(me).expect("only a member catches up");
-    if let Some(predecessor) = stand_in(learner, &statuses) {
-        sources.push(predecessor);
-    }
+    sources.sort_by_key(|(from, status)| (!status.caught_up_this_run, view.arc_of(from.peer.id).is_none()));
     if sources.len() >= needed {
         sources.truncate(needed);
         return SourceChoice::Found(Sources { statuses: sources, is_roll_call: false });
@@ -76,20 +72,26 @@ pub(crate) fn choose_sources(
     SourceChoice::Found(Sources { statuses, is_roll_call: true })
 }
 
-fn status_of(node: NodeId, statuses: &[(Sender, SourceStatus)]) -> Option<(Sender, SourceStatus)> {
-    statuses.iter().find(|(from, _)| from.peer.id == node).copied()
+fn status_of(node: NodeId, statuses: &[(Sender, SourceStatus)]) -> Option<&(Sender, SourceStatus)> {
+    statuses.iter().find(|(from, _)| from.peer.id == node)
 }
 
-/// The learner's predecessor, if it is sure to remember all that the seat has ever voted for.
-fn stand_in(learner: &Member, statuses: &[(Sender, SourceStatus)]) -> Option<(Sender, SourceStatus)> {
-    let Origin::Relieves { predecessors, has_gap: false, .. } = &learner.origin else { return None };
-    let former = predecessors.first()?;
-    let (from, status) = status_of(former.peer.id, statuses)?;
-    // Another run of the same disk may have caught up too, but at an earlier time.
-    let was_the_holder = from.incarnation == former.incarnation
-        && status.caught_up_this_run
-        && status.replica_id == Some(former.replica_id);
-    was_the_holder.then_some((from, status))
+/// The node that is sure to remember all that the member's seat has ever voted for. That is the member itself, or a
+/// predecessor if every later holder says that it has never voted.
+fn speaker_for<'a>(
+    member: &Member,
+    statuses: &'a [(Sender, SourceStatus)],
+) -> Option<&'a (Sender, SourceStatus)> {
+    for stay in member.stays() {
+        let answer @ (_, status) = status_of(stay.peer.id, statuses)?;
+        if status.replica_id == Some(stay.replica_id) {
+            return status.is_trusted.then_some(answer);
+        }
+        if stay.has_gap || !status.voteless_stays.contains(&stay.replica_id) {
+            return None;
+        }
+    }
+    None
 }
 
 /// What a roll call shows about the past of one seat.
@@ -103,8 +105,7 @@ enum SeatPast {
 }
 
 fn find_past(member: &Member, statuses: &[(Sender, SourceStatus)]) -> SeatPast {
-    let itself = if member.is_lost() { None } else { Some(member.as_predecessor()) };
-    for holder in itself.iter().chain(member.predecessors()) {
+    for holder in member.stays().skip(member.is_lost().into()) {
         let Some((_, status)) = status_of(holder.peer.id, statuses) else { return SeatPast::Unknown };
         if status.replica_id == Some(holder.replica_id) {
             return SeatPast::AccountedFor;

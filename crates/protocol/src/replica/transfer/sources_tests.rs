@@ -1,4 +1,4 @@
-//! Tables for [`choose_sources`]. The learner is node 0, member `i` is node `i`, and former members are 10 and up.
+//! Tables for [`choose_sources`]. Member `i` is node `i`, and former members are 10 and up.
 
 use std::net::Ipv4Addr;
 
@@ -12,12 +12,12 @@ use Outcome::*;
 #[derive(Clone, Copy, Debug)]
 enum Answer {
     Voter,
-    /// It has been replaced, but has run without a break since it caught up.
+    /// It has been replaced, and has kept everything since it caught up.
     Replaced,
-    /// Like `Replaced`, but from another run of the same disk than the one that held the seat.
-    AnotherRun,
     /// Like `Replaced`, but it caught up under another replica id.
     AnotherSeat,
+    /// It is sure never to have caught up.
+    NeverVoted,
     /// Its disk has caught up with its seat, but not during this run.
     Restarted,
     /// Its disk is from an earlier stay in the group.
@@ -59,22 +59,22 @@ fn lost_after(nodes: &[u64]) -> Origin {
 }
 
 fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
-    let incarnation = Incarnation(if matches!(answer, AnotherRun) { 2 } else { 1 });
     let replica_id = match answer {
-        Blank => None,
+        Blank | NeverVoted => None,
         OldDisk | AnotherSeat => Some(ReplicaId(99)),
         _ => Some(ReplicaId(node)),
     };
     let status = SourceStatus {
-        voter: matches!(answer, Voter),
-        caught_up_this_run: matches!(answer, Voter | Replaced | AnotherRun | AnotherSeat),
+        is_trusted: matches!(answer, Voter | Replaced | AnotherSeat),
+        voteless_stays: if matches!(answer, NeverVoted) { vec![ReplicaId(node)] } else { Vec::new() },
+        caught_up_this_run: matches!(answer, Voter | Replaced | AnotherSeat),
         replica_id,
         whole: replica_id.is_some(),
         watermarks: Watermarks::default(),
         floor: Timestamp::ZERO,
         clock: Timestamp::ZERO,
     };
-    (Sender { peer: member(node, Origin::Established).peer, incarnation }, status)
+    (Sender { peer: member(node, Origin::Established).peer, incarnation: Incarnation(1) }, status)
 }
 
 /// Members that are not among the `origins` are established.
@@ -85,7 +85,7 @@ fn choose(replicas: u64, origins: &[(usize, Origin)], answers: &[(u64, Answer)])
     }
     let view = View { range: KeyRange::ALL, epoch: Epoch(2), members, merging: Merging::No };
     let statuses = answers.iter().map(|&(node, answer)| status(node, answer)).collect();
-    match choose_sources(&view, NodeId(0), statuses, view.majority()) {
+    match choose_sources(&view, statuses, view.majority()) {
         SourceChoice::Found(sources) if sources.is_roll_call() => {
             assert_eq!(
                 sources.iter().count(),
@@ -112,7 +112,7 @@ fn a_majority_of_voters_is_enough_and_no_more_are_taken() {
         (3, &[Restarted, Voter, Voter], Majority(vec![1, 2])),
         (5, &[], TooFewAnswers),
         (5, &[Restarted, Voter, Voter, Restarted], TooFewAnswers),
-        (5, &[Restarted, Voter, Voter, Replaced], TooFewAnswers),
+        (5, &[Restarted, Voter, Voter, AnotherSeat], TooFewAnswers),
         (5, &[Restarted, Voter, Voter, Voter], Majority(vec![1, 2, 3])),
         (5, &[Blank, Voter, OldDisk, Voter, Voter], Majority(vec![1, 3, 4])),
         (5, &[Restarted, Voter, Voter, Voter, Voter], Majority(vec![1, 2, 3])),
@@ -124,25 +124,40 @@ fn a_majority_of_voters_is_enough_and_no_more_are_taken() {
 }
 
 #[test]
-fn only_the_last_holder_of_the_learners_own_seat_stands_in() {
+fn a_predecessor_stands_in_only_if_no_later_holder_can_have_voted() {
+    let mut gap_in_chain = after(&[11, 10]);
+    if let Origin::Relieves { predecessors, .. } = &mut gap_in_chain {
+        predecessors[0].has_gap = true;
+    }
     for replicas in [3, 5, 7] {
         let voters = 1..=replicas / 2;
-        let with_predecessor = Majority(voters.clone().chain([10]).collect());
-        for (origin, answer, expected) in [
-            ((0, after(&[10])), Replaced, &with_predecessor),
-            ((0, after(&[10, 11])), Replaced, &with_predecessor),
-            ((0, after(&[11, 10])), Replaced, &TooFewAnswers),
-            ((0, after(&[10])), AnotherRun, &TooFewAnswers),
-            ((0, after(&[10])), AnotherSeat, &TooFewAnswers),
-            ((0, after(&[10])), Restarted, &TooFewAnswers),
-            ((0, relieves(&[10], true, false)), Replaced, &TooFewAnswers),
-            ((2, after(&[10])), Replaced, &TooFewAnswers),
+        for (origin, answers, stands_in) in [
+            (after(&[10]), &[(0, NeverVoted), (10, Replaced)][..], true),
+            (after(&[10, 11]), &[(0, NeverVoted), (10, Replaced)], true),
+            (after(&[10]), &[(0, NeverVoted), (10, AnotherSeat)], false),
+            (after(&[10]), &[(0, NeverVoted), (10, Restarted)], false),
+            (after(&[10]), &[(0, Blank), (10, Replaced)], false),
+            (after(&[10]), &[(10, Replaced)], false),
+            (relieves(&[10], true, false), &[(0, NeverVoted), (10, Replaced)], false),
+            (after(&[11, 10]), &[(0, NeverVoted), (11, NeverVoted), (10, Replaced)], true),
+            (after(&[11, 10]), &[(0, NeverVoted), (11, Blank), (10, Replaced)], false),
+            (after(&[11, 10]), &[(0, NeverVoted), (11, Restarted), (10, Replaced)], false),
+            (after(&[11, 10]), &[(0, NeverVoted), (10, Replaced)], false),
+            (gap_in_chain.clone(), &[(0, NeverVoted), (11, NeverVoted), (10, Replaced)], false),
         ] {
-            let answers: Vec<_> = voters.clone().map(|node| (node, Voter)).chain([(10, answer)]).collect();
-            let chosen = choose(replicas, std::slice::from_ref(&origin), &answers);
-            assert_eq!(chosen, *expected, "{origin:?} and {answer:?} of {replicas}");
+            let all: Vec<_> = voters.clone().map(|node| (node, Voter)).chain(answers.to_vec()).collect();
+            let expected =
+                if stands_in { Majority(voters.clone().chain([10]).collect()) } else { TooFewAnswers };
+            let chosen = choose(replicas, &[(0, origin.clone())], &all);
+            assert_eq!(chosen, expected, "{origin:?} and {answers:?} of {replicas}");
         }
     }
+}
+
+#[test]
+fn predecessors_stand_in_for_two_seats_at_once() {
+    let answers = [(0, NeverVoted), (1, NeverVoted), (2, Voter), (10, Replaced), (11, Replaced)];
+    assert_eq!(choose(5, &[(0, after(&[10])), (1, after(&[11]))], &answers), Majority(vec![2, 10, 11]));
 }
 
 #[test]

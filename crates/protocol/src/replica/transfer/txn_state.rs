@@ -47,7 +47,7 @@ pub(crate) fn txn_state_page(
     manager: &TxnManager,
     cursor: &TxnStateCursor,
 ) -> Reply {
-    if !replica.is_source() {
+    if !replica.is_source(io.me) {
         return Reply::NotServing;
     }
     let txn_gc_ts = replica.watermarks.txn_gc_ts;

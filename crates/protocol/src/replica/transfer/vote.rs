@@ -20,10 +20,11 @@ pub(crate) fn source_status(
     let earlier_runs =
         if replica.vote.caught_up_this_run { Timestamp::ZERO } else { participant.ceiling_at_start };
     Reply::SourceStatus(SourceStatus {
-        voter: replica.is_trusted(io) && replica.is_intact(),
+        is_trusted: replica.is_trusted(io) && replica.is_intact(),
+        voteless_stays: replica.voteless_stays(io),
         caught_up_this_run: replica.vote.caught_up_this_run,
         replica_id: replica.replica_id,
-        whole: replica.contents == Contents::Whole,
+        whole: replica.contents == Contents::Whole && !replica.is_head_start(io.me),
         watermarks: replica.watermarks,
         floor: manager.floor(),
         clock: io.timestamp().max(earlier_runs).max(manager.floor()).max(replica.watermarks.history_gc_ts),
@@ -49,6 +50,11 @@ impl Server {
         }
         self.participant.assume_busy(io, &replica.range);
         replica.replica_id = replica.view.member(io.me.peer.id).map(|seat| seat.replica_id);
+        if let Some(id) = replica.replica_id
+            && !replica.caught_up_as.contains(&id)
+        {
+            replica.caught_up_as.push(id);
+        }
         replica.vote.caught_up_this_run = true;
         replica.caught_up_in = Some(io.me.incarnation);
         replica.last_activity_ts = replica.last_activity_ts.max(io.timestamp());

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use crate::io::Io;
-use crate::types::{End, Instant, Key, KeyRange, RangeMap, Ranged};
+use crate::types::{Direction, End, Instant, Key, KeyRange, RangeMap, Ranged};
 use crate::wire::{Epoch, Heat, TaskId, View};
 
 const CAPACITY: usize = 1 << 15;
@@ -69,10 +69,14 @@ impl ViewCache {
         self.view_at(key).map(|view| view.epoch).unwrap_or_default()
     }
 
-    /// The view at `key` and some after it, since whoever asks for one often needs the next.
-    pub fn views_from(&self, key: &Key, count: usize) -> Vec<Arc<View>> {
-        let onward = KeyRange { start: key.clone(), end: End::Open };
-        self.tiles.overlapping(&onward).take(count).map(|tile| tile.view.clone()).collect()
+    /// The view at `key` and some on either side, since whoever asks for one often needs the next.
+    pub fn views_around(&self, key: &Key, below: usize, onward: usize) -> Vec<Arc<View>> {
+        let upper = KeyRange { start: key.clone(), end: End::Open };
+        let lower =
+            KeyRange::new(Key::new(), self.tiles.get(key).map_or(key, |tile| &tile.range.start).clone());
+        let upper = self.tiles.along(&upper, Direction::Ascending).take(onward);
+        let lower = self.tiles.along(&lower, Direction::Descending).take(below);
+        upper.chain(lower).map(|tile| tile.view.clone()).collect()
     }
 
     pub fn note_heat(&mut self, now: Instant, range: &KeyRange, heat: Option<Heat>) {
@@ -133,6 +137,40 @@ impl ViewCache {
         for gap in gaps {
             self.look_up(io.now, &gap.start);
         }
+        self.await_lookup(io)
+    }
+
+    /// The first tiles that a walk through `range` meets, up to `count` of them. It waits only for the very first, and
+    /// does not look at the rest of the range, which may lie in thousands of segments.
+    pub fn tile_ahead(
+        &mut self,
+        io: &mut Io,
+        range: &KeyRange,
+        direction: Direction,
+        count: usize,
+    ) -> Poll<Vec<Tile>> {
+        let mut tiles = Vec::new();
+        let mut rest = range.clone();
+        while tiles.len() < count && !rest.is_empty() {
+            let next = self.tiles.along(&rest, direction).next();
+            let next = next.map(|tile| Tile { range: tile.range.intersect(&rest), view: tile.view.clone() });
+            match next {
+                Some(tile) if rest.begins_with(&tile.range, direction) => {
+                    rest = rest.around(&tile.range, direction).1;
+                    tiles.push(tile);
+                }
+                beyond_the_gap => {
+                    let gap =
+                        beyond_the_gap.map_or(rest.clone(), |tile| rest.around(&tile.range, direction).0);
+                    self.look_up(io.now, &gap.front(direction));
+                    break;
+                }
+            }
+        }
+        if tiles.is_empty() && !rest.is_empty() { self.await_lookup(io) } else { Poll::Ready(tiles) }
+    }
+
+    fn await_lookup<T>(&mut self, io: &mut Io) -> Poll<T> {
         self.waiting.insert(io.running.task);
         io.wake_at(io.now + LOOKUP_INTERVAL);
         Poll::Pending

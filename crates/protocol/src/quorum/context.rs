@@ -8,7 +8,7 @@ use crate::flow::Flow;
 use crate::io::Io;
 use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
-use crate::types::{Key, KeyRange, NodeId};
+use crate::types::{Direction, Key, KeyRange, NodeId};
 use crate::wire::{Health, Member, Shed, View};
 
 pub(crate) struct Context {
@@ -73,6 +73,11 @@ impl Context {
     /// Divides `range` along the borders of the cached views, once lookups have filled every gap.
     pub fn tile(&mut self, range: &KeyRange) -> Poll<Vec<Tile>> {
         self.peers.views.tile(&mut self.io, range)
+    }
+
+    /// The first tiles that a walk through `range` meets. There are `count` of them at most, and at least one.
+    pub fn tile_ahead(&mut self, range: &KeyRange, direction: Direction, count: usize) -> Poll<Vec<Tile>> {
+        self.peers.views.tile_ahead(&mut self.io, range, direction, count)
     }
 
     pub fn view_of(&mut self, key: &Key) -> Poll<Arc<View>> {

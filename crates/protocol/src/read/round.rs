@@ -50,18 +50,11 @@ impl Slices {
     pub fn locate(cx: &mut Context, scans: &[Scan], extent: Extent) -> Poll<Self> {
         // All the lookups are begun before any is waited for.
         let unfinished = scans.iter().enumerate().filter(|(_, scan)| !scan.is_done());
-        let tilings: Vec<_> = unfinished.map(|(index, scan)| (index, cx.tile(&scan.unread))).collect();
+        let tilings: Vec<_> = unfinished.map(|(index, scan)| (index, tiles_of(cx, scan, extent))).collect();
         let mut slices = Vec::new();
         for (index, tiling) in tilings {
             let scan = &scans[index];
-            let mut tiles = ready!(tiling);
-            if scan.need.direction == Direction::Descending {
-                tiles.reverse();
-            }
-            if extent == Extent::NextPages {
-                tiles.truncate(scan.width);
-            }
-            for (rank, Tile { range, view }) in tiles.into_iter().enumerate() {
+            for (rank, Tile { range, view }) in ready!(tiling).into_iter().enumerate() {
                 slices.push((view, (scan.slice(range, rank), SlicePosition { scan: index, rank })));
             }
         }
@@ -87,6 +80,18 @@ impl Slices {
         };
         View::group(self.0).map(query_for).collect()
     }
+}
+
+/// The tiles that a round asks about one scan, in the order in which it reads them.
+fn tiles_of(cx: &mut Context, scan: &Scan, extent: Extent) -> Poll<Vec<Tile>> {
+    if extent == Extent::NextPages {
+        return cx.tile_ahead(&scan.unread, scan.need.direction, scan.width);
+    }
+    let mut tiles = ready!(cx.tile(&scan.unread));
+    if scan.need.direction == Direction::Descending {
+        tiles.reverse();
+    }
+    Poll::Ready(tiles)
 }
 
 /// What a round asks of one view.
@@ -119,7 +124,9 @@ impl ViewQuery {
             (peer, Request::Read { query: self.query.clone(), since, with_values })
         };
         let targets = self.members.iter().enumerate().map(request);
-        let key = &self.query.slices[0].range.start;
+        // If the view is out of date, the answer brings the one at this key, where the page begins.
+        let first = &self.query.slices[0];
+        let key = &first.range.front(first.direction);
         if routing.asks_all {
             return Call::each(cx, &self.view, key, targets);
         }

@@ -2,7 +2,7 @@
 
 use super::facts::{Need, Seen};
 use super::pages::{Ending, Rows};
-use crate::types::{Detail, Direction, KeyRange, Timestamp};
+use crate::types::{Detail, KeyRange, Timestamp};
 use crate::wire::Slice;
 
 const WIDEST: usize = 32;
@@ -45,11 +45,7 @@ impl Scan {
         Rows { mut rows, mut end }: Rows,
         tombstone_gc_ts: Timestamp,
     ) -> usize {
-        let is_next = match slice.direction {
-            Direction::Ascending => slice.range.start == self.unread.start,
-            Direction::Descending => slice.range.end == self.unread.end,
-        };
-        if self.is_done() || !is_next {
+        if self.is_done() || !self.unread.begins_with(&slice.range, slice.direction) {
             return 0;
         }
         // A popular listing may lie in many small segments, and a short page should not take a round for every few.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::round::timeout;
 use crate::quorum::{Call, Context};
-use crate::types::{Answer, Direction, Effect, Instant, NodeId, Outcome, Page, Read, Transaction};
+use crate::types::{Answer, Effect, Instant, NodeId, Outcome, Page, Read, Transaction};
 use crate::wire::{Reply, Request};
 
 /// A replica collects callers for a third of a round trip, within these bounds. A longer read can afford a longer
@@ -43,8 +43,8 @@ impl SharedPageCall {
 
     /// All nodes at one site ask the same replica. Even a distant one is better than each node reading for itself.
     fn ask(cx: &mut Context, read: Read, gives_up_at: Instant) -> Option<Self> {
-        let Poll::Ready(tiles) = cx.tile(&read.range) else { return None };
-        let tile = if read.direction == Direction::Ascending { tiles.first() } else { tiles.last() }?;
+        let Poll::Ready(tiles) = cx.tile_ahead(&read.range, read.direction, 1) else { return None };
+        let tile = tiles.first()?;
         let nearest = cx.nearest_first(&tile.view, 0);
         let local = tile.view.members.iter().filter(|member| member.location.site == cx.io.location.site);
         let replica = local.chain(nearest).find(|member| !cx.avoids(member.peer.id))?.peer;

@@ -10,6 +10,8 @@ use crate::types::{Event, Key, NodeId, Peer};
 use crate::wire::{Epoch, Lookup, Message, NodeDescriptor, Position, View};
 
 const VIEWS_PER_ANSWER: usize = 24;
+/// An answer also has some views below the key, for scans that walk down.
+const VIEWS_BELOW: usize = 8;
 
 impl Ring {
     /// Starts a lookup on a random arc. Every arc leads to the same view, so repeated lookups get round dead nodes
@@ -45,7 +47,7 @@ impl Ring {
             if let Some(count) = self.lookups_by_hops.get_mut(usize::from(lookup.hops)) {
                 *count += 1;
             }
-            let views = cx.peers.views.views_from(&lookup.target.key, VIEWS_PER_ANSWER);
+            let views = cx.peers.views.views_around(&lookup.target.key, VIEWS_BELOW, VIEWS_PER_ANSWER);
             cx.io.send(lookup.origin, Message::Views(views));
         } else if let Some(next) = next {
             self.pass_on(&mut cx.io, next, lookup);

@@ -24,6 +24,15 @@ pub fn prefix_range(prefix: &[u8]) -> KeyRange {
     KeyRange { start: Bytes::copy_from_slice(prefix), end }
 }
 
+const HIGH_BYTES: &[u8] = &[u8::MAX; 8];
+
+fn just_below(key: &[u8]) -> Option<Key> {
+    Some(match key.split_last()? {
+        (0, stem) => Key::copy_from_slice(stem),
+        (last, stem) => [stem, &[last - 1], HIGH_BYTES].concat().into(),
+    })
+}
+
 /// The exclusive upper end of a range.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum End {
@@ -76,10 +85,26 @@ impl KeyRange {
 
     /// A key so little below the range that a border hardly ever lies in between.
     pub(crate) fn just_below(&self) -> Option<Key> {
-        Some(match self.start.split_last()? {
-            (0, stem) => Key::copy_from_slice(stem),
-            (last, stem) => [stem, &[last - 1], &[u8::MAX; 8]].concat().into(),
-        })
+        just_below(&self.start)
+    }
+
+    /// A key of the range at which a walk in `direction` begins. Walking down there is no first key, so this is one
+    /// that hardly ever has a border above it.
+    pub(crate) fn front(&self, direction: Direction) -> Key {
+        let near_the_end = match (direction, &self.end) {
+            (Direction::Ascending, _) => return self.start.clone(),
+            (Direction::Descending, End::Before(end)) => just_below(end).unwrap_or_default(),
+            (Direction::Descending, End::Open) => Key::from_static(HIGH_BYTES),
+        };
+        near_the_end.max(self.start.clone())
+    }
+
+    /// Whether a walk in `direction` begins both ranges at the same place.
+    pub(crate) fn begins_with(&self, other: &KeyRange, direction: Direction) -> bool {
+        match direction {
+            Direction::Ascending => self.start == other.start,
+            Direction::Descending => self.end == other.end,
+        }
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {

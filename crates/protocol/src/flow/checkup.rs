@@ -16,11 +16,13 @@ const MEMORY: Duration = Duration::from_secs(6);
 const LONGEST_TICK: Duration = Duration::from_secs(1);
 /// Likewise for one wait for the disk, so that a single stall is forgiven.
 const LONGEST_DISK_WAIT: Duration = Duration::from_millis(120);
-/// No node is slow below these. A disk that takes this long is as bad as a trip to the next site.
-const TOLERABLE: Symptoms = Symptoms { late_permille: 15, disk_millis: 20 };
-/// Nor unless it does this many times worse than its median peer.
+/// A node is slow if it does this many times worse than its median peer, with a margin on top of that.
 const TIMES_THE_USUAL: u16 = 3;
+/// The margin covers chance, as when many connections are opened at once, and differences too small to matter.
+const MARGIN: Symptoms = Symptoms { late_permille: 12, disk_millis: 15 };
 const FEWEST_PEERS: usize = 2;
+/// Older symptoms of a peer may be from before a trouble that it shares.
+const COMPARED_FOR: Duration = Duration::from_secs(3);
 /// A node that uses this much of a core is late through its own work, which is the load shedder's business.
 const BUSY_SHARE: f32 = 0.6;
 /// Nobody asks a slow peer, so its packets are rare, and what they say has to be believed for a while.
@@ -36,6 +38,7 @@ pub(crate) struct Checkup {
     stalled_share: f32,
     disk_millis: f32,
     symptoms: Symptoms,
+    has_stood_out: bool,
     ailment: Option<Ailment>,
     /// When each last said that it is slow.
     slow_peers: BTreeMap<NodeId, Instant>,
@@ -73,15 +76,21 @@ impl Checkup {
     pub fn tick(&mut self, now: Instant, overdue: Duration, disk_wait: Option<Duration>) {
         let Some(last_tick) = self.last_tick.replace(now) else { return };
         self.slow_peers.retain(|_, said_at| now - *said_at < BELIEVED_FOR);
-        // The last tick's symptoms are judged, so that peers with the same trouble have had time to report it.
-        self.ailment = self.diagnose(now);
+        // Peers with the same trouble need time to report it. So it is the last tick's symptoms that are judged, and a
+        // finding has to be confirmed at the next.
+        let finding = self.diagnose(now);
+        self.ailment = finding.filter(|_| self.has_stood_out);
+        self.has_stood_out = finding.is_some();
 
         let weight = (now - last_tick).min(LONGEST_TICK).div_duration_f32(MEMORY);
         let stalled = overdue.saturating_sub(LATE).min(LONGEST_TICK).div_duration_f32(MEMORY);
         self.stalled_share = self.stalled_share * (1.0 - weight) + stalled;
         let late_share =
             self.lateness.end_tick(now, 1.0 - weight, |node| self.slow_peers.contains_key(&node));
-        if let Some(wait) = disk_wait {
+        // A sync that spans a pause says nothing about the disk.
+        if let Some(wait) = disk_wait
+            && overdue < LONGEST_DISK_WAIT
+        {
             let millis = wait.min(LONGEST_DISK_WAIT).as_secs_f32() * 1000.0;
             self.disk_millis += (millis - self.disk_millis) * weight;
         }
@@ -109,11 +118,9 @@ impl Checkup {
         if self.ailment.is_some() {
             own = own.saturating_add(own / 2);
         }
-        if own < measure(TOLERABLE) {
-            return false;
-        }
-        let mut others: Vec<u16> = self.lateness.symptoms_of_peers(now, BELIEVED_FOR).map(measure).collect();
+        let Some(beyond_margin) = own.checked_sub(measure(MARGIN)) else { return false };
+        let mut others: Vec<u16> = self.lateness.symptoms_of_peers(now, COMPARED_FOR).map(measure).collect();
         others.sort_unstable();
-        others.len() >= FEWEST_PEERS && own / TIMES_THE_USUAL >= others[others.len() / 2]
+        others.len() >= FEWEST_PEERS && beyond_margin / TIMES_THE_USUAL >= others[others.len() / 2]
     }
 }

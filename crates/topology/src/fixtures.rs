@@ -21,6 +21,8 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         epoch,
         members: members.map(member).into(),
         relieved: Vec::new(),
+        thin_seats: Vec::new(),
+        thin: false,
         voting: true,
         complete: true,
         healthy: 3,

@@ -67,7 +67,7 @@ impl Scenario {
         let (mut groups, mut changed_at) = (Vec::new(), self.now());
         let settled = self.await_that(Duration::from_secs(300), |world| {
             let topology = Topology::of(world);
-            let is_whole = |group| topology.voters(group).len() == usize::from(world.spec.replicas);
+            let is_whole = |group| topology.demand_replicas(group, world.spec.replicas).is_ok();
             if topology.groups != groups || !topology.groups.iter().all(is_whole) {
                 (groups, changed_at) = (topology.groups, world.now());
             }

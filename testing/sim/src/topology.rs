@@ -16,6 +16,8 @@ pub struct Group {
     pub epoch: u64,
     /// Empty if no node knows a view.
     pub members: Vec<Peer>,
+    /// The arcs of the thin members, each with the seat's last full member.
+    thin_seats: Vec<(u8, Peer)>,
     relieved: Vec<(u8, Peer)>,
 }
 
@@ -28,6 +30,26 @@ impl fmt::Display for Group {
 impl Group {
     pub fn machines(&self) -> Vec<MachineId> {
         self.members.iter().map(|member| MachineId::at(member.address)).collect()
+    }
+
+    pub fn thin_machines(&self) -> Vec<MachineId> {
+        self.thin_seats
+            .iter()
+            .map(|&(arc, _)| MachineId::at(self.members[usize::from(arc)].address))
+            .collect()
+    }
+
+    /// For each seat, the last member that had a full copy. A failure is repaired only once this has changed.
+    pub fn holders(&self) -> Vec<Peer> {
+        let mut holders = self.members.clone();
+        for &(arc, holder) in &self.thin_seats {
+            holders[usize::from(arc)] = holder;
+        }
+        holders
+    }
+
+    pub fn holding_machines(&self) -> Vec<MachineId> {
+        self.holders().iter().map(|holder| MachineId::at(holder.address)).collect()
     }
 
     pub(crate) fn names(&self, node: NodeId) -> bool {
@@ -81,6 +103,9 @@ impl Topology {
     }
 
     pub fn demand_replicas(&self, group: &Group, replicas: u8) -> Result<(), String> {
+        if !group.thin_seats.is_empty() {
+            return Err(format!("short of copies: {group}, of which {:?} are thin", group.thin_machines()));
+        }
         let voters = self.voters(group);
         let complaint = || format!("short of replicas: {group}, of which {voters:?} vote");
         (voters.len() == usize::from(replicas)).then_some(()).ok_or_else(complaint)
@@ -146,6 +171,7 @@ fn newest_views(seats: &[&SeatReport]) -> Vec<Group> {
         range: KeyRange { start: start.clone(), end },
         epoch: seat.map_or(0, |seat| seat.epoch),
         members: seat.iter().flat_map(|seat| &seat.members).map(|(peer, _)| *peer).collect(),
+        thin_seats: seat.map(|seat| seat.thin_seats.clone()).unwrap_or_default(),
         relieved: seat.map(|seat| seat.relieved.clone()).unwrap_or_default(),
     };
     newest.iter().zip(ends).map(group).collect()

@@ -89,7 +89,7 @@ fn a_lost_site_stops_nothing_and_is_made_good_after_its_grace() {
         let site: Vec<_> = ring.running().into_iter().filter(|&node| ring.site(node) == 0).collect();
         let is_seated = |ring: &Scenario| {
             let groups = Topology::of(ring).groups;
-            groups.iter().all(|group| group.machines().iter().any(|member| site.contains(member)))
+            groups.iter().all(|group| group.holding_machines().iter().any(|holder| site.contains(holder)))
         };
         let lost_at = ring.now();
         site.iter().for_each(|&node| ring.crash(node));

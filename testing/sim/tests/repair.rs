@@ -26,6 +26,8 @@ fn filled_ring(nodes: usize) -> Scenario {
 fn filled_ring_of(nodes: usize, segment_bytes: u64) -> Scenario {
     let tuning = Tuning {
         copy_bandwidth: BANDWIDTH,
+        // These tests are about the copies themselves, and not about the wait for a reboot.
+        reboot_grace: Duration::ZERO,
         chunk_rows: 1,
         sample_bytes: VALUE_BYTES,
         min_segment_bytes: segment_bytes,
@@ -102,7 +104,7 @@ fn each_successor_repairs_its_weakest_groups_first() {
     let mut ring = filled_ring(8);
     let mut groups = Topology::of(&ring).groups;
     let strength = |group: &Group, dead: [MachineId; 2]| {
-        group.machines().into_iter().filter(|member| !dead.contains(member)).count()
+        group.holding_machines().into_iter().filter(|member| !dead.contains(member)).count()
     };
     // The two whose loss leaves the most even mix of groups with three and with four members.
     let pairs = (0..8).flat_map(|a| (0..a).map(move |b| [MachineId(a), MachineId(b)]));
@@ -116,7 +118,9 @@ fn each_successor_repairs_its_weakest_groups_first() {
         let topology = Topology::of(world);
         for group in groups.iter_mut().filter(|group| strength(group, dead) < 5) {
             let next = topology.groups.iter().find(|next| next.range.contains(&group.range.start)).unwrap();
-            for successor in next.machines().into_iter().filter(|node| !group.machines().contains(node)) {
+            for successor in
+                next.holding_machines().into_iter().filter(|node| !group.holding_machines().contains(node))
+            {
                 joined.entry(successor).or_default().push(strength(group, dead));
             }
             *group = next.clone();

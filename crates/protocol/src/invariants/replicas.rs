@@ -3,7 +3,7 @@
 use super::require::require;
 use crate::io::{Fact, Io};
 use crate::replica::{Contents, Replica, Server};
-use crate::types::{KeyRange, Timestamp};
+use crate::types::{KeyRange, NodeId, Timestamp};
 use crate::wire::{Ballot, Epoch, Watermarks};
 
 /// A replica as of the last check.
@@ -56,7 +56,7 @@ pub(super) fn check_replicas(
         // There are several after a merge, and none if the segment is new to this node.
         let pieces = seen.iter().filter(|piece| piece.range.overlaps(&replica.range));
         let before: Vec<State> = pieces.map(|piece| piece.state).collect();
-        check_order(server, replica, &now)
+        check_order(io.me.peer.id, server, replica, &now)
             .and_then(|()| check_nothing_fell(&before, &now))
             .map_err(|broken| format!("in {:?}, {:?}: {broken}", replica.range, now.epoch))?;
         report(io, replica, seen, &now);
@@ -69,7 +69,7 @@ pub(super) fn check_replicas(
     Ok(())
 }
 
-fn check_order(server: &Server, replica: &Replica, state: &State) -> Result<(), String> {
+fn check_order(me: NodeId, server: &Server, replica: &Replica, state: &State) -> Result<(), String> {
     let Watermarks { resolved_ts, history_gc_ts, tombstone_gc_ts, txn_gc_ts, .. } = state.watermarks;
     require!(replica.view.range.covers(&replica.range), "the replica is wider than its view");
     require!(state.accepted <= Some(state.promised), "a view was accepted above the promised ballot");
@@ -77,7 +77,12 @@ fn check_order(server: &Server, replica: &Replica, state: &State) -> Result<(), 
         tombstone_gc_ts <= history_gc_ts,
         "it has collected tombstones up to {tombstone_gc_ts:?}, but can be read from {history_gc_ts:?}"
     );
+    require!(replica.view.holders().count() <= replica.view.slack(), "most of the seats are thin");
     if state.is_voter {
+        require!(
+            !replica.is_thin() || replica.view.member(me).is_some_and(|seat| seat.thin.is_some()),
+            "it votes with a thin copy in a full seat"
+        );
         let floor = server.manager.floor();
         require!(state.is_whole, "it votes without a whole copy");
         require!(

@@ -11,7 +11,7 @@ use crate::io::{Io, Urgency};
 use crate::quorum::Context;
 use crate::replica::{Contents, GroupStatus, Replicas, Server};
 use crate::ring::{Partner, QUIESCENT_TICKS, Ring};
-use crate::types::{Key, KeyRange, NodeId, Peer, Sender};
+use crate::types::{Bug, Key, KeyRange, NodeId, Peer, Sender};
 use crate::wire::{Heartbeat, Lookup, Message};
 
 /// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
@@ -61,8 +61,11 @@ impl Maintenance {
                     heartbeat.silent_arcs.push(arc as u8);
                 }
             }
-            heartbeat.watermarks.resolved_ts =
-                heartbeat.watermarks.resolved_ts.min(reconciler.pinned_resolved_ts(cx.io.now));
+            // No tombstone goes while a seat is thin, and a pin would hold the next thin member's base back.
+            if !replica.view.has_thin_seat() {
+                heartbeat.watermarks.resolved_ts =
+                    heartbeat.watermarks.resolved_ts.min(reconciler.pinned_resolved_ts(cx.io.now));
+            }
             heartbeat.is_quiescent = may_quiesce
                 && heartbeat.voting
                 && !heartbeat.is_offering
@@ -104,9 +107,9 @@ impl Maintenance {
             return;
         }
         let Some(reconciler) = self.reconcilers.get_mut(&key) else { return };
-        if replica.view.arc_of(from.peer.id).is_some() {
-            let silent =
-                heartbeat.silent_arcs.iter().filter_map(|&arc| replica.view.members.get(usize::from(arc)));
+        let view = replica.view.clone();
+        if view.arc_of(from.peer.id).is_some() {
+            let silent = heartbeat.silent_arcs.iter().filter_map(|&arc| view.members.get(usize::from(arc)));
             for member in silent.filter(|_| from != io.me) {
                 // A heartbeat that has waited for a disk may be about a silence that is over.
                 if member.peer.id != io.me.peer.id
@@ -116,12 +119,10 @@ impl Maintenance {
                 }
             }
             server.note_heartbeat(io, &heartbeat);
-            reconciler.hear(io.now, from, heartbeat);
-        } else if replica
-            .view
-            .relievers_of(from.peer.id)
-            .any(|arc| replica.view.members[arc].peer.id == io.me.peer.id)
-        {
+            reconciler.hear(io.now, &view, from, heartbeat);
+        } else if view.is_holder(from.peer.id) {
+            reconciler.hear(io.now, &view, from, heartbeat);
+        } else if view.relievers_of(from.peer.id).any(|arc| view.members[arc].peer.id == io.me.peer.id) {
             // This node's predecessor keeps its copy until it hears that this node has caught up.
             let answer = server.heartbeat(io, replica);
             io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Heartbeats(vec![answer]));
@@ -148,6 +149,7 @@ impl Maintenance {
         if view.arc_of(me).is_none() {
             let mut relievers = view.relievers_of(me).map(|arc| view.members[arc].peer.id).peekable();
             let is_unneeded = match relievers.peek() {
+                _ if view.is_holder(me) && !cx.io.planted(Bug::HolderLetsGo) => false,
                 Some(_) if replica.has_replica_id() => {
                     relievers.all(|reliever| reconciler.is_complete(reliever))
                 }

@@ -7,7 +7,7 @@ use super::reconciler::Reconciler;
 use super::state::Maintenance;
 use super::transfer::handoff::Handoff;
 use crate::io::Io;
-use crate::replica::Server;
+use crate::replica::{Replica, Server};
 use crate::types::Sender;
 use crate::wire::{Invitation, Load, Message, NodeDescriptor};
 
@@ -25,7 +25,7 @@ impl Maintenance {
         from: Sender,
         invitation: Invitation,
     ) {
-        let (key, arc) = (invitation.view.range.start.clone(), usize::from(invitation.arc));
+        let key = invitation.view.range.start.clone();
         let Some(replica) = server.replicas.get(&key) else { return };
         if replica.view != invitation.view || !replica.is_intact() {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
@@ -33,25 +33,44 @@ impl Maintenance {
         let others = self.handoffs().map(|handoff| &handoff.invitation);
         let ahead: Load =
             others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).sum();
-        let is_wanted = self.handoffs().count() < MAX_HANDOFFS
-            && ahead.bytes / QUEUED_SECONDS < io.tuning.copy_bandwidth
-            && self.balancer.welcomes(io, &server.replicas, &key, invitation.load, invitation.ceiling);
-        let is_possible = arc < replica.view.members.len() && replica.view.arc_of(io.me.peer.id).is_none();
+        let is_thin = invitation.base.is_some();
+        let has_bandwidth =
+            self.handoffs().count() < MAX_HANDOFFS && ahead.bytes / QUEUED_SECONDS < io.tuning.copy_bandwidth;
+        let is_wanted = (is_thin || has_bandwidth)
+            && self.balancer.welcomes(io, &server.replicas, &key, invitation.load, invitation.ceiling)
+            && !descriptor.leaving
+            && is_possible(io, replica, &invitation);
         let reconciler =
             self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
         match &mut reconciler.job {
-            Some(Job::Handoff(handoff)) if handoff.invitation.arc == invitation.arc => {
+            Some(Job::Handoff(handoff))
+                if handoff.invitation.arc == invitation.arc
+                    && handoff.invitation.base.is_some() == is_thin =>
+            {
                 if handoff.has_advanced_since_renewal() {
                     io.send(from.peer, Message::StillCopying(key.clone()));
                 }
                 handoff.renew(io.now, invitation.reason)
             }
-            None if is_wanted && is_possible && !descriptor.leaving => {
+            None | Some(Job::AntiEntropy(_)) if is_wanted => {
                 reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))
             }
             _ => return io.send(from.peer, Message::Decline(key, descriptor.clone())),
         }
         self.balancer.expect(io, key.clone(), invitation.load);
         server.replicas.expect_traffic(&key, invitation.load.work);
+    }
+}
+
+fn is_possible(io: &Io, replica: &Replica, invitation: &Invitation) -> bool {
+    let me = io.me.peer.id;
+    let Some(seat) = replica.view.members.get(usize::from(invitation.arc)) else { return false };
+    if invitation.base.is_some() {
+        // A thin member begins by clearing the range, so nobody may be counting on what is there.
+        !replica.view.mentions(me)
+    } else if seat.peer.id == me {
+        seat.thin.is_some() && replica.is_voter(io.me)
+    } else {
+        replica.view.arc_of(me).is_none()
     }
 }

@@ -10,8 +10,10 @@ use super::balance::scale::Scale;
 use super::invitations::MAX_HANDOFFS;
 use super::job::Job;
 use super::placement::candidates::Candidates;
+use super::placement::group::Group;
 use super::placement::seat_offer::SeatOffer;
-use super::placement::steward::{is_steward, vacancy};
+use super::placement::steward::is_steward;
+use super::placement::thin_seats::ThinOffer;
 use super::reconciler::Offer;
 use super::state::Maintenance;
 use super::views::change::ViewChange;
@@ -21,7 +23,7 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
-use crate::types::transitions::Transition;
+use crate::types::transitions::{OfferCause, Transition};
 use crate::types::{Key, NodeId};
 use crate::wire::{Invitation, Merging, Message, NodeDescriptor, Reason};
 
@@ -29,6 +31,8 @@ use crate::wire::{Invitation, Merging, Message, NodeDescriptor, Reason};
 const UNWILLING_FOR: u32 = 4;
 /// In probe intervals: how long a silent candidate is waited for, beyond the time that its copy should take.
 const OFFER_TIMEOUT: u32 = 20;
+/// In probe intervals: how long a candidate gets to take a seat as a thin member.
+const THIN_OFFER_TIMEOUT: u32 = 3;
 
 impl Maintenance {
     /// Runs at every tick. This node's own balance is seen to only if its groups need nothing more urgent.
@@ -85,7 +89,9 @@ impl Maintenance {
     ) -> Vec<SeatOffer<'a>> {
         let scale = candidates.scale;
         let is_fragmented = scale.is_fragmented(&cx.io, &server.replicas);
+        let load = server.replicas.load_of_seats(&cx.io).bytes;
         let mut offers = Vec::new();
+        let mut thin_offers = Vec::new();
         for replica in server.replicas.iter() {
             let Some(reconciler) = self.reconcilers.get(&replica.range.start) else { continue };
             if !is_steward(cx, replica, reconciler, candidates) {
@@ -93,7 +99,18 @@ impl Maintenance {
             }
             let is_free =
                 reconciler.offer.is_none() && matches!(reconciler.job, None | Some(Job::AntiEntropy(_)));
-            if let Some(offer) = vacancy(cx, replica, reconciler, candidates) {
+            let mut vacancy = None;
+            if let Some(group) = Group::of(cx, replica, reconciler, candidates) {
+                vacancy = group.vacancy(load);
+                if let Some(offer) = group.thin_offer() {
+                    thin_offers.push((replica, offer, group.urgency()));
+                }
+            }
+            // A holder that is back can be invited only once it is a contact.
+            for holder in replica.view.holders().filter(|holder| reconciler.is_talking(&cx.io, holder.id)) {
+                ring.watch(cx.peers.detector.locate(cx.io.now, holder));
+            }
+            if let Some(offer) = vacancy {
                 match scale.border_before_copying(&cx.io, replica) {
                     Some(border) if is_free => self.propose(cx, server, replica, ViewProposal::Split(border)),
                     _ => offers.push(offer),
@@ -109,7 +126,46 @@ impl Maintenance {
                 offers.extend(alignment(cx, replica, reconciler, candidates, ring));
             }
         }
+        // When a site is lost, nearly every group wants a thin member. All at once would disturb the clients.
+        cx.io.rng.shuffle(&mut thin_offers);
+        let mut is_first = true;
+        for (replica, offer, reason) in thin_offers {
+            if !offer.is_one_of_many || std::mem::take(&mut is_first) {
+                ring.watch(offer.to);
+                self.invite_without_bulk(cx, replica, offer, reason);
+            }
+        }
         offers
+    }
+
+    fn invite_without_bulk(&mut self, cx: &mut Context, replica: &Replica, offer: ThinOffer, reason: Reason) {
+        let ThinOffer { arc, to: candidate, base, .. } = offer;
+        let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { return };
+        match reconciler.thin_offer.filter(|(earlier, _)| *earlier == candidate) {
+            None => {
+                let cause = if base.is_some() { OfferCause::Thin } else { OfferCause::Return };
+                let member = replica.view.members[arc].peer;
+                cx.io.log(Transition::SeatOffered {
+                    view: view_name(&replica.view),
+                    member,
+                    candidate,
+                    cause,
+                });
+                reconciler.thin_offer = Some((candidate, cx.io.now));
+            }
+            Some((_, since))
+                if base.is_some() && cx.io.now - since > cx.io.tuning.probe_interval * THIN_OFFER_TIMEOUT =>
+            {
+                reconciler.thin_offer = None;
+                return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
+            }
+            Some(_) => {}
+        }
+        let view = replica.view.clone();
+        let load = replica.load();
+        let invitation =
+            Invitation { view, arc: arc as u8, reason, load, ceiling: None, source: cx.io.me, base };
+        cx.io.send(candidate, Message::Invite(invitation));
     }
 
     fn propose(&mut self, cx: &mut Context, server: &Server, replica: &Replica, proposal: ViewProposal) {
@@ -151,13 +207,16 @@ impl Maintenance {
         // The source is drawn at random, so that no single survivor has to send everything. For balance it is
         // this node, whose seat is the only one that is sure to outlast the copy.
         let mut healthy = reconciler.healthy(cx);
-        healthy.retain(|(member, _)| candidates.is_steady(member.peer.id));
+        healthy.retain(|(member, heartbeat)| {
+            candidates.is_steady(member.peer.id) && !heartbeat.is_thin && member.peer != candidate
+        });
         let source = match cx.io.rng.choice(&healthy) {
             Some(&(source, _)) if reason != Reason::Balance => source,
             _ => cx.io.me,
         };
         let view = replica.view.clone();
-        let invitation = Invitation { view, arc: arc as u8, reason, load: replica.load(), ceiling, source };
+        let invitation =
+            Invitation { view, arc: arc as u8, reason, load: replica.load(), ceiling, source, base: None };
         cx.io.send(candidate, Message::Invite(invitation));
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::job::Job;
 use super::transfer::catch_up::DiskVerdict;
-use super::transfer::handoff::Handoff;
+use super::transfer::handoff::{Handoff, is_still_on_offer};
 use super::views::summary::view_name;
 use crate::io::Io;
 use crate::quorum::Context;
@@ -59,14 +59,20 @@ pub(super) struct Reconciler {
     /// The highest ballot that has beaten one of this node's.
     pub rival: Ballot,
     pub offer: Option<Offer>,
+    /// Since when the group has had a thin seat, in this epoch and the ones before.
+    pub thin_since: Option<Instant>,
+    /// Who was last invited to be a thin member or to return to a thin seat, and since when.
+    pub thin_offer: Option<(Peer, Instant)>,
     pub collector: GarbageCollector,
     pub disk_verdict: DiskVerdict,
     /// Whether this node's last heartbeat said that the segment is quiescent.
     pub is_quiescent: bool,
-    /// Each member's last heartbeat in this epoch, this node's own included.
+    /// The last heartbeat in this epoch of each member, this node included, and of each holder of a thin seat.
     heard: BTreeMap<NodeId, Heard>,
     /// When each member last sent a heartbeat, in this epoch or an earlier one, or else when it was first expected to.
     last_heard: BTreeMap<NodeId, Instant>,
+    /// The highest resolved timestamp that each full member has reported as a voter, in this epoch or an earlier one.
+    vouched: BTreeMap<ReplicaId, Timestamp>,
     /// The nodes that are copying from here. Each has the time of its last pull, and the timestamp above which it
     /// still needs the tombstones.
     pins: BTreeMap<NodeId, (Instant, Timestamp)>,
@@ -74,8 +80,9 @@ pub(super) struct Reconciler {
 
 impl Reconciler {
     pub fn new(now: Instant, view: &View) -> Self {
-        let last_heard = view.peers().map(|peer| (peer.id, now)).collect();
-        Self { opened: now, last_busy: now, last_heard, ..Self::default() }
+        let last_heard = view.peers().chain(view.holders()).map(|peer| (peer.id, now)).collect();
+        let thin_since = view.has_thin_seat().then_some(now);
+        Self { opened: now, last_busy: now, thin_since, last_heard, ..Self::default() }
     }
 
     /// Begins the epoch of the view that `replica` has just adopted, and keeps what a repair needs to go on.
@@ -88,7 +95,12 @@ impl Reconciler {
                 *heard_at = old.last_heard.get(node).copied().unwrap_or(cx.io.now);
             }
         }
+        if view.has_thin_seat() && old.thin_since.is_some() {
+            self.thin_since = old.thin_since;
+        }
         self.pins = old.pins;
+        self.vouched = old.vouched;
+        self.vouched.retain(|id, _| view.members.iter().any(|member| member.replica_id == *id));
         if let Some(Offer { arc, member, candidate, cause: OfferCause::Repair(absence), .. }) = old.offer
             && view.members[arc].peer.id == candidate.id
         {
@@ -99,10 +111,9 @@ impl Reconciler {
                 absence,
             });
         }
-        self.offer = old.offer.filter(|offer| {
-            view.members[offer.arc].replica_id == offer.replica_id
-                && view.arc_of(offer.candidate.id).is_none()
-        });
+        self.offer = old
+            .offer
+            .filter(|offer| is_still_on_offer(view, offer.arc, offer.replica_id, offer.candidate.id));
         if let Some(Job::Handoff(mut handoff)) = old.job
             && handoff.carry_over(replica, descriptor)
             && !cx.io.planted(Bug::RestartCopies)
@@ -123,9 +134,28 @@ impl Reconciler {
         }
     }
 
-    pub fn hear(&mut self, now: Instant, from: Sender, heartbeat: Heartbeat) {
+    pub fn hear(&mut self, now: Instant, view: &View, from: Sender, heartbeat: Heartbeat) {
+        if let Some(member) = view.member(from.peer.id)
+            && heartbeat.voting
+            && member.thin.is_none()
+        {
+            let vouched = self.vouched.entry(member.replica_id).or_default();
+            *vouched = heartbeat.watermarks.resolved_ts.max(*vouched);
+        }
         self.last_heard.insert(from.peer.id, now);
         self.heard.insert(from.peer.id, Heard { at: now, from, heartbeat });
+    }
+
+    /// The base for a thin member on `arc`: the highest timestamp that a majority of the seats have resolved without
+    /// that one. A member that has fallen silent since still counts, for its successor inherits what it had. Thin members
+    /// do not, so a majority of the seats stays full.
+    pub fn base_for(&self, io: &Io, view: &View, arc: usize) -> Option<Timestamp> {
+        let others = view.members.iter().filter(|member| member.peer != view.members[arc].peer);
+        let mut vouched: Vec<_> =
+            others.filter_map(|member| self.vouched.get(&member.replica_id).copied()).collect();
+        vouched.sort_by_key(|&resolved_ts| std::cmp::Reverse(resolved_ts));
+        let needed = if io.planted(Bug::BaseWithoutMajority) { 1 } else { view.majority() };
+        vouched.get(needed - 1).copied()
     }
 
     pub fn last_heard(&self, node: NodeId) -> Instant {
@@ -169,9 +199,10 @@ impl Reconciler {
         self.healthy(cx).iter().any(|(_, heartbeat)| heartbeat.is_offering)
     }
 
-    /// Whether every member is healthy and no change is under way, so that a seat may move for balance.
+    /// Whether every member is healthy and full and no change is under way, so that a seat may move for balance.
     pub fn is_calm(&self, cx: &Context, view: &View) -> bool {
         view.merging == Merging::No
+            && !view.has_thin_seat()
             && self.all_healthy(cx, view)
             && !matches!(self.job, Some(Job::ViewChange(_)))
     }

@@ -42,6 +42,8 @@ impl Node {
                 .map(|member| (member.peer, member.location.clone()))
                 .collect(),
             relieved: replica.view.relieved().collect(),
+            thin_seats: replica.view.thin_seats().collect(),
+            thin: replica.is_thin(),
             voting: replica.is_serving(cx.io.me) && replica.is_catch_up_durable(&cx.io),
             complete: replica.is_complete(cx.io.me) && replica.is_catch_up_durable(&cx.io),
             healthy: maintenance.healthy_members(cx, replica),

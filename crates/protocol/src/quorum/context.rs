@@ -67,6 +67,10 @@ impl Context {
             );
             (self.peers.detector.is_doubtful(self.io.now, node), self.health_of(node), is_other, distance)
         });
+        // The first is the one that is asked for the values, which a thin member mostly lacks.
+        if let Some(full) = members.iter().position(|member| member.thin.is_none()) {
+            members[..=full].rotate_right(1);
+        }
         members
     }
 

@@ -78,13 +78,17 @@ impl Participant {
         self.recent_writes.note_unknown_writes(io.now, range, now);
     }
 
-    /// Stores a committed version, unless the resolved timestamp shows it to be here already, or garbage.
+    /// Stores a committed version, unless the cursor shows that it is here already, or not needed.
     pub(super) fn apply(&mut self, io: &mut Io, replica: &mut Replica, row: &Row, source: Option<Source>) {
-        if replica.contents == Contents::Whole && row.version.at > replica.watermarks.resolved_ts {
-            self.mark(io, row.version.at);
-            versions::apply(io, replica, row, source);
-            self.tombstone_runs.note_stored(io.disk.store(), &replica.range, std::slice::from_ref(row));
+        if replica.contents == Contents::Whole && row.version.at > replica.cursor() {
+            self.store(io, replica, row, source);
         }
+    }
+
+    fn store(&mut self, io: &mut Io, replica: &mut Replica, row: &Row, source: Option<Source>) {
+        self.mark(io, row.version.at);
+        versions::apply(io, replica, row, source);
+        self.tombstone_runs.note_stored(io.disk.store(), &replica.range, std::slice::from_ref(row));
     }
 
     /// Stores part of a full copy. Each key's versions come newest first, and follow `last`.
@@ -100,6 +104,27 @@ impl Participant {
         }
         io.disk.write(batch);
         self.tombstone_runs.note_stored(io.disk.store(), &replica.range, rows);
+    }
+
+    /// Adds part of a full copy to a thin one, which goes on taking writes meanwhile. The change index gets no entries
+    /// at or below `unindexed_to`, since the source has none either.
+    pub(super) fn fill(&mut self, io: &mut Io, replica: &mut Replica, rows: &[Row], unindexed_to: Timestamp) {
+        // Most keys are new here, and can be stored in one batch.
+        let mut new_rows = Vec::new();
+        let mut others = Vec::new();
+        for versions in rows.chunk_by(|one, next| one.key == next.key) {
+            if versions::newest(io, &versions[0].key).is_none() {
+                new_rows.extend_from_slice(versions);
+            } else {
+                others.extend(versions);
+            }
+        }
+        let tombstone_gc_ts = std::mem::replace(&mut replica.watermarks.tombstone_gc_ts, unindexed_to);
+        self.restore(io, replica, None, &new_rows);
+        replica.watermarks.tombstone_gc_ts = tombstone_gc_ts;
+        for row in others {
+            self.store(io, replica, row, None);
+        }
     }
 
     /// Deletes every version of a replica, and saves the replica's record in the same batch.

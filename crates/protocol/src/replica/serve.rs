@@ -197,7 +197,7 @@ impl Admitted<'_> {
 fn confirm(io: &mut Io, replica: &mut Replica, caller: Caller, decision: &Decision, has_applied: bool) {
     let Decision::Commit { at, .. } = *decision else { return };
     replica.last_activity_ts = replica.last_activity_ts.max(at);
-    if has_applied || at <= replica.watermarks.resolved_ts {
+    if has_applied || at <= replica.cursor() {
         let applied = Message::Reply { call: caller.call, reply: Reply::Applied };
         io.send_synced_soon(Urgency::Idle, caller.peer, applied);
     } else {

@@ -9,7 +9,7 @@ use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::replica::mvcc::layout::Timeline;
 use crate::replica::mvcc::versions;
-use crate::types::{Key, KeyRange, Table, Timestamp};
+use crate::types::{Bug, Key, KeyRange, Table, Timestamp};
 use crate::wire::View;
 
 #[derive(Debug)]
@@ -34,6 +34,11 @@ impl Server {
     pub fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
         let touched = self.replicas.adopt(io, view)?;
         self.measure(io, &touched);
+        // A reader trusts that some member of its majority has noted each write. An evicted member may have been that
+        // one, and a thin one cannot take its place, so the others now stand in for it.
+        if view.has_thin_seat() && !io.planted(Bug::OnlyLockedWritesAreNoted) {
+            self.participant.assume_busy(io, &view.range);
+        }
         self.participant.on_view_change(io, &mut self.replicas);
         Some(touched)
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::io::{Io, SyncTicket};
 use crate::replica::stats::Stats;
 use crate::types::Incarnation;
-use crate::types::{Change, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
+use crate::types::{Bug, Change, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
 use crate::wire::{Ballot, Load, View, ViewRef, Watermarks};
 
 pub(super) const PREFIX: &[u8] = b"segment/";
@@ -22,7 +22,7 @@ pub(crate) enum Contents {
     Nothing,
     /// Part of a copy, which is of no use to anyone.
     Fragments,
-    /// Everything that the replica's [`Watermarks`] claim.
+    /// Everything that the replica's [`Watermarks`] claim. For a thin copy that is nothing.
     Whole,
 }
 
@@ -55,6 +55,9 @@ pub(crate) struct Replica {
     pub(super) caught_up_in: Option<Incarnation>,
     /// The replica ids under which it has ever caught up, as far as the view still names them. They outlast the copy.
     pub(super) caught_up_as: Vec<ReplicaId>,
+    /// Set while the copy is thin. It then has the writes between its base and this, and lacks no deletion up to this
+    /// of a key that it holds. Only this node knows the cursor: towards others a thin copy has resolved nothing.
+    pub(super) thin_cursor: Option<Timestamp>,
 
     // State of this run.
     #[serde(skip)]
@@ -84,6 +87,7 @@ impl Replica {
             accepted: None,
             caught_up_in: None,
             caught_up_as: Vec::new(),
+            thin_cursor: None,
             vote: VotingRight::default(),
             last_activity_ts: Timestamp::ZERO,
             common_resolved_ts: Timestamp::ZERO,
@@ -92,11 +96,10 @@ impl Replica {
         }
     }
 
-    /// Whether both copies are whole, and `right` begins where this one ends.
+    /// Whether both copies are whole and full, and `right` begins where this one ends.
     pub(super) fn continues_into(&self, right: &Replica) -> bool {
         self.range.end.key() == Some(&right.range.start)
-            && self.contents == Contents::Whole
-            && right.contents == Contents::Whole
+            && [self, right].iter().all(|half| half.contents == Contents::Whole && !half.is_thin())
     }
 
     /// Becomes the merge of two neighbours. Each half may take the other's GC timestamps, since the merge was
@@ -132,6 +135,16 @@ impl Replica {
     /// Whether the disk has caught up with some seat of this segment, and has not given that copy up.
     pub fn has_replica_id(&self) -> bool {
         self.replica_id.is_some()
+    }
+
+    /// Whether the copy lacks the segment's older writes. Its seat may be called thin for a little longer.
+    pub fn is_thin(&self) -> bool {
+        self.thin_cursor.is_some()
+    }
+
+    /// This copy needs no write at or below this. That is its resolved timestamp, unless it is thin.
+    pub fn cursor(&self) -> Timestamp {
+        self.thin_cursor.unwrap_or(self.watermarks.resolved_ts)
     }
 
     /// The highest ballot that it has promised for the choice of the next view.
@@ -199,14 +212,19 @@ impl Replica {
         self.contents = contents;
         self.replica_id = None;
         self.caught_up_in = None;
+        self.thin_cursor = None;
         self.vote.caught_up_this_run = false;
         self.stats.bytes = 0;
         self.watermarks = Watermarks { txn_gc_ts: self.watermarks.txn_gc_ts, ..Watermarks::default() };
     }
 
-    pub(super) fn raise_resolved_ts(&mut self, io: &mut Io, resolved_ts: Timestamp) {
-        if resolved_ts > self.watermarks.resolved_ts {
-            self.watermarks.resolved_ts = resolved_ts;
+    pub(super) fn raise_cursor(&mut self, io: &mut Io, to: Timestamp) {
+        let cursor = self.thin_cursor.as_mut().unwrap_or(&mut self.watermarks.resolved_ts);
+        if to > *cursor {
+            *cursor = to;
+            if io.planted(Bug::ThinClaimsCursor) {
+                self.watermarks.resolved_ts = to;
+            }
             self.save(io);
         }
     }

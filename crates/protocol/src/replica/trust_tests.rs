@@ -38,7 +38,8 @@ impl Node {
     fn adopt(&mut self, range: KeyRange, epoch: u64, incarnation: Incarnation, replica_id: ReplicaId) {
         let origin = if epoch == 1 { Origin::Founder } else { Origin::Established };
         let peer = self.io.me.peer;
-        let members = vec![Member { peer, location: Location::default(), incarnation, replica_id, origin }];
+        let members =
+            vec![Member { peer, location: Location::default(), incarnation, replica_id, origin, thin: None }];
         let view = View { range, epoch: Epoch(epoch), members, merging: Merging::No };
         self.server.adopt(&mut self.io, &Arc::new(view));
     }

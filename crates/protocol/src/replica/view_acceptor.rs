@@ -24,6 +24,7 @@ pub(super) fn on_view_ballot(
             is_continuous,
             voter: replica.is_trusted_member(io),
             complete: replica.is_complete(io.me),
+            full_to: (!replica.is_thin()).then_some(replica.watermarks.resolved_ts),
             location: io.location.clone(),
             accepted: replica.accepted.clone(),
         }),

@@ -24,6 +24,7 @@ impl Server {
             segment: replica.segment(),
             voting: replica.is_serving(io.me),
             complete: replica.is_complete(io.me),
+            is_thin: replica.is_thin(),
             watermarks: replica.watermarks,
             closed_ts: self.participant.closed_ts(io, &replica.range),
             txn_resolved_ts: self.manager.txn_resolved_ts(&replica.range),
@@ -51,12 +52,13 @@ impl Server {
             replica.last_activity_ts = replica.last_activity_ts.max(io.timestamp());
         }
         let watermarks = replica.watermarks;
-        let theirs = group.healthy.iter().map(|heartbeat| heartbeat.watermarks.resolved_ts);
-        replica.common_resolved_ts = theirs.fold(watermarks.resolved_ts, Timestamp::min);
+        let full = group.healthy.iter().filter(|heartbeat| !heartbeat.is_thin);
+        let theirs = full.map(|heartbeat| heartbeat.watermarks.resolved_ts);
+        replica.common_resolved_ts = theirs.fold(replica.cursor(), Timestamp::min);
         replica.lacks_room = group.healthy.iter().any(|heartbeat| heartbeat.is_full);
 
         let now = io.timestamp();
-        if replica.last_activity_ts > watermarks.resolved_ts {
+        if replica.last_activity_ts > replica.cursor() {
             self.participant.mark(io, now);
         }
         if replica.last_activity_ts > watermarks.txn_gc_ts {
@@ -76,7 +78,7 @@ impl Server {
         expired: &[TxnId],
     ) -> Result<(), Failed> {
         let replica = self.replicas.get_mut(key).ok_or(Failed)?;
-        replica.raise_resolved_ts(io, resolved_ts);
+        replica.raise_cursor(io, resolved_ts);
         let range = replica.range.clone();
         self.participant.discard(io, &mut self.replicas, &range, |intent| expired.contains(&intent.id));
         Ok(())
@@ -101,8 +103,11 @@ fn raise_gc_timestamps(
     if let Some(everyone) = everyone
         && replica.view.merging == Merging::No
     {
-        let resolved = everyone.iter().map(|heartbeat| heartbeat.watermarks.resolved_ts);
-        tombstone_gc_ts = raise(tombstone_gc_ts, resolved.fold(history_gc_ts, Timestamp::min));
+        // The holder of a thin seat can return without a bulk copy only while the tombstones are there.
+        if !replica.view.has_thin_seat() {
+            let resolved = everyone.iter().map(|heartbeat| heartbeat.watermarks.resolved_ts);
+            tombstone_gc_ts = raise(tombstone_gc_ts, resolved.fold(history_gc_ts, Timestamp::min));
+        }
         let txns_resolved = everyone.iter().map(|heartbeat| heartbeat.txn_resolved_ts);
         txn_gc_ts = raise(txn_gc_ts, txns_resolved.fold(Timestamp::MAX, Timestamp::min));
     }

@@ -24,8 +24,11 @@ pub struct Tuning {
     pub probe_interval: Duration,
     /// The share of probes on which a live peer is declared dead, for fault drills.
     pub suspect_rate: f64,
-    /// How long a member stays suspected before its repair begins.
+    /// How long a member stays suspected before a bulk copy replaces it. A thin member takes its seat after a quarter of
+    /// that.
     pub repair_after: Duration,
+    /// The longest that a bulk copy is put off in case the missing member is only rebooting.
+    pub reboot_grace: Duration,
     /// How long a whole site may be away before its replicas are made again elsewhere.
     pub site_grace: Duration,
     /// How long a run must last not to count as short. A node whose last few were all short loses its seats.
@@ -76,6 +79,7 @@ impl Default for Tuning {
             probe_interval: Duration::from_millis(500),
             suspect_rate: 0.0,
             repair_after: Duration::from_secs(4),
+            reboot_grace: Duration::from_secs(60),
             site_grace: Duration::from_secs(600),
             steady_after: Duration::from_secs(120),
             sick_after: Duration::from_secs(120),
@@ -171,4 +175,18 @@ pub enum Bug {
     CountUnseenTime,
     /// A transaction record stays open until every segment has confirmed the commit.
     NeverRetain,
+    /// One member's word is enough for a thin member's base.
+    BaseWithoutMajority,
+    /// A thin member reports its cursor as its resolved timestamp.
+    ThinClaimsCursor,
+    /// A thin member says that it has collected the tombstones up to its base.
+    ThinCollectsToBase,
+    /// A thin member clears its range at every catch-up.
+    ThinClearsAgain,
+    /// A thin member clears its range before it fills its copy.
+    FillClearsFirst,
+    /// A member goes on telling readers that it has locked nothing new, although a seat has become thin.
+    OnlyLockedWritesAreNoted,
+    /// The holder of a thin seat deletes its copy once the thin member has caught up.
+    HolderLetsGo,
 }

@@ -65,7 +65,10 @@ pub enum Event {
     SegmentSplit,
     #[strum(serialize = "segments_joined")]
     SegmentsMerged,
+    /// A failed member's seat has a full member again.
     SeatRepaired,
+    /// A silent member's seat went to a thin one.
+    ThinSeated,
     SeatMoved,
     /// This node learned that it had been replaced while it was running.
     EvictedAlive,

@@ -169,6 +169,10 @@ pub struct SeatReport {
     pub members: Vec<(Peer, Location)>,
     /// The nodes that members have taken over from, by arc, whose disks may still be needed.
     pub relieved: Vec<(u8, Peer)>,
+    /// The arcs whose members are thin, each with the last full member of that seat, which may still have its copy.
+    pub thin_seats: Vec<(u8, Peer)>,
+    /// Whether this node's copy lacks the segment's older writes.
+    pub thin: bool,
     /// Whether this node has caught up since it last started, and so votes and answers.
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.

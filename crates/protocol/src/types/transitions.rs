@@ -138,6 +138,12 @@ pub enum Absence {
 pub enum OfferCause {
     #[strum(to_string = "{0}")]
     Repair(Absence),
+    #[strum(to_string = "it is silent, and a thin member can vote in its place at once")]
+    Thin,
+    #[strum(to_string = "it is thin, and the seat needs a full copy")]
+    Fill,
+    #[strum(to_string = "it is thin, and the seat's last full member is back")]
+    Return,
     #[strum(to_string = "it is leaving")]
     Leave,
     #[strum(to_string = "it has long been slower than its peers")]
@@ -154,6 +160,8 @@ pub enum OfferCause {
 #[strum(serialize_all = "lowercase")]
 pub enum ViewCause {
     Founding,
+    #[strum(to_string = "a member's silence, with a thin member in its place")]
+    Silence,
     Repair,
     Leave,
     Placement,

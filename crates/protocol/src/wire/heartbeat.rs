@@ -29,6 +29,8 @@ pub(crate) struct Heartbeat {
     pub voting: bool,
     /// Whether its disk has caught up with its seat, in this run or an earlier one.
     pub complete: bool,
+    /// Whether its copy is thin. Its resolved timestamp is then zero.
+    pub is_thin: bool,
     pub watermarks: Watermarks,
     /// It has applied every write at or below this that it has voted for, and will vote for no other. Anti-entropy
     /// with a majority of such members resolves this timestamp.

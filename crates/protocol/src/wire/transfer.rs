@@ -23,13 +23,16 @@ pub(crate) struct ViewPromise {
     pub voter: bool,
     /// Whether its disk has caught up with its seat, in this run or an earlier one.
     pub complete: bool,
+    /// Its resolved timestamp, unless its copy is thin.
+    pub full_to: Option<Timestamp>,
     /// Its present host and site, which a restart may have changed.
     pub location: Location,
     /// The last proposal that it has accepted.
     pub accepted: Option<(Ballot, Vec<Arc<View>>)>,
 }
 
-/// Offers a node the seat on `arc`. It copies the data first, and then proposes the view that seats it.
+/// Offers a node the seat on `arc`. It copies the data first, and then proposes the view that seats it. A thin member
+/// that is offered its own seat fills its copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Invitation {
     pub view: Arc<View>,
@@ -41,6 +44,8 @@ pub(crate) struct Invitation {
     pub ceiling: Option<Load>,
     /// A voter to copy from.
     pub source: Sender,
+    /// If set, the candidate takes the seat at once, as a thin member with this base.
+    pub base: Option<Timestamp>,
 }
 
 /// Why a seat is on offer, most urgent first.

@@ -57,6 +57,18 @@ pub(crate) struct Member {
     /// up.
     pub replica_id: ReplicaId,
     pub origin: Origin,
+    /// Set for as long as the member may lack the segment's older writes.
+    pub thin: Option<Thin>,
+}
+
+/// What a view says of a thin member, which votes although it has copied only the recent writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Thin {
+    /// The member may lack the writes up to this. A majority of the other seats had resolved it.
+    pub base: Timestamp,
+    /// The last full member in this seat. It keeps its copy, so that it can return without a bulk copy.
+    pub holder: Peer,
+    pub holder_site: Arc<str>,
 }
 
 /// A former holder of a seat, as the last view that seated it had it.
@@ -129,6 +141,14 @@ impl Member {
         [self.as_predecessor()].into_iter().chain(self.predecessors().iter().copied())
     }
 
+    /// What a view would say of a thin member that takes this one's seat.
+    pub fn thin_successor(&self, base: Timestamp) -> Thin {
+        match &self.thin {
+            Some(thin) => Thin { base, ..thin.clone() },
+            None => Thin { base, holder: self.peer, holder_site: self.location.site.clone() },
+        }
+    }
+
     /// Whether an operator has declared this node lost.
     pub fn is_lost(&self) -> bool {
         matches!(self.origin, Origin::Lost { .. })
@@ -187,9 +207,26 @@ impl View {
         (0..self.members.len()).filter(move |&arc| relieves(&self.members[arc]))
     }
 
-    /// Whether `node` is a member, or a predecessor of one.
+    pub fn has_thin_seat(&self) -> bool {
+        self.members.iter().any(|member| member.thin.is_some())
+    }
+
+    /// The arcs of the thin seats, each with the seat's last full member.
+    pub fn thin_seats(&self) -> impl Iterator<Item = (u8, Peer)> {
+        (0..).zip(&self.members).filter_map(|(arc, member)| Some((arc, member.thin.as_ref()?.holder)))
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = Peer> {
+        self.thin_seats().map(|(_, holder)| holder)
+    }
+
+    pub fn is_holder(&self, node: NodeId) -> bool {
+        self.holders().any(|holder| holder.id == node)
+    }
+
+    /// Whether `node` is a member, a predecessor of one, or the holder of a thin seat.
     pub fn mentions(&self, node: NodeId) -> bool {
-        self.arc_of(node).is_some() || self.relievers_of(node).next().is_some()
+        self.arc_of(node).is_some() || self.relievers_of(node).next().is_some() || self.is_holder(node)
     }
 
     /// Gathers the items that belong to the same view, keeping their order.

@@ -10,7 +10,7 @@ use crate::dice::Dice;
 use crate::healing::{self, Healing};
 use crate::nemesis::Budget;
 use crate::script::put;
-use crate::topology::Topology;
+use crate::topology::{Group, Topology};
 use crate::world::{MachineId, World};
 
 /// Above all the keys of the workload.
@@ -54,7 +54,9 @@ pub fn repair_beside_a_crash_loop(
         let topology = healing.tend(world);
         let seated = doomed.iter().rev().find_map(|&(machine, node)| {
             let node = node?;
-            Some((machine, topology.groups.iter().find(|group| group.names(node))?))
+            let counts_on_it =
+                |group: &&Group| group.names(node) || group.holders().iter().any(|holder| holder.id == node);
+            Some((machine, topology.groups.iter().find(counts_on_it)?))
         });
         match seated {
             None => return Ok(()),

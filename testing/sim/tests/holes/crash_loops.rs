@@ -26,7 +26,9 @@ fn ring_with_slow_copies_and(tuning: Tuning) -> (Scenario, Vec<MachineId>) {
 }
 
 fn sits(ring: &Scenario, node: MachineId) -> bool {
-    Topology::of(ring).group_of("m").machines().contains(&node)
+    let topology = Topology::of(ring);
+    let group = topology.group_of("m");
+    group.machines().contains(&node) || group.holding_machines().contains(&node)
 }
 
 /// It is down for `down` seconds of every `period`. Gives the time until `is_done`.

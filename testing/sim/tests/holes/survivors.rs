@@ -13,7 +13,11 @@ const THIRD: MachineId = MachineId(2);
 const GONE: [MachineId; 2] = [MachineId(3), MachineId(4)];
 
 fn ring() -> Scenario {
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring_with(Tuning::default())
+}
+
+fn ring_with(tuning: Tuning) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
     ring.settle();
     write(&mut ring, A, |attempt| Request::of([put("k", attempt.to_string())]));
     ring
@@ -214,7 +218,8 @@ fn a_survivor_is_trusted_after_a_split_and_after_a_merge() {
 #[test]
 fn a_survivor_passes_on_the_clock_of_its_last_run() {
     for tenths in 1..10 {
-        let mut ring = ring();
+        // The spare is only there for its clock. If it took a seat, its loss would be the third.
+        let mut ring = ring_with(Tuning { repair_after: 60 * SECOND, ..Tuning::default() });
         let ahead = GONE[0];
         lose(&mut ring, |it| [A, B].contains(&it.from) != [A, B].contains(&it.to));
         let spare = ring.add_machine();

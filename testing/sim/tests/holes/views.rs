@@ -215,7 +215,7 @@ fn members_that_miss_a_merge_and_the_next_split_still_count_in_a_roll_call() {
             lose(&mut ring, move |envelope| is_cut(envelope) || envelope.carries(RequestKind::SourceStatus));
             (0..2).for_each(|_| _ = ring.add_machine());
             ring.run_for(3 * PROMISE);
-            assert!(ring.events().get(Event::SeatRepaired) > 0);
+            assert!(ring.events().get(Event::SeatRepaired) + ring.events().get(Event::ThinSeated) > 0);
         } else {
             cut_off.into_iter().for_each(|member| ring.crash(member));
         }

@@ -54,6 +54,13 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::TrustWallClock
         | Bug::CountUnseenTime
         | Bug::NeverRetain => return None,
+        Bug::BaseWithoutMajority
+        | Bug::ThinClaimsCursor
+        | Bug::ThinCollectsToBase
+        | Bug::ThinClearsAgain
+        | Bug::FillClearsFirst
+        | Bug::OnlyLockedWritesAreNoted
+        | Bug::HolderLetsGo => return None,
     })
 }
 

@@ -109,8 +109,9 @@ impl Scale {
         reconcilers: &BTreeMap<Key, Reconciler>,
     ) -> Option<ViewProposal> {
         let reconciler = reconcilers.get(&replica.range.start)?;
-        let is_aligned =
-            |other: &&Replica| other.is_serving(cx.io.me) && have_same_runs(&other.view, &replica.view);
+        let is_aligned = |other: &&Replica| {
+            other.is_serving(cx.io.me) && have_same_full_members(&other.view, &replica.view)
+        };
         let left = replicas.below(&replica.range.start).filter(is_aligned);
         let right = replica.range.end.key().and_then(|end| replicas.get(end)).filter(is_aligned);
         match replica.view.merging {
@@ -151,9 +152,11 @@ impl Scale {
     }
 }
 
-fn have_same_runs(one: &View, other: &View) -> bool {
+fn have_same_full_members(one: &View, other: &View) -> bool {
     let mut pairs = one.members.iter().zip(&other.members);
-    pairs.all(|(ours, theirs)| ours.peer == theirs.peer && ours.incarnation == theirs.incarnation)
+    !one.has_thin_seat()
+        && !other.has_thin_seat()
+        && pairs.all(|(ours, theirs)| ours.peer == theirs.peer && ours.incarnation == theirs.incarnation)
 }
 
 pub(super) fn is_settled(io: &Io, reconciler: &Reconciler) -> bool {

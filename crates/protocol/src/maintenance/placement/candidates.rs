@@ -1,15 +1,10 @@
-//! Which nodes could be given a seat, and which of them is the best.
+//! Which nodes could be given a seat.
 
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use super::spread::Shortfall;
-use crate::io::Io;
 use crate::maintenance::balance::scale::Scale;
-use crate::replica::Replica;
 use crate::types::{NodeId, Peer};
-use crate::wire::{NodeDescriptor, View};
+use crate::wire::NodeDescriptor;
 
 /// The nodes that could be given a seat, as far as this one knows.
 pub(in crate::maintenance) struct Candidates<'a> {
@@ -43,34 +38,7 @@ impl<'a> Candidates<'a> {
         self.live.iter().copied().find(|descriptor| descriptor.peer == peer && !descriptor.leaving)
     }
 
-    fn outside(&self, view: &View) -> impl Iterator<Item = &'a Arc<NodeDescriptor>> {
-        self.willing.iter().copied().filter(|descriptor| view.arc_of(descriptor.peer.id).is_none())
-    }
-
-    /// The best candidate for a seat. A small segment goes to a spare if there is one. Otherwise a failed node's
-    /// segments scatter over the nodes that are not busy, which can copy them all at once and need not pass them on.
-    pub fn best_for(
-        &self,
-        io: &Io,
-        replica: &Replica,
-        arc: usize,
-        is_free: impl Fn(NodeId) -> bool,
-    ) -> Option<&'a Arc<NodeDescriptor>> {
-        let view = &replica.view;
-        let is_small = replica.stats.bytes <= io.tuning.copy_bandwidth;
-        self.outside(view).filter(|descriptor| is_free(descriptor.peer.id)).min_by_key(|descriptor| {
-            let need = (!(is_small && descriptor.is_spare()), self.scale.is_busy(descriptor));
-            // Ties are broken by a hash, so that rival stewards agree and different segments do not.
-            let lot =
-                xxh3_64_with_seed(&view.range.start, descriptor.peer.id.0 ^ view.members[arc].peer.id.0);
-            (
-                descriptor.keeps_restarting,
-                Shortfall::with(view, arc, &descriptor.location),
-                descriptor.is_sick,
-                replica.stats.bytes >= descriptor.terms.room,
-                need,
-                lot,
-            )
-        })
+    pub fn is_willing(&self, node: NodeId) -> bool {
+        self.willing.iter().any(|descriptor| descriptor.peer.id == node)
     }
 }

@@ -49,8 +49,7 @@ impl AntiEntropy {
             .filter(|intent| intent.expired && intent.part.scope.overlaps(&replica.range));
         let expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
         let least_gain = if is_quiescent { LEAST_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
-        let is_behind =
-            replica.watermarks.resolved_ts < (resolved_ts - least_gain).min(replica.last_activity_ts);
+        let is_behind = replica.cursor() < (resolved_ts - least_gain).min(replica.last_activity_ts);
         let until = if expired.is_empty() { resolved_ts } else { Timestamp::MAX };
         let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
         (is_behind || !expired.is_empty()).then_some(Self { pulls, resolved_ts, expired })

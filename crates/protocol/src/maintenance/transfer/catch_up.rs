@@ -140,19 +140,31 @@ fn plan(io: &mut Io, destination: &mut Destination, sources: &Sources) -> Result
     // The most complete source comes first. After it, a source with an old disk cannot bring back a deleted key.
     others.sort_by_key(|(_, status)| std::cmp::Reverse(status.watermarks.resolved_ts));
     // A source has collected tombstones that this replica never saw, so only a full copy shows what is deleted.
-    let is_stale =
-        others.iter().any(|(_, status)| status.watermarks.tombstone_gc_ts > replica.watermarks.resolved_ts);
+    let collected =
+        others.iter().map(|(_, status)| status.watermarks.tombstone_gc_ts).max().unwrap_or_default();
+    let is_stale = collected > replica.cursor();
     let is_whole = replica.contents == Contents::Whole;
+    let thin = replica.view.member(io.me.peer.id).ok_or(Failed)?.thin.as_ref();
+    let is_thin = thin.is_some();
 
     let mut steps = Vec::new();
-    match others.first() {
-        Some(&&(best, _)) if is_stale || !is_whole => steps.push(Step::HeadStart(Pull::everything(best))),
-        None if !is_whole => destination.server.begin_empty(io, destination.key),
-        _ => {}
+    match (thin, others.first()) {
+        // A disk that has caught up in this seat may have voted since, and must keep what it voted for.
+        (Some(_), _) if replica.is_complete(io.me) && !is_stale && !io.planted(Bug::ThinClearsAgain) => {}
+        (Some(thin), _) => destination.server.begin_thin(io, destination.key, thin.base.max(collected)),
+        (None, Some(&&(best, _))) if is_stale || !is_whole || replica.is_thin() => {
+            steps.push(Step::HeadStart(Pull::everything(best)))
+        }
+        (None, None) if !is_whole => destination.server.begin_empty(io, destination.key),
+        (None, _) => {}
     }
     let senders = others.iter().map(|&&(sender, _)| sender);
     steps.push(Step::TxnStates(senders.clone().map(TxnStateTransfer::of).collect()));
-    steps.extend(senders.map(|sender| Step::Versions(Pull::recent(sender, Timestamp::MAX))));
+    for sender in senders {
+        let mut pull = Pull::recent(sender, Timestamp::MAX);
+        pull.is_urgent = is_thin;
+        steps.push(Step::Versions(pull));
+    }
     steps.reverse();
     Ok(steps)
 }

@@ -1,6 +1,9 @@
 //! How a node takes over a seat: it is invited, copies the bulk while the old view still serves, and then proposes
 //! the view that names it. The copy is only a head start, and the node catches up once it is seated.
 //!
+//! A thin member does the same in two parts. It takes the seat without any copy, and is later invited to that seat
+//! again, to fill its copy and propose the view that calls it full.
+//!
 //! An invitation that is not renewed lapses, so a suspect that turns out to be alive keeps its seat.
 
 use std::task::{Poll, ready};
@@ -14,7 +17,7 @@ use crate::maintenance::views::newcomer::newcomer;
 use crate::maintenance::views::proposal::ViewProposal;
 use crate::quorum::Context;
 use crate::replica::Replica;
-use crate::types::{CopyReport, Instant, Purpose};
+use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId};
 use crate::wire::{Ballot, Invitation, NodeDescriptor, Origin, Reason, View};
 
 /// In probe intervals: how long an invitation holds unless it is renewed.
@@ -68,9 +71,8 @@ impl Handoff {
         self.is_copying()
             && replica.is_intact()
             && new.range == old.range
-            && new.members[arc].replica_id == old.members[arc].replica_id
+            && is_still_on_offer(new, arc, old.members[arc].replica_id, descriptor.peer.id)
             && source_in(new) == source_in(old)
-            && new.arc_of(descriptor.peer.id).is_none()
             && (is_needed_wherever_it_lands || fits(replica, arc, descriptor))
     }
 
@@ -83,7 +85,7 @@ impl Handoff {
     }
 
     pub fn is_copying(&self) -> bool {
-        self.change.is_none()
+        self.change.is_none() && self.invitation.base.is_none()
     }
 
     pub fn report(&self) -> CopyReport {
@@ -105,14 +107,10 @@ impl Handoff {
         rival: Ballot,
     ) -> Poll<HandoffEnd> {
         if self.change.is_none() {
-            if ready!(self.pull.advance(cx, destination)).is_err() {
+            if self.is_copying() && ready!(self.pull.advance(cx, destination)).is_err() {
                 return Poll::Ready(HandoffEnd::CopyFailed);
             }
-            let proposal = ViewProposal::Replace {
-                arc: self.invitation.arc.into(),
-                newcomer: newcomer(&mut cx.io, descriptor, Origin::Excused),
-                reason: self.invitation.reason,
-            };
+            let proposal = self.proposal(&mut cx.io, descriptor);
             self.change =
                 ViewChange::begin(cx, &destination.server.replicas, destination.key, rival, proposal);
         }
@@ -120,5 +118,33 @@ impl Handoff {
             Some(change) => change.advance(cx).map(HandoffEnd::ViewChange),
             None => Poll::Ready(HandoffEnd::Pledged),
         }
+    }
+
+    fn proposal(&self, io: &mut Io, descriptor: &NodeDescriptor) -> ViewProposal {
+        let Invitation { view, arc, reason, base, .. } = &self.invitation;
+        let arc = usize::from(*arc);
+        let incumbent = &view.members[arc];
+        if incumbent.peer.id == descriptor.peer.id {
+            return ViewProposal::Fill { arc };
+        }
+        let mut newcomer = newcomer(io, descriptor, Origin::Excused);
+        newcomer.thin = base.map(|base| incumbent.thin_successor(base));
+        ViewProposal::Replace { arc, newcomer, reason: *reason }
+    }
+}
+
+/// Whether a copy by `candidate` is still of use under `view`. It was begun for the seat on `arc`, whose member then had
+/// `replica_id`. A thin member that has taken the seat meanwhile needs relief just as much.
+pub(in crate::maintenance) fn is_still_on_offer(
+    view: &View,
+    arc: usize,
+    replica_id: ReplicaId,
+    candidate: NodeId,
+) -> bool {
+    let seat = &view.members[arc];
+    let is_same = seat.replica_id == replica_id;
+    match view.arc_of(candidate) {
+        None => is_same || seat.thin.is_some(),
+        Some(own) => own == arc && is_same && seat.thin.is_some(),
     }
 }

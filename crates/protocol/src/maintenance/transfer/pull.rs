@@ -20,6 +20,8 @@ pub(in crate::maintenance) struct Pull {
     ingest: Ingest,
     /// Set for a move for balance. No data is at risk then, so the copy leaves more time for clients.
     pub is_leisurely: bool,
+    /// Set for a thin member's catch-up, which is short and must not queue behind bulk copies.
+    pub is_urgent: bool,
     pub last_chunk_at: Instant,
     not_before: Instant,
     /// The request that is out, and when it was sent.
@@ -32,7 +34,7 @@ impl Pull {
         Self::new(source, Ingest::recent(until))
     }
 
-    /// May replace what is on this disk, if that is too old to build on.
+    /// May replace what is on this disk, if that is too old to build on. Fills a thin copy.
     pub fn everything(source: Sender) -> Self {
         Self::new(source, Ingest::everything())
     }
@@ -42,6 +44,7 @@ impl Pull {
             source,
             ingest,
             is_leisurely: false,
+            is_urgent: false,
             last_chunk_at: Instant(0),
             not_before: Instant(0),
             call: None,
@@ -54,6 +57,7 @@ impl Pull {
             let replica = server.replicas.get(key).ok_or(Failed)?;
             let Some((call, asked_at)) = &mut self.call else {
                 if self.ingest.until == Timestamp::MAX
+                    && !self.is_urgent
                     && cx.io.sleep_until(throttle.next_at.max(self.not_before)).is_pending()
                 {
                     return Poll::Pending;
@@ -101,6 +105,9 @@ impl Pull {
 
     /// How many chunks to ask for in one. `unused` is for how long the node's bandwidth has lain idle.
     fn scale(&self, cx: &Context, unused: Duration) -> u8 {
+        if self.is_urgent {
+            return MAX_SCALE;
+        }
         // Several copies usually share the bandwidth. One that leaves it idle has it to itself, or has small rows.
         let round_trip = cx.peers.detector.timeout(cx.io.now, self.source.peer.id);
         let sharers = if self.is_leisurely {

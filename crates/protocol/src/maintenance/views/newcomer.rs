@@ -12,5 +12,6 @@ pub(in crate::maintenance) fn newcomer(io: &mut Io, descriptor: &NodeDescriptor,
         incarnation: descriptor.incarnation,
         replica_id: ReplicaId(io.rng.u64(..)),
         origin,
+        thin: None,
     }
 }

@@ -16,9 +16,11 @@ pub(super) type Promise<'a> = (Sender, &'a ViewPromise);
 /// Returns nothing if these promises do not allow the proposal, although further ones may.
 pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewProposal) -> Option<Vec<View>> {
     let mut next = View { epoch: view.epoch.next(), merging: Merging::No, ..view.clone() };
-    // A voter has caught up, so its predecessors' data is no longer needed.
-    for voter in voters(promises) {
-        next.members[view.arc_of(voter.peer.id)?].origin = Origin::Established;
+    for (voter, promise) in promises.iter().filter(|(_, promise)| promise.voter) {
+        let member = &mut next.members[view.arc_of(voter.peer.id)?];
+        // A voter has caught up, so its predecessors' data is no longer needed.
+        member.origin = Origin::Established;
+        member.thin.take_if(|thin| promise.full_to >= Some(thin.base));
     }
     match proposal {
         ViewProposal::Learn => return None,
@@ -52,9 +54,13 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             if next.relievers_of(newcomer.peer.id).any(|other| other != *arc) {
                 return None;
             }
-            let origin = origin_after(incumbent, matches!(reason, Reason::Repair { .. }));
+            // A thin member has only kept the seat warm, so to relieve it is no eviction.
+            let is_relief = incumbent.thin.is_some() && newcomer.thin.is_none();
+            let origin = origin_after(incumbent, matches!(reason, Reason::Repair { .. }) && !is_relief);
             next.members[*arc] = Member { origin, ..newcomer.clone() };
         }
+        ViewProposal::Fill { arc } if next.members[*arc].thin.is_some() => return None,
+        ViewProposal::Fill { .. } => {}
         ViewProposal::Split(border) => return Some(split(next, border)),
         ViewProposal::SetMerging(merging) => next.merging = *merging,
         ViewProposal::Merge(right) => merge(&mut next, right),

@@ -15,6 +15,8 @@ pub(in crate::maintenance) enum ViewProposal {
     Reseat { proposer: Sender },
     /// Gives one seat to another node. The rules decide the newcomer's origin.
     Replace { arc: usize, newcomer: Member, reason: Reason },
+    /// Calls the thin member on this arc full, now that it has filled its copy.
+    Fill { arc: usize },
     /// Splits the segment at this key.
     Split(Key),
     /// Takes a step towards a merge, or calls the merge off.

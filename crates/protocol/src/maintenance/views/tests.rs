@@ -22,6 +22,7 @@ fn member(node: u64) -> Member {
         incarnation: Incarnation(1),
         replica_id: ReplicaId(100 + node),
         origin: Origin::Established,
+        thin: None,
     }
 }
 
@@ -76,6 +77,7 @@ fn next(view: &View, pattern: &str, proposal: &ViewProposal) -> Option<Vec<View>
         let first_run = Sender { peer: member(node).peer, incarnation: Incarnation(1) };
         let promise = ViewPromise {
             is_continuous: "Vlk".contains(letter),
+            full_to: Some(Timestamp::ZERO),
             voter: letter == 'V',
             complete: letter.is_uppercase(),
             location: Location { site: "new site".into(), host: "new host".into() },
@@ -274,6 +276,7 @@ fn a_restarted_member_keeps_its_replica_id_and_claims_no_more_than_it_has() {
     for (before, pattern, origin) in table {
         let mut expected = View { epoch: Epoch(8), ..view(Origin::Established) };
         expected.members[0] = Member {
+            thin: None,
             peer: second_run(0).peer,
             location: Location { site: "new site".into(), host: "new host".into() },
             incarnation: Incarnation(2),

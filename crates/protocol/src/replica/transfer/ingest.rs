@@ -3,6 +3,8 @@
 //! Usually a pull compares the change indexes above the replica's own resolved timestamp, so only what was missed
 //! travels. If the source's index no longer reaches back that far, tombstones may be gone that this disk never
 //! saw. The disk is then no head start at all, and is replaced by a full copy.
+//!
+//! A full copy does not replace a thin one, but is added to it. So a thin member can vote while it fills its copy.
 
 use std::ops::ControlFlow;
 
@@ -11,10 +13,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::failed::Failed;
 use crate::io::Io;
 use crate::replica::mvcc::layout::Timeline;
+use crate::replica::participant::Participant;
 use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
 use crate::types::{Bug, Event, Key, Table, Timestamp};
-use crate::wire::{Chunk, PullCursor, PullPosition, Row};
+use crate::wire::{Chunk, PullCursor, PullPosition, Row, Watermarks};
 
 /// The state of one pull, at the node that pulls.
 #[derive(Debug)]
@@ -60,7 +63,8 @@ impl Ingest {
         scale: u8,
         is_leisurely: bool,
     ) -> Result<PullCursor, Failed> {
-        if replica.contents != Contents::Whole && matches!(self.position, PullPosition::ChangeIndex(_)) {
+        let lacks_bulk = replica.contents != Contents::Whole || replica.is_thin() && self.may_replace_disk;
+        if lacks_bulk && matches!(self.position, PullPosition::ChangeIndex(_)) {
             if !self.may_replace_disk {
                 return Err(Failed);
             }
@@ -69,7 +73,7 @@ impl Ingest {
         let from = self.position.clone();
         let until = self.until;
         let PullPosition::ChangeIndex(start) = &from else {
-            let after = self.promised_resolved_ts.unwrap_or(Timestamp::MAX);
+            let after = replica.thin_cursor.or(self.promised_resolved_ts).unwrap_or(Timestamp::MAX);
             return Ok(PullCursor {
                 from,
                 after,
@@ -80,7 +84,7 @@ impl Ingest {
                 is_leisurely,
             });
         };
-        let after = replica.watermarks.resolved_ts;
+        let after = replica.cursor();
         let mut have = Vec::new();
         let listed_to = Timeline { table: Table::ChangeIndex, range: &replica.range, after, until }.scan(
             io.disk.store(),
@@ -110,17 +114,7 @@ impl Ingest {
         rows.retain(|row| replica.range.contains(&row.key));
         let is_full_copy = matches!(self.position, PullPosition::Keys(..));
         if is_full_copy && self.promised_resolved_ts.is_none() {
-            if replica.contents == Contents::Whole {
-                io.count(Event::CopiedInFull);
-            }
-            let is_blank = replica.contents == Contents::Nothing;
-            replica.invalidate(Contents::Fragments);
-            replica.watermarks.resolved_ts = theirs.resolved_ts;
-            if is_blank || io.planted(Bug::KeepCollectedKeys) {
-                replica.save(io);
-            } else {
-                server.participant.clear(io, replica);
-            }
+            prepare_for_full_copy(io, &mut server.participant, replica, theirs)?;
         }
         let resolved_ts = *self.promised_resolved_ts.get_or_insert(theirs.resolved_ts);
         if theirs.resolved_ts < resolved_ts {
@@ -129,15 +123,17 @@ impl Ingest {
         }
         // What the source has collected never arrives, so we cannot be read below its history GC timestamp either.
         if theirs.history_gc_ts > replica.watermarks.history_gc_ts
-            && (is_full_copy || theirs.history_gc_ts > replica.watermarks.resolved_ts)
+            && (is_full_copy || theirs.history_gc_ts > replica.cursor())
         {
             replica.watermarks.history_gc_ts = theirs.history_gc_ts;
             replica.save(io);
         }
-        if is_full_copy {
-            if theirs.tombstone_gc_ts > resolved_ts {
-                return Err(Failed);
-            }
+        if is_full_copy && theirs.tombstone_gc_ts > replica.thin_cursor.unwrap_or(resolved_ts) {
+            return Err(Failed);
+        }
+        if is_full_copy && replica.is_thin() {
+            server.participant.fill(io, replica, &rows, theirs.tombstone_gc_ts);
+        } else if is_full_copy {
             replica.watermarks.tombstone_gc_ts =
                 replica.watermarks.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
             server.participant.restore(io, replica, self.last_row.as_ref(), &rows);
@@ -151,16 +147,58 @@ impl Ingest {
         match next {
             Some(position) => self.position = position,
             None if is_full_copy => {
+                if replica.thin_cursor.take().is_some() {
+                    replica.watermarks.resolved_ts = resolved_ts;
+                    replica.watermarks.tombstone_gc_ts = theirs.tombstone_gc_ts;
+                    // It has locked none of what it has copied, as after a catch-up.
+                    server.participant.assume_busy(io, &replica.range);
+                }
                 replica.contents = Contents::Whole;
                 replica.save(io);
                 // A pass over the change index follows, for what was written during the copy.
                 (self.position, self.promised_resolved_ts) = (PullPosition::ChangeIndex(Vec::new()), None);
             }
             None => {
-                replica.raise_resolved_ts(io, resolved_ts.min(self.until));
+                replica.raise_cursor(io, resolved_ts.min(self.until));
                 return Ok(true);
             }
         }
         Ok(false)
     }
+}
+
+/// Before the first chunk of a full copy from a source with these watermarks: keeps a thin copy, or else clears the
+/// range.
+fn prepare_for_full_copy(
+    io: &mut Io,
+    participant: &mut Participant,
+    replica: &mut Replica,
+    theirs: Watermarks,
+) -> Result<(), Failed> {
+    if let Some(cursor) = replica.thin_cursor
+        && cursor >= theirs.tombstone_gc_ts
+    {
+        // A source that lags may send a key without its deletion, which this copy must then still ask for.
+        replica.thin_cursor = Some(cursor.min(theirs.resolved_ts));
+        if io.planted(Bug::FillClearsFirst) {
+            participant.clear(io, replica);
+        }
+        replica.save(io);
+        return Ok(());
+    }
+    if replica.is_voter(io.me) {
+        return Err(Failed);
+    }
+    if replica.contents == Contents::Whole {
+        io.count(Event::CopiedInFull);
+    }
+    let is_blank = replica.contents == Contents::Nothing;
+    replica.invalidate(Contents::Fragments);
+    replica.watermarks.resolved_ts = theirs.resolved_ts;
+    if is_blank || io.planted(Bug::KeepCollectedKeys) {
+        replica.save(io);
+    } else {
+        participant.clear(io, replica);
+    }
+    Ok(())
 }

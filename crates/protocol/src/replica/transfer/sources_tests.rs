@@ -42,6 +42,7 @@ fn member(node: u64, origin: Origin) -> Member {
         incarnation: Incarnation(1),
         replica_id: ReplicaId(node),
         origin,
+        thin: None,
     }
 }
 

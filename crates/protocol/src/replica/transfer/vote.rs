@@ -7,7 +7,7 @@ use crate::replica::participant::Participant;
 use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
 use crate::replica::txn_manager::TxnManager;
-use crate::types::{Event, Key, Timestamp};
+use crate::types::{Bug, Event, Key, Timestamp};
 use crate::wire::{Reply, SourceStatus};
 
 /// What this replica tells a learner about its copy.
@@ -40,6 +40,19 @@ impl Server {
         }
     }
 
+    /// Empties the replica, and makes it a thin copy that wants only the writes above `cursor`.
+    pub fn begin_thin(&mut self, io: &mut Io, key: &Key, cursor: Timestamp) {
+        if let Some(replica) = self.replicas.get_mut(key) {
+            replica.invalidate(Contents::Whole);
+            replica.thin_cursor = Some(cursor);
+            if io.planted(Bug::ThinCollectsToBase) {
+                replica.watermarks.history_gc_ts = cursor;
+                replica.watermarks.tombstone_gc_ts = cursor;
+            }
+            self.participant.clear(io, replica);
+        }
+    }
+
     /// Makes the replica a voter. It must have taken over the intents, transaction records and versions of all the
     /// `sources`.
     pub fn finish_catch_up(&mut self, io: &mut Io, key: &Key, sources: &Sources) -> Result<(), Failed> {
@@ -49,11 +62,14 @@ impl Server {
             io.clock.hear(io.now, status.clock);
         }
         self.participant.assume_busy(io, &replica.range);
-        replica.replica_id = replica.view.member(io.me.peer.id).map(|seat| seat.replica_id);
-        if let Some(id) = replica.replica_id
-            && !replica.caught_up_as.contains(&id)
-        {
-            replica.caught_up_as.push(id);
+        let seat = replica.view.member(io.me.peer.id).ok_or(Failed)?;
+        // Only after an operator's recovery can a full seat have found no source to fill a thin copy from.
+        if seat.thin.is_none() {
+            replica.thin_cursor = None;
+        }
+        replica.replica_id = Some(seat.replica_id);
+        if !replica.caught_up_as.contains(&seat.replica_id) {
+            replica.caught_up_as.push(seat.replica_id);
         }
         replica.vote.caught_up_this_run = true;
         replica.caught_up_in = Some(io.me.incarnation);

@@ -1,0 +1,188 @@
+//! What a steward knows of one group: which members are missing, and who is fittest for a seat.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::candidates::Candidates;
+use super::spread::Shortfall;
+use crate::maintenance::reconciler::Reconciler;
+use crate::quorum::Context;
+use crate::replica::Replica;
+use crate::types::transitions::Absence;
+use crate::types::{Instant, Location, NodeId, Peer};
+use crate::wire::{Member, Merging, NodeDescriptor, Reason};
+
+/// In probe intervals: how old a view must be before a suspect that still sends heartbeats is evicted from it.
+const SETTLED_AFTER: u32 = 40;
+
+pub(in crate::maintenance) struct Group<'a, 'b> {
+    pub(super) cx: &'b Context,
+    pub(super) replica: &'a Replica,
+    pub(super) reconciler: &'b Reconciler,
+    pub(super) candidates: &'b Candidates<'b>,
+    /// How many members are healthy and full.
+    pub(super) full: usize,
+}
+
+/// What speaks against a node in a seat, the gravest first. A seat moves only to a node with less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Drawbacks {
+    /// A whole site that keeps restarting is like one that is away, and is no reason to crowd another.
+    restarts_unlike_its_site: bool,
+    crowded_sites: usize,
+    pub restarts: bool,
+    crowded_hosts: usize,
+}
+
+impl<'a, 'b> Group<'a, 'b> {
+    /// Returns nothing if no seat can change hands at present.
+    pub fn of(
+        cx: &'b Context,
+        replica: &'a Replica,
+        reconciler: &'b Reconciler,
+        candidates: &'b Candidates,
+    ) -> Option<Self> {
+        let view = &replica.view;
+        let is_healthy = |member: &&Member| reconciler.is_healthy(cx, member.peer.id);
+        let healthy = view.members.iter().filter(is_healthy).count();
+        let full = view.members.iter().filter(is_healthy).filter(|member| member.thin.is_none()).count();
+        // A pledge to merge must be withdrawn first, since a candidate may not know enough to see that it has lapsed.
+        if healthy < view.majority() || matches!(view.merging, Merging::Pledged(_)) {
+            return None;
+        }
+        Some(Self { cx, replica, reconciler, candidates, full })
+    }
+
+    pub(super) fn arcs(&self) -> impl Iterator<Item = usize> + use<> {
+        0..self.replica.view.members.len()
+    }
+
+    pub(super) fn member(&self, arc: usize) -> &'a Member {
+        &self.replica.view.members[arc]
+    }
+
+    pub fn urgency(&self) -> Reason {
+        Reason::Repair { healthy: self.full as u8 }
+    }
+
+    /// How a member has failed and since when, if that has lasted long enough for a bulk copy.
+    pub(super) fn failure(&self, arc: usize) -> Option<(Absence, Instant)> {
+        let io = &self.cx.io;
+        let member = self.member(arc);
+        if member.is_lost() {
+            return Some((Absence::Lost, Instant(0)));
+        }
+        if let Some(since) = self.cx.peers.detector.suspected_since(member.peer.id)
+            && io.now - since >= io.tuning.repair_after
+            && (self.is_settled_without(member.peer) || !self.reconciler.is_talking(io, member.peer.id))
+        {
+            return Some((Absence::Suspected, since));
+        }
+        // A member that answers probes but sends no heartbeats has a disk that no longer syncs.
+        let last_heard = self.reconciler.last_heard(member.peer.id);
+        let is_mute = io.now - last_heard >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval;
+        is_mute.then_some((Absence::Silent, last_heard))
+    }
+
+    /// A suspect that still talks may well be alive. Evicting one such after another would cut each newcomer's
+    /// catch-up short, and could keep the group weak, and wide reads starting over, for ever.
+    fn is_settled_without(&self, suspect: Peer) -> bool {
+        self.cx.io.now - self.reconciler.opened >= self.cx.io.tuning.probe_interval * SETTLED_AFTER
+            && self.replica.view.peers().all(|peer| peer == suspect || self.reconciler.has_voted(peer.id))
+    }
+
+    /// A whole site that is away usually comes back. So its copies are not made again for a while, provided that a
+    /// majority of the seats still has one.
+    pub(super) fn waits_for_site(&self, site: &str, absent_since: Instant) -> bool {
+        self.full >= self.replica.view.majority()
+            && self.cx.io.now - absent_since < self.cx.io.tuning.site_grace
+            && self.cx.peers.detector.is_site_away(site)
+    }
+
+    pub(super) fn drawbacks(&self, arc: usize, node: NodeId, location: &Location) -> Drawbacks {
+        let Shortfall { sites, hosts } = Shortfall::with(&self.replica.view, arc, location);
+        let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
+        Drawbacks {
+            restarts_unlike_its_site: restarts && self.has_steady_node(&location.site),
+            crowded_sites: sites,
+            restarts,
+            crowded_hosts: hosts,
+        }
+    }
+
+    pub(super) fn drawbacks_of_member(&self, arc: usize) -> Drawbacks {
+        let member = self.member(arc);
+        self.drawbacks(arc, member.peer.id, &member.location)
+    }
+
+    pub(super) fn drawbacks_of(&self, arc: usize, candidate: &NodeDescriptor) -> Drawbacks {
+        self.drawbacks(arc, candidate.peer.id, &candidate.location)
+    }
+
+    fn has_steady_node(&self, site: &str) -> bool {
+        let members = self.replica.view.members.iter().map(|member| (member.peer, &member.location));
+        let contacts = self.candidates.live.iter().map(|contact| (contact.peer, &contact.location));
+        members
+            .chain(contacts)
+            .any(|(peer, location)| *location.site == *site && self.candidates.is_steady(peer.id))
+    }
+
+    /// If most of a group keep restarting, the cause is something that they share, such as their power or their
+    /// operator, and it says nothing against any one node. The dead do not count as steady, since a group cannot
+    /// give up a voter that it needs for its majority.
+    fn is_mostly_steady(&self) -> bool {
+        let view = &self.replica.view;
+        let is_reliable =
+            |peer: &Peer| self.candidates.is_steady(peer.id) && self.reconciler.is_healthy(self.cx, peer.id);
+        view.peers().filter(is_reliable).count() >= view.majority()
+    }
+
+    /// The best of the willing nodes that are `eligible`. A small segment goes to a spare if there is one. Otherwise a
+    /// failed node's segments scatter over the nodes that are not busy, which can copy them all at once and need not
+    /// pass them on.
+    pub(super) fn best_for(
+        &self,
+        arc: usize,
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<&'b Arc<NodeDescriptor>> {
+        let Replica { view, stats, .. } = self.replica;
+        let is_small = stats.bytes <= self.cx.io.tuning.copy_bandwidth;
+        let willing = self.candidates.willing.iter().copied();
+        willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
+            let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
+            // Ties are broken by a hash, so that rival stewards agree and different segments do not.
+            let lot =
+                xxh3_64_with_seed(&view.range.start, descriptor.peer.id.0 ^ view.members[arc].peer.id.0);
+            let lacks_room = stats.bytes >= descriptor.terms.room;
+            (
+                self.drawbacks_of(arc, descriptor),
+                descriptor.keeps_restarting,
+                descriptor.is_sick,
+                lacks_room,
+                need,
+                lot,
+            )
+        })
+    }
+
+    /// Who should copy the segment for the seat on `arc`. A node that has begun to copy keeps the offer, even if a
+    /// better one has turned up.
+    pub(super) fn candidate_for(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let is_free = |node| !self.is_needed_elsewhere(node, arc);
+        let begun = self.reconciler.offer.filter(|offer| offer.arc == arc && is_free(offer.candidate.id));
+        begun
+            .and_then(|offer| self.candidates.descriptor_of(offer.candidate))
+            .or_else(|| self.best_for(arc, |node| self.replica.view.arc_of(node).is_none() && is_free(node)))
+    }
+
+    /// Whether `node` may have to stand in for a seat other than `arc`. No view would give it a second one.
+    pub(super) fn is_needed_elsewhere(&self, node: NodeId, arc: usize) -> bool {
+        let is_voting = |other: usize| self.reconciler.is_healthy(self.cx, self.member(other).peer.id);
+        self.replica.view.relievers_of(node).any(|other| other != arc && !is_voting(other))
+    }
+
+    pub(super) fn is_being_copied(&self, arc: usize) -> bool {
+        self.reconciler.offer.is_some_and(|offer| offer.arc == arc)
+    }
+}

@@ -1,0 +1,131 @@
+//! Decides the three things that happen to a thin seat.
+//!
+//! A silent member's seat goes to a thin member at once, which costs a change of view and hardly any copying. If the
+//! evicted member, the seat's *holder*, comes back, it takes the seat again just as cheaply. Otherwise the seat is
+//! filled by a bulk copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::group::Group;
+use super::seat_offer::SeatOffer;
+use crate::types::transitions::{Absence, OfferCause};
+use crate::types::{Instant, Peer, Timestamp};
+use crate::wire::NodeDescriptor;
+
+/// An offer that needs no bulk copy, and so is made beside any other.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::maintenance) struct ThinOffer {
+    pub arc: usize,
+    pub to: Peer,
+    /// The base of a new thin member, or nothing for a holder that returns.
+    pub base: Option<Timestamp>,
+    /// Whether it comes from the loss of a whole site, so that most groups have one too.
+    pub is_one_of_many: bool,
+}
+
+impl<'a, 'b> Group<'a, 'b> {
+    pub fn thin_offer(&self) -> Option<ThinOffer> {
+        self.arcs()
+            .find_map(|arc| self.homecoming(arc))
+            .or_else(|| self.arcs().find_map(|arc| self.seating(arc)))
+    }
+
+    fn seating(&self, arc: usize) -> Option<ThinOffer> {
+        if !self.is_silent(arc) {
+            return None;
+        }
+        let view = &self.replica.view;
+        let base = self.reconciler.base_for(&self.cx.io, view, arc)?;
+        let copier = self.reconciler.offer.map(|offer| offer.candidate.id);
+        let detector = &self.cx.peers.detector;
+        let is_eligible = |node| {
+            !view.mentions(node) && Some(node) != copier && !detector.is_doubtful(self.cx.io.now, node)
+        };
+        let candidate = self.best_for(arc, is_eligible)?;
+        let is_one_of_many = detector.is_site_away(&self.member(arc).location.site);
+        Some(ThinOffer { arc, to: candidate.peer, base: Some(base), is_one_of_many })
+    }
+
+    fn is_silent(&self, arc: usize) -> bool {
+        let io = &self.cx.io;
+        let silence = self.cx.peers.detector.silent_for(io.now, self.member(arc).peer.id);
+        match self.failure(arc) {
+            // An operator may have given up more than the vouchers had.
+            Some((Absence::Lost, _)) => false,
+            Some(_) => true,
+            None => silence >= Some(io.tuning.repair_after / 4),
+        }
+    }
+
+    fn homecoming(&self, arc: usize) -> Option<ThinOffer> {
+        let holder = self.returned_holder(arc)?;
+        let is_due = self.is_welcome(arc, holder)
+            && self.candidates.is_willing(holder.peer.id)
+            && !self.is_needed_elsewhere(holder.peer.id, arc);
+        is_due.then_some(ThinOffer { arc, to: holder.peer, base: None, is_one_of_many: false })
+    }
+
+    /// The holder of a thin seat, if it is running and has a copy.
+    fn returned_holder(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let holder = self.member(arc).thin.as_ref()?.holder.id;
+        if !self.reconciler.is_talking(&self.cx.io, holder) {
+            return None;
+        }
+        self.candidates.live.iter().copied().find(|descriptor| descriptor.peer.id == holder)
+    }
+
+    /// A holder has first claim, unless it would only have to be replaced again.
+    fn is_welcome(&self, arc: usize, holder: &NodeDescriptor) -> bool {
+        let drawbacks = self.drawbacks_of(arc, holder);
+        let is_unreliable = drawbacks.restarts && self.drawbacks_of_member(arc) < drawbacks;
+        !holder.leaving && !is_unreliable && self.replica.view.arc_of(holder.peer.id).is_none()
+    }
+
+    /// The offer of a bulk copy for a thin seat whose holder is not worth waiting for, and since when that is away.
+    pub(super) fn fill(&self, arc: usize, load: u64) -> Option<(SeatOffer<'a>, Instant)> {
+        let io = &self.cx.io;
+        let thin = self.member(arc).thin.as_ref()?;
+        let since = self.reconciler.last_heard(thin.holder.id).max(self.reconciler.thin_since?);
+        let is_due = match self.returned_holder(arc) {
+            Some(holder) => !self.is_welcome(arc, holder),
+            None if self.is_being_copied(arc) => true,
+            None => io.now - since >= self.patience(load) && !self.waits_for_site(&thin.holder_site, since),
+        };
+        // A holder that is heard may still be unable to take its seat, for instance for lack of room.
+        let is_overdue = io.now - self.reconciler.opened > io.tuning.site_grace + io.tuning.reboot_grace;
+        if !is_due && !is_overdue {
+            return None;
+        }
+        Some((self.offer(arc, self.filler(arc)?, self.urgency(), OfferCause::Fill), since))
+    }
+
+    /// How long a holder is waited for. If only its copy is missing, that is as long as it would take to send a node's
+    /// data again, so the wait never costs more than it may save.
+    fn patience(&self, load: u64) -> Duration {
+        let tuning = &self.cx.io.tuning;
+
+        if self.full + 1 < self.replica.view.members.len() {
+            return tuning.repair_after;
+        }
+        Duration::from_secs(load / tuning.copy_bandwidth.max(1))
+            .min(tuning.reboot_grace)
+            .max(tuning.repair_after)
+    }
+
+    /// The thin member fills its own copy, unless it cannot or another node suits the seat better.
+    fn filler(&self, arc: usize) -> Option<Peer> {
+        let member = self.member(arc).peer;
+        let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
+        let other = self.candidate_for(arc);
+        let is_preferred = |other: &&Arc<NodeDescriptor>| {
+            !is_able
+                || self.is_being_copied(arc)
+                || self.drawbacks_of(arc, other) < self.drawbacks_of_member(arc)
+        };
+        match other.filter(is_preferred) {
+            Some(other) => Some(other.peer),
+            None => is_able.then_some(member),
+        }
+    }
+}

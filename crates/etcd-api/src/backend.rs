@@ -1,9 +1,11 @@
 //! All that the client API needs from a node.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::trace::Trace;
 
 use crate::Rights;
@@ -12,6 +14,13 @@ use crate::Rights;
 pub trait Backend: Clone + Send + Sync + 'static {
     /// Answers or refuses within `timeout`. The future is dropped if the client's connection ends.
     fn execute(&self, transaction: Transaction, timeout: Duration) -> impl Future<Output = Executed> + Send;
+
+    /// Gives the next batch of a range's changes within `timeout`. Dropping the future loses nothing.
+    fn follow(
+        &self,
+        follow: Follow,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Arc<ChangeBatch>, FollowError>> + Send;
 
     /// The rights of the client on whose behalf this handle is used.
     fn rights(&self) -> &Rights;

@@ -80,6 +80,11 @@ impl From<TooSlow> for Status {
     }
 }
 
+/// Clients that have asked for this error take it to mean that they should try another node.
+pub fn no_leader() -> Status {
+    Status::unavailable("etcdserver: no leader")
+}
+
 pub fn permission_denied() -> Status {
     Status::permission_denied("etcdserver: permission denied")
 }

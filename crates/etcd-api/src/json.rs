@@ -1,15 +1,17 @@
 //! The JSON side of the port: the same calls, with the paths, bodies and status codes of etcd's gateway.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,10 +26,14 @@ use crate::error::{Invalid, answer_withheld, unimplemented};
 use crate::memory::{Account, Charge};
 use crate::pb;
 use crate::service::{ETCD_VERSION, Reply, Service};
+use crate::streaming::Streaming;
 use crate::translate::Call;
+use crate::watch::watch;
 
 /// Room for the largest request in base64, with its field names.
 const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES;
+/// All the requests of a stream are parsed at once, and kept until their turn.
+const MAX_STREAMED_BODY_BYTES: usize = 64 << 10;
 
 /// The routes have no fallback, so they can be merged with any other router.
 pub fn routes<B: Backend>(backend: B) -> Router {
@@ -40,6 +46,7 @@ pub fn routes<B: Backend>(backend: B) -> Router {
             "/kv/compaction",
             endpoint(async |node: B, call, timeout| Service(&node).compact(call, timeout).await),
         )
+        .route("/watch", streaming_endpoint(watch::<B>))
         .route("/maintenance/alarm", endpoint(async |node: B, call, _| Service(&node).alarm(call)))
         .route(
             "/maintenance/status",
@@ -62,23 +69,50 @@ async fn transact<B: Backend, C: Call + Message>(node: B, call: C, timeout: Dura
     Service(&node).transact(call, timeout, &mut None).await
 }
 
+/// An answer that is being sent, or that is sent piece by piece as it comes about.
+pub enum AnswerBody {
+    Whole(Bytes),
+    Streamed(Body),
+}
+
+impl From<AnswerBody> for Body {
+    fn from(body: AnswerBody) -> Self {
+        match body {
+            AnswerBody::Whole(bytes) => bytes.into(),
+            AnswerBody::Streamed(body) => body,
+        }
+    }
+}
+
+/// Marks a response whose body pays for itself, and may never end.
+#[derive(Clone)]
+struct IsStreamed;
+
 /// Has `route` answer any request that is not gRPC, with both bodies on the connection's `account`.
 pub async fn serve<Answer: Future<Output = Response>>(
     account: &Account,
     request: Request,
     route: impl FnOnce(Request) -> Answer,
-) -> Response<Bytes> {
+) -> Response<AnswerBody> {
     let answer = async {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         let (mut charge, target) = (account.begin_call(&head)?, head.uri.clone());
         let body = account.await_body(receive(body, &mut charge)).await??;
-        let (head, body) = whole(route(Request::from_parts(head, body.into())).await).await.into_parts();
+        head.extensions.insert(account.clone());
+        let response = route(Request::from_parts(head, body.into())).await;
+        if response.extensions().get::<IsStreamed>().is_some() {
+            let charge = charge.standing();
+            let keep_charge = move |_: &_| _ = &charge;
+            let charged = |body: Body| Body::from_stream(body.into_data_stream().inspect(keep_charge));
+            return Ok(response.map(charged).map(AnswerBody::Streamed));
+        }
+        let (head, body) = whole(response).await.into_parts();
         let body = charge.until_sent(body).map_err(|_| answer_withheld(target.path()))?;
-        Ok(Response::from_parts(head, body))
+        Ok(Response::from_parts(head, AnswerBody::Whole(body)))
     };
     match answer.await {
         Ok(response) => response,
-        Err(status) => whole(failure(&status)).await,
+        Err(status) => whole(failure(&status)).await.map(AnswerBody::Whole),
     }
 }
 
@@ -124,6 +158,71 @@ where
     })
 }
 
+/// As in etcd's gateway, the body has any number of requests, and each response is a line.
+fn streaming_endpoint<B, In, Out, Responses>(
+    method: impl Fn(Streaming<B, In>) -> Responses + Copy + Send + Sync + 'static,
+) -> MethodRouter<B>
+where
+    B: Backend,
+    In: DeserializeOwned + Default + Send + 'static,
+    Out: Serialize,
+    Responses: Stream<Item = Reply<Out>> + Send + 'static,
+{
+    post(
+        move |State(backend), Extension(account): Extension<Account>, headers: HeaderMap, body: Body| async move {
+            let Ok(body) = to_bytes(body, MAX_STREAMED_BODY_BYTES).await else {
+                return failure(&Invalid::RequestTooLarge.into());
+            };
+            let requests = match parse_each(&body) {
+                Ok(requests) => stream::iter(requests).map(Ok).boxed(),
+                Err(error) => return failure(&Status::invalid_argument(error.to_string())),
+            };
+            let responses = method(Streaming::new(backend, account.clone(), &headers, requests));
+            let charged = move |response: Reply<Out>| -> Reply<Bytes> {
+                Ok(account.charge_nothing().until_sent(line("result", &response?))?)
+            };
+            // The first error is the last line.
+            let lines = stream::unfold(Some(responses.map(charged).boxed()), async |lines| {
+                let mut lines = lines?;
+                Some(match lines.next().await? {
+                    Ok(line) => (line, Some(lines)),
+                    Err(status) => (error_line(&status), None),
+                })
+            });
+            let body = Body::from_stream(lines.map(Ok::<_, Infallible>));
+            (Extension(IsStreamed), [(CONTENT_TYPE, "application/json")], body).into_response()
+        },
+    )
+}
+
+fn line(field: &str, content: &impl Serialize) -> Vec<u8> {
+    let mut line = format!("{{\"{field}\":").into_bytes();
+    serde_json::to_writer(&mut line, content).expect("a message can be written as JSON");
+    line.extend_from_slice(b"}\n");
+    line
+}
+
+fn error_line(status: &Status) -> Bytes {
+    let http_status = http_status(status);
+    let error = json!({
+        "grpc_code": status.code() as i32,
+        "http_code": http_status.as_u16(),
+        "message": status.message(),
+        "http_status": http_status.canonical_reason(),
+    });
+    line("error", &error).into()
+}
+
+fn parse_each<In: DeserializeOwned + Default>(body: &[u8]) -> serde_json::Result<Vec<In>> {
+    let mut requests = Vec::new();
+    for tree in serde_json::Deserializer::from_slice(body).into_iter() {
+        let mut tree = tree?;
+        drop_null_fields(&mut tree);
+        requests.push(serde_json::from_value(tree)?);
+    }
+    Ok(requests)
+}
+
 pub(crate) fn parse<In: DeserializeOwned + Default>(body: &[u8]) -> serde_json::Result<In> {
     if body.trim_ascii().is_empty() {
         return Ok(In::default());
@@ -148,8 +247,8 @@ fn drop_null_fields(tree: &mut Value) {
     }
 }
 
-fn failure(status: &Status) -> Response {
-    let http_status = match status.code() {
+fn http_status(status: &Status) -> StatusCode {
+    match status.code() {
         Code::InvalidArgument | Code::OutOfRange => StatusCode::BAD_REQUEST,
         Code::PermissionDenied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,
@@ -158,8 +257,11 @@ fn failure(status: &Status) -> Response {
         Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
         Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::INTERNAL_SERVER_ERROR,
-    };
+    }
+}
+
+fn failure(status: &Status) -> Response {
     let body =
         json!({ "error": status.message(), "message": status.message(), "code": status.code() as i32 });
-    (http_status, Json(body)).into_response()
+    (http_status(status), Json(body)).into_response()
 }

@@ -16,8 +16,10 @@ mod memory;
 pub mod pb;
 mod rights;
 mod service;
+mod streaming;
 mod timing;
 mod translate;
+mod watch;
 
 pub use backend::{Backend, Executed, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;

@@ -47,6 +47,7 @@ impl Budget {
             by_all: self.held.clone(),
             refusals: self.refusals.clone(),
             held: 0.into(),
+            standing: 0.into(),
             settled: 0.into(),
         }))
     }
@@ -66,6 +67,8 @@ struct Sums {
     by_all: Arc<AtomicUsize>,
     refusals: Arc<Refusals>,
     held: AtomicUsize,
+    /// The part of `held` that streams keep for as long as they last.
+    standing: AtomicUsize,
     settled: AtomicUsize,
 }
 
@@ -73,8 +76,12 @@ impl Account {
     pub fn begin_call(&self, head: &Parts) -> Result<Charge, Full> {
         let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
         let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
-        let mut charge = Charge { account: self.clone(), bytes: 0 };
+        let mut charge = self.charge_nothing();
         charge.add(CALL_BYTES + target + headers.sum::<usize>()).map(|()| charge)
+    }
+
+    pub(crate) fn charge_nothing(&self) -> Charge {
+        Charge { account: self.clone(), bytes: 0, standing: 0 }
     }
 
     /// Waits for a request's body, but no longer than it may hold its memory.
@@ -88,9 +95,10 @@ impl Account {
     /// Returns once the connection has held memory for all of `time_limit` without finishing a call.
     pub async fn stalls_for(&self, time_limit: Duration) {
         loop {
-            let (held, settled) = (self.0.held.load(Relaxed), self.0.settled.load(Relaxed));
+            let is_holding = self.0.held.load(Relaxed) > self.0.standing.load(Relaxed);
+            let settled = self.0.settled.load(Relaxed);
             tokio::time::sleep(time_limit).await;
-            if held > 0 && self.0.settled.load(Relaxed) == settled {
+            if is_holding && self.0.settled.load(Relaxed) == settled {
                 return;
             }
         }
@@ -101,6 +109,7 @@ impl Account {
 pub struct Charge {
     account: Account,
     bytes: usize,
+    standing: usize,
 }
 
 impl Charge {
@@ -115,6 +124,13 @@ impl Charge {
         held.fetch_add(bytes, Relaxed);
         self.bytes += bytes;
         Ok(())
+    }
+
+    /// For a stream, which may be silent for hours without having stalled.
+    pub(crate) fn standing(mut self) -> Self {
+        self.account.0.standing.fetch_add(self.bytes - self.standing, Relaxed);
+        self.standing = self.bytes;
+        self
     }
 
     /// Ties the charge to `answer`, so that it lasts until the last byte has been written.
@@ -134,9 +150,10 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Sums { by_all, held, settled, .. } = &*self.account.0;
+        let Sums { by_all, held, standing, settled, .. } = &*self.account.0;
         by_all.fetch_sub(self.bytes, Relaxed);
         held.fetch_sub(self.bytes, Relaxed);
+        standing.fetch_sub(self.standing, Relaxed);
         settled.fetch_add(1, Relaxed);
     }
 }
@@ -185,6 +202,8 @@ mod tests {
     async fn only_a_connection_that_holds_memory_can_stall() {
         let account = Budget::default().open_account();
         let stalls = async || timeout(10 * BODY_TIMEOUT, account.stalls_for(BODY_TIMEOUT)).await.is_ok();
+        assert!(!stalls().await);
+        let _stream = call(&account).unwrap().standing();
         assert!(!stalls().await);
         let _held = call(&account);
         assert!(stalls().await);

@@ -50,12 +50,12 @@ impl<B: Backend> Service<'_, B> {
     }
 
     /// Reads an arbitrary key, only to learn a revision or whether one can be read.
-    async fn probe(&self, at: Option<Timestamp>, timeout: Duration) -> Result<Timestamp, Refusal> {
+    pub async fn probe(&self, at: Option<Timestamp>, timeout: Duration) -> Result<Timestamp, Refusal> {
         let read = Read { at, ..Read::of(KeyRange::single(&[0])) };
         Ok(self.0.execute(Operation::Read(read).into(), timeout).await.result?.timestamp)
     }
 
-    fn header(&self, revision: Timestamp) -> pb::ResponseHeader {
+    pub fn header(&self, revision: Timestamp) -> pb::ResponseHeader {
         let identity = self.0.identity();
         pb::ResponseHeader {
             cluster_id: identity.ring,

@@ -32,6 +32,8 @@ mod txn;
 
 mod read;
 
+mod watch;
+
 mod request;
 
 mod maintenance;
@@ -48,6 +50,7 @@ mod checks;
 pub use io::{BootToken, Output, RequestId, Stop, SyncTicket};
 pub use node::Node;
 pub use types::{
-    api, config, events, formats, identity, keys, refusals, report, reserved, store, time, trace, transitions,
+    api, changes, config, events, formats, identity, keys, refusals, report, reserved, store, time, trace,
+    transitions,
 };
 pub use wire::{Kind, MessageKind, Packet, ReplyKind, RequestKind};

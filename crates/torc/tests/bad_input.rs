@@ -102,7 +102,6 @@ async fn send_malformed_grpc(client: &Client) {
     for (path, code) in [
         ("/etcdserverpb.KV/Put", Code::Internal),
         ("/etcdserverpb.KV/Unheard", Code::Unimplemented),
-        ("/etcdserverpb.Watch/Watch", Code::Unimplemented),
         ("/etcdserverpb.Lease/LeaseGrant", Code::Unimplemented),
         ("/etcdserverpb.Auth/UserList", Code::Unimplemented),
     ] {

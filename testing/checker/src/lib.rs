@@ -9,9 +9,9 @@ mod violation;
 mod workload;
 
 pub use history::{
-    Answer, Compare, Entry, Key, Operand, Operation, Outcome, Page, Read, Relation, Request, Response,
-    Revision, Span, Step, Time, Value,
+    Answer, Compare, Creation, Entry, Event, Key, Notice, Operand, Operation, Outcome, Page, Read, Relation,
+    Request, Response, Revision, Span, Step, Time, Value, Watch,
 };
-pub use judge::check;
+pub use judge::{check, check_with_watches};
 pub use violation::{Anomaly, Violation};
 pub use workload::{Kind, Workload};

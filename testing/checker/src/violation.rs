@@ -29,6 +29,12 @@ pub enum Anomaly {
     WrongBranch,
     /// No serial order agrees with both the answers and real time.
     Cycle,
+    /// A watcher got a change twice or out of order, or a transaction in two responses.
+    EventOutOfOrder,
+    /// A watcher was told that it had everything up to some revision, but lacks a change.
+    SkippedEvent,
+    /// A watch from now has a write that had ended before it, or lacks one that began after it.
+    WrongWatchStart,
 }
 
 #[derive(Clone, Debug)]

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torc_checker::{Kind, Request, Workload};
+use torc_checker::{Kind, Request, Span, Workload};
 
 use crate::dice::Dice;
 use crate::world::{Schedule, World};
@@ -103,6 +103,23 @@ impl Clients {
 
     pub fn never_answered(&self) -> &BTreeSet<Kind> {
         &self.never_answered
+    }
+
+    /// What some watchers might follow. Most take everything, so that their nodes' feeds can share.
+    pub fn spans_to_watch(&self, dice: &mut Dice) -> Vec<Span> {
+        let everything = self.workload.span();
+        let cells: Vec<_> = self.workload.cells().collect();
+        let watchers = dice.one_of([1, 2, 4, 12]);
+        let span = |_| {
+            let cell = dice.pick(&cells).expect("a workload has cells");
+            match dice.among(0..=9) {
+                0 => Span::key(cell),
+                1 => Span::new(cell, &everything.end),
+                2 => Span::new(&everything.start, format!("{cell}\0")),
+                _ => everything.clone(),
+            }
+        };
+        (0..watchers).map(span).collect()
     }
 
     pub fn final_read(&self) -> Request {

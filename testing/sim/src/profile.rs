@@ -29,6 +29,8 @@ pub struct Profile {
     pub holds_a_revision: bool,
     /// The faults that come once more after the healing, and must be overcome while they last.
     pub ordeals: Vec<Fault>,
+    /// Half of the runs have no watchers, whose marks and probes might hide a bug of reads or commits.
+    pub watchers_seed: Option<u64>,
 }
 
 impl Profile {
@@ -55,6 +57,7 @@ impl Profile {
             ordeals,
             faults_last,
             faults,
+            watchers_seed: dice.chance(0.5).then(|| dice.seed()),
         }
     }
 }

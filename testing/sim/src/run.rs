@@ -106,6 +106,10 @@ impl Run {
             clients.skip_ended_calls(world);
         }
 
+        if let Some(seed) = profile.watchers_seed {
+            let mut dice = Dice::new(seed);
+            world.start_watchers(clients.spans_to_watch(&mut dice), dice.seed());
+        }
         world.note(format_args!("=== load and faults begin"));
         world.weather = profile.weather;
         let end = world.now() + profile.faults_last;
@@ -138,8 +142,8 @@ impl Run {
             let read = Read { revision: Some(revision), ..Read::of(Span::new("a", "z")) };
             world.call(world.running()[0], Request::of([Step::Read(read)]), Duration::from_secs(5));
         }
-        healing::insist(world, "the final read", |_| clients.final_read())?;
-        Ok(())
+        let last = healing::insist(world, "the final read", |_| clients.final_read())?;
+        world.await_that(healing::time_limit(world), |world| world.demand_watchers_at(last.revision))
     }
 
     fn tally(&self) -> Tally {

@@ -46,6 +46,20 @@ fn a_monotonic_clock_that_drags_the_ring() {
 }
 
 #[test]
+fn every_shortcut_of_watches() {
+    for (bug, fault) in [
+        (Bug::ChangesIgnoreIntents, Fault::Delay),
+        (Bug::ChangesWithoutMark, Fault::Clock),
+        (Bug::ChangesSkipCollected, Fault::Pause),
+        (Bug::ChangesFromOneReplica, Fault::Loss),
+        (Bug::ChangesEndWithFirstPage, Fault::Pause),
+    ] {
+        assert_found(bug, fault, "wrong answer");
+    }
+    assert_found(Bug::WatchFromOwnClock, Fault::Clock, "WrongWatchStart");
+}
+
+#[test]
 fn a_stranded_participant_that_keeps_a_txn_record_open() {
     assert_found(Bug::NeverRetain, Fault::Stranding, "a transaction record stays open");
 }

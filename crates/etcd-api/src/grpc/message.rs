@@ -7,7 +7,7 @@ use tonic::Status;
 
 use crate::memory::Full;
 
-const PREFIX_BYTES: usize = 5;
+pub(super) const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unreadable {

@@ -1,10 +1,11 @@
 //! The gRPC side of the port, straight on HTTP/2 streams.
 //!
-//! Every call that torc serves is one message in and one out, so nothing here streams, and a call
-//! needs no task of its own. `journal/front-end.md` gives the cost of the usual layers, which this leaves out.
+//! Most calls are one message in and one out, and `streams.rs` serves the rest. No call needs a task
+//! of its own. `journal/front-end.md` gives the cost of the usual layers, which this leaves out.
 
 mod cork;
 pub mod message;
+mod streams;
 
 use std::time::Duration;
 
@@ -25,8 +26,10 @@ use crate::memory::Account;
 use crate::pb;
 use crate::service::Service;
 use crate::timing::ServerTiming;
+use crate::watch::watch;
 pub use cork::{Cork, Corked};
 use message::Unreadable;
+pub use streams::send_as_read;
 
 pub const MEDIA_TYPE: &str = "application/grpc";
 
@@ -42,6 +45,21 @@ pub fn is_call<T>(request: &Request<T>) -> bool {
 
 /// Answers one call. It fails only if the client has gone away.
 pub async fn serve(
+    backend: &impl Backend,
+    account: &Account,
+    request: Request<RecvStream>,
+    respond: SendResponse<Bytes>,
+) -> Result<(), h2::Error> {
+    // A stream's state is boxed, so that it does not add to the size of every other call.
+    match request.uri().path() {
+        "/etcdserverpb.Watch/Watch" => {
+            Box::pin(streams::serve(backend, account, request, respond, watch)).await
+        }
+        _ => serve_unary(backend, account, request, respond).await,
+    }
+}
+
+async fn serve_unary(
     backend: &impl Backend,
     account: &Account,
     request: Request<RecvStream>,

@@ -87,7 +87,7 @@ fn check_key(key: &[u8]) -> Result<(), Invalid> {
     }
 }
 
-fn key_range(key: &Bytes, range_end: &Bytes) -> Result<KeyRange, Invalid> {
+pub fn key_range(key: &Bytes, range_end: &Bytes) -> Result<KeyRange, Invalid> {
     if key.is_empty() || range_end.is_empty() {
         return check_key(key).map(|()| KeyRange::single(&escape(key)));
     }
@@ -99,7 +99,7 @@ fn key_range(key: &Bytes, range_end: &Bytes) -> Result<KeyRange, Invalid> {
     Ok(KeyRange { start: escape(key), end })
 }
 
-fn key_value(entry: Entry) -> pb::KeyValue {
+pub fn key_value(entry: Entry) -> pb::KeyValue {
     pb::KeyValue {
         key: unescape(entry.key),
         create_revision: entry.created.0.cast_signed(),

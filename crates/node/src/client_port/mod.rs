@@ -23,7 +23,6 @@ use axum::body::Body;
 use axum::http::{Request, Response};
 use axum::response::IntoResponse;
 use axum::{BoxError, Router};
-use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::select;
 use hyper::server::conn::http1;
@@ -137,7 +136,7 @@ impl<B: Backend> Client<B> {
     }
 
     /// Answers anything but gRPC.
-    async fn route(&self, request: Request<Body>) -> Response<Bytes> {
+    async fn route(&self, request: Request<Body>) -> Response<json::AnswerBody> {
         self.slot.mark_used();
         let routes = TowerToHyperService::new(self.routes.clone());
         json::serve(&self.account, request, |request| routes.call(request).map(IntoResponse::into_response))

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, Rights};
 use torc_protocol::api::{Refusal, Transaction};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
@@ -15,6 +16,7 @@ use torc_protocol::report::{Ailment, Report};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Packet, SyncTicket};
 
+use super::followers::Loan;
 use crate::meters::Meters;
 use crate::transport::{Traffic, Transport};
 
@@ -26,6 +28,7 @@ pub struct Reply {
 
 pub enum Command {
     Submit { transaction: Transaction, timeout: Duration, reply: Reply },
+    Follow { follow: Follow, timeout: Duration, reply: oneshot::Sender<Loan> },
     Synced(SyncTicket),
     SetCopyBandwidth(u64),
     Leave,
@@ -188,6 +191,12 @@ impl Backend for Handle {
         let executed = answer.await.unwrap_or(Executed::untraced(Err(Refusal::OutcomeUnknown)));
         stopwatch.stop(&executed.result);
         executed
+    }
+
+    async fn follow(&self, follow: Follow, timeout: Duration) -> Result<Arc<ChangeBatch>, FollowError> {
+        let (reply, loan) = oneshot::channel();
+        self.command(Command::Follow { follow, timeout, reply }).await.ok_or(FollowError::Unavailable)?;
+        loan.await.map_err(|_| FollowError::Overloaded)?.take()
     }
 
     fn rights(&self) -> &Rights {

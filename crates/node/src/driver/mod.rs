@@ -5,6 +5,7 @@
 
 mod boot_token;
 mod disk;
+mod followers;
 mod handle;
 mod line_limit;
 mod report_requests;
@@ -33,6 +34,7 @@ use crate::meters::Meters;
 use crate::transport::{Route, Transport};
 use boot_token::TokenFile;
 use disk::Disk;
+use followers::Followers;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
 use report_requests::ReportRequests;
@@ -54,6 +56,7 @@ pub struct Driver {
     /// The protocol answers every request, and bounds how many it takes on.
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,
+    followers: Followers,
     report_requests: ReportRequests,
     transition_log: TransitionLog,
     slow_log: Option<SlowLog>,
@@ -105,6 +108,7 @@ impl Driver {
             commands,
             replies,
             requests_made,
+            followers: Followers::default(),
             report_requests,
             transition_log: TransitionLog::default(),
             slow_log: settings.log_slow_requests.map(SlowLog::new),
@@ -131,6 +135,7 @@ impl Driver {
             let now = self.timer.now();
             self.node.take_outputs(now, &mut outputs);
             self.transition_log.end_periods(now);
+            self.followers.recall_loans(now);
             if let Some(slow_log) = &mut self.slow_log {
                 slow_log.end_periods(now);
             }
@@ -175,6 +180,13 @@ impl Driver {
                 self.replies.insert(request, reply);
                 self.node.submit(now, request, transaction, timeout);
             }
+            Command::Follow { follow, timeout, reply } => {
+                self.requests_made += 1;
+                let request = RequestId(self.requests_made);
+                if self.followers.expect(request, reply) {
+                    self.node.follow(now, request, follow, timeout);
+                }
+            }
             Command::Synced(ticket) => self.node.synced(now, ticket),
             Command::SetCopyBandwidth(bytes_per_second) => self.node.set_copy_bandwidth(bytes_per_second),
             Command::Leave => self.node.leave(now),
@@ -216,6 +228,9 @@ impl Driver {
                     }
                     // The client may have gone away.
                     let _ = reply.sender.send(Executed { result, trace });
+                }
+                Output::Changes { request, result } => {
+                    self.followers.deliver(self.timer.now(), request, result)
                 }
                 Output::Sync(ticket, token) => self.disk.request((ticket, token)),
                 Output::Report(report) => self.report_requests.deliver(*report),

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
-const LAYERS: [&str; 14] = [
+const LAYERS: [&str; 15] = [
     "types",
     "wire",
     "io",
@@ -16,6 +16,7 @@ const LAYERS: [&str; 14] = [
     "ring",
     "txn",
     "read",
+    "watch",
     "request",
     "maintenance",
     "invariants",

@@ -1,9 +1,11 @@
 //! What a node asks of its driver.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use super::continuity::BootToken;
 use super::disk::SyncTicket;
+use crate::types::changes::{ChangeBatch, FollowError};
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
 use crate::types::{Answer, Refusal, Report};
@@ -28,6 +30,11 @@ pub enum Output {
         /// Present if the request took [`Tuning::trace_after`](crate::config::Tuning::trace_after) or longer, or if
         /// the ring could not serve it.
         trace: Option<Box<Trace>>,
+    },
+    /// Answers [`Node::follow`](crate::Node::follow).
+    Changes {
+        request: RequestId,
+        result: Result<Arc<ChangeBatch>, FollowError>,
     },
     /// Make the store durable, then note the token if there is a place for it, and only then call
     /// [`Node::synced`](crate::Node::synced).

@@ -11,6 +11,7 @@ use crate::replica::PassedOn;
 use crate::request::{ClientRequest, SharedPage};
 use crate::types::transitions::Transition;
 use crate::types::{Event, KeyRange, Peer, Read, RefusalReason, Sender};
+use crate::watch::Follower;
 use crate::wire::{Caller, Message, Origin, Reply, Request, View, ViewRef};
 
 /// How many different shared pages may be open to further callers at once.
@@ -81,6 +82,10 @@ impl Node {
             Message::Decline(key, descriptor) => {
                 self.maintenance.withdraw_offer(&cx.io, &key, descriptor.peer.id);
                 ring.learn(cx, [descriptor]);
+            }
+
+            Message::Follow { call, topic, after } => {
+                self.add_follower(topic, Follower::Child(Caller { peer: from.peer, call }), after)
             }
 
             Message::Enquiry => {

@@ -4,6 +4,7 @@
 //! runs the tasks and hands out the outputs.
 
 mod dispatch;
+mod following;
 mod health;
 mod identity;
 mod inputs;

@@ -14,7 +14,9 @@ use crate::replica::Server;
 use crate::request::{AdmissionQueue, Answers};
 use crate::ring::{Relays, Ring};
 use crate::txn::Watchdog;
+use crate::types::changes::Topic;
 use crate::types::{Bug, Config, Events, Incarnation, Instant, Peer, Sender, Store, Timestamp, Vitals};
+use crate::watch::SharedByFeeds;
 use crate::wire::{NodeDescriptor, TaskId, TxnId};
 
 /// A driver calls any number of the input methods, then [`Node::take_outputs`], then sleeps until
@@ -35,6 +37,9 @@ pub struct Node {
     pub(super) snapshots: BTreeMap<Span, TaskId>,
     /// The shared pages that may still admit callers.
     pub(super) open_shared_pages: Vec<TaskId>,
+    /// A topic has more than one feed while some of its followers are far behind.
+    pub(super) feeds: BTreeMap<Topic, Vec<TaskId>>,
+    pub(super) shared_by_feeds: SharedByFeeds,
     /// The transactions for which a finisher is running.
     pub(super) finishing: BTreeSet<TxnId>,
     pub(super) admission_queue: AdmissionQueue,
@@ -115,6 +120,8 @@ impl Node {
             maintenance_task,
             snapshots: BTreeMap::new(),
             open_shared_pages: Vec::new(),
+            feeds: BTreeMap::new(),
+            shared_by_feeds: SharedByFeeds::default(),
             finishing: BTreeSet::new(),
             admission_queue: AdmissionQueue::default(),
             answers: Vec::new(),

@@ -8,6 +8,7 @@ use crate::read::{Fetch, SharedSnapshots};
 use crate::request::{ClientRequest, SharedPage};
 use crate::txn::{Announcement, Finisher};
 use crate::types::{Instant, Key};
+use crate::watch::{Feed, Present};
 use crate::wire::TaskId;
 
 /// Readers share fences if their ranges begin in the same segment and end in the same one.
@@ -21,6 +22,8 @@ pub(super) enum Task {
     Retained(Announcement),
     Snapshots(Span, SharedSnapshots),
     SharedPage(Box<SharedPage>),
+    Feed(Box<Feed>),
+    Present(Box<Present>),
     Maintenance,
 }
 

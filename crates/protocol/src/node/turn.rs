@@ -2,6 +2,7 @@
 
 use std::task::Poll;
 
+use super::following::forget_feed;
 use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::{Output, RunningTask};
@@ -36,6 +37,7 @@ impl Node {
         );
         self.take_packets(outputs);
         self.take_answers(outputs);
+        outputs.append(&mut self.shared_by_feeds.answers);
         outputs.extend(self.cx.io.transitions.drain(..).map(Output::Transition));
         outputs.append(&mut self.notices);
     }
@@ -131,6 +133,10 @@ impl Node {
             }
             Task::Retained(announcement) => announcement.advance_retained(cx, &mut server.manager),
             Task::SharedPage(page) => page.advance(cx),
+            Task::Feed(feed) => feed
+                .advance(cx, &mut self.shared_by_feeds)
+                .map(|()| forget_feed(&mut self.feeds, &feed.topic, id)),
+            Task::Present(present) => present.advance(cx, &mut self.shared_by_feeds),
             Task::Maintenance => {
                 self.maintenance.advance(cx, server, &self.ring);
                 Poll::Pending

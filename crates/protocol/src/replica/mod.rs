@@ -33,6 +33,7 @@ pub(crate) use mvcc::versions::scan_sample;
 #[cfg(test)]
 pub(crate) use mvcc::{layout::timeline_key, versions::INDEXED_DELETION};
 pub(crate) use participant::Participant;
+pub(crate) use reads::sleepers::LONGEST_SLEEP;
 pub(crate) use replicas::Replicas;
 pub(crate) use serve::PassedOn;
 pub(crate) use server::Server;

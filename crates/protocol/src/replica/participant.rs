@@ -17,6 +17,7 @@ use crate::replica::mvcc::versions;
 use crate::replica::mvcc::versions::VersionPosition;
 use crate::replica::reads::parked::ParkedRead;
 use crate::replica::reads::recent_writes::RecentWrites;
+use crate::replica::reads::sleepers::Sleepers;
 use crate::types::{Bug, Change, KeyRange, Source, Table, Timestamp};
 use crate::wire::{Caller, Intent, Reply, Row};
 
@@ -34,6 +35,7 @@ pub(crate) struct Participant {
     pub(super) fences: Fences,
     pub(super) tombstone_runs: TombstoneRuns,
     pub(super) parked: Vec<ParkedRead>,
+    pub(super) sleepers: Sleepers,
     pub waiters: Waiters,
     /// A logged bound on every timestamp that has been marked.
     pub ceiling: Timestamp,
@@ -55,6 +57,7 @@ impl Participant {
             fences: Fences::default(),
             tombstone_runs: TombstoneRuns::new(&io.tuning),
             parked: Vec::new(),
+            sleepers: Sleepers::default(),
             waiters: Waiters::default(),
             ceiling,
             former_ceiling: (Timestamp::ZERO, io.disk.unsynced().unwrap_or_default()),
@@ -82,6 +85,7 @@ impl Participant {
     pub(super) fn apply(&mut self, io: &mut Io, replica: &mut Replica, row: &Row, source: Option<Source>) {
         if replica.contents == Contents::Whole && row.version.at > replica.cursor() {
             self.store(io, replica, row, source);
+            self.sleepers.wake(io, &row.key, row.version.at);
         }
     }
 

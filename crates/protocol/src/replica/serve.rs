@@ -146,6 +146,11 @@ impl Admitted<'_> {
             Request::Settle { ranges, up_to, .. } => participant.settle(io, replica, caller, &ranges, up_to),
             Request::Release { id, at } => participant.on_release(io, caller, id, at),
 
+            // Watches.
+            Request::Changes(query) => participant.on_changes(io, replica, caller, &query),
+            Request::AwaitWrite { range, after } => participant.sleepers.add(io, caller, range, after),
+            Request::AwaitWriters { range } => participant.on_await_writers(io, replica, caller, &range),
+
             // Commits.
             Request::Prepare(prepare) => participant.on_prepare(io, replica, caller, prepare),
             Request::ChainedVotes(chained) => {

@@ -315,14 +315,7 @@ impl<'a> Run<'a> {
         let entry = |Row { key, version, value }| {
             let value = if detail == Detail::Values { value } else { Value::new() };
             self.answer_bytes += key.len() + value.len() + size_of::<Entry>();
-            Entry {
-                key,
-                value,
-                created: version.created,
-                modified: version.at,
-                generation: version.generation,
-                lease: version.lease,
-            }
+            Row { key, version, value }.into_entry()
         };
         let more = count > rows.len();
         let entries = rows.into_iter().map(entry).collect();

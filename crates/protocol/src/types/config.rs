@@ -141,6 +141,18 @@ pub enum Bug {
     DoubtMeansAlive,
     /// Combined pages do not end where the shortest reply ends.
     PageWithoutCut,
+    /// A replica lists changes beyond the timestamp at which an undecided writer may commit.
+    ChangesIgnoreIntents,
+    /// A replica lists the changes up to a timestamp without marking it.
+    ChangesWithoutMark,
+    /// A replica lists what is left of changes that it has partly collected.
+    ChangesSkipCollected,
+    /// One replica's list of changes is taken for the whole.
+    ChangesFromOneReplica,
+    /// The keys beyond a full page of changes are not asked for.
+    ChangesEndWithFirstPage,
+    /// A watch from now begins at the clock of its node.
+    WatchFromOwnClock,
     /// A range is validated by its highest timestamp instead of key by key.
     ValidateByHighestTimestamp,
     /// A learner catches up from one replica.

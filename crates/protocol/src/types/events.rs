@@ -46,6 +46,16 @@ pub enum Event {
     ValueRefetched,
     /// A reader had to ask for tombstones, to settle a key on which the replicas differed.
     PageInDoubt,
+    /// A replica had more changes than one reply has room for, in the same second.
+    ChangePageFull,
+    /// A feed could not go on, because a writer in its range was undecided.
+    FeedStalled,
+    /// A write ended the sleep of a feed.
+    FeedWoken,
+    /// A feed got a batch of changes from another node's feed, and not from the replicas.
+    BatchFromPeer,
+    /// A feed had enough children, and passed a newcomer on to one of them.
+    FeedRedirected,
     /// A request went to a further replica, since one was slow to answer.
     Hedged,
     /// A packet from or to a crowded node went by way of a third.

@@ -10,6 +10,7 @@ use strum::EnumDiscriminants;
 
 use super::alert::Alert;
 use super::call::{Ballot, CallId, Caller};
+use super::changes::{ChangePage, ChangeQuery};
 use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply, Pulse};
 use super::heartbeat::Heartbeat;
 use super::holds::Holds;
@@ -21,10 +22,13 @@ use super::transfer::{
 use super::txn::{ChainedVotes, Decision, Prepare, Prepared, TxnId, Votes, Write};
 use super::txn_state::Retained;
 use super::view::{View, ViewRef};
+use crate::types::changes::{ChangeBatch, Topic};
 use crate::types::{
     Incarnation, Instant, Key, KeyRange, NodeId, Page, Peer, Read, Report, RingConfig, Sender, Timestamp,
     Versioned, Versions, WIRE,
 };
+
+const BULK_CHANGES_BYTES: usize = 64 << 10;
 
 /// The messages for one peer from one turn of a node. It may be lost, doubled or overtaken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,6 +156,13 @@ pub(crate) enum Message {
     /// Turns down the seat in the segment at this key. The descriptor brings the inviter up to date.
     Decline(Key, Arc<NodeDescriptor>),
 
+    /// Asks the receiver's feed for its next batch of changes.
+    Follow {
+        call: CallId,
+        topic: Topic,
+        after: Timestamp,
+    },
+
     /// Asks for a `Report`, on behalf of an operator.
     Enquiry,
     Report(Box<Report>),
@@ -215,6 +226,13 @@ pub(crate) enum Request {
     /// Drops the fence. The replica then proposes only timestamps above `at`.
     Release { id: FenceId, at: Timestamp },
 
+    /// Lists the writes in a span of time.
+    Changes(ChangeQuery),
+    /// Is answered once something in `range` has been written above `after`. It is forgotten after a few seconds.
+    AwaitWrite { range: KeyRange, after: Timestamp },
+    /// Is answered with `Settled` once the writers that have locks in `range` are decided.
+    AwaitWriters { range: KeyRange },
+
     /// Locks and logs a transaction's part in this segment.
     Prepare(Arc<Prepare>),
     /// Asks for a stamp, once the transaction holds all its locks.
@@ -267,7 +285,11 @@ impl Request {
     pub fn is_new_work(&self) -> bool {
         matches!(
             self,
-            Request::Fetch { .. } | Request::Read { .. } | Request::SharePage(_) | Request::Prepare(_)
+            Request::Fetch { .. }
+                | Request::Read { .. }
+                | Request::Changes(_)
+                | Request::SharePage(_)
+                | Request::Prepare(_)
         )
     }
 
@@ -329,6 +351,21 @@ pub(crate) enum Reply {
     },
     /// The token of the fence, if it had not been dropped.
     Released(Option<FenceToken>),
+
+    ChangePage(Box<ChangePage>),
+    /// The span of a `Changes` begins below the history GC timestamp, which is `oldest`.
+    ChangesCollected {
+        oldest: Timestamp,
+    },
+    /// Answers an `AwaitWrite` with the timestamp of a write.
+    Written {
+        at: Timestamp,
+    },
+    /// Answers a `Follow`, as do the next two.
+    Batch(Arc<ChangeBatch>),
+    NoBatchYet,
+    /// The feed has enough children, and this is one of them.
+    FollowInstead(Peer),
 
     Prepared(Prepared),
     /// The prepare met a lock that it may not wait for, or what the transaction read has changed.
@@ -404,6 +441,8 @@ impl Message {
                 readout.pages.iter().map(weigh).sum()
             }
             Message::Reply { reply: Reply::SharedPage { page, .. }, .. } => page.weight(),
+            Message::Reply { reply: Reply::ChangePage(page), .. } => page.weight(),
+            Message::Reply { reply: Reply::Batch(batch), .. } => batch.weight(),
             Message::Reply { reply: Reply::Chunk(chunk), .. } => Row::weigh(&chunk.rows),
             Message::Reply { reply: Reply::TxnStatePage(page), .. } => {
                 page.intents.iter().map(|intent| intent.part.weight()).sum()
@@ -414,8 +453,14 @@ impl Message {
         payload + 256
     }
 
-    /// Whether it belongs to a copy, and so should not queue in front of other messages.
+    /// Whether it belongs to a copy or has many changes, and so should not queue in front of other messages.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Message::Reply { reply: Reply::Chunk(chunk), .. } if !chunk.rows.is_empty())
+        match self {
+            Message::Reply { reply: Reply::Chunk(chunk), .. } => !chunk.rows.is_empty(),
+            Message::Reply { reply: Reply::ChangePage(_) | Reply::Batch(_), .. } => {
+                self.weight() > BULK_CHANGES_BYTES
+            }
+            _ => false,
+        }
     }
 }

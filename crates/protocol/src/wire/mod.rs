@@ -2,6 +2,7 @@
 
 mod alert;
 mod call;
+mod changes;
 mod gossip;
 mod heartbeat;
 mod holds;
@@ -17,6 +18,7 @@ mod view;
 
 pub(crate) use alert::{Alert, Reach};
 pub(crate) use call::{Ballot, CallId, Caller, TaskId};
+pub(crate) use changes::{ChangePage, ChangeQuery};
 pub(crate) use gossip::{
     Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, Pulse, RingPlace, Shed, Symptoms,
 };

@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Key, LeaseId, Timestamp, Value};
+use crate::types::{Entry, Key, LeaseId, Timestamp, Value};
 
 const ROW_OVERHEAD: usize = 32;
 /// Set in an encoded generation if a lease follows it. A key without a lease so pays nothing for them.
@@ -85,6 +85,18 @@ impl Row {
 
     pub fn weigh(rows: &[Row]) -> usize {
         rows.iter().map(Row::weight).sum()
+    }
+
+    pub fn into_entry(self) -> Entry {
+        let Row { key, version, value } = self;
+        Entry {
+            key,
+            value,
+            created: version.created,
+            modified: version.at,
+            generation: version.generation,
+            lease: version.lease,
+        }
     }
 
     pub fn without_value(&self) -> Row {

@@ -35,6 +35,5 @@ async fn etcd_client_works_across_all_nodes() -> Result<(), Error> {
     assert!(!client.member_list().await?.members().is_empty());
     let is_unimplemented = |error| matches!(error, Error::GRpcStatus(it) if it.code() == Code::Unimplemented);
     assert!(client.lease_grant(10, None).await.is_err_and(is_unimplemented));
-    assert!(client.watch("grass/", None).await.is_err_and(is_unimplemented));
     Ok(())
 }

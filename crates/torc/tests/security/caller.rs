@@ -164,6 +164,28 @@ impl Caller {
         })
     }
 
+    /// The first response to a watch, over gRPC and over JSON.
+    pub async fn watch(
+        &self,
+        node: SocketAddr,
+        create: &pb::WatchCreateRequest,
+    ) -> Result<[pb::WatchResponse; 2]> {
+        let request_union = Some(pb::watch_request::RequestUnion::CreateRequest(create.clone()));
+        let request = pb::WatchRequest { request_union };
+        let (calls, connection) = h2::client::handshake(self.connect(node, "h2").await?).await?;
+        tokio::spawn(connection);
+        let first_piece = async |head, body: Bytes| {
+            let (answer, mut stream) = calls.clone().ready().await?.send_request(head, false)?;
+            stream.send_data(body, true)?;
+            anyhow::Ok(answer.await?.into_body().data().await.context("no response")??)
+        };
+        let framed = first_piece(grpc_head("Watch/Watch"), message::encode(&request)).await?;
+        let json_head = Request::post("http://node/v3/watch").body(())?;
+        let line = first_piece(json_head, serde_json::to_vec(&request)?.into()).await?;
+        let mut line: serde_json::Value = serde_json::from_slice(&line)?;
+        Ok([prost::Message::decode(&framed[5..])?, serde_json::from_value(line["result"].take())?])
+    }
+
     async fn grpc(&self, node: SocketAddr, method: &str, body: Bytes) -> Result<Reception> {
         let (calls, connection) = h2::client::handshake(self.connect(node, "h2").await?).await?;
         tokio::spawn(connection);

@@ -108,6 +108,25 @@ async fn a_request_that_reaches_outside_the_prefixes_is_refused_whole() {
 }
 
 #[tokio::test]
+async fn a_watch_that_reaches_outside_the_prefixes_is_cancelled_as_it_is_created() {
+    let fleet = Fleet::found_with_tls(5).await;
+    fleet.authority(
+        "certify bot --role read-write --prefix bot/ --prefix x --read-prefix article/ --read-prefix y",
+    );
+    let (bot, donor) = (Caller::client(&fleet, "bot"), Caller::node(&fleet, &fleet[1].invitation));
+    for (key, range_end, may_read, _) in RANGES {
+        let request =
+            pb::WatchCreateRequest { key: key.into(), range_end: range_end.into(), ..Default::default() };
+        for (caller, is_allowed) in [(&bot, may_read), (&donor, false)] {
+            for created in caller.watch(fleet[0].client, &request).await.unwrap() {
+                let is_denied = created.canceled && created.cancel_reason.ends_with("permission denied");
+                assert_eq!((created.created, is_denied), (true, !is_allowed), "{request:?}: {created:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_largest_certificate_works_with_etcdctl_and_commands_explain_a_limit() {
     let fleet = Fleet::found_with_tls(5).await;
     let node = fleet[0].client;

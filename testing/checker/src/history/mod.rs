@@ -5,11 +5,13 @@
 mod display;
 mod request;
 mod response;
+mod watch;
 
 use serde::{Deserialize, Serialize};
 
 pub use request::{Compare, Operand, Read, Relation, Request, Span, Step};
 pub use response::{Answer, Entry, Page, Response};
+pub use watch::{Creation, Event, Notice, Watch};
 
 pub type Key = String;
 /// No two puts of one history may write the same value: a value names its writer.

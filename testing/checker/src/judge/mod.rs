@@ -21,22 +21,30 @@ mod reads;
 mod suspects;
 mod timeline;
 mod view;
+mod watches;
 
-use crate::history::{Operation, Outcome, Time};
+use crate::history::{Operation, Outcome, Time, Watch};
 use crate::violation::{Anomaly, Violation};
 
 /// Judges `history`, which must hold every write ever made to the keys that it reads, in any order.
 ///
 /// An operation costs a step for each key that its spans ever held; a page, only as far as it reached.
 pub fn check(history: &[Operation]) -> Result<(), Violation> {
-    judge(history).map_err(|finding| Violation {
+    check_with_watches(history, &[])
+}
+
+/// Also judges what `watches` were told. In a violation, their events appear as reads by clients from 1,000,000 on.
+pub fn check_with_watches(history: &[Operation], watches: &[Watch]) -> Result<(), Violation> {
+    let history = [history, &watches::as_reads(watches)].concat();
+    judge(&history, watches).map_err(|finding| Violation {
         anomaly: finding.anomaly,
         explanation: finding.explanation,
         evidence: finding.operations.into_iter().map(|index| (index, history[index].clone())).collect(),
     })
 }
 
-fn judge(history: &[Operation]) -> Verdict {
+fn judge(history: &[Operation], watches: &[Watch]) -> Verdict {
+    watches::check_form(watches)?;
     form::check(history)?;
     let effects = effects::resolve(history)?;
     let mut timelines = timeline::Timelines::build(history, &effects)?;
@@ -44,6 +52,7 @@ fn judge(history: &[Operation]) -> Verdict {
     let views = view::Views::new(history, &effects);
     let mut dependencies = reads::check(&views, &mut timelines)?;
     counters::check(&mut timelines)?;
+    watches::check_against_writes(history, &timelines, watches)?;
     suspects.account_for(&mut timelines)?;
     predicates::check(&views, &timelines, &suspects, &mut dependencies)?;
     order::check(history, &timelines, &dependencies)

@@ -118,7 +118,8 @@ impl World {
     /// Has the checker judge every call so far; the open ones may or may not take effect.
     pub fn judge(&self) -> Result<(), String> {
         let history: Vec<_> = self.calls.ended.iter().chain(self.calls.open.values()).cloned().collect();
-        torc_checker::check(&history).map_err(|violation| format!("wrong answer: {violation}"))
+        torc_checker::check_with_watches(&history, &self.watchers.record)
+            .map_err(|violation| format!("wrong answer: {violation}"))
     }
 
     /// Without a `result`, the node went down first.

@@ -17,6 +17,7 @@ mod trace;
 mod translate;
 mod twins;
 mod wal;
+mod watchers;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -45,6 +46,7 @@ use ring_time::RingTime;
 pub(crate) use schedule::Schedule;
 pub use trace::Trace;
 use twins::Twins;
+use watchers::Watchers;
 
 /// More packets in flight than this, for each machine, is a storm that feeds itself.
 const MAX_BACKLOG: usize = 20_000;
@@ -90,7 +92,15 @@ pub(crate) struct Weather {
 enum WorldEvent {
     Arrival(Envelope),
     Turn(MachineId),
-    SyncDone { machine: MachineId, start: u32, ticket: SyncTicket, token: BootToken, batches: usize },
+    /// This watcher asks again.
+    Watch(usize),
+    SyncDone {
+        machine: MachineId,
+        start: u32,
+        ticket: SyncTicket,
+        token: BootToken,
+        batches: usize,
+    },
 }
 
 pub struct World {
@@ -103,6 +113,7 @@ pub struct World {
     machines: Vec<Machine>,
     network: Network,
     calls: Calls,
+    watchers: Watchers,
     destroyed: BTreeMap<NodeId, Duration>,
     twins: Vec<Twins>,
     /// Of the processes that have ended.
@@ -135,6 +146,7 @@ impl World {
             machines: Vec::new(),
             network,
             calls: Calls::default(),
+            watchers: Watchers::default(),
             destroyed: BTreeMap::new(),
             past_events: Events::default(),
             acting: None,
@@ -172,6 +184,7 @@ impl World {
             self.now = at;
             match event {
                 WorldEvent::Turn(machine) => return Some(self.take_turn(machine)),
+                WorldEvent::Watch(watcher) => self.follow(watcher),
                 WorldEvent::Arrival(Envelope { from, to, packet, .. }) => {
                     self.feed(to, Input::Packet { from, packet });
                 }

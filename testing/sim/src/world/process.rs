@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use torc_protocol::BootToken;
 use torc_protocol::api::Transaction;
+use torc_protocol::changes::{Follow, FollowError};
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::{Instant, Timestamp};
@@ -35,6 +36,11 @@ pub(super) enum Input {
     Request {
         call: CallId,
         transaction: Transaction,
+        timeout: Duration,
+    },
+    Follow {
+        call: CallId,
+        follow: Follow,
         timeout: Duration,
     },
     Synced(SyncTicket),
@@ -106,6 +112,10 @@ impl Process {
                 Input::Hold(at) => self.node.hold(now, at),
                 Input::WallClock => self.node.note_wall_clock(now, wall),
                 Input::Leave => self.node.leave(now),
+                Input::Follow { call, follow, timeout } => {
+                    self.owed.insert(call, now + timeout);
+                    self.node.follow(now, RequestId(call.0), follow, timeout);
+                }
                 Input::Request { call, transaction, timeout } => {
                     self.owed.insert(call, now + timeout);
                     self.node.submit(now, RequestId(call.0), transaction, timeout);
@@ -116,7 +126,7 @@ impl Process {
         self.node.take_outputs(now, &mut outputs);
 
         for output in &outputs {
-            if let Output::Answer { request, .. } = output {
+            if let Output::Answer { request, .. } | Output::Changes { request, .. } = output {
                 let call = CallId(request.0);
                 assert!(self.owed.remove(&call).is_some(), "an answer to {call:?}, which was not owed one");
             }
@@ -269,6 +279,7 @@ impl World {
                 Output::Answer { request, result, trace } => {
                     self.end_call(CallId(request.0), Some(result), trace)
                 }
+                Output::Changes { request, result } => self.end_follow(CallId(request.0), result),
                 Output::Sync(ticket, token) => self.begin_sync(id, ticket, token),
                 Output::Report(_) => unreachable!("no simulated node draws the ring"),
                 Output::Transition(transition) => self.note(format_args!("{id:?} reports: {transition}")),
@@ -356,11 +367,15 @@ impl World {
         }
         self.past_events.add_all(process.node.events());
         let unread = process.inbox.iter().filter_map(|input| match input {
-            Input::Request { call, .. } => Some(*call),
+            Input::Request { call, .. } | Input::Follow { call, .. } => Some(*call),
             _ => None,
         });
         for call in process.owed.into_keys().chain(unread) {
-            self.end_call(call, None, None);
+            if Self::is_watchers_call(call) {
+                self.end_follow(call, Err(FollowError::Unavailable));
+            } else {
+                self.end_call(call, None, None);
+            }
         }
     }
 }

@@ -74,6 +74,12 @@ impl RingTime {
         assert!(!is_too_early, "compacted too early: {operation}");
     }
 
+    /// For a watch that was cancelled as compacted, when it had been told of everything up to `after`.
+    pub fn check_watch_compacted(&self, now: Duration, history: Duration, after: Timestamp) {
+        let latest_time = self.origin + now + self.explained_lead();
+        assert!(after < latest_time - history, "a watch after {after:?} was compacted too early");
+    }
+
     pub fn hold_is_in_force(&self, now: Duration) -> bool {
         self.held.is_some_and(|held| self.is_younger_than(now, held, HOLD_LASTS))
     }

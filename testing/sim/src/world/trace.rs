@@ -79,6 +79,7 @@ impl World {
                     self.note(format_args!("{id:?} <- {from:?} {:?}", packet.kinds().collect::<Vec<_>>()));
                 }
                 Input::Request { call, .. } => self.note(format_args!("{id:?} <- {call:?}")),
+                Input::Follow { follow, .. } => self.note(format_args!("{id:?} <- {follow:?}")),
                 Input::Synced(ticket) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
                 Input::Leave
                 | Input::DeclareLost(_)

@@ -5,6 +5,7 @@ use torc_checker::{self as checker, Request, Response, Span, Step};
 use torc_protocol::api::{
     Answer, Condition, Detail, Effect, Entry, Operand, Operation, Page, Read, Relation, Transaction,
 };
+use torc_protocol::changes::KeyChange;
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::time::Timestamp;
 
@@ -29,7 +30,7 @@ pub fn response(request: &Request, Answer { timestamp, outcome }: Answer) -> Res
     }
 }
 
-fn range(span: &Span) -> KeyRange {
+pub fn range(span: &Span) -> KeyRange {
     KeyRange::new(span.start.clone(), span.end.clone())
 }
 
@@ -85,6 +86,16 @@ fn answer(step: &Step, effects: &mut impl Iterator<Item = Effect>) -> Option<che
 
 fn page(Page { entries, more, count }: Page) -> checker::Page {
     checker::Page { entries: entries.into_iter().map(entry).collect(), more, count: count as usize }
+}
+
+pub fn event(change: &KeyChange) -> checker::Event {
+    let written = entry(change.entry.clone());
+    checker::Event {
+        key: written.key.clone(),
+        revision: written.mod_revision,
+        entry: (!change.is_deletion()).then_some(written),
+        previous: change.previous.clone().map(entry),
+    }
 }
 
 fn entry(entry: Entry) -> checker::Entry {

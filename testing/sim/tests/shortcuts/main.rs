@@ -53,6 +53,12 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::HideRestarts
         | Bug::TrustWallClock
         | Bug::CountUnseenTime
+        | Bug::ChangesIgnoreIntents
+        | Bug::ChangesWithoutMark
+        | Bug::ChangesSkipCollected
+        | Bug::ChangesFromOneReplica
+        | Bug::ChangesEndWithFirstPage
+        | Bug::WatchFromOwnClock
         | Bug::NeverRetain => return None,
         Bug::BaseWithoutMajority
         | Bug::ThinClaimsCursor

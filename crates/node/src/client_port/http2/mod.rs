@@ -20,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::unconstrained;
 use torc_etcd_api::Backend;
 use torc_etcd_api::grpc::{self, Cork};
+use torc_etcd_api::json::AnswerBody;
 
 use super::Client;
 
@@ -100,7 +101,20 @@ async fn route(
     mut respond: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
     let (head, body) = client.route(request.map(body_of)).await.into_parts();
-    respond.send_response(Response::from_parts(head, ()), false)?.send_data(body, true)
+    let mut outgoing = respond.send_response(Response::from_parts(head, ()), false)?;
+    let mut pieces = match body {
+        AnswerBody::Whole(bytes) => return outgoing.send_data(bytes, true),
+        AnswerBody::Streamed(body) => body.into_data_stream(),
+    };
+    loop {
+        tokio::select! {
+            reset = poll_fn(|context| outgoing.poll_reset(context)) => return Err(reset?.into()),
+            piece = pieces.next() => match piece {
+                Some(Ok(bytes)) => grpc::send_as_read(&mut outgoing, bytes).await?,
+                Some(Err(_)) | None => return outgoing.send_data(Bytes::new(), true),
+            },
+        }
+    }
 }
 
 fn body_of(mut stream: RecvStream) -> Body {

@@ -1,7 +1,7 @@
 //! What HTTP/2 clients may do, against a backend that answers when it is told to.
 
 use std::net::Ipv4Addr;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::http::HeaderMap;
@@ -11,6 +11,7 @@ use tokio::sync::{oneshot, watch};
 use torc_etcd_api::grpc::{MEDIA_TYPE, message};
 use torc_etcd_api::{Budget, Executed, Identity, Overview, Rights, json, pb};
 use torc_protocol::api::{Answer, Effect, Entry, MAX_REQUEST_BYTES, Outcome, Page, Transaction};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::time::Timestamp;
 
 use super::*;
@@ -42,6 +43,10 @@ impl Backend for Gate {
         let page = Page { entries: vec![entry], more: false, count: 1 };
         let outcome = Outcome { conditions_held: true, effects: vec![Effect::Read(page)] };
         Executed::untraced(Ok(Answer { timestamp, outcome }))
+    }
+
+    async fn follow(&self, _: Follow, _: Duration) -> Result<Arc<ChangeBatch>, FollowError> {
+        std::future::pending().await
     }
 
     fn rights(&self) -> &Rights {

@@ -54,7 +54,7 @@ pub(crate) fn whole_buckets(at: Timestamp) -> Timestamp {
     Timestamp(bucket_of(at.next()) << BUCKET_BITS).previous()
 }
 
-pub(super) fn end_of_bucket(at: Timestamp) -> Timestamp {
+pub(crate) fn end_of_bucket(at: Timestamp) -> Timestamp {
     Timestamp(at.0 | ((1 << BUCKET_BITS) - 1))
 }
 

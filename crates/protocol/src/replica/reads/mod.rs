@@ -1,5 +1,6 @@
 //! A replica's side of every kind of read.
 
+pub(super) mod changes;
 pub(super) mod concurrent_writers;
 pub(super) mod fenced;
 pub(super) mod last_writes;
@@ -8,3 +9,4 @@ pub(super) mod point;
 pub(super) mod range;
 pub(super) mod readout;
 pub(super) mod recent_writes;
+pub(super) mod sleepers;

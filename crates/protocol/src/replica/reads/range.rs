@@ -140,6 +140,7 @@ impl Participant {
 
     pub fn forget_stale_readers(&mut self, now: Instant) {
         self.parked.retain(|parked| now - parked.since < MAX_PARKED_FOR);
+        self.sleepers.forget_stale(now);
     }
 
     fn answer(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, pending: PendingReply) {

@@ -1,0 +1,33 @@
+//! A call that streams is a function from a [`Streaming`] to a stream of responses, over gRPC and JSON alike.
+//!
+//! The responses are taken only as fast as the client reads them. An error ends the call, and the function's stream is
+//! dropped when the client goes away.
+
+use axum::http::HeaderMap;
+use futures_util::stream::BoxStream;
+
+use crate::memory::Account;
+use crate::service::Reply;
+
+pub struct Streaming<B, In> {
+    pub backend: B,
+    /// The connection's, for whatever the call keeps while it lasts.
+    pub account: Account,
+    /// The client would rather have an error than wait at a node that cannot serve.
+    pub requires_leader: bool,
+    /// They may end long before the call does.
+    pub requests: BoxStream<'static, Reply<In>>,
+}
+
+impl<B, In> Streaming<B, In> {
+    pub fn new(
+        backend: B,
+        account: Account,
+        headers: &HeaderMap,
+        requests: BoxStream<'static, Reply<In>>,
+    ) -> Self {
+        let is_set = |name| headers.get(name).is_some_and(|value| value == "true");
+        let requires_leader = is_set("hasleader") || is_set("grpc-metadata-hasleader");
+        Self { backend, account, requires_leader, requests }
+    }
+}

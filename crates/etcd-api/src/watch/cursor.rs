@@ -1,0 +1,56 @@
+//! Follows a range through the backend.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic};
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
+
+use crate::backend::Backend;
+
+/// Longer than a quiet range goes without an empty batch.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+
+/// Asks once. After `Unavailable` or `Overloaded`, the caller may ask again at once.
+pub async fn follow(
+    backend: &impl Backend,
+    topic: Topic,
+    position: FollowFrom,
+) -> Result<Arc<ChangeBatch>, FollowError> {
+    match backend.follow(Follow { topic, position }, TIMEOUT).await {
+        Err(error @ (FollowError::Unavailable | FollowError::Overloaded)) => {
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+            Err(error)
+        }
+        result => result,
+    }
+}
+
+/// A position in the changes of a range, for a call that waits for something to happen there.
+pub struct Cursor {
+    topic: Topic,
+    after: Timestamp,
+}
+
+#[expect(dead_code, reason = "only a session follows ranges so far")]
+impl Cursor {
+    pub fn after(range: KeyRange, after: Timestamp) -> Self {
+        Self { topic: Topic { range, with_previous: false }, after }
+    }
+
+    /// Waits for as long as the ring cannot serve, so the only error is `Collected`. The batch may be empty.
+    pub async fn next(&mut self, backend: &impl Backend) -> Result<Arc<ChangeBatch>, FollowError> {
+        loop {
+            match follow(backend, self.topic.clone(), FollowFrom::After(self.after)).await {
+                Ok(batch) => {
+                    self.after = batch.until;
+                    return Ok(batch);
+                }
+                Err(FollowError::Unavailable | FollowError::Overloaded) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! One `Watch` call: the watches that its client creates and cancels, and the responses of them all.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures_util::stream::{self, FuturesOrdered, FuturesUnordered};
+use futures_util::{FutureExt, Stream, StreamExt};
+use tokio::time::{Instant, sleep_until};
+use tonic::Status;
+use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, Topic};
+use torc_protocol::time::Timestamp;
+
+use super::cursor::follow;
+use super::responses::with_events;
+use super::watcher::Watcher;
+use crate::backend::Backend;
+use crate::error::no_leader;
+use crate::memory::Charge;
+use crate::pb;
+use crate::pb::watch_request::RequestUnion;
+use crate::service::{Reply, Service};
+use crate::streaming::Streaming;
+
+/// The id of a response that is about no one watch.
+const NO_WATCH: i64 = -1;
+/// What a watch takes without its keys.
+const WATCH_BYTES: usize = 2 << 10;
+const MAX_REQUESTS_AT_ONCE: usize = 64;
+/// A watch that asked for it hears this often how far it has got, if it hears nothing else.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// A request for progress is dropped if some watch has not caught up by then, as etcd drops it.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub fn watch<B: Backend>(
+    call: Streaming<B, pb::WatchRequest>,
+) -> impl Stream<Item = Reply<pb::WatchResponse>> + Send + use<B> {
+    let session = Session {
+        call,
+        has_requests: true,
+        preparing: FuturesOrdered::new(),
+        watches: BTreeMap::new(),
+        following: FuturesUnordered::new(),
+        next_id: 0,
+        last_event: Timestamp::ZERO,
+        barrier: None,
+        unsent: VecDeque::new(),
+    };
+    stream::try_unfold(session, async |mut session| {
+        Ok(session.next().await?.map(|response| (response, session)))
+    })
+}
+
+/// A request, with whatever had to be found out for it. Requests take effect in the order in which they came.
+enum Prepared {
+    Create(Watcher, Timestamp),
+    Refuse(String),
+    Cancel(i64),
+    /// With a revision of the present.
+    Progress(Timestamp),
+    Nothing,
+}
+
+struct Watch {
+    watcher: Watcher,
+    /// The client has been given every change up to here.
+    after: Timestamp,
+    last_told: Instant,
+    following: Option<AbortHandle>,
+    _charge: Charge,
+}
+
+/// One notice of progress speaks for all of a call's watches, and clients resume each of them from its revision. So it
+/// must be sent when they have all got exactly that far, and those that get there first wait for the others.
+struct Barrier {
+    revision: Timestamp,
+    gives_up: Instant,
+    /// How many watches have yet to reach it.
+    behind: usize,
+}
+
+type Followed = (i64, Reply<Result<Arc<ChangeBatch>, FollowError>>);
+
+struct Session<B> {
+    call: Streaming<B, pb::WatchRequest>,
+    has_requests: bool,
+    preparing: FuturesOrdered<BoxFuture<'static, Reply<Prepared>>>,
+    watches: BTreeMap<i64, Watch>,
+    following: FuturesUnordered<Abortable<BoxFuture<'static, Followed>>>,
+    next_id: i64,
+    /// The highest revision of any change that has been passed on.
+    last_event: Timestamp,
+    barrier: Option<Barrier>,
+    unsent: VecDeque<pb::WatchResponse>,
+}
+
+impl<B: Backend> Session<B> {
+    async fn next(&mut self) -> Reply<Option<pb::WatchResponse>> {
+        while self.unsent.is_empty() {
+            let takes_requests = self.has_requests && self.preparing.len() < MAX_REQUESTS_AT_ONCE;
+            let gives_up = self.barrier.as_ref().map(|barrier| barrier.gives_up);
+            tokio::select! {
+                request = self.call.requests.next(), if takes_requests => match request {
+                    Some(request) => self.prepare(request?),
+                    None => self.has_requests = false,
+                },
+                Some(prepared) = self.preparing.next(), if gives_up.is_none() => self.carry_out(prepared?),
+                Some(followed) = self.following.next() => {
+                    if let Ok((id, result)) = followed {
+                        self.take_in(id, result?);
+                    }
+                }
+                () = sleep_until(gives_up.unwrap_or_else(Instant::now)), if gives_up.is_some() => self.lift_barrier(),
+                else => return Ok(None),
+            }
+        }
+        Ok(self.unsent.pop_front())
+    }
+
+    fn prepare(&mut self, request: pb::WatchRequest) {
+        let backend = self.call.backend.clone();
+        let requires_leader = self.call.requires_leader;
+        self.preparing.push_back(Box::pin(async move {
+            Ok(match request.request_union {
+                Some(RequestUnion::CreateRequest(create)) => match Watcher::of(&create, backend.rights()) {
+                    Ok(watcher) => {
+                        let after = match watcher.after {
+                            Some(after) => after,
+                            None => present(&backend, &watcher.topic, requires_leader).await?,
+                        };
+                        Prepared::Create(watcher, after)
+                    }
+                    Err(reason) => Prepared::Refuse(reason),
+                },
+                Some(RequestUnion::CancelRequest(cancel)) => Prepared::Cancel(cancel.watch_id),
+                Some(RequestUnion::ProgressRequest(_)) => {
+                    let probed = Service(&backend).probe(None, PROGRESS_TIMEOUT).await;
+                    probed.map_or(Prepared::Nothing, Prepared::Progress)
+                }
+                None => Prepared::Nothing,
+            })
+        }));
+    }
+
+    fn carry_out(&mut self, prepared: Prepared) {
+        match prepared {
+            Prepared::Create(watcher, after) => {
+                if let Err(reason) = self.create(watcher, after) {
+                    self.refuse(reason);
+                }
+            }
+            Prepared::Refuse(reason) => self.refuse(reason),
+            Prepared::Cancel(id) => self.cancel(id, String::new(), Timestamp::ZERO),
+            Prepared::Progress(present) => self.raise_barrier(present.max(self.last_event.next())),
+            Prepared::Nothing => {}
+        }
+    }
+
+    fn create(&mut self, watcher: Watcher, after: Timestamp) -> Result<(), String> {
+        while self.watches.contains_key(&self.next_id) {
+            self.next_id += 1;
+        }
+        let id = watcher.id.unwrap_or(self.next_id);
+        if self.watches.contains_key(&id) {
+            return Err("mvcc: duplicate watch ID provided on the WatchStream".to_owned());
+        }
+        let range = &watcher.topic.range;
+        let mut charge = self.call.account.charge_nothing();
+        let key_bytes = range.start.len() + range.end.key().map_or(0, |end| end.len());
+        charge.add(WATCH_BYTES + key_bytes).map_err(|full| Status::from(full).message().to_owned())?;
+        if watcher.id.is_none() {
+            self.next_id += 1;
+        }
+        let last_told = Instant::now();
+        self.watches
+            .insert(id, Watch { watcher, after, last_told, following: None, _charge: charge.standing() });
+        self.unsent.push_back(pb::WatchResponse { created: true, ..self.blank(id, after) });
+        self.follow(id);
+        Ok(())
+    }
+
+    fn refuse(&mut self, cancel_reason: String) {
+        let blank = self.blank(NO_WATCH, Timestamp::ZERO);
+        self.unsent.push_back(pb::WatchResponse { created: true, canceled: true, cancel_reason, ..blank });
+    }
+
+    fn cancel(&mut self, id: i64, cancel_reason: String, compact_revision: Timestamp) {
+        let Some(watch) = self.watches.remove(&id) else { return };
+        if let Some(following) = watch.following {
+            following.abort();
+        }
+        let compact_revision = compact_revision.0.cast_signed();
+        let blank = self.blank(id, watch.after);
+        self.unsent.push_back(pb::WatchResponse { canceled: true, cancel_reason, compact_revision, ..blank });
+        if self.barrier.as_ref().is_some_and(|barrier| watch.after < barrier.revision) {
+            self.note_arrival_at_barrier();
+        }
+    }
+
+    /// Asks for the watch's next batch, in place of any that it was waiting for.
+    fn follow(&mut self, id: i64) {
+        let Some(watch) = self.watches.get_mut(&id) else { return };
+        if let Some(following) = watch.following.take() {
+            following.abort();
+        }
+        let position = match &self.barrier {
+            None => FollowFrom::After(watch.after),
+            Some(barrier) if watch.after < barrier.revision => FollowFrom::PromptlyAfter(watch.after),
+            Some(_) => return,
+        };
+        let backend = self.call.backend.clone();
+        let topic = watch.watcher.topic.clone();
+        let requires_leader = self.call.requires_leader;
+        let next_batch = async move {
+            let result = follow(&backend, topic.clone(), position).await;
+            // A watch of the future gets no batches either, so only a second question tells.
+            if requires_leader && matches!(result, Err(FollowError::Unavailable)) {
+                present(&backend, &topic, true).await?;
+            }
+            Ok(result)
+        };
+        let (future, handle) = abortable(next_batch.map(move |result| (id, result)).boxed());
+        self.following.push(future);
+        watch.following = Some(handle);
+    }
+
+    fn take_in(&mut self, id: i64, result: Result<Arc<ChangeBatch>, FollowError>) {
+        match result {
+            Ok(batch) => self.pass_on(id, &batch),
+            Err(FollowError::Unavailable | FollowError::Overloaded) => {}
+            Err(FollowError::Collected { oldest }) => {
+                let reason = "etcdserver: mvcc: required revision has been compacted";
+                self.cancel(id, reason.to_owned(), oldest.next());
+            }
+            Err(error @ FollowError::TooLarge) => {
+                self.cancel(id, format!("torc: {error}; watch without prev_kv"), Timestamp::ZERO)
+            }
+        }
+        self.follow(id);
+    }
+
+    fn pass_on(&mut self, id: i64, batch: &ChangeBatch) {
+        let barrier = self.barrier.as_ref().map(|barrier| barrier.revision);
+        let until = barrier.map_or(batch.until, |barrier| barrier.min(batch.until));
+        let blank = self.blank(id, until);
+        let Some(watch) = self.watches.get_mut(&id) else { return };
+        let changes = &batch.changes[..batch.changes.len() - batch.above(until).len()];
+        if let Some(last) = changes.last() {
+            self.last_event = self.last_event.max(last.entry.modified);
+        }
+        watch.after = until;
+        let mut responses = with_events(&blank, &watch.watcher, changes, until);
+        if responses.is_empty()
+            && watch.watcher.wants_progress
+            && watch.last_told.elapsed() >= PROGRESS_INTERVAL
+        {
+            responses.push(blank);
+        }
+        if !responses.is_empty() {
+            watch.last_told = Instant::now();
+        }
+        self.unsent.extend(responses);
+        if barrier == Some(until) {
+            self.note_arrival_at_barrier();
+        }
+    }
+
+    fn raise_barrier(&mut self, revision: Timestamp) {
+        let behind = self.watches.values().filter(|watch| watch.after < revision).count();
+        if behind == 0 {
+            return self.unsent.push_back(self.blank(NO_WATCH, revision));
+        }
+        self.barrier = Some(Barrier { revision, gives_up: Instant::now() + PROGRESS_TIMEOUT, behind });
+        self.follow_all();
+    }
+
+    fn note_arrival_at_barrier(&mut self) {
+        let Some(barrier) = &mut self.barrier else { return };
+        barrier.behind -= 1;
+        if barrier.behind == 0 {
+            let revision = barrier.revision;
+            self.unsent.push_back(self.blank(NO_WATCH, revision));
+            self.lift_barrier();
+        }
+    }
+
+    fn lift_barrier(&mut self) {
+        self.barrier = None;
+        self.follow_all();
+    }
+
+    fn follow_all(&mut self) {
+        for id in Vec::from_iter(self.watches.keys().copied()) {
+            self.follow(id);
+        }
+    }
+
+    fn blank(&self, watch_id: i64, revision: Timestamp) -> pb::WatchResponse {
+        let header = Some(Service(&self.call.backend).header(revision));
+        pb::WatchResponse { header, watch_id, ..Default::default() }
+    }
+}
+
+/// The revision after which a watch from now begins.
+async fn present(backend: &impl Backend, topic: &Topic, requires_leader: bool) -> Reply<Timestamp> {
+    loop {
+        match follow(backend, topic.clone(), FollowFrom::Now).await {
+            Ok(batch) => return Ok(batch.until),
+            Err(FollowError::Unavailable) if requires_leader => return Err(no_leader()),
+            Err(_) => {}
+        }
+    }
+}

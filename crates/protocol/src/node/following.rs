@@ -1,0 +1,79 @@
+//! Hands each request for changes to a feed that can serve it, and starts one if there is none.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::state_machine::Node;
+use super::tasks::Task;
+use crate::io::RequestId;
+use crate::types::changes::{Follow, FollowError, FollowFrom, Topic};
+use crate::types::{Instant, Timestamp};
+use crate::watch::{Feed, Follower, Present};
+use crate::wire::{Reply, TaskId};
+
+const MAX_TOPICS: usize = 1 << 16;
+const MAX_BEGINNING: usize = 256;
+
+impl Node {
+    /// Ends in one [`Output::Changes`](crate::Output::Changes), by its timeout at the latest.
+    pub fn follow(&mut self, now: Instant, request: RequestId, follow: Follow, timeout: Duration) {
+        self.cx.io.now = now;
+        let deadline = now + timeout;
+        let client = |wants_progress| Follower::Client { request, deadline, wants_progress };
+        match follow.position {
+            FollowFrom::Now if self.shared_by_feeds.beginning == MAX_BEGINNING => {
+                self.shared_by_feeds.answer(request, Err(FollowError::Overloaded))
+            }
+            FollowFrom::Now => {
+                self.shared_by_feeds.beginning += 1;
+                self.tasks.spawn(Task::Present(Box::new(Present::new(
+                    request,
+                    follow.topic.range,
+                    deadline,
+                ))));
+            }
+            FollowFrom::After(after) => self.add_follower(follow.topic, client(false), after),
+            FollowFrom::PromptlyAfter(after) => self.add_follower(follow.topic, client(true), after),
+        }
+    }
+
+    pub(super) fn add_follower(&mut self, topic: Topic, follower: Follower, after: Timestamp) {
+        let Self { cx, tasks, feeds, shared_by_feeds, .. } = self;
+        if feeds.len() >= MAX_TOPICS && !feeds.contains_key(&topic) {
+            return match follower {
+                Follower::Client { request, .. } => {
+                    shared_by_feeds.answer(request, Err(FollowError::Overloaded))
+                }
+                Follower::Child(caller) => cx.io.reply(caller, Reply::NotServing),
+            };
+        }
+        let of_topic = feeds.entry(topic.clone()).or_default();
+        let reach = |&id: &TaskId| match tasks.get_mut(id) {
+            Some(Task::Feed(feed)) => Some((feed.reach_from(after)?, id)),
+            _ => None,
+        };
+        // The foremost is chosen, so followers that have caught up come together in one feed.
+        let id = match of_topic.iter().filter_map(reach).max() {
+            Some((_, id)) => id,
+            None => {
+                let id = tasks.spawn(Task::Feed(Box::new(Feed::new(cx.io.now, topic, after))));
+                of_topic.push(id);
+                id
+            }
+        };
+        if let Some(Task::Feed(feed)) = tasks.get_mut(id) {
+            feed.add(&mut cx.io, shared_by_feeds, follower, after);
+        }
+        tasks.wake(id);
+    }
+}
+
+/// Takes a feed that has ended out of the index.
+pub(super) fn forget_feed(feeds: &mut BTreeMap<Topic, Vec<TaskId>>, topic: &Topic, id: TaskId) {
+    if let Some(of_topic) = feeds.get_mut(topic) {
+        of_topic.retain(|&other| other != id);
+        if of_topic.is_empty() {
+            feeds.remove(topic);
+        }
+    }
+}

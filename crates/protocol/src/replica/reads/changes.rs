@@ -1,0 +1,108 @@
+//! A replica's side of a watch: it lists the writes in a span of time, and says how far that list is complete.
+//!
+//! Nobody waits here. If a writer is undecided, the list ends below the lowest timestamp that it may commit at.
+
+use std::ops::ControlFlow;
+
+use super::parked::PendingReply;
+use crate::io::Io;
+use crate::replica::locks::table::ids;
+use crate::replica::mvcc::layout::{Timeline, end_of_bucket, whole_buckets};
+use crate::replica::mvcc::versions;
+use crate::replica::participant::Participant;
+use crate::replica::state::Replica;
+use crate::types::keys::successor;
+use crate::types::{Bug, Key, KeyRange, Table, Timestamp};
+use crate::wire::{Caller, ChangePage, ChangeQuery, Reply, size_of_row};
+
+impl Participant {
+    pub(in crate::replica) fn on_changes(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        query: &ChangeQuery,
+    ) {
+        let oldest = replica.watermarks.history_gc_ts;
+        if query.after < oldest && !io.planted(Bug::ChangesSkipCollected) {
+            return io.reply(caller, Reply::ChangesCollected { oldest });
+        }
+        if !io.planted(Bug::ChangesWithoutMark) {
+            self.mark(io, query.until);
+        }
+        let mut until = query.until;
+        if let Some(writer) = self.intents.writers_in(&query.range).min_by_key(|writer| writer.earliest)
+            && writer.earliest <= until
+            && !io.planted(Bug::ChangesIgnoreIntents)
+        {
+            until = writer.earliest.previous().max(query.after);
+            self.intents.note_blocking(writer.id);
+        }
+        let page = read_page(io, query, until);
+        replica.stats.traffic.note_read(&query.range.start, page.rows.len());
+        self.reply_marked(io, caller, query.until, Reply::ChangePage(Box::new(page)));
+    }
+
+    /// Replies with this node's clock once the writers that now have locks in `range` are decided.
+    pub(in crate::replica) fn on_await_writers(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        range: &KeyRange,
+    ) {
+        let writers = ids(self.intents.writers_in(range));
+        self.answer_when_decided(io, replica, caller, PendingReply::Settled, writers);
+    }
+}
+
+fn read_page(io: &Io, query: &ChangeQuery, until: Timestamp) -> ChangePage {
+    let store = io.disk.store();
+    let mut page =
+        ChangePage { until, stops_before: None, is_full: false, rows: Vec::new(), listed: Vec::new() };
+    if until <= query.after {
+        return page;
+    }
+    let mut bytes = 0;
+    let mut first = None;
+    let index = Timeline { table: Table::ChangeIndex, range: &query.range, after: query.after, until };
+    index.scan(store, &[], |entry| {
+        let key = entry.key();
+        if let Some(first) = &first
+            && bytes >= query.max_bytes
+        {
+            end_before(&mut page, first, key, entry.at);
+            return ControlFlow::Break(());
+        }
+        first.get_or_insert_with(|| (key.clone(), entry.at));
+        if !query.with_values {
+            bytes += size_of_row(&key, &[]);
+            page.listed.push((key, entry.at));
+        } else if let Some(row) = versions::exact(store, key, entry.at) {
+            bytes += row.weight();
+            page.rows.push(row);
+        }
+        ControlFlow::Continue(())
+    });
+    page
+}
+
+/// Ends a full page so that it has its `first` write, and not the write of `key` at `at`. The index is ordered by
+/// bucket, then by key and then by timestamp, so the page ends in the first of these in which the two differ.
+fn end_before(page: &mut ChangePage, first: &(Key, Timestamp), key: Key, at: Timestamp) {
+    let (first_key, first_at) = first;
+    let earlier_buckets = whole_buckets(at.previous());
+    if *first_at <= earlier_buckets {
+        page.until = earlier_buckets;
+    } else if *first_key < key {
+        page.until = page.until.min(end_of_bucket(at));
+        page.stops_before = Some(key);
+    } else {
+        page.until = at.previous();
+        page.stops_before = Some(successor(&key));
+    }
+    page.is_full = true;
+    let until = page.until;
+    page.rows.retain(|row| row.version.at <= until);
+    page.listed.retain(|&(_, at)| at <= until);
+}

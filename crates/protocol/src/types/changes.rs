@@ -1,0 +1,89 @@
+//! What a client asks in order to follow the changes of a range, and what it is told.
+//!
+//! A follower's whole state is one timestamp. It asks for the changes after that, and then asks again from the end of
+//! the batch that it got, at the same node or at any other.
+
+use serde::{Deserialize, Serialize};
+
+use super::api::Entry;
+use super::keys::KeyRange;
+use super::time::Timestamp;
+
+/// What is followed. All followers of one topic get the same changes, so they can share the reading.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Topic {
+    pub range: KeyRange,
+    /// Whether each change is to come with the entry that it replaced.
+    pub with_previous: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Follow {
+    pub topic: Topic,
+    pub position: FollowFrom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FollowFrom {
+    /// Asks where to begin. The answer is an empty batch, whose end is at or above every write in the range that was
+    /// acknowledged before the request, and below every write that begins after the answer.
+    Now,
+    /// Waits for changes after this timestamp. While there are none, an empty batch comes every few seconds.
+    After(Timestamp),
+    /// Like `After`, for a follower that wants to hear at once even that nothing has changed.
+    PromptlyAfter(Timestamp),
+}
+
+/// Every change in a range with a timestamp above `after` and up to `until`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeBatch {
+    pub after: Timestamp,
+    pub until: Timestamp,
+    /// In the order of their timestamps, and then of their keys.
+    pub changes: Vec<KeyChange>,
+}
+
+impl ChangeBatch {
+    pub fn weight(&self) -> usize {
+        self.changes.iter().map(KeyChange::weight).sum()
+    }
+
+    /// The changes above `after`.
+    pub fn above(&self, after: Timestamp) -> &[KeyChange] {
+        &self.changes[self.changes.partition_point(|change| change.entry.modified <= after)..]
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyChange {
+    /// For a deletion, only the key and `modified` are set.
+    pub entry: Entry,
+    /// Set only if the topic asks for it, and the key existed.
+    pub previous: Option<Entry>,
+}
+
+impl KeyChange {
+    pub fn is_deletion(&self) -> bool {
+        self.entry.generation == 0
+    }
+
+    pub fn weight(&self) -> usize {
+        let previous = self.previous.as_ref().map_or(0, |previous| previous.value.len());
+        size_of::<Self>() + self.entry.key.len() + self.entry.value.len() + previous
+    }
+}
+
+/// Why there is no batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FollowError {
+    /// The changes after `oldest` could still be had at this moment.
+    #[error("the changes are older than the history that is kept")]
+    Collected { oldest: Timestamp },
+    #[error("the values that one transaction replaced are too large to hold at once")]
+    TooLarge,
+    #[error("the node is following too many ranges")]
+    Overloaded,
+    /// Nothing is lost. The follower may ask again, here or at another node.
+    #[error("the ring could not tell in time what has changed")]
+    Unavailable,
+}

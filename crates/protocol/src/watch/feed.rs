@@ -1,0 +1,246 @@
+//! One stream of batches, which all the followers of a topic at this node share.
+//!
+//! A feed keeps nothing for a follower but its present request, and reads only while somebody waits for the next batch.
+//! So a slow follower costs no memory and holds nobody up. Once it has fallen out of the backlog it gets a feed of its
+//! own, until it catches up or its timestamp is collected.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::backlog::Backlog;
+use super::reader::{Demand, Reader};
+use super::shared::SharedByFeeds;
+use super::upstream::{LONGEST_WAIT_OF_CHILD, Upstream};
+use crate::io::{Io, RequestId};
+use crate::quorum::Context;
+use crate::replica::LONGEST_SLEEP;
+use crate::types::changes::{ChangeBatch, FollowError, Topic};
+use crate::types::{Event, Instant, Peer, Timestamp};
+use crate::wire::{Caller, Reply};
+
+/// A feed that nobody has waited for ends after this long.
+const LINGERS_FOR: Duration = Duration::from_secs(2);
+const MAX_CHILDREN: usize = 3;
+/// A child that has not asked for this long has gone.
+const CHILD_LASTS: Duration = Duration::from_secs(1);
+/// A feed joins the tree after so many batches with changes, if none came later than `BUSY_GAP` after the last.
+const BUSY_BATCHES: u32 = 4;
+const BUSY_GAP: Duration = Duration::from_secs(1);
+/// A larger batch, in replies' worth, is not passed to other nodes.
+const MAX_CHUNKS_TO_CHILD: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Follower {
+    Client {
+        request: RequestId,
+        deadline: Instant,
+        wants_progress: bool,
+    },
+    /// The feed of another node.
+    Child(Caller),
+}
+
+#[derive(Debug)]
+struct Waiter {
+    follower: Follower,
+    after: Timestamp,
+    deadline: Instant,
+}
+
+#[derive(Debug)]
+enum Source {
+    Replicas(Box<Reader>),
+    Peer(Upstream),
+}
+
+#[derive(Debug)]
+pub(crate) struct Feed {
+    pub topic: Topic,
+    backlog: Backlog,
+    source: Source,
+    waiters: Vec<Waiter>,
+    last_wanted: Instant,
+    /// When each last asked.
+    children: BTreeMap<Peer, Instant>,
+    /// How many batches in a row have shown the topic to be busy, and when the last came.
+    busy_batches: u32,
+    last_change: Instant,
+}
+
+impl Feed {
+    pub fn new(now: Instant, topic: Topic, after: Timestamp) -> Self {
+        Self {
+            topic,
+            backlog: Backlog::new(after),
+            source: Source::Replicas(Box::new(Reader::new(now))),
+            waiters: Vec::new(),
+            last_wanted: now,
+            children: BTreeMap::new(),
+            busy_batches: 0,
+            last_change: now,
+        }
+    }
+
+    /// Its head, if it has the changes after `after` or is about to get them.
+    pub fn reach_from(&self, after: Timestamp) -> Option<Timestamp> {
+        let head = self.backlog.head;
+        (self.backlog.start() <= after && after <= head + 2 * LONGEST_SLEEP).then_some(head)
+    }
+
+    /// The feed must reach `after`, and be run afterwards.
+    pub fn add(&mut self, io: &mut Io, shared: &mut SharedByFeeds, follower: Follower, after: Timestamp) {
+        let deadline = match follower {
+            Follower::Client { deadline, .. } => deadline,
+            Follower::Child(caller) => {
+                if let Err(reply) = self.adopt(io, caller.peer) {
+                    return io.reply(caller, reply);
+                }
+                io.now + LONGEST_WAIT_OF_CHILD
+            }
+        };
+        self.last_wanted = io.now;
+        match self.backlog.next_after(after) {
+            Some(batch) => answer(io, shared, follower, Ok(batch)),
+            None => self.waiters.push(Waiter { follower, after, deadline }),
+        }
+    }
+
+    fn adopt(&mut self, io: &mut Io, peer: Peer) -> Result<(), Reply> {
+        if matches!(&self.source, Source::Peer(upstream) if upstream.parent.id == peer.id) {
+            return Err(Reply::NotServing);
+        }
+        self.children.retain(|_, &mut asked| io.now - asked < CHILD_LASTS);
+        if self.children.len() == MAX_CHILDREN
+            && !self.children.contains_key(&peer)
+            && let Some(&child) = self.children.keys().nth(io.rng.usize(..MAX_CHILDREN))
+        {
+            io.count(Event::FeedRedirected);
+            return Err(Reply::FollowInstead(child));
+        }
+        self.children.insert(peer, io.now);
+        Ok(())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, shared: &mut SharedByFeeds) -> Poll<()> {
+        let now = cx.io.now;
+        if !self.waiters.is_empty() {
+            self.last_wanted = now;
+        }
+        while let Poll::Ready(result) = self.next_batch(cx, shared) {
+            match result {
+                Ok(batch) => self.hand_out(cx, shared, batch),
+                Err(error) => {
+                    self.end(&mut cx.io, shared, error);
+                    return Poll::Ready(());
+                }
+            }
+        }
+        for waiter in self.waiters.extract_if(.., |waiter| waiter.deadline <= now) {
+            answer(&mut cx.io, shared, waiter.follower, Err(FollowError::Unavailable));
+        }
+        if let Some(deadline) = self.waiters.iter().map(|waiter| waiter.deadline).min() {
+            cx.io.wake_at(deadline);
+            return Poll::Pending;
+        }
+        ready!(cx.io.sleep_until(self.last_wanted + LINGERS_FOR));
+        self.end(&mut cx.io, shared, FollowError::Unavailable);
+        Poll::Ready(())
+    }
+
+    fn next_batch(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut SharedByFeeds,
+    ) -> Poll<Result<Arc<ChangeBatch>, FollowError>> {
+        let demand_of = |waiter: &Waiter| match waiter.follower {
+            Follower::Client { wants_progress: true, .. } => Demand::Progress,
+            _ => Demand::Changes,
+        };
+        let demand = self.waiters.iter().map(demand_of).max().unwrap_or(Demand::Nobody);
+        let head = self.backlog.head;
+        loop {
+            match &mut self.source {
+                Source::Replicas(reader) => {
+                    return reader.advance(cx, shared, &self.topic, head, demand).map_ok(Arc::new);
+                }
+                Source::Peer(upstream) => {
+                    if let Some(batch) =
+                        ready!(upstream.advance(cx, &self.topic, head, demand != Demand::Nobody))
+                    {
+                        return Poll::Ready(Ok(batch));
+                    }
+                    self.source = Source::Replicas(Box::new(Reader::new(cx.io.now)));
+                    self.busy_batches = 0;
+                }
+            }
+        }
+    }
+
+    fn hand_out(&mut self, cx: &mut Context, shared: &mut SharedByFeeds, batch: Arc<ChangeBatch>) {
+        if matches!(self.source, Source::Replicas(_)) && !batch.changes.is_empty() {
+            self.join_tree_if_busy(cx, &batch);
+        }
+        self.backlog.push(shared, cx.io.now, batch);
+        self.waiters.retain(|waiter| {
+            let Some(batch) = self.backlog.next_after(waiter.after) else { return true };
+            answer(&mut cx.io, shared, waiter.follower, Ok(batch));
+            false
+        });
+        self.backlog.trim(shared, cx.io.now);
+    }
+
+    fn join_tree_if_busy(&mut self, cx: &mut Context, batch: &ChangeBatch) {
+        let is_recent = cx.io.timestamp() < batch.until + BUSY_GAP;
+        if !is_recent || cx.io.now - self.last_change > BUSY_GAP || !fits_a_reply(&cx.io, batch) {
+            self.busy_batches = 0;
+        }
+        self.busy_batches += 1;
+        self.last_change = cx.io.now;
+        if self.busy_batches >= BUSY_BATCHES
+            && let Some(upstream) = Upstream::join(cx, &self.topic)
+        {
+            self.source = Source::Peer(upstream);
+        }
+    }
+
+    /// The error is about the feed's head. Whoever waits beyond that may well be served by a new feed.
+    fn end(&mut self, io: &mut Io, shared: &mut SharedByFeeds, error: FollowError) {
+        for Waiter { follower, after, .. } in self.waiters.drain(..) {
+            let error = match error {
+                FollowError::Collected { oldest } if after < oldest => {
+                    FollowError::Collected { oldest: oldest.max(io.oldest_kept()) }
+                }
+                FollowError::TooLarge if after == self.backlog.head => error,
+                _ => FollowError::Unavailable,
+            };
+            match follower {
+                Follower::Client { request, .. } => shared.answer(request, Err(error)),
+                Follower::Child(caller) => io.reply(caller, Reply::NotServing),
+            }
+        }
+        self.backlog.clear(shared);
+        shared.end_catching_up(io);
+    }
+}
+
+fn fits_a_reply(io: &Io, batch: &ChangeBatch) -> bool {
+    batch.weight() <= io.tuning.chunk_bytes * MAX_CHUNKS_TO_CHILD
+}
+
+fn answer(
+    io: &mut Io,
+    shared: &mut SharedByFeeds,
+    follower: Follower,
+    result: Result<Arc<ChangeBatch>, FollowError>,
+) {
+    match (follower, result) {
+        (Follower::Client { request, .. }, result) => shared.answer(request, result),
+        (Follower::Child(caller), Ok(batch)) if fits_a_reply(io, &batch) => {
+            io.reply(caller, Reply::Batch(batch))
+        }
+        (Follower::Child(caller), Ok(_)) => io.reply(caller, Reply::NotServing),
+        (Follower::Child(caller), Err(_)) => io.reply(caller, Reply::NoBatchYet),
+    }
+}

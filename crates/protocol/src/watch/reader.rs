@@ -1,0 +1,181 @@
+//! Reads one batch after another from the replicas. It chooses when to sweep and how far, which changes only what the
+//! reading costs and how soon a change is seen.
+
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::previous::PreviousEntries;
+use super::shared::SharedByFeeds;
+use super::sleep::Sleep;
+use super::sweep::{Limit, Sweep, Swept};
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::types::changes::{ChangeBatch, FollowError, Topic};
+use crate::types::{Event, Instant, Timestamp};
+
+/// A busy range is swept this often, and less often if it has many segments.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(30);
+const INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(500);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
+/// The first wait for an undecided writer. It doubles with each sweep that gets nowhere.
+const FIRST_BACKOFF: Duration = Duration::from_millis(4);
+/// After so many of those, the next ones ask for hardly anything, since what they bring is thrown away.
+const STALLS_BEFORE_PROBING: u32 = 4;
+const FIRST_SPAN: Duration = Duration::from_secs(8);
+const SHORTEST_SPAN: Duration = Duration::from_millis(1);
+/// A feed that is further behind than this is reading the past.
+const FAR_BEHIND: Duration = Duration::from_secs(10);
+
+/// Whether anybody is waiting for the next batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Demand {
+    Nobody,
+    Changes,
+    /// Somebody wants to hear at once even of an empty batch.
+    Progress,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Pausing(Instant),
+    /// The range is quiet. The sleep begins once somebody waits.
+    Quiet,
+    Sleeping(Sleep),
+    Sweeping(Sweep),
+    AddingPrevious(Swept, Box<PreviousEntries>),
+}
+
+#[derive(Debug)]
+pub(super) struct Reader {
+    stage: Stage,
+    /// The most time that one sweep covers.
+    span: Duration,
+    /// How many sweeps in a row have got nowhere.
+    stalls: u32,
+    /// When the last sweep began, and whether it was to reach the present.
+    began: Instant,
+    aims_at_present: bool,
+    /// While batches are small, it is cheaper to have every replica send values than to ask again for missing ones.
+    are_batches_small: bool,
+}
+
+impl Reader {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            stage: Stage::Pausing(now),
+            span: FIRST_SPAN,
+            stalls: 0,
+            began: now,
+            aims_at_present: false,
+            are_batches_small: true,
+        }
+    }
+
+    /// Ready with the next batch, which begins at `after` and ends above it.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut SharedByFeeds,
+        topic: &Topic,
+        after: Timestamp,
+        demand: Demand,
+    ) -> Poll<Result<ChangeBatch, FollowError>> {
+        loop {
+            self.stage = match &mut self.stage {
+                Stage::Pausing(_) | Stage::Quiet if demand == Demand::Nobody => return Poll::Pending,
+                Stage::Pausing(until) => {
+                    ready!(cx.io.sleep_until(*until));
+                    self.begin_sweep(&mut cx.io, shared, topic, after)
+                }
+                Stage::Quiet | Stage::Sleeping(_) if demand == Demand::Progress => {
+                    Stage::Pausing(self.began + SWEEP_INTERVAL)
+                }
+                Stage::Quiet => Stage::Sleeping(Sleep::begin(cx, &topic.range, after)),
+                Stage::Sleeping(sleep) => {
+                    ready!(sleep.advance(cx));
+                    Stage::Pausing(self.began + FIRST_BACKOFF)
+                }
+                Stage::Sweeping(sweep) => {
+                    let swept = ready!(sweep.advance(cx))?;
+                    if swept.batch.until <= after {
+                        shared.end_catching_up(&cx.io);
+                        self.after_stall(&mut cx.io, &swept)
+                    } else if topic.with_previous {
+                        let previous = Box::new(PreviousEntries::of(&swept.batch));
+                        Stage::AddingPrevious(swept, previous)
+                    } else {
+                        return Poll::Ready(Ok(self.finish(&cx.io, shared, swept)));
+                    }
+                }
+                Stage::AddingPrevious(swept, previous) => {
+                    let until = swept.batch.until;
+                    ready!(previous.advance(cx, &mut swept.batch))?;
+                    let batch =
+                        ChangeBatch { changes: std::mem::take(&mut swept.batch.changes), ..swept.batch };
+                    let limit = if batch.until < until { Limit::Size } else { swept.limit };
+                    let swept = Swept { batch, limit, calls: swept.calls };
+                    return Poll::Ready(Ok(self.finish(&cx.io, shared, swept)));
+                }
+            };
+        }
+    }
+
+    fn begin_sweep(
+        &mut self,
+        io: &mut Io,
+        shared: &mut SharedByFeeds,
+        topic: &Topic,
+        after: Timestamp,
+    ) -> Stage {
+        let present = io.timestamp();
+        // Marking a timestamp of the future would let any client push the ring's time ahead.
+        if present <= after {
+            let ahead = Duration::from_micros(after.next().0 - present.0);
+            return Stage::Pausing(io.now + ahead.clamp(FIRST_BACKOFF, LONGEST_INTERVAL));
+        }
+        if after < present - FAR_BEHIND && !shared.begin_catching_up(io) {
+            return Stage::Pausing(io.now + SWEEP_INTERVAL + io.jitter(SWEEP_INTERVAL));
+        }
+        let span = if self.stalls >= STALLS_BEFORE_PROBING { SHORTEST_SPAN } else { self.span };
+        let goal = present.min(after + span);
+        self.began = io.now;
+        self.aims_at_present = goal == present;
+        Stage::Sweeping(Sweep::new(topic.range.clone(), after, goal, self.are_batches_small))
+    }
+
+    fn after_stall(&mut self, io: &mut Io, swept: &Swept) -> Stage {
+        io.count(Event::FeedStalled);
+        let backoff = FIRST_BACKOFF * (1 << self.stalls.min(5)) + interval_for(swept) - SWEEP_INTERVAL;
+        self.stalls += 1;
+        Stage::Pausing(io.now + backoff)
+    }
+
+    /// Plans the next sweep by how this one went.
+    fn finish(&mut self, io: &Io, shared: &mut SharedByFeeds, swept: Swept) -> ChangeBatch {
+        shared.end_catching_up(io);
+        let covered = Duration::from_micros(swept.batch.until.0 - swept.batch.after.0);
+        let is_behind = !self.aims_at_present && swept.limit == Limit::Goal;
+        if swept.limit == Limit::Size {
+            self.span = (covered * 3 / 2).max(SHORTEST_SPAN);
+        } else if is_behind {
+            self.span = self.span.max(2 * covered);
+        }
+        self.stalls = 0;
+        self.are_batches_small = swept.batch.weight() <= io.tuning.chunk_bytes / 2;
+        self.stage = match swept.limit {
+            Limit::Size => Stage::Pausing(io.now),
+            Limit::Goal if is_behind => Stage::Pausing(io.now),
+            Limit::Goal if swept.batch.changes.is_empty() => Stage::Quiet,
+            // The writer is most likely the one whose commit has woken the feed, and about to be applied.
+            Limit::Writer if swept.batch.changes.is_empty() && swept.calls == 1 => {
+                Stage::Pausing(io.now + FIRST_BACKOFF)
+            }
+            Limit::Goal | Limit::Writer => Stage::Pausing(self.began + interval_for(&swept)),
+        };
+        swept.batch
+    }
+}
+
+fn interval_for(swept: &Swept) -> Duration {
+    (SWEEP_INTERVAL + INTERVAL_PER_SEGMENT * swept.calls as u32).min(LONGEST_INTERVAL)
+}

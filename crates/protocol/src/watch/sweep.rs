@@ -1,0 +1,217 @@
+//! Reads all the changes of a range in one span of time, from a majority of each of its segments.
+//!
+//! Every write has its lock at one replica of any majority. That replica lists the write, or ends its page below the
+//! write's timestamp, or has marked the span's end before it grants the lock. So the union of a majority's pages is
+//! complete as far as all of them reach. The sweep ends where the shortest page of any segment ends.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::{Poll, ready};
+
+use crate::peers::Tile;
+use crate::quorum::{Call, Context};
+use crate::types::changes::{ChangeBatch, FollowError, KeyChange};
+use crate::types::{Bug, Event, Key, KeyRange, Timestamp};
+use crate::wire::{ChangePage, ChangeQuery, Reply, Request, Row};
+
+/// How many segments are asked at once.
+const WIDEST_WAVE: usize = 512;
+/// The most that a sweep holds, in replies' worth, unless one transaction is larger.
+const CHUNKS_PER_BATCH: usize = 64;
+
+/// What has set the end of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Limit {
+    /// It reaches as far as was asked.
+    Goal,
+    /// A writer is undecided.
+    Writer,
+    Size,
+}
+
+#[derive(Debug)]
+pub(super) struct Swept {
+    pub batch: ChangeBatch,
+    pub limit: Limit,
+    /// How many times a segment was asked.
+    pub calls: usize,
+}
+
+/// Some keys that have yet to be read.
+#[derive(Debug)]
+struct Piece {
+    range: KeyRange,
+    /// Whether every replica is to send values, and not only the nearest.
+    values_from_all: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Sweep {
+    after: Timestamp,
+    /// It only falls.
+    until: Timestamp,
+    limit: Limit,
+    unread: VecDeque<Piece>,
+    wave: Vec<(Piece, Call)>,
+    calls: usize,
+    rows: BTreeMap<(Timestamp, Key), Row>,
+    bytes: usize,
+}
+
+impl Sweep {
+    /// The sweep marks `goal`, so that must not be above this node's clock.
+    pub fn new(range: KeyRange, after: Timestamp, goal: Timestamp, values_from_all: bool) -> Self {
+        Self {
+            after,
+            until: goal,
+            limit: Limit::Goal,
+            unread: VecDeque::from([Piece { range, values_from_all }]),
+            wave: Vec::new(),
+            calls: 0,
+            rows: BTreeMap::new(),
+            bytes: 0,
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Swept, FollowError>> {
+        loop {
+            let mut index = 0;
+            while let Some((_, call)) = self.wave.get_mut(index) {
+                let Poll::Ready(polled) = call.poll_majority(cx) else {
+                    index += 1;
+                    continue;
+                };
+                let (piece, call) = self.wave.swap_remove(index);
+                match polled {
+                    Ok(()) => self.take_pages(cx, piece, call)?,
+                    Err(_) => self.unread.push_back(piece),
+                }
+            }
+            let is_empty = self.limit != Limit::Goal && self.until <= self.after;
+            if is_empty || (self.wave.is_empty() && self.unread.is_empty()) {
+                return Poll::Ready(Ok(self.finish()));
+            }
+            if !self.wave.is_empty() {
+                return Poll::Pending;
+            }
+            ready!(self.send_wave(cx));
+        }
+    }
+
+    fn send_wave(&mut self, cx: &mut Context) -> Poll<()> {
+        let mut tiles = Vec::new();
+        while tiles.len() < WIDEST_WAVE
+            && let Some(piece) = self.unread.pop_front()
+        {
+            let Poll::Ready(mut found) = cx.tile(&piece.range) else {
+                self.unread.push_front(piece);
+                break;
+            };
+            if let Some(beyond) = found.get(WIDEST_WAVE) {
+                let range = KeyRange { start: beyond.range.start.clone(), end: piece.range.end };
+                self.unread.push_back(Piece { range, values_from_all: piece.values_from_all });
+                found.truncate(WIDEST_WAVE);
+            }
+            tiles.extend(found.into_iter().map(|tile| (tile, piece.values_from_all)));
+        }
+        if tiles.is_empty() {
+            return if self.unread.is_empty() { Poll::Ready(()) } else { Poll::Pending };
+        }
+        let chunk = cx.io.tuning.chunk_bytes;
+        let max_bytes = (chunk * CHUNKS_PER_BATCH / tiles.len()).clamp(chunk / 4, 2 * chunk);
+        for (tile, values_from_all) in tiles {
+            let call = self.ask(cx, &tile, max_bytes, values_from_all);
+            self.wave.push((Piece { range: tile.range, values_from_all }, call));
+            self.calls += 1;
+        }
+        Poll::Ready(())
+    }
+
+    fn ask(&self, cx: &mut Context, tile: &Tile, max_bytes: usize, values_from_all: bool) -> Call {
+        let Tile { range, view } = tile;
+        let majority = view.majority();
+        let rotation = cx.io.rng.usize(..view.members.len());
+        let mut targets = Vec::new();
+        for (rank, member) in cx.nearest_first(view, rotation).into_iter().enumerate() {
+            // A reserve may stand in for the nearest.
+            let with_values = rank == 0 || rank >= majority || values_from_all;
+            let query = ChangeQuery {
+                range: range.clone(),
+                after: self.after,
+                until: self.until,
+                max_bytes,
+                with_values,
+            };
+            targets.push((member.peer, Request::Changes(query)));
+        }
+        // The replies may be large, so their times say nothing of the network.
+        Call::hedged(cx, view, &range.start, targets, majority).with_double_timeout(cx)
+    }
+
+    /// Unites a majority's pages, and notes what is left to read of the piece.
+    fn take_pages(&mut self, cx: &mut Context, piece: Piece, call: Call) -> Result<(), FollowError> {
+        let mut pages = Vec::new();
+        for answered in call.into_answers() {
+            match answered.reply {
+                Reply::ChangePage(page) => pages.push(*page),
+                Reply::ChangesCollected { oldest } => return Err(FollowError::Collected { oldest }),
+                _ => return Err(FollowError::Unavailable),
+            }
+        }
+        for page in &pages {
+            self.end_at(page.until, if page.is_full { Limit::Size } else { Limit::Writer });
+        }
+        let stops_before = pages.iter().filter_map(|page| page.stops_before.clone()).min();
+        if cx.io.planted(Bug::ChangesFromOneReplica) {
+            pages.truncate(1);
+        }
+        let mut listed = Vec::new();
+        for ChangePage { rows, listed: keys, .. } in pages {
+            rows.into_iter().for_each(|row| self.add(row));
+            listed.extend(keys);
+        }
+        let lacks_values = listed.into_iter().any(|(key, at)| {
+            let is_covered = at <= self.until && stops_before.as_ref().is_none_or(|end| key < *end);
+            is_covered && !self.rows.contains_key(&(at, key))
+        });
+        if lacks_values {
+            cx.io.count(Event::ValueRefetched);
+            self.unread.push_back(Piece { values_from_all: true, ..piece });
+        } else if let Some(start) = stops_before.filter(|start| piece.range.contains(start))
+            && !cx.io.planted(Bug::ChangesEndWithFirstPage)
+        {
+            cx.io.count(Event::ChangePageFull);
+            self.unread.push_back(Piece { range: KeyRange { start, end: piece.range.end }, ..piece });
+        }
+        if self.bytes > cx.io.tuning.chunk_bytes * CHUNKS_PER_BATCH
+            && let Some(&(middle, _)) = self.rows.keys().nth(self.rows.len() / 2)
+            && let Some(&(first, _)) = self.rows.keys().next()
+        {
+            self.end_at(middle.previous().max(first), Limit::Size);
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, row: Row) {
+        let weight = row.weight();
+        if row.version.at <= self.until && self.rows.insert((row.version.at, row.key.clone()), row).is_none()
+        {
+            self.bytes += weight;
+        }
+    }
+
+    fn end_at(&mut self, until: Timestamp, limit: Limit) {
+        if until < self.until {
+            self.until = until;
+            self.limit = limit;
+            let beyond = self.rows.split_off(&(until.next(), Key::new()));
+            self.bytes -= beyond.values().map(Row::weight).sum::<usize>();
+        }
+    }
+
+    fn finish(&mut self) -> Swept {
+        let rows = std::mem::take(&mut self.rows).into_values();
+        let changes = rows.map(|row| KeyChange { entry: row.into_entry(), previous: None }).collect();
+        let batch = ChangeBatch { after: self.after, until: self.until, changes };
+        Swept { batch, limit: self.limit, calls: self.calls }
+    }
+}

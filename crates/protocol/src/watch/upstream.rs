@@ -1,0 +1,84 @@
+//! Gets a busy topic's batches from another node's feed, so that the replicas are read once for each site.
+//!
+//! The feeds of a site form a tree. Each asks the same node first, and a feed that has enough children passes a newcomer
+//! on to one of them. A batch is true wherever it comes from, so the tree can only cost time. A feed that gets nothing
+//! from it reads for itself again.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use crate::quorum::Context;
+use crate::replica::LONGEST_SLEEP;
+use crate::types::changes::{ChangeBatch, Topic};
+use crate::types::{Event, Instant, Peer, Timestamp};
+use crate::wire::{CallId, Message, Reply};
+
+/// How long a parent keeps a child waiting, before it says that it has nothing new.
+pub(super) const LONGEST_WAIT_OF_CHILD: Duration = Duration::from_millis(250);
+const MAX_REDIRECTIONS: u32 = 12;
+
+#[derive(Debug)]
+pub(super) struct Upstream {
+    pub parent: Peer,
+    /// The request that is under way, and when to give up on it.
+    asked: Option<(CallId, Instant)>,
+    last_progress: Instant,
+    redirections: u32,
+}
+
+impl Upstream {
+    /// Begins at the root, unless that is this node. The root is a member of the range's first segment, which in a
+    /// listing is not the one that is being appended to.
+    pub fn join(cx: &mut Context, topic: &Topic) -> Option<Self> {
+        let view = cx.peers.views.view_at(&topic.range.start)?;
+        let local = view.members.iter().filter(|member| member.location.site == cx.io.location.site);
+        let mut candidates = local.chain(&view.members).map(|member| member.peer);
+        let parent = candidates.find(|peer| !cx.peers.detector.is_doubtful(cx.io.now, peer.id))?;
+        if parent.id == cx.io.me.peer.id {
+            return None;
+        }
+        Some(Self { parent, asked: None, last_progress: cx.io.now, redirections: 0 })
+    }
+
+    /// Ready with the batch that begins at `after`, or with nothing if the feed has to leave the tree.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        topic: &Topic,
+        after: Timestamp,
+        is_wanted: bool,
+    ) -> Poll<Option<Arc<ChangeBatch>>> {
+        if let Some((call, gives_up)) = self.asked {
+            let Some((_, reply)) = cx.io.take_reply(call) else {
+                return cx.io.sleep_until(gives_up).map(|()| None);
+            };
+            self.asked = None;
+            match reply {
+                Reply::Batch(batch) if batch.after == after && batch.until > after => {
+                    cx.io.count(Event::BatchFromPeer);
+                    self.last_progress = cx.io.now;
+                    return Poll::Ready(Some(batch));
+                }
+                // The parent may be cut off from the replicas, or be its own ancestor.
+                Reply::NoBatchYet if cx.io.now - self.last_progress < LONGEST_SLEEP * 3 / 2 => {}
+                Reply::FollowInstead(child)
+                    if self.redirections < MAX_REDIRECTIONS && child.id != cx.io.me.peer.id =>
+                {
+                    self.parent = child;
+                    self.redirections += 1;
+                }
+                _ => return Poll::Ready(None),
+            }
+        }
+        if is_wanted {
+            let call = cx.io.new_call_id();
+            let gives_up =
+                cx.io.now + LONGEST_WAIT_OF_CHILD * 3 / 2 + 2 * cx.peers.detector.distance(self.parent.id);
+            cx.io.send(self.parent, Message::Follow { call, topic: topic.clone(), after });
+            cx.io.wake_at(gives_up);
+            self.asked = Some((call, gives_up));
+        }
+        Poll::Pending
+    }
+}

@@ -1,0 +1,74 @@
+//! Watchers that are slow, that are idle for long, or whose node cannot serve them.
+
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use tonic::Code;
+use torc_etcd_api::pb;
+
+use crate::support::client::{Client, put};
+use crate::support::fleet::{Fleet, eventually};
+use crate::watcher::{Watcher, under, write};
+
+/// Long enough for a machine that is busy with other tests not to lose a watcher that keeps up.
+const HISTORY: Duration = Duration::from_secs(10);
+
+#[tokio::test]
+async fn a_watcher_that_stops_reading_is_cancelled_without_a_gap_and_an_idle_one_is_not() {
+    let fleet = Fleet::found_with(5, &["--history-secs", &HISTORY.as_secs().to_string()]).await;
+    let client = Client::new(fleet[0].client);
+    let mut slow = Watcher::open(fleet[1].client, under("log")).await;
+    let mut idle = Watcher::open(fleet[1].client, under("quiet")).await;
+    let wants_progress = pb::WatchCreateRequest { progress_notify: true, ..under("quiet") };
+    let mut told_of_progress = Watcher::open(fleet[2].client, wants_progress).await;
+
+    // This is far more than the connection's buffers hold, and nobody reads it.
+    let mut revisions = Vec::new();
+    for number in 0..120 {
+        revisions.push(write(&client, put(format!("log/{number:03}"), vec![7; 400_000])).await);
+    }
+    let last = *revisions.last().unwrap();
+    eventually(async || {
+        write(&client, put("tick", "")).await;
+        let from_last = pb::WatchCreateRequest { start_revision: last, ..under("log") };
+        let response = Watcher::open(fleet[1].client, from_last).await.next().await;
+        response.canceled.then_some(()).ok_or_else(|| "the last write is still in history".to_owned())
+    })
+    .await;
+
+    let mut got = Vec::new();
+    let cancellation = loop {
+        let response = slow.next().await;
+        if response.canceled {
+            break response;
+        }
+        got.extend(response.events.iter().map(|event| event.kv.as_ref().unwrap().mod_revision));
+    };
+    assert!(got.len() < revisions.len());
+    assert_eq!(got, revisions[..got.len()]);
+    assert!(cancellation.compact_revision > revisions[got.len()]);
+    assert!(cancellation.cancel_reason.contains("compacted"));
+
+    let progress = told_of_progress.next().await;
+    assert!(
+        progress.events.is_empty() && !progress.canceled && progress.header.unwrap().revision > revisions[0]
+    );
+    write(&client, put("quiet/1", "at last")).await;
+    assert_eq!(idle.events(1).await, ["quiet/1=at last"]);
+}
+
+#[tokio::test]
+async fn a_watch_waits_out_the_loss_of_a_majority_unless_it_asks_to_be_told() {
+    let fleet = Fleet::found(5).await;
+    let mut patient = Watcher::open(fleet[0].client, under("a")).await;
+    let mut impatient = Watcher::open_with(fleet[0].client, under("a"), &[("hasleader", "true")]).await;
+
+    (1..4).for_each(|node| fleet[node].signal(Signal::SIGSTOP));
+    let error = impatient.try_next().await.unwrap_err();
+    assert_eq!((error.code(), error.message()), (Code::Unavailable, "etcdserver: no leader"));
+
+    (1..4).for_each(|node| fleet[node].signal(Signal::SIGCONT));
+    fleet.await_whole().await;
+    write(&Client::new(fleet[4].client), put("a/1", "back")).await;
+    assert_eq!(patient.events(1).await, ["a/1=back"]);
+}

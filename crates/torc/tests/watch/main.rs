@@ -1,0 +1,7 @@
+//! etcd's Watch service on real nodes. The simulator and the drill judge it under faults.
+
+mod like_etcd;
+mod limits;
+#[path = "../support/mod.rs"]
+mod support;
+mod watcher;

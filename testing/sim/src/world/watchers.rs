@@ -1,0 +1,164 @@
+//! Clients that follow ranges through random nodes, for the whole of a run, and the record of what they were told.
+
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use torc_checker::{Creation, Notice, Revision, Span, Watch};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic};
+use torc_protocol::time::Timestamp;
+
+use super::process::Input;
+use super::{CallId, MachineId, World, WorldEvent, translate};
+use crate::dice::Dice;
+
+/// The id of a watcher's call is this plus its number, since it has one call at a time.
+const FIRST_CALL: u64 = 1 << 50;
+
+struct Watcher {
+    span: Span,
+    with_previous: bool,
+    /// Its present watch, by its place in the record.
+    watch: Option<usize>,
+    via: Option<MachineId>,
+    asked_at: Duration,
+    /// Slow watchers fall out of the feeds' backlogs, and some out of history.
+    longest_pause: Duration,
+}
+
+pub(super) struct Watchers {
+    dice: Dice,
+    watchers: Vec<Watcher>,
+    pub record: Vec<Watch>,
+    /// Set at the end of a run, when nobody dawdles or starts anew any more.
+    are_diligent: bool,
+}
+
+impl Default for Watchers {
+    fn default() -> Self {
+        Self { dice: Dice::new(0), watchers: Vec::new(), record: Vec::new(), are_diligent: false }
+    }
+}
+
+impl World {
+    /// Starts a watcher for each of `spans`. Those with the same span mostly have the same topic.
+    pub fn start_watchers(&mut self, spans: Vec<Span>, seed: u64) {
+        let mut dice = Dice::new(seed);
+        let with_previous = dice.chance(0.5);
+        for span in spans {
+            self.schedule
+                .plan(self.now + dice.millis(1.0, 3e3), WorldEvent::Watch(self.watchers.watchers.len()));
+            self.watchers.watchers.push(Watcher {
+                span,
+                with_previous: with_previous != dice.chance(0.1),
+                watch: None,
+                via: None,
+                asked_at: self.now,
+                longest_pause: Duration::from_millis(dice.one_of([1, 1, 1, 100, 15_000])),
+            });
+        }
+        self.watchers.dice = dice;
+    }
+
+    /// Whether every watcher has been told of everything up to `revision`, or has started anew beyond it.
+    pub fn demand_watchers_at(&mut self, revision: Revision) -> Result<(), String> {
+        let Watchers { watchers, record, are_diligent, .. } = &mut self.watchers;
+        *are_diligent = true;
+        for (number, watcher) in watchers.iter().enumerate() {
+            let through = watcher.watch.map(|watch| record[watch].through());
+            if through.is_none_or(|through| through < revision) {
+                return Err(format!(
+                    "stuck watch: watcher {number} has reached {through:?}, and not {revision}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn follow(&mut self, number: usize) {
+        let running = self.running();
+        let Watchers { dice, watchers, record, are_diligent } = &mut self.watchers;
+        let watcher = &mut watchers[number];
+        if watcher.via.is_none_or(|via| !running.contains(&via)) || dice.chance(0.02) {
+            watcher.via = dice.pick(&running);
+        }
+        let Some(via) = watcher.via else {
+            self.schedule.plan(self.now + Duration::from_millis(100), WorldEvent::Watch(number));
+            return;
+        };
+        if !*are_diligent && dice.chance(0.03) {
+            // Half of the new watches are from now, and the others from where some watch has been.
+            let places: Vec<Revision> =
+                record.iter().flat_map(|watch| [watch.after, watch.through()]).collect();
+            watcher.watch = dice.pick(&places).filter(|_| dice.chance(0.5)).map(|after| {
+                record.push(watcher.new_watch(after - dice.one_of([0, 0, 1, 500_000]), None));
+                record.len() - 1
+            });
+        }
+        let position = match watcher.watch.map(|watch| Timestamp(record[watch].through() as u64)) {
+            None => FollowFrom::Now,
+            Some(after) if dice.chance(0.1) => FollowFrom::PromptlyAfter(after),
+            Some(after) => FollowFrom::After(after),
+        };
+        watcher.asked_at = self.now;
+        let topic = Topic { range: translate::range(&watcher.span), with_previous: watcher.with_previous };
+        let timeout = dice.millis(1e3, 6e3);
+        let call = CallId(FIRST_CALL + number as u64);
+        self.feed(via, Input::Follow { call, follow: Follow { topic, position }, timeout });
+    }
+
+    pub(super) fn is_watchers_call(call: CallId) -> bool {
+        call.0 >= FIRST_CALL
+    }
+
+    pub(super) fn end_follow(&mut self, call: CallId, result: Result<Arc<ChangeBatch>, FollowError>) {
+        let number = (call.0 - FIRST_CALL) as usize;
+        let Watchers { dice, watchers, record, are_diligent } = &mut self.watchers;
+        let watcher = &mut watchers[number];
+        let now = self.now.as_micros() as u64;
+        match (&result, watcher.watch) {
+            (Ok(batch), None) => {
+                let creation = Creation { began: watcher.asked_at.as_micros() as u64, ended: now };
+                watcher.watch = Some(record.len());
+                record.push(watcher.new_watch(batch.until.0 as Revision, Some(creation)));
+            }
+            (Ok(batch), Some(watch)) => {
+                assert_eq!(batch.after.0 as Revision, record[watch].through(), "a batch begins elsewhere");
+                let events = batch.changes.iter().map(translate::event).collect();
+                record[watch].notices.push(Notice {
+                    received: now,
+                    through: batch.until.0 as Revision,
+                    events,
+                });
+                batch.until.hash(&mut self.digest);
+            }
+            (Err(FollowError::Collected { .. }), Some(watch)) => {
+                if let Some(ring_time) = &self.ring_time {
+                    let after = Timestamp(record[watch].through() as u64);
+                    ring_time.check_watch_compacted(self.now, self.spec.tuning.history, after);
+                }
+                watcher.watch = None;
+            }
+            (Err(FollowError::Unavailable), _) => watcher.via = None,
+            (Err(error), _) => panic!("watcher {number} was refused: {error}"),
+        }
+        let dawdles = !*are_diligent && dice.chance(0.1);
+        let pause = dice.millis(0.01, if dawdles { watcher.longest_pause.as_secs_f64() * 1e3 } else { 1.0 });
+        let (watch, via) = (watcher.watch, watcher.via);
+        self.schedule.plan(self.now + pause, WorldEvent::Watch(number));
+        let told = result.map(|batch| (batch.until.0, batch.changes.len()));
+        self.note(format_args!("watcher {number} with watch {watch:?} at {via:?} is told {told:?}"));
+    }
+}
+
+impl Watcher {
+    fn new_watch(&self, after: Revision, creation: Option<Creation>) -> Watch {
+        Watch {
+            span: self.span.clone(),
+            after,
+            creation,
+            with_previous: self.with_previous,
+            notices: Vec::new(),
+        }
+    }
+}

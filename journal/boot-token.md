@@ -21,6 +21,9 @@ on the disk, and peers who remember having seen that stop: a copy of the disk br
   still seems to reach the token.
 - **The file is named by the boot and the folder's path.** A folder that is moved loses its token, which is safe. The file is locked,
   must belong to the node's user, and must lie on a file system in memory.
+- **Tokens of deleted folders are removed by the next node that starts**, once nobody has written to them for an hour. To remove a
+  token is always safe, but it turns a kill into a reboot. The hour is for a folder that only seems gone, because it is not mounted
+  or lies in another container.
 
 ## Tests that had to change
 

@@ -3,11 +3,13 @@
 //! With it a node that was killed or stopped can show that its disk is no old copy. Where there is no such file the
 //! node works all the same, but after a restart it counts for less until it has caught up.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use nix::fcntl::OFlag;
 use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
@@ -18,6 +20,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 const MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const PREFIX: &str = "torc-";
+/// The path of the data folder follows the token.
+const TOKEN_BYTES: usize = 16;
+/// A folder that seems gone may only be unmounted, or in another container, so its token is kept for this long.
+const KEEP_ORPHANS: Duration = Duration::from_secs(3600);
 
 /// It is locked for as long as it is open.
 pub struct TokenFile(File);
@@ -25,10 +32,25 @@ pub struct TokenFile(File);
 impl TokenFile {
     /// Opens the file that belongs to the data folder in this boot.
     pub fn open(data: &Path) -> io::Result<Self> {
-        let name = [&fs::read(BOOT_ID)?, data.canonicalize()?.as_os_str().as_bytes()].concat();
-        let path = Path::new(MEMORY).join(format!("torc-{:032x}", xxh3_128(&name)));
+        remove_orphans(Path::new(MEMORY), KEEP_ORPHANS);
+        Self::open_in(Path::new(MEMORY), data)
+    }
+
+    fn open_in(memory: &Path, data: &Path) -> io::Result<Self> {
+        let folder = data.canonicalize()?;
+        let folder = folder.as_os_str().as_bytes();
+        let name = xxh3_128(&[&fs::read(BOOT_ID)?, folder].concat());
+        let file = Self::lock(&memory.join(format!("{PREFIX}{name:032x}")), true)?;
+        // Takes the room now, so that no later write can fail for lack of it.
+        if file.metadata()?.len() == 0 {
+            file.write_all_at(&[&[0; TOKEN_BYTES], folder].concat(), 0)?;
+        }
+        Ok(Self(file))
+    }
+
+    fn lock(path: &Path, may_create: bool) -> io::Result<File> {
         let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlag::O_NOFOLLOW.bits());
+        options.read(true).write(true).create(may_create).mode(0o600).custom_flags(OFlag::O_NOFOLLOW.bits());
         let file = options.open(path)?;
 
         // Anyone may create files there.
@@ -40,11 +62,7 @@ impl TokenFile {
             return Err(io::Error::other(format!("{MEMORY} is not in memory")));
         }
         file.try_lock()?;
-        // Takes the room now, so that no later write can fail for lack of it.
-        if metadata.len() == 0 {
-            file.write_all_at(&[0; 16], 0)?;
-        }
-        Ok(Self(file))
+        Ok(file)
     }
 
     /// A new file gives a token that no disk matches.
@@ -65,6 +83,32 @@ impl TokenFile {
     }
 }
 
+/// Removes this user's tokens whose data folders have been deleted. A failure only leaves a small file behind.
+fn remove_orphans(memory: &Path, least_age: Duration) {
+    let Ok(entries) = fs::read_dir(memory) else { return };
+    for entry in entries.flatten() {
+        if entry.file_name().as_bytes().starts_with(PREFIX.as_bytes()) {
+            let _ = remove_if_orphaned(&entry.path(), least_age);
+        }
+    }
+}
+
+fn remove_if_orphaned(path: &Path, least_age: Duration) -> io::Result<()> {
+    let metadata = path.symlink_metadata()?;
+    let age = metadata.modified()?.elapsed().unwrap_or_default();
+    if !metadata.is_file() || metadata.uid() != geteuid().as_raw() || age < least_age {
+        return Ok(());
+    }
+    // It is locked only once it is known to be an orphan, since a node that finds its token locked does without.
+    let bytes = fs::read(path)?;
+    let folder = Path::new(OsStr::from_bytes(bytes.get(TOKEN_BYTES..).unwrap_or_default()));
+    if folder.is_absolute() && !folder.try_exists()? {
+        let _unused_by_any_node = TokenFile::lock(path, false)?;
+        fs::remove_file(path)?;
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -78,5 +122,19 @@ mod tests {
         assert!(TokenFile::open(folder.path()).is_err());
         drop(first);
         assert_eq!(TokenFile::open(folder.path()).unwrap().read(), Some(token));
+    }
+
+    #[test]
+    fn only_an_old_and_unused_token_of_a_deleted_folder_is_removed() {
+        let memory = tempfile::tempdir_in(MEMORY).unwrap();
+        let [kept, deleted, in_use] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [_, _, _running] =
+            [&kept, &deleted, &in_use].map(|it| TokenFile::open_in(memory.path(), it.path()).unwrap());
+        drop([deleted, in_use]);
+        let left_after = |least_age| {
+            remove_orphans(memory.path(), least_age);
+            fs::read_dir(&memory).unwrap().count()
+        };
+        assert_eq!([left_after(KEEP_ORPHANS), left_after(Duration::ZERO)], [3, 2]);
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::Timestamp;
 
-/// How many holds are kept. The youngest give way, since an older hold serves them too until they are renewed.
+/// How many holds are kept. Beyond that the two youngest become one, which keeps a little more than either asked for.
 const MOST: usize = 8;
 
 /// Keeps the timestamp `at` readable until the ring's time reaches `until`.
@@ -35,7 +35,10 @@ impl Holds {
         if !self.0.iter().any(|known| known.covers(&hold)) {
             self.0.retain(|known| !hold.covers(known));
             self.0.insert(self.0.partition_point(|known| known.at < hold.at), hold);
-            self.0.truncate(MOST);
+            if self.0.len() > MOST {
+                self.0[MOST - 1].until = self.0[MOST].until;
+                self.0.truncate(MOST);
+            }
         }
     }
 
@@ -72,6 +75,17 @@ mod tests {
         }
         let oldest = [19, 20, 30].map(|now| holds.in_force(Timestamp(now)).oldest());
         assert_eq!(oldest, [Timestamp(1), Timestamp(5), Timestamp::MAX]);
+    }
+
+    #[test]
+    fn no_hold_is_crowded_out_and_a_crowd_keeps_nothing_for_ever() {
+        const LASTS: u64 = 3 * MOST as u64;
+        let mut holds = Holds::default();
+        for now in 1..1000 {
+            holds.add(Hold { at: Timestamp(now), until: Timestamp(now + LASTS) });
+            let oldest = holds.in_force(Timestamp(now)).oldest().0;
+            assert!(oldest <= (now + 1).saturating_sub(LASTS).max(1) && oldest + 2 * LASTS > now);
+        }
     }
 
     #[test]

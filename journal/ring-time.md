@@ -41,3 +41,7 @@ either a pause, after which the peers will tell the time, or a jump of the monot
   We thought that such catch-ups were rare. A check of recorded client traffic showed history ending early after a series of quick restarts
   of the whole ring. A learner now waits for those ceilings, which adds up to two seconds to such a catch-up, and prefers sources
   that have not restarted.
+- That wait made every restart of the whole ring cost two seconds, and a ring that was restarted every second never committed. Each
+  run began again two seconds below its ceiling. A node now logs the wall clock with its ceiling, and at a start moves towards the ceiling by
+  as much time as has really passed. A young run also logs lower ceilings, from 250 ms up. In a story with 20 restarts, one every second,
+  none of the runs committed before, and at least 15 must now.

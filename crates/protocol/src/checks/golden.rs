@@ -12,7 +12,7 @@ use strum::VariantArray;
 use super::shapes::Shapes;
 use crate::io::Runs;
 use crate::node::Identity;
-use crate::replica::{INDEXED_DELETION, Replica, timeline_key};
+use crate::replica::{INDEXED_DELETION, LoggedCeiling, Replica, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Table, Timestamp, WIRE};
 use crate::wire::{Intent, Packer, Packet, Retained, TxnRecordRow, Version};
@@ -61,6 +61,7 @@ fn records_are_as_their_version_says() {
         .with::<TxnRecordRow>()
         .with::<Retained>()
         .with::<Runs>()
+        .with::<LoggedCeiling>()
         .with::<Vec<SocketAddr>>();
     let examples = [
         format!("the tables: {:?}", Table::VARIANTS),

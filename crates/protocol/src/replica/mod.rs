@@ -3,6 +3,7 @@
 //! The ring only suggests who should hold a segment. Who does is decided by the segment's own members, one view
 //! after another, as in the consistent quorums of CATS (Arad, Shafaat and Haridi, 2013).
 
+mod ceiling;
 mod gc;
 mod locks;
 mod mvcc;
@@ -23,6 +24,8 @@ mod txn_manager;
 mod view_acceptor;
 mod watermarks;
 
+#[cfg(test)]
+pub(crate) use ceiling::LoggedCeiling;
 pub(crate) use gc::GarbageCollector;
 #[cfg(feature = "invariants")]
 pub(crate) use locks::intents::Intents;

@@ -4,11 +4,10 @@
 //! or committing at a timestamp *marks* it, which is to move the clock past it, so whatever is prepared afterwards
 //! proposes a later one.
 
-use std::time::Duration;
-
 use super::replicas::Replicas;
 use super::state::{Contents, Replica};
 use crate::io::{Io, SyncTicket};
+use crate::replica::ceiling::LoggedCeiling;
 use crate::replica::locks::fences::Fences;
 use crate::replica::locks::intents::Intents;
 use crate::replica::locks::waiters::Waiters;
@@ -18,12 +17,8 @@ use crate::replica::mvcc::versions::VersionPosition;
 use crate::replica::reads::parked::ParkedRead;
 use crate::replica::reads::recent_writes::RecentWrites;
 use crate::replica::reads::sleepers::Sleepers;
-use crate::types::{Bug, Change, KeyRange, Source, Table, Timestamp};
+use crate::types::{Bug, Instant, KeyRange, Source, Timestamp};
 use crate::wire::{Caller, Intent, Reply, Row};
-
-const CEILING_KEY: &[u8] = b"ceiling";
-/// Marks are not logged one by one. A ceiling above them all is, in steps of this size.
-pub(super) const CEILING_STEP: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Participant {
@@ -43,13 +38,14 @@ pub(crate) struct Participant {
     former_ceiling: (Timestamp, SyncTicket),
     /// Stands in for the clocks of earlier runs.
     pub ceiling_at_start: Timestamp,
+    started_at: Instant,
 }
 
 impl Participant {
     pub fn load(io: &mut Io) -> Self {
-        let ceiling: Timestamp = io.disk.load(Table::Meta, CEILING_KEY).unwrap_or_default();
-        // The ring's time had got this far. Starting at the ceiling itself would push it on with every restart.
-        io.clock.hear(io.now, ceiling - CEILING_STEP);
+        let logged = LoggedCeiling::load(io);
+        let ceiling = logged.ceiling;
+        io.clock.hear(io.now, logged.resume_at(io));
         Self {
             intents: Intents::load(io),
             recent_writes: RecentWrites::default(),
@@ -62,6 +58,7 @@ impl Participant {
             ceiling,
             former_ceiling: (Timestamp::ZERO, io.disk.unsynced().unwrap_or_default()),
             ceiling_at_start: ceiling,
+            started_at: io.now,
         }
     }
 
@@ -167,10 +164,11 @@ impl Participant {
     /// reached, so that readers seldom wait for the disk.
     pub fn mark(&mut self, io: &mut Io, at: Timestamp) {
         io.clock.hear(io.now, at);
-        if at + CEILING_STEP / 2 > self.ceiling {
+        let headroom = LoggedCeiling::headroom(io.now - self.started_at);
+        if at + headroom / 2 > self.ceiling {
             let durable = self.durable_ceiling(io);
-            self.ceiling = at + CEILING_STEP;
-            let raise = io.disk.write(vec![Change::put(Table::Meta, CEILING_KEY, &self.ceiling)]);
+            self.ceiling = at + headroom;
+            let raise = LoggedCeiling::log(io, at, self.ceiling);
             self.former_ceiling = (durable, raise);
             io.disk.sync_soon(io.now);
         }

@@ -170,3 +170,23 @@ fn quick_restarts_do_not_hurry_the_rings_time() {
         assert!(Duration::from_micros((now - before).cast_unsigned()) < ring.now() - began + SECOND);
     }
 }
+
+#[test]
+fn a_ring_that_is_restarted_every_second_still_commits() {
+    let (mut ring, _) = ring_with_a_revision();
+    ring.settle();
+    let mut commits = 0;
+    for round in 0..20 {
+        let next_restart = ring.now() + SECOND;
+        for node in ring.machines() {
+            ring.kill(node);
+            ring.start(node);
+        }
+        let request = |attempt| Request::of([put("k", format!("{round} {attempt}"))]);
+        commits += usize::from(ring.insist(MachineId(0), next_restart, request).is_some());
+        let rest = next_restart.saturating_sub(ring.now());
+        ring.run_for(rest);
+    }
+    assert!(commits >= 15, "only {commits} of 20 runs have committed");
+    ring.judge().unwrap();
+}

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::replica::participant::CEILING_STEP;
+use crate::replica::ceiling::MOST_HEADROOM;
 use crate::types::{NodeId, Sender, Timestamp};
 use crate::wire::{Member, Origin, SourceStatus, View};
 
@@ -23,11 +23,11 @@ impl Sources {
     }
 
     /// How long it takes until `now` has passed the ceilings of the sources that have restarted. Any lead beyond a
-    /// ceiling's step only shows that this node's clock is behind.
+    /// ceiling's headroom only shows that this node's clock is behind.
     pub fn until_ceilings(&self, now: Timestamp) -> Duration {
         let restarted = self.iter().filter(|(_, status)| !status.caught_up_this_run);
         let ceiling = restarted.map(|(_, status)| status.clock).max().unwrap_or_default();
-        Duration::from_micros(ceiling.0.saturating_sub(now.0)).min(CEILING_STEP)
+        Duration::from_micros(ceiling.0.saturating_sub(now.0)).min(MOST_HEADROOM)
     }
 
     pub fn is_roll_call(&self) -> bool {

@@ -1,0 +1,46 @@
+//! Marks are not logged one by one. A ceiling above them all is, which stands in for the clock after a restart.
+//!
+//! The higher a ceiling lies above the clock, the more seldom it costs a sync. But if the whole ring restarts, nothing
+//! can commit until the ring's time has passed the ceilings.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::io::{Io, SyncTicket};
+use crate::types::{Change, Table, Timestamp};
+
+const KEY: &[u8] = b"ceiling";
+const LEAST_HEADROOM: Duration = Duration::from_millis(250);
+pub(super) const MOST_HEADROOM: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LoggedCeiling {
+    pub ceiling: Timestamp,
+    /// The ring's time and the wall clock when it was logged.
+    reached: Timestamp,
+    wall: Timestamp,
+}
+
+impl LoggedCeiling {
+    pub(super) fn load(io: &Io) -> Self {
+        io.disk.load(Table::Meta, KEY).unwrap_or_default()
+    }
+
+    /// A run that is still young may well be short, so its ceilings lie lower.
+    pub(super) fn headroom(uptime: Duration) -> Duration {
+        (uptime / 2).clamp(LEAST_HEADROOM, MOST_HEADROOM)
+    }
+
+    pub(super) fn log(io: &mut Io, reached: Timestamp, ceiling: Timestamp) -> SyncTicket {
+        let logged = Self { ceiling, reached, wall: io.wall_clock.read(io.now) };
+        io.disk.write(vec![Change::put(Table::Meta, KEY, &logged)])
+    }
+
+    /// Where the next run's clock begins. To begin at the ceiling would hurry the ring's time on with every restart. So
+    /// it gets as far towards the ceiling as time has really passed, and a wrong wall clock can do no more than that.
+    pub(super) fn resume_at(&self, io: &Io) -> Timestamp {
+        let passed = Duration::from_micros(io.wall_clock.read(io.now).0.saturating_sub(self.wall.0));
+        self.ceiling.min(self.reached + passed)
+    }
+}

@@ -10,7 +10,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Views, restarts and the ring](views-and-restarts.md) | One way to change a group, for joins, repairs and restarts alike |
 | [Letting go](letting-go.md) | When tombstones and commit records may be forgotten |
 | [The layout of repair](repair-layout.md) | Who copies what when a machine dies, from a model of the fleet |
-| [Thin voters and the same-boot token](thin-voters.md) | Not built yet: voting before the bulk is copied, as the models have it, and a plan |
+| [Thin voters and the same-boot token](thin-voters.md) | Voting before the bulk is copied, and how the design got simpler twice |
 | [Holes found by attack](holes-found-by-attack.md) | What hostile readings of the protocol found |
 | [What the simulator found](simulator.md) | Its bugs, the planted ones, and where random seeds are blind |
 | [What 100,000 seeds could not see](blind-spots.md) | Twins, crash loops and wrong clocks: why each was missed, and the invariants that now catch them |

@@ -51,3 +51,6 @@ their last restart, as told below.
   the seat of a third, which was flagged. The rules for views rightly refused to give up a voter that the majority needed. But the offer
   that is being copied comes first, so the dead were not replaced for 90 s. The ring served throughout. We blamed the throttle, the
   links and the drill's ballast before a drill of only `--faults blackout,garble-all,replace` with debug logs showed the offer.
+- The exception for a flagged site applied only to evictions. Candidates were still ranked by the flag first, so a site of two
+  nodes that were restarted in turn lost its seats, and did not get them back until the flags had cleared. Three separate conditions
+  had grown around that. They are now one ranking, `Drawbacks` in `maintenance/placement/group.rs`, and a seat moves only down it.

@@ -1,8 +1,7 @@
 # Thin voters and the same-boot token
 
-**Thin voters are not built yet.** They are a design that has been checked in models, with a plan for building it. The
-same-boot token is built, and [its entry](boot-token.md) says where it departs from this page. Every
-figure comes from a model. [The protocol's description](../docs/protocol.md) says what torc does today.
+Both are built. [The protocol's page](../docs/protocol/thin-voters.md) has the rules for thin voters as they are now, and
+[the token's entry](boot-token.md) says where that departs from this page. This entry tells how the design came about.
 
 ## The problem
 
@@ -11,42 +10,15 @@ two more die in that time, the group needs an operator. [The fleet model](repair
 when every departure is a crash, and the goal is once.
 
 A **thin member**, which the field also calls a witness, closes that gap. It takes the seat within seconds, copies only the
-transaction state and the writes above a timestamp, its **base**, and then votes. It never copies the rest. A **full member**
-relieves it later, by an ordinary handoff.
+transaction state and the writes above a timestamp, its **base**, and then votes. The rest follows later.
 
 The second problem is that a restarted process cannot show that its disk is not an old copy. With two members of five gone
 for good, merely restarting a third stops the range. The **same-boot token** gives it that proof.
 
-## Thin voters: the rules
-
-The protocol rests on one invariant: whatever a majority has logged, a majority of the seats of every later view has too, or
-does not vote yet. These rules keep that invariant as it is worded. The writes above a base are copied as in any catch-up,
-and the writes below it are already on a majority of the *other* seats. So readers, coordinators, roll calls and the choice
-of sources need no new rule. To them, a thin member is a voter that lags.
-
-1. **The base is vouched for.** A majority of the view's seats must each have reported a resolved timestamp at or above the
-   base. Only full members count, only with what they said while they voted, and not the member that is being replaced. A
-   member that has fallen silent since still counts. It follows that at most a minority of the seats is thin.
-2. **A thin member claims nothing.** Its resolved timestamp and its tombstone GC timestamp stay at zero. That stops the
-   collection of tombstones in its group with no further rule.
-3. **It keeps a private cursor instead.** It uses the cursor wherever a full member uses its own resolved timestamp: to pull,
-   to run anti-entropy, and to drop writes that come late. A catch-up first raises the cursor to the base, and to the highest
-   tombstone GC timestamp among its sources.
-4. **It starts from an empty range, once.** It clears the range unless its disk has already caught up under the seat's
-   replica id. It must not be a node that the view still names as a predecessor.
-5. **Whoever adopts a view with a thin seat assumes that every key has just been written.** A replica may tell a reader
-   "nothing new here" without looking, if it has not locked the key lately. That relies on every majority containing a member
-   that locked the write, or that caught up since and has it. A thin member is neither.
-6. **The evicted holder keeps its data while the seat is thin.** The seat names it, and a thin successor inherits the name.
-   No promise depends on this, but it lets the holder return by comparing change indexes, with no bulk copy.
-
-The new state is the base and the holder's name in a thin seat of the view, the cursor on a thin member's disk, and the
-steward's memory of each member's last resolved timestamp. No reply to a read, a lock or a pull changes.
-
 ## How the design got simpler
 
 The first design let a thin member report its base as its resolved timestamp, and then had to keep everyone from believing
-it. The model showed that these parts can go:
+it. The model showed that these parts can go. The rules are numbered as on the protocol's page.
 
 | the first design had | why it is not needed |
 |---|---|
@@ -65,6 +37,35 @@ found in the point reads, the pages or the validation of locks, but only the sim
 **A rival** needs no base in the view and no memory of heartbeats: the learner takes the lowest resolved timestamp of three full
 voters that answer it. It cannot fill a seat while only two full members are alive. On paper that adds about 0.5 calls a year,
 which would miss the goal, so it was not modelled.
+
+## Filling in place
+
+The modelled design still said that a thin member never copies the bulk, and that a second node relieves it. The reason was
+that a full copy clears its range first. Writing the steward showed what that would cost.
+
+| | a second node relieves it | it fills its own copy |
+|---|---|---|
+| Nodes needed for one repair | two | one |
+| A ring with no second node left | The seat stays thin for good, and no tombstone is collected. | It is filled. |
+| A group with a bare majority of voters | No voter can be exchanged. | It is filled. |
+| Changes of view, and catch-ups | two and two | two and one |
+| A vote is missing | twice | once |
+
+The first could not be finished without the second, so it was never built alone. A thin copy has no stale keys, so nothing
+needs to be cleared, and the rows of a full copy can be applied like late writes. That took about forty lines. The steward
+invites the thin member to its own seat, so offers, bandwidth and priorities work as for any copy. A handoff to another node
+remains, for a thin member that is badly placed or has no room.
+
+The model then got fills that are interrupted, and old disks from the time when a seat was thin. One trap was found by
+reasoning first: a source that lags can send a key whose deletion lies below the cursor. If the fill is abandoned there, and
+resumed after that tombstone has been collected, the key lives again. So the cursor is lowered.
+
+## How long to wait before the bulk copy
+
+The first plan began after 7 s, as repairs always had. But no machine reboots in 7 s, so most reboots would have cost a good part
+of a copy. A fixed minute would slow down the repair of small rings, where a copy costs nothing. The steward now waits for as
+long as it would take to send its own data, between 4 s and a minute. This is the rule for renting skis: the wait
+is never longer than the work that it may save. It does not wait when a second copy is missing.
 
 ## The traps
 
@@ -87,7 +88,10 @@ members A, B and E unless they say otherwise. E is evicted, and T is the thin me
 | `clears-at-every-catch-up` | Only A and T have a write, and A dies. T restarts, clears its intact disk, and catches up from B. |
 | `never-clears` | T's disk is from an earlier stay, and keeps its resolved timestamp. Tombstones are collected again, and E's disk is no longer a head start. |
 | `takes-late-writes-below-base` | A key is created, deleted and collected. The decision of its creation reaches T late, which then holds a key that nobody will delete. |
-| `backfills-while-voting` | A and T log a write. T begins a full copy, which clears its range, and a reader asks T and B. |
+| `fill-clears-first` | A and T log a write. T begins a full copy, which clears its range, and a reader asks T and B. |
+| `fill-keeps-cursor` | Five members. T takes a key from a member that has missed its deletion, which lies below T's cursor. |
+| `fills-stale-copy` | A member is rolled back to when it was thin and held a key. The key's tombstone has been collected since, and a full copy is merely added. |
+| `thin-disk-passes-as-full` | The same member catches up by its cursor, and votes in a full seat without the older writes. |
 | `collects-while-thin` | A and B resolve a later write and collect up to it, so E cannot return without a bulk copy. |
 | `evicted-holder-lets-go` | E deletes its data once T has caught up, as a predecessor does today. |
 
@@ -132,16 +136,14 @@ number of disks are old or dead at one time. Every property held in these:
 
 | model | configuration | states | in the tests |
 |---|---|---|---|
-| `thin` | 3 members, 2 writes, 1 failure, restarts | 2,215,262 | yes |
-| | 3 members, 3 writes, 1 failure, restarts | 37,770,405 | |
-| | 5 members, 1 write, no failure | 304,987 | yes |
-| | 5 members, 1 write, no failure, restarts | 2,210,731 | |
-| | 5 members, 1 write, 1 failure | 8,461,048 | |
-| | 5 members, 12 writes, 2 failures, restarts: random walks only | 60 million steps in 300,000 walks | 3,000 walks |
+| `thin` | 3 members, 2 writes, 1 failure, restarts | 7,094,577 | yes |
+| | 5 members, 1 write, no failure | 1,260,495 | yes |
+| | 5 members, 12 writes, 2 failures, restarts: random walks only | 12,000 walks | yes |
 | `choice` | 3 members, 2 proposers, 2 starts with tokens | 563,395 | yes |
 | | 3 members, 2 proposers, 3 starts with tokens | 9,097,318 | |
 | `handover` | 3 members, 1 spare, 2 changes, 2 restarts, tokens | 3,908,237 | yes |
 
+Before fills were added, three members with three writes (38 million states) and five with one failure (8 million) held too.
 Five members with two failures were not exhausted. An earlier version of the model had used almost 5 GB on them when it was stopped.
 
 ```sh
@@ -189,49 +191,14 @@ The rows with thin voters at 100 Mbit/s are twelve months each, and the others t
 cargo run --release -p torc-durability -- --months 12 --link-mbit 100 --mix 0/0/100,0/50/50 --seat-delay 2,3,5
 ```
 
-## The plan
+## In the simulator
 
-Paths are under `crates/protocol/src/`. Each step can land alone. Steps 1 to 5 change no behaviour, since nothing proposes a thin
-member before step 6. Steps 1, 2 and 6 change the formats of the disk or the wire, as [the page on upgrades](../docs/upgrades.md) describes.
+Seven of the traps are also planted bugs in the real code, each with a story in `shortcuts/thin.rs` or `thin_voters.rs`. The
+others have no line of code to go wrong in, or are the same line. Random seeds seat about six thin members each.
 
-1. **The cursor.** Give `Replica` (`replica/state.rs`) a durable `copied_ts: Option<Timestamp>`, which `invalidate` resets, and a
-   method `cursor()` that falls back on the resolved timestamp. `raise_resolved_ts` becomes `raise_cursor`. Use the cursor in
-   `Participant::apply`, in `confirm` (`replica/serve.rs`), in `Ingest::cursor`, in the test of the history GC timestamp in
-   `Ingest::absorb`, in `AntiEntropy::begin`, and where `advance_watermarks` decides whether to mark. Whatever is *sent* stays the
-   resolved timestamp. A place that is missed then costs time, and cannot make a false claim.
-2. **The view.** Give `Member` (`wire/view.rs`) a `thin: Option<Thin { base, holder: Peer }>`. In `next_views`, a `Replace` with
-   a thin newcomer takes the holder from the incumbent, and is refused if the view mentions the newcomer or would be left without
-   a majority of full seats. Splits copy the field by themselves. `reshaping` (`maintenance/balance/shape.rs`) must not merge
-   segments with thin seats, and the balancer must neither move nor measure them. `Origin` does not change.
-3. **The thin learner.** In `plan` (`maintenance/transfer/catch_up.rs`), a thin seat skips the head start, calls `begin_empty` unless
-   the replica is complete, and sets the cursor by rule 3. Its pulls bypass the throttle. A full learner and a `Handoff` first drop
-   any cursor that their disk has. `Server` calls `assume_busy` whenever it adopts a view with a thin seat. Two changes are for
-   speed: `common_resolved_ts` leaves thin members out, and `Context::nearest_first` does not ask one for the values.
-4. **Relief.** `View::mentions` includes holders, and `review` (`maintenance/heartbeats.rs`) keeps a holder's data. `vacancy`
-   (`maintenance/placement/steward.rs`) counts a thin seat as due for repair, after the seats without a vote, and offers it to the
-   holder if that is heard. The steward and the source of a copy are full members, and `Reason::Repair` counts only those.
-   `Handoff::carry_over` and `Reconciler::carry_over` keep a copy and its offer when a thin member takes the seat in question.
-   The report, `torc status` and `torc safe-to-stop` count full copies beside voters.
-5. **Vouching.** `Reconciler` keeps the highest resolved timestamp of each full voter by replica id, and
-   carries it over changes of view. A pure function gives the base by rule 1. Heartbeats are not pinned while a seat is thin,
-   since nothing is collected then, and a pin would hold the next base back by a whole copy.
-6. **Seating.** Add an invitation with a base, whose `Handoff` has no pull and proposes at once. It is exempt from
-   `BACKLOG_SECONDS` and from the split before a copy, and never goes to the candidate of the bulk copy, so a reconciler needs room
-   for a second offer. A setting for the seat delay switches it on, first in the simulator, where it is often far too short.
-   Plant each flaw above as a `Bug`.
-7. **Policy.** Notice a death within about 1.5 s, in quiescent segments too. Let a site that is away get thin members, at a
-   limited pace, and no bulk copies during `site_grace` while three full voters are left. Then switch it on by default.
-8. **Recovery.** When only thin members survive, `torc recover` must ask the holders. If none of them reaches the base, it must say
-   that older data is lost and ask for a separate consent. Without this step it would go on with the recent writes alone, so it
-   must land before the default changes.
+Some older tests asked whether a dead member had left the view, and passed at once. They now ask whether its full copy has been
+replaced. One of them had a planted bug that it no longer found, which is how we noticed.
 
-The token is independent of all that, and takes two steps.
+**A wrong guess.** The steward preferred a better placed outsider to the thin member, even when the group had no voter to spare.
+The rules for views refused that for ever, and the offer kept a dead seat's repair waiting. Random seeds found it.
 
-1. **In the protocol.** `Identity` (`node/identity.rs`) keeps the list of runs, and `Node::start` is told whether the start is
-   attested. `Replica` stores the run in which it caught up, which `finish_catch_up` and a founder's `adopt` set, and which
-   `invalidate` and rule 5 in `Replicas::adopt` clear. A merge keeps it only if both halves are attested. `on_view_ballot` and
-   `source_status` then say `voter` of an attested replica too, while `is_serving` and `caught_up_this_run` stay as they are, so
-   the logged ceiling of its clock still applies. The simulator keeps a token for each machine, and drops it at a power cut.
-2. **In the node.** `storage` tells the position of its synced log, and syncs what it has recovered before the node speaks. The
-   closure that `crates/node/src/driver/mod.rs` gives to the disk thread writes the token between the sync and `Command::Synced`.
-   Where there is no tmpfs, no start is attested, and the node behaves as it does today.

@@ -148,7 +148,9 @@ fn one_thin_voter_of_three_changes_no_answer() {
         ClearsAtEveryCatchUp,
         NeverClears,
         TakesLateWritesBelowBase,
-        BackfillsWhileVoting,
+        FillClearsFirst,
+        FillsStaleCopy,
+        ThinDiskPassesAsFull,
         CollectsWhileThin,
         EvictedHolderLetsGo,
     ];
@@ -165,6 +167,9 @@ fn two_thin_voters_of_five_change_no_answer() {
 #[test]
 fn two_thin_voters_of_five_survive_two_failures_on_random_walks() {
     use thin::Flaw::*;
-    let flaws = [BaseIgnoresSilentMembers, ResolvedInPulls, ClearsAtEveryCatchUp, CollectsWhileThin];
-    check(&flaws, |flaw| walk(&Thin { members: 5, writes: 12, failures: 2, restarts: true, flaw }, 0..3000));
+    let flaws =
+        [BaseIgnoresSilentMembers, ResolvedInPulls, ClearsAtEveryCatchUp, CollectsWhileThin, FillKeepsCursor];
+    check(&flaws, |flaw| {
+        walk(&Thin { members: 5, writes: 12, failures: 2, restarts: true, flaw }, 0..12_000)
+    });
 }

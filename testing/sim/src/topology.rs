@@ -97,7 +97,7 @@ impl Topology {
     }
 
     /// The distinct machines that vote in the group's newest epoch.
-    pub(crate) fn voters(&self, group: &Group) -> BTreeSet<MachineId> {
+    pub fn voters(&self, group: &Group) -> BTreeSet<MachineId> {
         let voting = group.members.iter().filter(|member| self.votes(group, member.id));
         voting.map(|member| MachineId::at(member.address)).collect()
     }

@@ -149,7 +149,7 @@ impl Maintenance {
         if view.arc_of(me).is_none() {
             let mut relievers = view.relievers_of(me).map(|arc| view.members[arc].peer.id).peekable();
             let is_unneeded = match relievers.peek() {
-                _ if view.is_holder(me) && !cx.io.planted(Bug::HolderLetsGo) => false,
+                _ if view.is_holder(me) => cx.io.planted(Bug::HolderLetsGo),
                 Some(_) if replica.has_replica_id() => {
                     relievers.all(|reliever| reconciler.is_complete(reliever))
                 }

@@ -199,6 +199,6 @@ pub enum Bug {
     FillClearsFirst,
     /// A member goes on telling readers that it has locked nothing new, although a seat has become thin.
     OnlyLockedWritesAreNoted,
-    /// The holder of a thin seat deletes its copy once the thin member has caught up.
+    /// The holder of a thin seat deletes its copy.
     HolderLetsGo,
 }

@@ -1,4 +1,4 @@
-//! How a learner earns its vote. A full one follows the protocol's `maintenance/transfer/catch_up.rs` as it is.
+//! How a learner earns its vote. This follows the protocol's `maintenance/transfer/catch_up.rs`.
 
 use std::cmp::Reverse;
 
@@ -24,7 +24,9 @@ impl Thin {
     /// A member's disk as one who pulls from it sees it.
     pub(super) fn as_source(&self, seat: &Seat) -> Disk {
         let mut disk = seat.member.disk;
-        if let Some(thin) = seat.thin {
+        if let Some(thin) = seat.thin
+            && disk.copied.is_some()
+        {
             if self.has(Flaw::ResolvedInPulls) {
                 disk.resolved = thin.base;
             }
@@ -55,13 +57,14 @@ impl Thin {
         disks
     }
 
-    /// A thin learner drops whatever is not from its stay in this seat. A full one drops a disk that is no head start.
+    /// A learner drops a disk that is no head start. A thin one also drops whatever is not from its stay in this seat.
     fn must_clear(&self, learner: &Seat, sources: &[Disk]) -> bool {
         let disk = learner.member.disk;
+        let is_stale = sources.iter().any(|source| source.collected > disk.cursor());
         match learner.thin {
             Some(_) if self.has(Flaw::NeverClears) => !disk.is_whole,
-            Some(_) => !disk.is_complete || self.has(Flaw::ClearsAtEveryCatchUp),
-            None => sources.first().is_some_and(|best| best.collected > disk.resolved),
+            Some(_) => !disk.is_complete || is_stale || self.has(Flaw::ClearsAtEveryCatchUp),
+            None => sources.first().is_some_and(|best| best.collected > disk.cursor()),
         }
     }
 
@@ -78,15 +81,16 @@ impl Thin {
         let mut disk = learner.member.disk;
         if let Some(thin) = learner.thin {
             if self.must_clear(learner, &sources) {
-                disk = Disk::EMPTY;
+                // Tombstones may have been collected since the base was reported. Every member had resolved those.
+                let cursor =
+                    if self.has(Flaw::PullsFromBaseOnly) { thin.base } else { thin.base.max(collected) };
+                disk = Disk { copied: Some(cursor), ..Disk::EMPTY };
             }
-            disk.copied = disk.copied.max(Some(thin.base));
-            // Tombstones may have been collected since the base was reported. Every member had resolved those.
-            if !self.has(Flaw::PullsFromBaseOnly) {
-                disk.raise_cursor(collected);
-            }
-        } else if !disk.is_whole || collected > disk.resolved {
-            disk.pull_everything(sources.first().copied().unwrap_or(Disk::EMPTY));
+        } else if !disk.is_whole
+            || collected > disk.cursor()
+            || disk.copied.is_some() && !self.has(Flaw::ThinDiskPassesAsFull)
+        {
+            disk.pull_everything(sources.first().copied().unwrap_or(Disk::EMPTY), self.flaw);
         }
         for &source in &sources {
             disk.pull(source)?;

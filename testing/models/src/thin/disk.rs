@@ -1,6 +1,6 @@
 //! One node's copy of the segment, and how it is copied: the protocol's `replica/transfer/ingest.rs`.
 
-use super::Timestamp;
+use super::{Flaw, Timestamp};
 
 /// The default has no copy at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,9 +55,24 @@ impl Disk {
         Some(())
     }
 
-    /// A pull if this disk is a head start, and otherwise a full copy.
-    pub(super) fn pull_everything(&mut self, source: Disk) {
-        if !self.is_whole || self.pull(source).is_none() {
+    /// Adds the rows of a full copy to a thin one.
+    pub(super) fn begin_fill(&mut self, source: Disk, flaw: Option<Flaw>) {
+        if flaw == Some(Flaw::FillClearsFirst) {
+            self.row = None;
+        }
+        if flaw != Some(Flaw::FillKeepsCursor) {
+            self.copied = self.copied.min(Some(source.resolved));
+        }
+        self.row = self.row.max(source.row);
+    }
+
+    /// A fill if this disk is thin, a pull if it is a head start, and otherwise a full copy.
+    pub(super) fn pull_everything(&mut self, source: Disk, flaw: Option<Flaw>) {
+        if self.copied.is_some() && (self.cursor() >= source.collected || flaw == Some(Flaw::FillsStaleCopy))
+        {
+            self.begin_fill(source, flaw);
+            *self = Disk { resolved: source.resolved, collected: source.collected, copied: None, ..*self };
+        } else if !self.is_whole || self.pull(source).is_none() {
             *self = Disk { copied: None, is_complete: false, ..source };
         }
     }
@@ -68,20 +83,26 @@ impl Disk {
     }
 
     /// The old copies that may take its place: from this stay in the seat, from an earlier one, or from before any.
-    /// In this stay it has never had a version that was overwritten by `since`.
-    pub(super) fn pasts(self, since: Timestamp, now: Timestamp) -> Vec<Disk> {
+    /// If its seat has been thin `since` some time, it has never had a version that was overwritten by then. A full seat
+    /// may have been thin earlier in this stay.
+    pub(super) fn pasts(self, since: Option<Timestamp>, now: Timestamp) -> Vec<Disk> {
         let version = |at: Timestamp| Some(at).filter(|&at| at > 0);
         let mut pasts = vec![Disk::default()];
         for resolved in 0..=now {
             pasts.push(Disk { row: version(resolved), resolved, ..Disk::EMPTY });
+            if self.is_complete && since.is_none() && resolved <= self.resolved {
+                for row in [None, version(resolved)] {
+                    pasts.push(Disk { row, copied: Some(resolved), is_complete: true, ..Disk::EMPTY });
+                }
+            }
             if self.is_complete && resolved <= self.resolved {
                 let rows = resolved..=self.row.unwrap_or(self.resolved);
-                for at in rows.filter(|&at| at == 0 || at >= since) {
+                for at in rows.filter(|&at| at == 0 || Some(at) >= since) {
                     let mut past = Disk {
                         row: version(at),
                         resolved,
                         collected: 0,
-                        copied: self.copied.and(Some(0)),
+                        copied: since.filter(|_| resolved == 0).and(Some(0)),
                         ..self
                     };
                     past.collect_up_to(self.collected.min(resolved));

@@ -1,9 +1,9 @@
-//! One key in a group whose silent members are replaced by thin voters. This is a design, and the protocol does
-//! not have it yet: `journal/thin-voters.md` describes it.
+//! One key in a group whose silent members are replaced by thin voters, as `docs/protocol/thin-voters.md` describes.
 //!
 //! A thin member copies only the writes above a timestamp, its base, before it votes. The base is one that a
 //! majority of the other seats have resolved, so the older writes are on a majority without it. Its own resolved
-//! and tombstone GC timestamps stay at zero, so everyone else can treat it as a voter that lags.
+//! and tombstone GC timestamps stay at zero, so everyone else can treat it as a voter that lags. It may later add the
+//! older writes to its copy while it votes, and is then called full.
 //!
 //! Seals and the choice of a view are left to [`handover`](crate::handover) and [`choice`](crate::choice), so here
 //! all nodes share one view. Nodes have no names, and spares never run out. Only the writes are counted: there is
@@ -58,7 +58,13 @@ pub enum Flaw {
     ClearsAtEveryCatchUp,
     NeverClears,
     TakesLateWritesBelowBase,
-    BackfillsWhileVoting,
+    FillClearsFirst,
+    /// A thin copy keeps its cursor although it takes rows from a source that has resolved less.
+    FillKeepsCursor,
+    /// A full copy is added to a thin one that has missed a collected tombstone.
+    FillsStaleCopy,
+    /// A learner in a full seat catches up on a thin disk without filling it.
+    ThinDiskPassesAsFull,
     CollectsWhileThin,
     EvictedHolderLetsGo,
 }
@@ -153,7 +159,14 @@ pub enum Action {
         seat: u8,
         sources: Sources,
     },
-    Backfill {
+    /// A thin voter adds the rows of `source` to its copy. It may be interrupted before the copy counts as full.
+    Fill {
+        seat: u8,
+        source: u8,
+        ends: bool,
+    },
+    /// A view no longer calls the seat thin.
+    CallFull {
         seat: u8,
     },
     /// The decision of an earlier write reaches a thin member.
@@ -219,6 +232,12 @@ impl Model for Thin {
             Property::always("no voter has a key whose tombstone is gone", |_: &Self, state: &State| {
                 state.voters().iter().all(|seat| !state.disk(seat).has_key_below(state.collected()))
             }),
+            Property::always(
+                "no thin copy has passed the deletion of a key that it holds",
+                |_: &Self, state: &State| {
+                    state.nodes().all(|node| !node.disk.has_key_below(node.disk.copied.unwrap_or(0)))
+                },
+            ),
             Property::always(
                 "an evicted holder can return without a bulk copy",
                 |_: &Self, state: &State| {

@@ -39,9 +39,12 @@ impl Thin {
         }
         if member.votes && thin.is_some() {
             actions.extend((1..=state.now).map(|version| Action::LateWrite { seat, version }));
-            if self.has(Flaw::BackfillsWhileVoting) {
-                actions.push(Action::Backfill { seat });
+            for source in
+                state.voters().iter().filter(|&source| source != seat && state.disk(source).copied.is_none())
+            {
+                actions.extend([false, true].map(|ends| Action::Fill { seat, source, ends }));
             }
+            actions.push(Action::CallFull { seat });
         }
         if !member.votes && member.health != Health::Dead {
             for sources in state.possible_sources(seat) {
@@ -72,7 +75,7 @@ impl Thin {
                 && failed < self.failures.into()
             {
                 actions.push(Action::Die { seat, is_predecessor });
-                let since = thin.filter(|_| !is_predecessor).map_or(0, |thin| thin.seated_at);
+                let since = thin.filter(|_| !is_predecessor).map(|thin| thin.seated_at);
                 let pasts = node.disk.pasts(since, state.now).into_iter();
                 actions.extend(pasts.map(|to| Action::RollBack { seat, is_predecessor, to }));
             }
@@ -118,11 +121,9 @@ impl Thin {
             Action::AntiEntropy { seat, voters } => self.anti_entropy(state, seat, voters)?,
             Action::CollectTombstones { seat } => {
                 demand(state.voters().count() == self.members)?;
-                let asked = state
-                    .seats
-                    .iter()
-                    .filter(|seat| seat.thin.is_none() || !self.has(Flaw::CollectsWhileThin));
-                let lowest = asked.map(|seat| seat.member.disk.resolved).min()?;
+                let full = state.seats.iter().filter(|seat| seat.thin.is_none());
+                demand(full.clone().count() == state.seats.len() || self.has(Flaw::CollectsWhileThin))?;
+                let lowest = full.map(|seat| seat.member.disk.resolved).min()?;
                 state.seat_mut(seat).member.disk.collect_up_to(lowest);
             }
             Action::SeatThin { seat, base } => self.seat_thin(state, seat, base),
@@ -130,12 +131,27 @@ impl Thin {
                 let mut disk = if is_holder { state.seat(seat).thin?.holder? } else { Disk::default() };
                 let source = self.as_source(state.seat(source));
                 demand(source.is_whole)?;
-                disk.pull_everything(source);
+                disk.pull_everything(source, self.flaw);
                 state.seat_mut(seat).replace(disk, None);
             }
             Action::Clear { seat, sources } => self.clear(state, seat, sources)?,
             Action::CatchUp { seat, sources } => self.catch_up(state, seat, sources)?,
-            Action::Backfill { seat } => state.seat_mut(seat).member.disk.row = None,
+            Action::Fill { seat, source, ends } => {
+                let source = state.disk(source);
+                let member = &mut state.seat_mut(seat).member;
+                demand(member.disk.copied.is_some() && member.disk.cursor() >= source.collected)?;
+                if ends {
+                    member.disk.pull_everything(source, self.flaw);
+                    member.has_noted_write = true;
+                } else {
+                    member.disk.begin_fill(source, self.flaw);
+                }
+            }
+            Action::CallFull { seat } => {
+                let disk = state.disk(seat);
+                demand(disk.copied.is_none())?;
+                state.seat_mut(seat).thin.take_if(|thin| disk.resolved >= thin.base)?;
+            }
             Action::LateWrite { seat, version } => {
                 let disk = &mut state.seat_mut(seat).member.disk;
                 demand(version > disk.cursor() || self.has(Flaw::TakesLateWritesBelowBase))?;

@@ -7,6 +7,7 @@ mod pages;
 mod snapshots;
 mod stage;
 mod stamps;
+mod thin;
 mod views;
 
 use rayon::prelude::*;
@@ -60,13 +61,13 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::ChangesEndWithFirstPage
         | Bug::WatchFromOwnClock
         | Bug::NeverRetain => return None,
-        Bug::BaseWithoutMajority
-        | Bug::ThinClaimsCursor
-        | Bug::ThinCollectsToBase
-        | Bug::ThinClearsAgain
-        | Bug::FillClearsFirst
-        | Bug::OnlyLockedWritesAreNoted
-        | Bug::HolderLetsGo => return None,
+        Bug::BaseWithoutMajority => thin::only_one_survivor_has_the_write,
+        Bug::ThinClaimsCursor | Bug::ThinCollectsToBase => thin::an_old_key_is_read_and_created_again,
+        Bug::ThinClearsAgain => thin::a_thin_member_is_killed_after_its_vote,
+        Bug::FillClearsFirst => thin::a_read_comes_in_the_middle_of_a_fill,
+        Bug::OnlyLockedWritesAreNoted => thin::no_member_of_a_majority_has_locked_the_write,
+        // It costs a bulk copy and no wrong answer, as `tests/thin_voters.rs` shows.
+        Bug::HolderLetsGo => return None,
     })
 }
 

@@ -182,6 +182,13 @@ impl<'a, 'b> Group<'a, 'b> {
         self.replica.view.relievers_of(node).any(|other| other != arc && !is_voting(other))
     }
 
+    /// Whether a majority of voters would stay if the seat changed hands. No view would allow it otherwise.
+    pub(super) fn can_spare(&self, arc: usize) -> bool {
+        let is_staying =
+            |&other: &usize| other != arc && self.reconciler.is_healthy(self.cx, self.member(other).peer.id);
+        self.arcs().filter(is_staying).count() >= self.replica.view.majority()
+    }
+
     pub(super) fn is_being_copied(&self, arc: usize) -> bool {
         self.reconciler.offer.is_some_and(|offer| offer.arc == arc)
     }

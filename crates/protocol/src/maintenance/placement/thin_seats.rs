@@ -61,6 +61,7 @@ impl<'a, 'b> Group<'a, 'b> {
     fn homecoming(&self, arc: usize) -> Option<ThinOffer> {
         let holder = self.returned_holder(arc)?;
         let is_due = self.is_welcome(arc, holder)
+            && self.can_spare(arc)
             && self.candidates.is_willing(holder.peer.id)
             && !self.is_needed_elsewhere(holder.peer.id, arc);
         is_due.then_some(ThinOffer { arc, to: holder.peer, base: None, is_one_of_many: false })
@@ -88,7 +89,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let thin = self.member(arc).thin.as_ref()?;
         let since = self.reconciler.last_heard(thin.holder.id).max(self.reconciler.thin_since?);
         let is_due = match self.returned_holder(arc) {
-            Some(holder) => !self.is_welcome(arc, holder),
+            Some(holder) => !self.is_welcome(arc, holder) || !self.can_spare(arc),
             None if self.is_being_copied(arc) => true,
             None => io.now - since >= self.patience(load) && !self.waits_for_site(&thin.holder_site, since),
         };
@@ -117,7 +118,7 @@ impl<'a, 'b> Group<'a, 'b> {
     fn filler(&self, arc: usize) -> Option<Peer> {
         let member = self.member(arc).peer;
         let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
-        let other = self.candidate_for(arc);
+        let other = self.candidate_for(arc).filter(|_| self.can_spare(arc));
         let is_preferred = |other: &&Arc<NodeDescriptor>| {
             !is_able
                 || self.is_being_copied(arc)

@@ -1,0 +1,203 @@
+//! What thin voters are for: a seat votes again at once, and only a member that stays away costs a bulk copy.
+
+use std::time::Duration;
+
+use torc_checker::{Request, Span};
+use torc_protocol::config::{Bug, Tuning};
+use torc_protocol::events::Event;
+use torc_sim::script::*;
+use torc_sim::{Group, Layout, MachineId, Scenario, Spread, Topology};
+
+const KEYS: usize = 600;
+const VALUE_BYTES: usize = 1000;
+const BULK: u64 = (KEYS * VALUE_BYTES) as u64;
+
+/// One segment that takes a minute to copy.
+fn ring_with(layout: Layout, tuning: Tuning) -> Scenario {
+    let tuning = Tuning { copy_bandwidth: BULK / 60, chunk_bytes: 4 << 10, sample_bytes: 1 << 10, ..tuning };
+    let mut ring = Scenario::calm(1, layout, tuning);
+    ring.settle();
+    for batch in 0..KEYS / 50 {
+        let row = |attempt, n| put(&format!("m{batch}/{n}"), format!("{attempt} {batch} {n:0VALUE_BYTES$}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((0..50).map(|n| row(attempt, n))));
+    }
+    ring.run_for(60 * SECOND);
+    ring.settle();
+    ring
+}
+
+fn ring() -> Scenario {
+    ring_with(Layout::even(15, 5), Tuning::default())
+}
+
+fn group(ring: &Scenario) -> Group {
+    Topology::of(ring).group_of("m").clone()
+}
+
+fn voters(ring: &Scenario) -> usize {
+    let topology = Topology::of(ring);
+    topology.voters(topology.group_of("m")).len()
+}
+
+fn outsider(ring: &Scenario) -> MachineId {
+    let members = group(ring).machines();
+    ring.running().into_iter().rfind(|node| !members.contains(node)).expect("there are spares")
+}
+
+/// Writes one key ten times a second.
+fn keep_writing(ring: &mut Scenario, via: MachineId, span: Duration) {
+    let until = ring.now() + span;
+    while ring.now() < until {
+        let now = ring.now();
+        write(ring, via, |attempt| Request::of([put("z", format!("{now:?} {attempt}"))]));
+        assert!(ring.now() - now < SECOND, "a write has stalled");
+        ring.run_for(SECOND / 10);
+    }
+}
+
+fn check_data(ring: &mut Scenario) {
+    let via = outsider(ring);
+    for batch in 0..KEYS / 50 {
+        assert_eq!(read(ring, via, Span::new(format!("m{batch}/"), format!("m{batch}0"))).len(), 50);
+    }
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_dead_members_seat_votes_again_within_three_seconds() {
+    for arc in 0..5 {
+        let mut ring = ring();
+        let dead = group(&ring).machines()[arc];
+        ring.destroy(dead);
+        ring.run_for(3 * SECOND);
+        assert_eq!(voters(&ring), 5, "arc {arc}");
+        assert_eq!(group(&ring).thin_machines().len(), 1);
+        check_data(&mut ring);
+    }
+}
+
+#[test]
+fn three_members_die_ten_seconds_apart() {
+    for victims in [[0, 1, 2], [4, 2, 0], [1, 3, 4]] {
+        let mut ring = ring();
+        let members = group(&ring).machines();
+        let survivor = (0..5).find(|arc| !victims.contains(arc)).map(|arc| members[arc]).unwrap();
+        for arc in victims {
+            ring.destroy(members[arc]);
+            keep_writing(&mut ring, survivor, 10 * SECOND);
+        }
+        check_data(&mut ring);
+        ring.settle();
+        check_data(&mut ring);
+    }
+}
+
+#[test]
+fn a_thin_member_votes_all_through_its_bulk_copy() {
+    let mut ring = ring();
+    let members = group(&ring).machines();
+    ring.destroy(members[4]);
+    ring.run_for(3 * SECOND);
+    let thin = group(&ring).thin_machines();
+    let before = ring.events().get(Event::BytesCopied);
+    while !group(&ring).thin_machines().is_empty() {
+        assert_eq!(group(&ring).thin_machines(), thin);
+        assert!(ring.report(thin[0]).unwrap().seats[0].voting);
+        assert!(ring.events().get(Event::BytesCopied) - before < BULK * 3 / 2, "it copies more than once");
+        keep_writing(&mut ring, members[0], SECOND);
+    }
+    assert!(group(&ring).machines().contains(&thin[0]));
+    check_data(&mut ring);
+}
+
+/// The bytes that are copied because a member is away for half a minute.
+fn cost_of_an_absence(
+    bug: Option<Bug>,
+    leave: fn(&mut Scenario, MachineId),
+    come_back: fn(&mut Scenario, MachineId),
+) -> u64 {
+    // The history is short, so that tombstones would be collected meanwhile.
+    let mut ring =
+        ring_with(Layout::even(15, 5), Tuning { planted_bug: bug, history: 2 * SECOND, ..Tuning::default() });
+    let members = group(&ring).machines();
+    let before = ring.events().get(Event::BytesCopied);
+    leave(&mut ring, members[1]);
+    keep_writing(&mut ring, members[0], 30 * SECOND);
+    assert_eq!(voters(&ring), 5);
+    come_back(&mut ring, members[1]);
+    ring.settle();
+    check_data(&mut ring);
+    assert!(bug.is_some() || group(&ring).machines() == members);
+    ring.events().get(Event::BytesCopied) - before
+}
+
+#[test]
+fn a_reboot_or_a_pause_costs_no_bulk_copy() {
+    assert!(cost_of_an_absence(None, |ring, id| ring.crash(id), |ring, id| ring.start(id)) < BULK / 10);
+    assert!(cost_of_an_absence(None, |ring, id| ring.pause(id), |ring, id| ring.resume(id)) < BULK / 10);
+}
+
+#[test]
+fn it_would_if_the_holder_let_go_of_its_copy() {
+    // It hears of its eviction, but for a long time of no invitation.
+    let leave = |ring: &mut Scenario, id| {
+        ring.pause(id);
+        ring.run_for(3 * SECOND);
+        lose(ring, move |packet| packet.to == id && packet.carries(torc_protocol::MessageKind::Invite));
+        ring.resume(id);
+    };
+    assert!(cost_of_an_absence(None, leave, |ring, _| heal(ring)) < BULK / 10);
+    assert!(cost_of_an_absence(Some(Bug::HolderLetsGo), leave, |ring, _| heal(ring)) > BULK / 2);
+}
+
+#[test]
+fn a_lost_site_gets_thin_members_and_no_bulk_copy() {
+    for site in 0..3 {
+        let mut ring = ring();
+        let members = group(&ring).machines();
+        let away: Vec<_> = ring.running().into_iter().filter(|&node| ring.site(node) == site).collect();
+        let via = *members.iter().find(|member| !away.contains(member)).unwrap();
+        let before = ring.events().get(Event::BytesCopied);
+        let cut = away.clone();
+        lose(&mut ring, move |packet| cut.contains(&packet.from) != cut.contains(&packet.to));
+        keep_writing(&mut ring, via, 120 * SECOND);
+        assert!(group(&ring).machines().iter().all(|member| !away.contains(member)));
+        assert_eq!(voters(&ring), 5);
+        heal(&mut ring);
+        ring.settle();
+        assert_eq!(group(&ring).machines(), members);
+        assert!(ring.events().get(Event::BytesCopied) - before < BULK / 4, "site {site}");
+        check_data(&mut ring);
+    }
+}
+
+/// The thin member must fill its own copy, since a group with a bare majority cannot exchange a voter.
+#[test]
+fn a_group_of_three_recovers_from_a_second_death_while_one_seat_is_thin() {
+    let mut ring = ring_with(Layout { nodes_per_host: 2, ..Layout::even(12, 3) }, Tuning::default());
+    let members = group(&ring).machines();
+    for dead in [members[2], members[1]] {
+        ring.destroy(dead);
+        ring.run_for(10 * SECOND);
+    }
+    ring.settle();
+    check_data(&mut ring);
+}
+
+/// Each of its two nodes is away for long enough to be replaced, and so often that it counts as restarting.
+#[test]
+fn a_small_site_that_is_restarted_again_and_again_keeps_its_seats() {
+    let mut ring = Scenario::calm(1, Layout::even(7, 5), Tuning::default());
+    ring.settle();
+    let site: Vec<_> = ring.running().into_iter().filter(|&node| ring.site(node) == 1).collect();
+    for round in 0..8 {
+        for &node in &site {
+            ring.crash(node);
+            ring.run_for(6 * SECOND);
+            ring.start(node);
+            ring.run_for(3 * SECOND);
+        }
+        ring.run_for(3 * SECOND);
+        assert_eq!(Spread::best(&ring).demand_of(&group(&ring), &ring), Ok(()), "round {round}");
+    }
+}

@@ -23,7 +23,7 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
-use crate::types::transitions::{OfferCause, Transition};
+use crate::types::transitions::Transition;
 use crate::types::{Key, NodeId};
 use crate::wire::{Invitation, Merging, Message, NodeDescriptor, Reason};
 
@@ -139,19 +139,17 @@ impl Maintenance {
     }
 
     fn invite_without_bulk(&mut self, cx: &mut Context, replica: &Replica, offer: ThinOffer, reason: Reason) {
-        let ThinOffer { arc, to: candidate, base, .. } = offer;
+        let ThinOffer { arc, member, to: candidate, cause, base, .. } = offer;
         let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { return };
-        match reconciler.thin_offer.filter(|(earlier, _)| *earlier == candidate) {
+        match reconciler.thin_offer.filter(|(earlier, _)| earlier.to == candidate && earlier.arc == arc) {
             None => {
-                let cause = if base.is_some() { OfferCause::Thin } else { OfferCause::Return };
-                let member = replica.view.members[arc].peer;
                 cx.io.log(Transition::SeatOffered {
                     view: view_name(&replica.view),
                     member,
                     candidate,
                     cause,
                 });
-                reconciler.thin_offer = Some((candidate, cx.io.now));
+                reconciler.thin_offer = Some((offer, cx.io.now));
             }
             Some((_, since))
                 if base.is_some() && cx.io.now - since > cx.io.tuning.probe_interval * THIN_OFFER_TIMEOUT =>

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::job::Job;
+use super::placement::thin_seats::ThinOffer;
 use super::transfer::catch_up::DiskVerdict;
 use super::transfer::handoff::{Handoff, is_still_on_offer};
 use super::views::summary::view_name;
@@ -61,8 +62,8 @@ pub(super) struct Reconciler {
     pub offer: Option<Offer>,
     /// Since when the group has had a thin seat, in this epoch and the ones before.
     pub thin_since: Option<Instant>,
-    /// Who was last invited to be a thin member or to return to a thin seat, and since when.
-    pub thin_offer: Option<(Peer, Instant)>,
+    /// The last offer that needed no bulk copy, and when it was first made.
+    pub thin_offer: Option<(ThinOffer, Instant)>,
     pub collector: GarbageCollector,
     pub disk_verdict: DiskVerdict,
     /// Whether this node's last heartbeat said that the segment is quiescent.
@@ -101,15 +102,11 @@ impl Reconciler {
         self.pins = old.pins;
         self.vouched = old.vouched;
         self.vouched.retain(|id, _| view.members.iter().any(|member| member.replica_id == *id));
-        if let Some(Offer { arc, member, candidate, cause: OfferCause::Repair(absence), .. }) = old.offer
-            && view.members[arc].peer.id == candidate.id
-        {
-            cx.io.log(Transition::MemberEvicted {
-                view: view_name(view),
-                member,
-                newcomer: candidate,
-                absence,
-            });
+        if let Some(Offer { arc, member, candidate, cause, .. }) = old.offer {
+            log_eviction(&mut cx.io, view, arc, member, candidate, cause);
+        }
+        if let Some((ThinOffer { arc, member, to, cause, .. }, _)) = old.thin_offer {
+            log_eviction(&mut cx.io, view, arc, member, to, cause);
         }
         self.offer = old
             .offer
@@ -237,5 +234,14 @@ impl Reconciler {
     pub fn pinned_resolved_ts(&mut self, now: Instant) -> Timestamp {
         self.pins.retain(|_, (at, _)| now - *at < PIN_LIFETIME);
         self.pins.values().map(|&(_, resolved_ts)| resolved_ts).fold(Timestamp::MAX, Timestamp::min)
+    }
+}
+
+/// Logs an offer that `view` shows to have been taken up, if it has evicted `member`.
+fn log_eviction(io: &mut Io, view: &View, arc: usize, member: Peer, newcomer: Peer, cause: OfferCause) {
+    if let OfferCause::Repair(absence) | OfferCause::Thin(absence) = cause
+        && view.members[arc].peer.id == newcomer.id
+    {
+        io.log(Transition::MemberEvicted { view: view_name(view), member, newcomer, absence });
     }
 }

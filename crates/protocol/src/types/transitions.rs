@@ -138,8 +138,8 @@ pub enum Absence {
 pub enum OfferCause {
     #[strum(to_string = "{0}")]
     Repair(Absence),
-    #[strum(to_string = "it is silent, and a thin member can vote in its place at once")]
-    Thin,
+    #[strum(to_string = "{0}, and a thin member can vote in its place at once")]
+    Thin(Absence),
     #[strum(to_string = "it is thin, and the seat needs a full copy")]
     Fill,
     #[strum(to_string = "it is thin, and the seat's last full member is back")]
@@ -160,8 +160,8 @@ pub enum OfferCause {
 #[strum(serialize_all = "lowercase")]
 pub enum ViewCause {
     Founding,
-    #[strum(to_string = "a member's silence, with a thin member in its place")]
-    Silence,
+    #[strum(to_string = "repair with a thin member")]
+    ThinRepair,
     Repair,
     Leave,
     Placement,

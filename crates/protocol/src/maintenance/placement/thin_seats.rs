@@ -17,7 +17,9 @@ use crate::wire::NodeDescriptor;
 #[derive(Clone, Copy, Debug)]
 pub(in crate::maintenance) struct ThinOffer {
     pub arc: usize,
+    pub member: Peer,
     pub to: Peer,
+    pub cause: OfferCause,
     /// The base of a new thin member, or nothing for a holder that returns.
     pub base: Option<Timestamp>,
     /// Whether it comes from the loss of a whole site, so that most groups have one too.
@@ -32,9 +34,7 @@ impl<'a, 'b> Group<'a, 'b> {
     }
 
     fn seating(&self, arc: usize) -> Option<ThinOffer> {
-        if !self.is_silent(arc) {
-            return None;
-        }
+        let absence = self.silence(arc)?;
         let view = &self.replica.view;
         let base = self.reconciler.base_for(&self.cx.io, view, arc)?;
         let copier = self.reconciler.offer.map(|offer| offer.candidate.id);
@@ -44,17 +44,19 @@ impl<'a, 'b> Group<'a, 'b> {
         };
         let candidate = self.best_for(arc, is_eligible)?;
         let is_one_of_many = detector.is_site_away(&self.member(arc).location.site);
-        Some(ThinOffer { arc, to: candidate.peer, base: Some(base), is_one_of_many })
+        let member = self.member(arc).peer;
+        let cause = OfferCause::Thin(absence);
+        Some(ThinOffer { arc, member, to: candidate.peer, cause, base: Some(base), is_one_of_many })
     }
 
-    fn is_silent(&self, arc: usize) -> bool {
+    fn silence(&self, arc: usize) -> Option<Absence> {
         let io = &self.cx.io;
         let silence = self.cx.peers.detector.silent_for(io.now, self.member(arc).peer.id);
         match self.failure(arc) {
             // An operator may have given up more than the vouchers had.
-            Some((Absence::Lost, _)) => false,
-            Some(_) => true,
-            None => silence >= Some(io.tuning.repair_after / 4),
+            Some((Absence::Lost, _)) => None,
+            Some((absence, _)) => Some(absence),
+            None => (silence >= Some(io.tuning.repair_after / 4)).then_some(Absence::Suspected),
         }
     }
 
@@ -64,7 +66,15 @@ impl<'a, 'b> Group<'a, 'b> {
             && self.can_spare(arc)
             && self.candidates.is_willing(holder.peer.id)
             && !self.is_needed_elsewhere(holder.peer.id, arc);
-        is_due.then_some(ThinOffer { arc, to: holder.peer, base: None, is_one_of_many: false })
+        let member = self.member(arc).peer;
+        is_due.then_some(ThinOffer {
+            arc,
+            member,
+            to: holder.peer,
+            cause: OfferCause::Return,
+            base: None,
+            is_one_of_many: false,
+        })
     }
 
     /// The holder of a thin seat, if it is running and has a copy.

@@ -161,7 +161,7 @@ fn cause_of(proposal: &ViewProposal) -> Option<ViewCause> {
     Some(match proposal {
         ViewProposal::Learn => return None,
         ViewProposal::Reseat { .. } => ViewCause::Restart,
-        ViewProposal::Replace { newcomer, .. } if newcomer.thin.is_some() => ViewCause::Silence,
+        ViewProposal::Replace { newcomer, .. } if newcomer.thin.is_some() => ViewCause::ThinRepair,
         ViewProposal::Replace { reason: Reason::Repair { .. }, .. } | ViewProposal::Fill { .. } => {
             ViewCause::Repair
         }
@@ -179,7 +179,7 @@ fn cause_of(proposal: &ViewProposal) -> Option<ViewCause> {
 fn event_of(cause: ViewCause) -> Option<Event> {
     match cause {
         ViewCause::Repair => Some(Event::SeatRepaired),
-        ViewCause::Silence => Some(Event::ThinSeated),
+        ViewCause::ThinRepair => Some(Event::ThinSeated),
         ViewCause::Leave | ViewCause::Placement | ViewCause::Balance => Some(Event::SeatMoved),
         ViewCause::Split => Some(Event::SegmentSplit),
         ViewCause::Merge => Some(Event::SegmentsMerged),

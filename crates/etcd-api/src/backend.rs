@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
+use torc_protocol::time::Timestamp;
 use torc_protocol::trace::Trace;
 
 use crate::Rights;
@@ -21,6 +22,11 @@ pub trait Backend: Clone + Send + Sync + 'static {
         follow: Follow,
         timeout: Duration,
     ) -> impl Future<Output = Result<Arc<ChangeBatch>, FollowError>> + Send;
+    /// Has the whole ring refuse reads below `at`, which must just have been read.
+    fn compact(&self, at: Timestamp, timeout: Duration) -> impl Future<Output = Executed> + Send;
+
+    /// The revision of the compaction that forbids reading at `at`, if this node has heard of one.
+    fn compaction_above(&self, at: Timestamp) -> impl Future<Output = Option<Timestamp>> + Send;
 
     /// The rights of the client on whose behalf this handle is used.
     fn rights(&self) -> &Rights;

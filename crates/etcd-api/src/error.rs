@@ -9,6 +9,8 @@ use crate::memory::{Full, TooSlow};
 /// The text of the one error after which a write may or may not take effect.
 pub const OUTCOME_UNKNOWN: &str = "etcdserver: request timed out";
 
+pub const COMPACTED: &str = "etcdserver: mvcc: required revision has been compacted";
+
 const KEY_NOT_FOUND: &str = "etcdserver: key not found";
 const TOO_LARGE: &str = "torc: the range is too large for one request; read it in pages with a limit, \
     or delete it in batches with `torc delete-range`";
@@ -32,6 +34,10 @@ pub enum Invalid {
     Sort,
     #[error("torc: unknown compare target or operator")]
     Compare,
+    #[error(
+        "torc: torc-request-id must be LEASE/LABEL or LEASE/LABEL/SEQUENCE, with decimal numbers and a label of up to 128 bytes"
+    )]
+    RequestId,
     #[error("etcdserver: request is too large")]
     RequestTooLarge,
     #[error("torc: key is too large; the limit is {MAX_KEY_BYTES} bytes")]
@@ -48,7 +54,7 @@ impl From<Invalid> for Status {
 
 pub fn refused(refusal: Refusal) -> Status {
     match refusal {
-        Refusal::Collected => Status::out_of_range("etcdserver: mvcc: required revision has been compacted"),
+        Refusal::Collected => Status::out_of_range(COMPACTED),
         Refusal::Future => Status::out_of_range("etcdserver: mvcc: required revision is a future revision"),
         Refusal::KeyNotFound => Status::invalid_argument(KEY_NOT_FOUND),
         Refusal::LeaseNotFound => Status::not_found("etcdserver: requested lease not found"),
@@ -60,6 +66,28 @@ pub fn refused(refusal: Refusal) -> Status {
         // as its own deadline lasts. On Unavailable it repeats only reads.
         Refusal::OutcomeUnknown => Status::unavailable(OUTCOME_UNKNOWN),
     }
+}
+
+pub fn lease_failure(error: torc_leases::Error) -> Status {
+    use torc_leases::Error;
+    match error {
+        Error::Refused(refusal) => refused(refusal),
+        Error::NotFound { .. } => refused(Refusal::LeaseNotFound),
+        Error::Foreign => permission_denied(),
+        Error::Exists => Status::failed_precondition("etcdserver: lease already exists"),
+        Error::Superseded | Error::NameReused => Status::failed_precondition(format!("torc: {error}")),
+    }
+}
+
+/// Unlike etcd's error for a missing lease, this must not be taken to mean that the request has not run.
+pub fn name_expired() -> Status {
+    Status::failed_precondition(
+        "torc: the lease in torc-request-id does not exist; this request will not run from now on, but may have run before",
+    )
+}
+
+pub fn ttl_too_large() -> Status {
+    Status::out_of_range("etcdserver: too large lease TTL")
 }
 
 impl From<Full> for Status {
@@ -87,8 +115,4 @@ pub fn no_leader() -> Status {
 
 pub fn permission_denied() -> Status {
     Status::permission_denied("etcdserver: permission denied")
-}
-
-pub fn unimplemented() -> Status {
-    Status::unimplemented("torc: this part of etcd's API is not served")
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json, Router};
@@ -22,26 +22,47 @@ use torc_protocol::api::MAX_REQUEST_BYTES;
 use crate::backend::Backend;
 use crate::census::is_crowded_json;
 use crate::deadline;
-use crate::error::{Invalid, answer_withheld, unimplemented};
+use crate::election::{campaign, observe};
+use crate::error::{Invalid, answer_withheld};
+use crate::lease::keep_alive;
+use crate::lock::lock;
 use crate::memory::{Account, Charge};
 use crate::pb;
 use crate::service::{ETCD_VERSION, Reply, Service};
 use crate::streaming::Streaming;
 use crate::translate::Call;
+use crate::unserved::unimplemented;
 use crate::watch::watch;
 
 /// Room for the largest request in base64, with its field names.
 const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 /// All the requests of a stream are parsed at once, and kept until their turn.
 const MAX_STREAMED_BODY_BYTES: usize = 64 << 10;
+/// These calls may wait without end.
+const LOCK: &str = "/lock/lock";
+const CAMPAIGN: &str = "/election/campaign";
 
 /// The routes have no fallback, so they can be merged with any other router.
 pub fn routes<B: Backend>(backend: B) -> Router {
+    // etcd's gateway has these under `/kv` as well.
+    let lease_calls = Router::new()
+        .route(
+            "/lease/revoke",
+            endpoint(async |node: B, call, timeout| Service(&node).revoke(call, timeout).await),
+        )
+        .route(
+            "/lease/timetolive",
+            endpoint(async |node: B, call, timeout| Service(&node).time_to_live(call, timeout).await),
+        )
+        .route(
+            "/lease/leases",
+            endpoint(async |node: B, call, timeout| Service(&node).leases(call, timeout).await),
+        );
     let calls = Router::new()
-        .route("/kv/range", endpoint(transact::<B, pb::RangeRequest>))
-        .route("/kv/put", endpoint(transact::<B, pb::PutRequest>))
-        .route("/kv/deleterange", endpoint(transact::<B, pb::DeleteRangeRequest>))
-        .route("/kv/txn", endpoint(transact::<B, pb::TxnRequest>))
+        .route("/kv/range", endpoint_with_headers(transact::<B, pb::RangeRequest>))
+        .route("/kv/put", endpoint_with_headers(transact::<B, pb::PutRequest>))
+        .route("/kv/deleterange", endpoint_with_headers(transact::<B, pb::DeleteRangeRequest>))
+        .route("/kv/txn", endpoint_with_headers(transact::<B, pb::TxnRequest>))
         .route(
             "/kv/compaction",
             endpoint(async |node: B, call, timeout| Service(&node).compact(call, timeout).await),
@@ -56,7 +77,33 @@ pub fn routes<B: Backend>(backend: B) -> Router {
             "/cluster/member/list",
             endpoint(async |node: B, call, _| Service(&node).member_list(call).await),
         )
-        .route("/{*not_served}", post(async || failure(&unimplemented())));
+        .route(
+            "/lease/grant",
+            endpoint(async |node: B, call, timeout| Service(&node).grant(call, timeout).await),
+        )
+        .route("/lease/keepalive", streaming_endpoint(keep_alive::<B>))
+        .route(LOCK, endpoint(|node: B, call, _| lock(node, call)))
+        .route(
+            "/lock/unlock",
+            endpoint(async |node: B, call, timeout| Service(&node).unlock(call, timeout).await),
+        )
+        .route(CAMPAIGN, endpoint(|node: B, call, _| campaign(node, call)))
+        .route(
+            "/election/proclaim",
+            endpoint(async |node: B, call, timeout| Service(&node).proclaim(call, timeout).await),
+        )
+        .route(
+            "/election/leader",
+            endpoint(async |node: B, call, timeout| Service(&node).leader(call, timeout).await),
+        )
+        .route("/election/observe", streaming_endpoint(observe::<B>))
+        .route(
+            "/election/resign",
+            endpoint(async |node: B, call, timeout| Service(&node).resign(call, timeout).await),
+        )
+        .merge(lease_calls.clone())
+        .nest("/kv", lease_calls)
+        .route("/{*not_served}", post(async |uri: Uri| failure(&unimplemented(uri.path()))));
     let version = async || Json(json!({ "etcdserver": ETCD_VERSION, "etcdcluster": "3.4.0" }));
     ["/v3", "/v3beta", "/v3alpha"]
         .into_iter()
@@ -65,8 +112,8 @@ pub fn routes<B: Backend>(backend: B) -> Router {
         .with_state(backend)
 }
 
-async fn transact<B: Backend, C: Call + Message>(node: B, call: C, timeout: Duration) -> Reply<C::Response> {
-    Service(&node).transact(call, timeout, &mut None).await
+async fn transact<B: Backend, C: Call + Message>(node: B, call: C, headers: HeaderMap) -> Reply<C::Response> {
+    Service(&node).transact(call, &headers, &mut None).await
 }
 
 /// An answer that is being sent, or that is sent piece by piece as it comes about.
@@ -99,6 +146,9 @@ pub async fn serve<Answer: Future<Output = Response>>(
         let (mut charge, target) = (account.begin_call(&head)?, head.uri.clone());
         let body = account.await_body(receive(body, &mut charge)).await??;
         head.extensions.insert(account.clone());
+        if [LOCK, CAMPAIGN].iter().any(|path| target.path().ends_with(path)) {
+            charge = charge.standing();
+        }
         let response = route(Request::from_parts(head, body.into())).await;
         if response.extensions().get::<IsStreamed>().is_some() {
             let charge = charge.standing();
@@ -142,6 +192,18 @@ where
     Out: Serialize,
     Pending: Future<Output = Reply<Out>> + Send + 'static,
 {
+    endpoint_with_headers(move |backend, call, headers| method(backend, call, deadline::timeout(&headers)))
+}
+
+fn endpoint_with_headers<B, In, Out, Pending>(
+    method: impl Fn(B, In, HeaderMap) -> Pending + Copy + Send + Sync + 'static,
+) -> MethodRouter<B>
+where
+    B: Backend,
+    In: DeserializeOwned + Default + Send + 'static,
+    Out: Serialize,
+    Pending: Future<Output = Reply<Out>> + Send + 'static,
+{
     post(move |State(backend), headers: HeaderMap, body: Body| async move {
         let reply = async {
             let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
@@ -149,7 +211,7 @@ where
                 return Err(Invalid::TooManyOperations.into());
             }
             let call = parse(&body).map_err(|error| Status::invalid_argument(error.to_string()))?;
-            method(backend, call, deadline::timeout(&headers)).await
+            method(backend, call, headers).await
         };
         match reply.await {
             Ok(response) => Json(response).into_response(),
@@ -249,7 +311,7 @@ fn drop_null_fields(tree: &mut Value) {
 
 fn http_status(status: &Status) -> StatusCode {
     match status.code() {
-        Code::InvalidArgument | Code::OutOfRange => StatusCode::BAD_REQUEST,
+        Code::InvalidArgument | Code::FailedPrecondition | Code::OutOfRange => StatusCode::BAD_REQUEST,
         Code::PermissionDenied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,
         Code::Aborted => StatusCode::REQUEST_TIMEOUT,

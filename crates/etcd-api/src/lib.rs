@@ -7,23 +7,32 @@
 mod backend;
 mod census;
 mod deadline;
+mod election;
 mod error;
 #[cfg(test)]
 mod fuzz;
 pub mod grpc;
+mod host;
 pub mod json;
+mod lease;
+mod lock;
 mod memory;
+mod named;
 pub mod pb;
+mod queue;
 mod rights;
 mod service;
 mod streaming;
 mod timing;
 mod translate;
+mod unserved;
 mod watch;
 
 pub use backend::{Backend, Executed, Identity, Member, Overview};
 pub use error::OUTCOME_UNKNOWN;
+pub use host::expire_leases;
 pub use memory::{Account, Budget};
+pub use named::REQUEST_ID;
 pub use rights::Rights;
 pub use timing::ServerTiming;
 pub use torc_protocol::keys::prefix_range;

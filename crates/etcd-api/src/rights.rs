@@ -34,6 +34,10 @@ impl Rights {
         self.writable.iter().any(|allowed| allowed.covers(range))
     }
 
+    pub fn writable(&self) -> &[KeyRange] {
+        &self.writable
+    }
+
     /// Judges both branches, so that the verdict tells nothing about the data. A compare counts as a read.
     pub fn allow(&self, transaction: &Transaction) -> bool {
         let is_writable = |key: &Bytes| self.writable.iter().any(|allowed| allowed.contains(key));

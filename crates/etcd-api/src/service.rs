@@ -2,17 +2,25 @@
 
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use prost::Message;
+use tokio::time::Instant;
 use tonic::Status;
-use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal};
+use torc_leases::{Fingerprint, Name};
+use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal, Transaction};
 use torc_protocol::keys::KeyRange;
+use torc_protocol::reserved::CLIENT_KEYS;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed};
-use crate::error::{Invalid, permission_denied, refused, unimplemented};
+use crate::deadline;
+use crate::error::{Invalid, lease_failure, name_expired, permission_denied, refused};
+use crate::host::OnRuntime;
+use crate::named::{fingerprint, name_in};
 use crate::pb;
 use crate::timing::ServerTiming;
 use crate::translate::Call;
+use crate::unserved::unimplemented;
 
 /// The release of etcd whose API this is. Clients choose their features and URLs by it.
 pub const ETCD_VERSION: &str = "3.4.23";
@@ -33,25 +41,60 @@ impl<B: Backend> Service<'_, B> {
     pub async fn transact<C: Call + Message>(
         self,
         call: C,
-        timeout: Duration,
+        headers: &HeaderMap,
         timing: &mut Option<ServerTiming>,
     ) -> Reply<C::Response> {
+        let transaction = self.admit(&call)?;
+        let timeout = deadline::timeout(headers);
+        let Answer { timestamp, outcome } = match name_in(headers)? {
+            // The box keeps the future of an ordinary call small.
+            Some(name) if transaction.may_write() => {
+                Box::pin(self.run_once(name, fingerprint(C::METHOD, &call), transaction, timeout)).await?
+            }
+            _ => {
+                let Executed { result, trace } = self.0.execute(transaction, timeout).await;
+                *timing = trace.as_deref().map(ServerTiming::of);
+                result.map_err(refused)?
+            }
+        };
+        Ok(call.answer(self.header(timestamp), outcome))
+    }
+
+    /// The same, as a step of another call.
+    pub async fn run<C: Call + Message>(&self, call: &C, timeout: Duration) -> Reply<C::Response> {
+        let executed = self.0.execute(self.admit(call)?, timeout).await;
+        let Answer { timestamp, outcome } = executed.result.map_err(refused)?;
+        Ok(call.answer(self.header(timestamp), outcome))
+    }
+
+    fn admit(&self, call: &(impl Call + Message)) -> Reply<Transaction> {
         if call.encoded_len() > MAX_REQUEST_BYTES {
             return Err(Invalid::RequestTooLarge.into());
         }
         let transaction = call.transaction()?;
-        if !self.0.rights().allow(&transaction) {
-            return Err(permission_denied());
-        }
-        let Executed { result, trace } = self.0.execute(transaction, timeout).await;
-        *timing = trace.as_deref().map(ServerTiming::of);
-        let Answer { timestamp, outcome } = result.map_err(refused)?;
-        Ok(call.answer(self.header(timestamp), outcome))
+        if self.0.rights().allow(&transaction) { Ok(transaction) } else { Err(permission_denied()) }
+    }
+
+    async fn run_once(
+        &self,
+        name: Name,
+        fingerprint: Fingerprint,
+        transaction: Transaction,
+        timeout: Duration,
+    ) -> Reply<Answer> {
+        let host = OnRuntime(self.0);
+        let call = torc_leases::Call::new(&host, timeout);
+        call.run_once(&name, fingerprint, transaction, |lease| self.owns(lease)).await.map_err(|error| {
+            match error {
+                torc_leases::Error::NotFound { .. } => name_expired(),
+                error => lease_failure(error),
+            }
+        })
     }
 
     /// Reads an arbitrary key, only to learn a revision or whether one can be read.
     pub async fn probe(&self, at: Option<Timestamp>, timeout: Duration) -> Result<Timestamp, Refusal> {
-        let read = Read { at, ..Read::of(KeyRange::single(&[0])) };
+        let read = Read { at, ..Read::of(KeyRange::single(&CLIENT_KEYS.start)) };
         Ok(self.0.execute(Operation::Read(read).into(), timeout).await.result?.timestamp)
     }
 
@@ -65,20 +108,26 @@ impl<B: Backend> Service<'_, B> {
         }
     }
 
-    /// History expires by age alone, so this checks the revision as etcd would, and does nothing more.
+    /// It affects every client, so it is only for those that may write every key.
     pub async fn compact(
         self,
         request: pb::CompactionRequest,
         timeout: Duration,
     ) -> Reply<pb::CompactionResponse> {
         let at = Timestamp(request.revision.try_into().unwrap_or(0));
-        let revision = self.probe(Some(at), timeout).await.map_err(refused)?;
+        if !self.0.rights().may_write(&CLIENT_KEYS) {
+            return Err(permission_denied());
+        }
+        let began = Instant::now();
+        self.probe(Some(at), timeout).await.map_err(refused)?;
+        let compacted = self.0.compact(at, timeout.saturating_sub(began.elapsed())).await;
+        let revision = compacted.result.map_err(refused)?.timestamp;
         Ok(pb::CompactionResponse { header: Some(self.header(revision)) })
     }
 
     pub fn alarm(self, request: pb::AlarmRequest) -> Reply<pb::AlarmResponse> {
         if request.action() == pb::alarm_request::AlarmAction::Activate {
-            return Err(unimplemented());
+            return Err(unimplemented("Maintenance/Alarm with ACTIVATE"));
         }
         Ok(pb::AlarmResponse { header: Some(self.header(Timestamp::default())) })
     }

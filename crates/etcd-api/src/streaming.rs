@@ -4,7 +4,8 @@
 //! dropped when the client goes away.
 
 use axum::http::HeaderMap;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
+use tonic::Status;
 
 use crate::memory::Account;
 use crate::service::Reply;
@@ -29,5 +30,20 @@ impl<B, In> Streaming<B, In> {
         let is_set = |name| headers.get(name).is_some_and(|value| value == "true");
         let requires_leader = is_set("hasleader") || is_set("grpc-metadata-hasleader");
         Self { backend, account, requires_leader, requests }
+    }
+
+    /// The request of a call that has only one.
+    pub async fn only_request(&mut self) -> Reply<In> {
+        self.requests.next().await.ok_or_else(|| Status::internal("torc: the call has no request"))?
+    }
+
+    pub fn answer_once<Out, Pending: Future<Output = Reply<Out>>>(
+        mut self,
+        method: impl FnOnce(B, In) -> Pending,
+    ) -> impl Stream<Item = Reply<Out>> {
+        stream::once(async move {
+            let request = self.only_request().await?;
+            method(self.backend, request).await
+        })
     }
 }

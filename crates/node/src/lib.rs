@@ -9,6 +9,7 @@ mod client_port;
 mod drill_file;
 mod driver;
 mod error;
+mod expiry;
 mod gate;
 mod health_log;
 mod listener;

@@ -80,7 +80,11 @@ async fn send_malformed_json(client: &Client) {
     ] {
         assert_refused(client.post(path, body).await, Code::InvalidArgument, "");
     }
-    assert_refused(client.post("/v3/lease/grant", "{}").await, Code::Unimplemented, "not served");
+    assert_refused(
+        client.post("/v3/maintenance/snapshot", "{}").await,
+        Code::Unimplemented,
+        "snapshot is not served; use `torc backup`",
+    );
 }
 
 async fn send_malformed_grpc(client: &Client) {

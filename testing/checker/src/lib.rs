@@ -5,6 +5,7 @@
 
 mod history;
 mod judge;
+pub mod leases;
 mod violation;
 mod workload;
 

@@ -10,6 +10,7 @@ mod dice;
 mod fault;
 mod healing;
 mod invariants;
+mod lease_clients;
 mod lookups;
 mod nemesis;
 mod options;

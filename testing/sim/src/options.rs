@@ -28,6 +28,9 @@ pub struct Options {
     /// Keeps every timing and size at its default
     #[arg(long)]
     pub default_tuning: bool,
+    /// Gives every run clients of leases and named requests, and not only a quarter of them
+    #[arg(long)]
+    pub leases: bool,
     /// Switches on a known wrong shortcut, which some seed should then expose
     #[arg(long, value_parser = named::<Bug>)]
     pub bug: Option<Bug>,
@@ -68,6 +71,7 @@ impl fmt::Display for Options {
             self.replicas.map(|replicas| format!("replicas {replicas}")),
             self.suspect_rate.map(|rate| format!("suspect-rate {rate}")),
             self.default_tuning.then(|| "default-tuning".into()),
+            self.leases.then(|| "leases".into()),
             self.bug.map(|bug| format!("bug {bug}")),
             self.no_invariants.then(|| "no-invariants".into()),
         ];

@@ -9,6 +9,7 @@ use torc_protocol::config::Tuning;
 use crate::clients::Load;
 use crate::dice::Dice;
 use crate::fault::Fault;
+use crate::lease_clients::LeaseLoad;
 use crate::options::Options;
 use crate::world::{RingSpec, Weather};
 
@@ -17,6 +18,8 @@ pub struct Profile {
     pub spec: RingSpec,
     pub weather: Weather,
     pub load: Load,
+    /// Some runs have clients of leases and named requests too.
+    pub leases: Option<LeaseLoad>,
     pub faults: Vec<Fault>,
     /// The mean time from one fault to the next.
     pub fault_gap: Duration,
@@ -46,7 +49,8 @@ impl Profile {
         let has_only_jumps = faults.contains(&Fault::ClockJump) && !faults.contains(&Fault::Clock);
         let mut ordeals = vec![Fault::Stranding, Fault::Survivors, Fault::OldSurvivor, Fault::CrashLoop];
         ordeals.retain(|fault| dice.chance(0.3) && faults.contains(fault));
-        Self {
+        let mut profile = Self {
+            leases: None,
             spec: spec(&mut dice.fork(), options, &faults),
             weather: weather(&mut dice.fork(), &faults),
             load: load(&mut dice.fork(), faults_last),
@@ -58,7 +62,12 @@ impl Profile {
             faults_last,
             faults,
             watchers_seed: dice.chance(0.5).then(|| dice.seed()),
+        };
+        if dice.chance(0.25) || options.leases {
+            // A hold outranks a compaction.
+            profile.leases = Some(LeaseLoad::draw(dice, !profile.holds_a_revision));
         }
+        profile
     }
 }
 

@@ -9,6 +9,7 @@ use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::fault::Fault;
 use crate::healing::{self, Healing};
+use crate::lease_clients::LeaseClients;
 use crate::nemesis::Nemesis;
 use crate::options::Options;
 use crate::profile::Profile;
@@ -35,7 +36,7 @@ pub fn simulate(seed: u64, options: &Options, trace: Trace) -> Verdict {
         let culprit = run.world.acting().map(|id| format!(" on {id:?}")).unwrap_or_default();
         format!("{panic} (at {:.6} s{culprit})", run.world.now().as_secs_f64())
     });
-    let judged = panics::catch(seed, quiet, || run.world.judge());
+    let judged = panics::catch(seed, quiet, || run.judge());
     // A wrong answer says more than a ring that then fails to heal, and a panic more than either.
     let failure = lived.and_then(|healed| judged.flatten().and(healed)).err();
     if failure.is_some() {
@@ -67,6 +68,7 @@ struct Run {
     profile: Profile,
     world: World,
     clients: Clients,
+    lease_clients: Option<LeaseClients>,
     nemesis: Nemesis,
     healing: Healing,
     dice: Dice,
@@ -80,8 +82,12 @@ impl Run {
         if options.no_invariants {
             world.ignore_invariants();
         }
+        if let Some(load) = profile.leases {
+            world.lease_settings = load.settings;
+        }
         Self {
             world,
+            lease_clients: profile.leases.map(|load| LeaseClients::new(load, Dice::new(!seed))),
             clients: Clients::new(profile.load, dice.fork()),
             nemesis: Nemesis::new(&profile, dice.fork()),
             healing: Healing::default(),
@@ -91,7 +97,7 @@ impl Run {
     }
 
     fn live(&mut self) -> Result<(), String> {
-        let Self { profile, world, clients, nemesis, healing, dice } = self;
+        let Self { profile, world, clients, lease_clients, nemesis, healing, dice } = self;
         world.note(format_args!("{profile:#?}"));
         if !profile.faults.contains(&Fault::Clock) {
             world.watch_ring_time();
@@ -114,13 +120,22 @@ impl Run {
         world.weather = profile.weather;
         let end = world.now() + profile.faults_last;
         while world.now() < end {
-            if let Some(turn) = world.step(end.min(clients.next_at()).min(nemesis.next_at())) {
+            let next_lease_call = lease_clients.as_ref().map_or(end, LeaseClients::next_at);
+            if let Some(turn) =
+                world.step(end.min(next_lease_call).min(clients.next_at()).min(nemesis.next_at()))
+            {
                 nemesis.watch(world, &turn);
             }
             nemesis.act(world);
             clients.act(world);
+            if let Some(lease_clients) = lease_clients {
+                lease_clients.act(world);
+            }
         }
         healing.run(world, clients)?;
+        if let Some(lease_clients) = lease_clients {
+            lease_clients.await_every_end(world)?;
+        }
 
         if profile.ordeals.contains(&Fault::Stranding) {
             ordeals::strand_a_participant(world, clients, dice)?;
@@ -146,6 +161,11 @@ impl Run {
         world.await_that(healing::time_limit(world), |world| world.demand_watchers_at(last.revision))
     }
 
+    fn judge(&self) -> Result<(), String> {
+        self.world.judge()?;
+        self.lease_clients.as_ref().map_or(Ok(()), |lease_clients| lease_clients.judge(&self.world))
+    }
+
     fn tally(&self) -> Tally {
         let mut tally = Tally::from([
             ("sim.packets".into(), self.world.packets_sent()),
@@ -159,6 +179,9 @@ impl Run {
                 Outcome::Unknown => "call.unknown",
             };
             *tally.entry(name.into()).or_default() += 1;
+        }
+        for name in self.lease_clients.iter().flat_map(LeaseClients::outcomes) {
+            *tally.entry(name).or_default() += 1;
         }
         tally.extend(self.nemesis.struck.iter().map(|(fault, &count)| (format!("fault.{fault}"), count)));
         let events = self.world.events();

@@ -7,8 +7,6 @@ mod cork;
 pub mod message;
 mod streams;
 
-use std::time::Duration;
-
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue, Request, Response};
 use bytes::Bytes;
@@ -21,11 +19,15 @@ use torc_protocol::api::MAX_REQUEST_BYTES;
 use crate::backend::Backend;
 use crate::census::is_crowded_txn;
 use crate::deadline;
-use crate::error::{Invalid, answer_withheld, unimplemented};
+use crate::election::{campaign, observe};
+use crate::error::{Invalid, answer_withheld};
+use crate::lease::keep_alive;
+use crate::lock::lock;
 use crate::memory::Account;
 use crate::pb;
 use crate::service::Service;
 use crate::timing::ServerTiming;
+use crate::unserved::unimplemented;
 use crate::watch::watch;
 pub use cork::{Cork, Corked};
 use message::Unreadable;
@@ -54,6 +56,20 @@ pub async fn serve(
     match request.uri().path() {
         "/etcdserverpb.Watch/Watch" => {
             Box::pin(streams::serve(backend, account, request, respond, watch)).await
+        }
+        "/etcdserverpb.Lease/LeaseKeepAlive" => {
+            Box::pin(streams::serve(backend, account, request, respond, keep_alive)).await
+        }
+        "/v3electionpb.Election/Observe" => {
+            Box::pin(streams::serve(backend, account, request, respond, observe)).await
+        }
+        // These two have only one response, but may wait without end, and must notice when their client goes away.
+        "/v3lockpb.Lock/Lock" => {
+            Box::pin(streams::serve(backend, account, request, respond, |call| call.answer_once(lock))).await
+        }
+        "/v3electionpb.Election/Campaign" => {
+            Box::pin(streams::serve(backend, account, request, respond, |call| call.answer_once(campaign)))
+                .await
         }
         _ => serve_unary(backend, account, request, respond).await,
     }
@@ -91,56 +107,81 @@ async fn answer(
 ) -> Result<Bytes, Status> {
     let (head, mut stream) = request.into_parts();
     // What is not served may be a stream that never ends, so that is said before the body is read.
-    let method = head.uri.path().strip_prefix("/etcdserverpb.").and_then(|name| name.parse().ok());
-    let method = method.ok_or_else(unimplemented)?;
+    let method = head.uri.path().parse().map_err(|_| unimplemented(head.uri.path()))?;
     let mut charge = account.begin_call(&head)?;
     let body = message::receive_bytes(&mut stream, MAX_MESSAGE_BYTES, |bytes| charge.add(bytes));
     let body = account.await_body(body).await??;
-    let answer = dispatch(Service(backend), method, deadline::timeout(&head.headers), body, timing).await?;
+    let answer = dispatch(Service(backend), method, &head.headers, body, timing).await?;
     charge.until_sent(answer).map_err(|_| answer_withheld(head.uri.path()))
 }
 
 #[derive(strum::EnumString)]
 enum Method {
-    #[strum(serialize = "KV/Range")]
+    #[strum(serialize = "/etcdserverpb.KV/Range")]
     Range,
-    #[strum(serialize = "KV/Put")]
+    #[strum(serialize = "/etcdserverpb.KV/Put")]
     Put,
-    #[strum(serialize = "KV/DeleteRange")]
+    #[strum(serialize = "/etcdserverpb.KV/DeleteRange")]
     DeleteRange,
-    #[strum(serialize = "KV/Txn")]
+    #[strum(serialize = "/etcdserverpb.KV/Txn")]
     Txn,
-    #[strum(serialize = "KV/Compact")]
+    #[strum(serialize = "/etcdserverpb.KV/Compact")]
     Compact,
-    #[strum(serialize = "Maintenance/Alarm")]
+    #[strum(serialize = "/etcdserverpb.Maintenance/Alarm")]
     Alarm,
-    #[strum(serialize = "Maintenance/Status")]
+    #[strum(serialize = "/etcdserverpb.Maintenance/Status")]
     Status,
-    #[strum(serialize = "Cluster/MemberList")]
+    #[strum(serialize = "/etcdserverpb.Cluster/MemberList")]
     MemberList,
+    #[strum(serialize = "/etcdserverpb.Lease/LeaseGrant")]
+    LeaseGrant,
+    #[strum(serialize = "/etcdserverpb.Lease/LeaseRevoke")]
+    LeaseRevoke,
+    #[strum(serialize = "/etcdserverpb.Lease/LeaseTimeToLive")]
+    LeaseTimeToLive,
+    #[strum(serialize = "/etcdserverpb.Lease/LeaseLeases")]
+    LeaseLeases,
+    #[strum(serialize = "/v3lockpb.Lock/Unlock")]
+    Unlock,
+    #[strum(serialize = "/v3electionpb.Election/Proclaim")]
+    Proclaim,
+    #[strum(serialize = "/v3electionpb.Election/Leader")]
+    Leader,
+    #[strum(serialize = "/v3electionpb.Election/Resign")]
+    Resign,
 }
 
 async fn dispatch(
     api: Service<'_, impl Backend>,
     method: Method,
-    timeout: Duration,
+    headers: &HeaderMap,
     body: Bytes,
     timing: &mut Option<ServerTiming>,
 ) -> Result<Bytes, Status> {
+    let timeout = || deadline::timeout(headers);
     match method {
-        Method::Range => unary(body, |call: pb::RangeRequest| api.transact(call, timeout, timing)).await,
-        Method::Put => unary(body, |call: pb::PutRequest| api.transact(call, timeout, timing)).await,
+        Method::Range => unary(body, |call: pb::RangeRequest| api.transact(call, headers, timing)).await,
+        Method::Put => unary(body, |call: pb::PutRequest| api.transact(call, headers, timing)).await,
         Method::DeleteRange => {
-            unary(body, |call: pb::DeleteRangeRequest| api.transact(call, timeout, timing)).await
+            unary(body, |call: pb::DeleteRangeRequest| api.transact(call, headers, timing)).await
         }
         Method::Txn if is_crowded_txn(&body).map_err(Unreadable::from)? => {
             Err(Invalid::TooManyOperations.into())
         }
-        Method::Txn => unary(body, |call: pb::TxnRequest| api.transact(call, timeout, timing)).await,
-        Method::Compact => unary(body, |call| api.compact(call, timeout)).await,
+        Method::Txn => unary(body, |call: pb::TxnRequest| api.transact(call, headers, timing)).await,
+        Method::Compact => unary(body, |call| api.compact(call, timeout())).await,
         Method::Alarm => unary(body, async |call| api.alarm(call)).await,
-        Method::Status => unary(body, |call| api.status(call, timeout)).await,
+        Method::Status => unary(body, |call| api.status(call, timeout())).await,
         Method::MemberList => unary(body, |call| api.member_list(call)).await,
+        // These are boxed, so that they do not add to the size of every other call.
+        Method::LeaseGrant => Box::pin(unary(body, |call| api.grant(call, timeout()))).await,
+        Method::LeaseRevoke => Box::pin(unary(body, |call| api.revoke(call, timeout()))).await,
+        Method::LeaseTimeToLive => Box::pin(unary(body, |call| api.time_to_live(call, timeout()))).await,
+        Method::LeaseLeases => Box::pin(unary(body, |call| api.leases(call, timeout()))).await,
+        Method::Unlock => Box::pin(unary(body, |call| api.unlock(call, timeout()))).await,
+        Method::Proclaim => Box::pin(unary(body, |call| api.proclaim(call, timeout()))).await,
+        Method::Leader => Box::pin(unary(body, |call| api.leader(call, timeout()))).await,
+        Method::Resign => Box::pin(unary(body, |call| api.resign(call, timeout()))).await,
     }
 }
 

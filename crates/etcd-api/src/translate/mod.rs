@@ -19,6 +19,8 @@ use crate::pb;
 /// A whole request.
 pub trait Call {
     type Response;
+    /// Tells calls apart whose encodings are the same.
+    const METHOD: &str;
 
     fn transaction(&self) -> Result<Transaction, Invalid>;
 
@@ -29,6 +31,7 @@ pub trait Call {
 /// A request as a part of a branch.
 pub trait Step {
     type Response;
+    const METHOD: &str;
 
     /// Appends the operations that carry out this step.
     fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid>;
@@ -39,6 +42,7 @@ pub trait Step {
 
 impl<S: Step> Call for S {
     type Response = S::Response;
+    const METHOD: &str = <S as Step>::METHOD;
 
     fn transaction(&self) -> Result<Transaction, Invalid> {
         let mut then = Vec::with_capacity(1);

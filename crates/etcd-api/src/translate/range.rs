@@ -14,6 +14,7 @@ use crate::pb::range_request::{SortOrder, SortTarget};
 
 impl Step for pb::RangeRequest {
     type Response = pb::RangeResponse;
+    const METHOD: &str = "Range";
 
     fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid> {
         let range = key_range(&self.key, &self.range_end)?;

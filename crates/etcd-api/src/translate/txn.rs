@@ -10,6 +10,7 @@ use crate::pb::response_op::Response;
 
 impl Call for pb::TxnRequest {
     type Response = pb::TxnResponse;
+    const METHOD: &str = "Txn";
 
     fn transaction(&self) -> Result<Transaction, Invalid> {
         // As in etcd, the limit is on the longest of the three lists.

@@ -10,6 +10,7 @@ use crate::pb;
 
 impl Step for pb::PutRequest {
     type Response = pb::PutResponse;
+    const METHOD: &str = "Put";
 
     fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid> {
         self.check()?;
@@ -47,6 +48,7 @@ impl pb::PutRequest {
 
 impl Step for pb::DeleteRangeRequest {
     type Response = pb::DeleteRangeResponse;
+    const METHOD: &str = "DeleteRange";
 
     fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid> {
         let range = key_range(&self.key, &self.range_end)?;

@@ -34,7 +34,6 @@ pub struct Cursor {
     after: Timestamp,
 }
 
-#[expect(dead_code, reason = "only a session follows ranges so far")]
 impl Cursor {
     pub fn after(range: KeyRange, after: Timestamp) -> Self {
         Self { topic: Topic { range, with_previous: false }, after }

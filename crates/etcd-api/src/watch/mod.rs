@@ -9,6 +9,5 @@ mod responses;
 mod session;
 mod watcher;
 
-#[expect(unused_imports, reason = "only a session follows ranges so far")]
 pub use cursor::Cursor;
 pub use session::watch;

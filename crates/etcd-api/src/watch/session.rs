@@ -9,14 +9,16 @@ use futures_util::stream::{self, FuturesOrdered, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use tokio::time::{Instant, sleep_until};
 use tonic::Status;
+use torc_protocol::api::{Detail, Operation, Read};
 use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, Topic};
+use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
 use super::cursor::follow;
 use super::responses::with_events;
 use super::watcher::Watcher;
 use crate::backend::Backend;
-use crate::error::no_leader;
+use crate::error::{COMPACTED, no_leader};
 use crate::memory::Charge;
 use crate::pb;
 use crate::pb::watch_request::RequestUnion;
@@ -32,6 +34,7 @@ const MAX_REQUESTS_AT_ONCE: usize = 64;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A request for progress is dropped if some watch has not caught up by then, as etcd drops it.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn watch<B: Backend>(
     call: Streaming<B, pb::WatchRequest>,
@@ -54,7 +57,12 @@ pub fn watch<B: Backend>(
 
 /// A request, with whatever had to be found out for it. Requests take effect in the order in which they came.
 enum Prepared {
-    Create(Watcher, Timestamp),
+    /// With a compaction, the watch is cancelled as soon as it has been created.
+    Create {
+        watcher: Watcher,
+        after: Timestamp,
+        compaction: Option<Timestamp>,
+    },
     Refuse(String),
     Cancel(i64),
     /// With a revision of the present.
@@ -124,13 +132,16 @@ impl<B: Backend> Session<B> {
         self.preparing.push_back(Box::pin(async move {
             Ok(match request.request_union {
                 Some(RequestUnion::CreateRequest(create)) => match Watcher::of(&create, backend.rights()) {
-                    Ok(watcher) => {
-                        let after = match watcher.after {
-                            Some(after) => after,
-                            None => present(&backend, &watcher.topic, requires_leader).await?,
-                        };
-                        Prepared::Create(watcher, after)
-                    }
+                    Ok(watcher) => match watcher.after {
+                        Some(after) => {
+                            let compaction = compaction_above(&backend, &watcher.topic, after.next()).await;
+                            Prepared::Create { watcher, after, compaction }
+                        }
+                        None => {
+                            let after = present(&backend, &watcher.topic, requires_leader).await?;
+                            Prepared::Create { watcher, after, compaction: None }
+                        }
+                    },
                     Err(reason) => Prepared::Refuse(reason),
                 },
                 Some(RequestUnion::CancelRequest(cancel)) => Prepared::Cancel(cancel.watch_id),
@@ -145,9 +156,11 @@ impl<B: Backend> Session<B> {
 
     fn carry_out(&mut self, prepared: Prepared) {
         match prepared {
-            Prepared::Create(watcher, after) => {
-                if let Err(reason) = self.create(watcher, after) {
-                    self.refuse(reason);
+            Prepared::Create { watcher, after, compaction } => {
+                match (self.create(watcher, after), compaction) {
+                    (Ok(_), None) => {}
+                    (Ok(id), Some(revision)) => self.cancel(id, COMPACTED.to_owned(), revision),
+                    (Err(reason), _) => self.refuse(reason),
                 }
             }
             Prepared::Refuse(reason) => self.refuse(reason),
@@ -157,7 +170,7 @@ impl<B: Backend> Session<B> {
         }
     }
 
-    fn create(&mut self, watcher: Watcher, after: Timestamp) -> Result<(), String> {
+    fn create(&mut self, watcher: Watcher, after: Timestamp) -> Result<i64, String> {
         while self.watches.contains_key(&self.next_id) {
             self.next_id += 1;
         }
@@ -177,7 +190,7 @@ impl<B: Backend> Session<B> {
             .insert(id, Watch { watcher, after, last_told, following: None, _charge: charge.standing() });
         self.unsent.push_back(pb::WatchResponse { created: true, ..self.blank(id, after) });
         self.follow(id);
-        Ok(())
+        Ok(id)
     }
 
     fn refuse(&mut self, cancel_reason: String) {
@@ -229,10 +242,7 @@ impl<B: Backend> Session<B> {
         match result {
             Ok(batch) => self.pass_on(id, &batch),
             Err(FollowError::Unavailable | FollowError::Overloaded) => {}
-            Err(FollowError::Collected { oldest }) => {
-                let reason = "etcdserver: mvcc: required revision has been compacted";
-                self.cancel(id, reason.to_owned(), oldest.next());
-            }
+            Err(FollowError::Collected { oldest }) => self.cancel(id, COMPACTED.to_owned(), oldest.next()),
             Err(error @ FollowError::TooLarge) => {
                 self.cancel(id, format!("torc: {error}; watch without prev_kv"), Timestamp::ZERO)
             }
@@ -311,4 +321,12 @@ async fn present(backend: &impl Backend, topic: &Topic, requires_leader: bool) -
             Err(_) => {}
         }
     }
+}
+
+/// A compaction stops only new watches, since it deletes nothing. Any read brings the news of one, and if that fails the
+/// watch may as well have its changes.
+async fn compaction_above(backend: &impl Backend, topic: &Topic, first: Timestamp) -> Option<Timestamp> {
+    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&topic.range.start)) };
+    backend.execute(Operation::Read(read).into(), COMPACTION_TIMEOUT).await;
+    backend.compaction_above(first).await
 }

@@ -29,6 +29,8 @@ pub struct Reply {
 pub enum Command {
     Submit { transaction: Transaction, timeout: Duration, reply: Reply },
     Follow { follow: Follow, timeout: Duration, reply: oneshot::Sender<Loan> },
+    Compact { at: Timestamp, timeout: Duration, reply: Reply },
+    CompactionAbove(Timestamp, oneshot::Sender<Option<Timestamp>>),
     Synced(SyncTicket),
     SetCopyBandwidth(u64),
     Leave,
@@ -62,6 +64,8 @@ pub struct Handle {
     sickness: watch::Receiver<Option<Ailment>>,
     /// The rights of the client on whose behalf this handle is used.
     rights: Arc<Rights>,
+    /// Whether its requests count as those of clients.
+    is_metered: bool,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport<Packet>>,
 }
@@ -80,6 +84,7 @@ impl Handle {
             identity,
             is_parting,
             sickness,
+            is_metered: true,
             rights: Arc::new(Rights::everything()),
             meters,
             transport,
@@ -88,6 +93,10 @@ impl Handle {
 
     pub fn on_behalf_of(&self, rights: Rights) -> Self {
         Self { rights: Arc::new(rights), ..self.clone() }
+    }
+
+    pub fn for_own_use(&self) -> Self {
+        Self { is_metered: false, ..self.clone() }
     }
 
     pub async fn set_copy_bandwidth(&self, bytes_per_second: u64) {
@@ -175,6 +184,14 @@ impl Handle {
         report.await.ok()
     }
 
+    async fn request(&self, kind: &'static str, command: impl FnOnce(Reply) -> Command) -> Executed {
+        let (sender, answer) = oneshot::channel();
+        if self.command(command(Reply { kind, sender })).await.is_none() {
+            return Executed::untraced(Err(Refusal::Unavailable));
+        }
+        answer.await.unwrap_or(Executed::untraced(Err(Refusal::OutcomeUnknown)))
+    }
+
     async fn command(&self, command: Command) -> Option<()> {
         self.commands.send(command).await.ok()
     }
@@ -182,14 +199,12 @@ impl Handle {
 
 impl Backend for Handle {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Executed {
-        let stopwatch = self.meters.time_request(&transaction);
-        let (sender, answer) = oneshot::channel();
-        let reply = Reply { kind: stopwatch.kind(), sender };
-        if self.command(Command::Submit { transaction, timeout, reply }).await.is_none() {
-            return Executed::untraced(Err(Refusal::Unavailable));
+        let stopwatch = self.is_metered.then(|| self.meters.time_request(&transaction));
+        let kind = stopwatch.as_ref().map_or("expiry", |stopwatch| stopwatch.kind());
+        let executed = self.request(kind, |reply| Command::Submit { transaction, timeout, reply }).await;
+        if let Some(stopwatch) = stopwatch {
+            stopwatch.stop(&executed.result);
         }
-        let executed = answer.await.unwrap_or(Executed::untraced(Err(Refusal::OutcomeUnknown)));
-        stopwatch.stop(&executed.result);
         executed
     }
 
@@ -197,6 +212,16 @@ impl Backend for Handle {
         let (reply, loan) = oneshot::channel();
         self.command(Command::Follow { follow, timeout, reply }).await.ok_or(FollowError::Unavailable)?;
         loan.await.map_err(|_| FollowError::Overloaded)?.take()
+    }
+
+    async fn compaction_above(&self, at: Timestamp) -> Option<Timestamp> {
+        let (reply, compaction) = oneshot::channel();
+        self.command(Command::CompactionAbove(at, reply)).await?;
+        compaction.await.ok()?
+    }
+
+    async fn compact(&self, at: Timestamp, timeout: Duration) -> Executed {
+        self.request("compaction", |reply| Command::Compact { at, timeout, reply }).await
     }
 
     fn rights(&self) -> &Rights {

@@ -26,10 +26,12 @@ use crate::Settings;
 use tokio::sync::{mpsc, watch};
 use torc_etcd_api::{Executed, Identity};
 use torc_protocol::config::Config;
+use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{Ailment, Report, Vitals};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::DiskStore;
 
+use crate::expiry;
 use crate::meters::Meters;
 use crate::transport::{Route, Transport};
 use boot_token::TokenFile;
@@ -66,6 +68,8 @@ pub struct Driver {
     is_parting: watch::Sender<bool>,
     /// Why clients are sent elsewhere, while they are.
     sickness: watch::Sender<Option<Ailment>>,
+    /// The ranges in which this node is to expire leases.
+    renewals: watch::Sender<Vec<KeyRange>>,
 }
 
 impl Driver {
@@ -116,6 +120,7 @@ impl Driver {
             identity,
             is_parting,
             sickness: watch::Sender::default(),
+            renewals: watch::Sender::default(),
         };
         let handle = Handle::new(
             sender,
@@ -125,6 +130,7 @@ impl Driver {
             meters,
             driver.transport.clone(),
         );
+        tokio::spawn(expiry::run(handle.for_own_use(), driver.renewals.subscribe()));
         Ok((driver, handle))
     }
 
@@ -175,9 +181,7 @@ impl Driver {
         let now = self.timer.now();
         match command {
             Command::Submit { transaction, timeout, reply } => {
-                self.requests_made += 1;
-                let request = RequestId(self.requests_made);
-                self.replies.insert(request, reply);
+                let request = self.expect_answer(reply);
                 self.node.submit(now, request, transaction, timeout);
             }
             Command::Follow { follow, timeout, reply } => {
@@ -186,6 +190,11 @@ impl Driver {
                 if self.followers.expect(request, reply) {
                     self.node.follow(now, request, follow, timeout);
                 }
+            }
+            Command::CompactionAbove(at, reply) => _ = reply.send(self.node.compaction_above(now, at)),
+            Command::Compact { at, timeout, reply } => {
+                let request = self.expect_answer(reply);
+                self.node.compact(now, request, at, timeout);
             }
             Command::Synced(ticket) => self.node.synced(now, ticket),
             Command::SetCopyBandwidth(bytes_per_second) => self.node.set_copy_bandwidth(bytes_per_second),
@@ -214,6 +223,13 @@ impl Driver {
         }
     }
 
+    fn expect_answer(&mut self, reply: Reply) -> RequestId {
+        self.requests_made += 1;
+        let request = RequestId(self.requests_made);
+        self.replies.insert(request, reply);
+        request
+    }
+
     fn carry_out(&mut self, outputs: &mut Vec<Output>) -> Option<Stop> {
         let mut stop = None;
         for output in outputs.drain(..) {
@@ -235,6 +251,7 @@ impl Driver {
                 Output::Sync(ticket, token) => self.disk.request((ticket, token)),
                 Output::Report(report) => self.report_requests.deliver(*report),
                 Output::Transition(transition) => self.transition_log.log(self.timer.now(), &transition),
+                Output::Renewals(ranges) => _ = self.renewals.send_replace(ranges),
                 Output::Stop(why) => stop = Some(why),
             }
         }

@@ -8,7 +8,7 @@ use super::disk::SyncTicket;
 use crate::types::changes::{ChangeBatch, FollowError};
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
-use crate::types::{Answer, Refusal, Report};
+use crate::types::{Answer, KeyRange, Refusal, Report};
 use crate::wire::Packet;
 
 /// Chosen by the driver, to match answers to requests.
@@ -43,6 +43,8 @@ pub enum Output {
     Report(Box<Report>),
     /// Something that the node has decided. The driver may log it, and need do nothing else.
     Transition(Transition),
+    /// From now on, the driver is to expire the leases whose renewals lie in these ranges, and no others.
+    Renewals(Vec<KeyRange>),
     Stop(Stop),
 }
 

@@ -11,13 +11,15 @@ use super::disk::Disk;
 use super::outbox::{Outbox, Urgency};
 use crate::types::transitions::Transition;
 use crate::types::{
-    Bug, Event, Events, HOLD_LASTS, Instant, Location, Peer, RefusalReason, Sender, Timestamp, Tuning,
+    Bug, Change, Event, Events, HOLD_LASTS, Instant, Location, Peer, RefusalReason, Sender, Table, Timestamp,
+    Tuning,
 };
 use crate::wire::{Ballot, CallId, Caller, Hold, Holds, Message, Reply, TaskId};
 
 /// A longer gap between two readings of the clock, in probe intervals, is a pause. A running node reads it at least
 /// once in each.
 const LONGEST_GAP: u32 = 4;
+const COMPACTED_KEY: &[u8] = b"compacted";
 
 /// The task that is running: what woke it, and when it wants to run again.
 #[derive(Debug)]
@@ -36,6 +38,8 @@ pub(crate) struct Io {
     pub clock: HybridClock,
     pub wall_clock: WallClock,
     pub holds: Holds,
+    /// The highest timestamp at which a client is known to have compacted the ring.
+    pub compacted_ts: Timestamp,
     pub disk: Disk,
     pub outbox: Outbox,
     pub events: Events,
@@ -67,6 +71,7 @@ impl Io {
             tuning,
             rng,
             holds: Default::default(),
+            compacted_ts: disk.load(Table::Meta, COMPACTED_KEY).unwrap_or_default(),
             outbox: Outbox::new(me.peer.id),
             events: Events::default(),
             transitions: Vec::new(),
@@ -88,12 +93,32 @@ impl Io {
         (now - self.tuning.history).min(self.holds.in_force(now).oldest())
     }
 
+    pub fn hear_of_compaction(&mut self, at: Timestamp) {
+        if at > self.compacted_ts {
+            self.compacted_ts = at;
+            self.disk.write(vec![Change::put(Table::Meta, COMPACTED_KEY, &at)]);
+        }
+    }
+
+    /// Whether a compaction forbids clients to read at `at`. The versions themselves go only with age.
+    pub fn is_compacted(&mut self, at: Timestamp) -> bool {
+        if at >= self.compacted_ts {
+            return false;
+        }
+        let now = self.timestamp();
+        at < self.holds.in_force(now).oldest_requested()
+    }
+
     /// After an outage, a node that comes back late may have witnessed more time than the rest. The ring's time then
     /// jumps, and neither history nor holds may run out for that.
     pub fn hear_clock(&mut self, theirs: Timestamp) {
         if let Some(jump) = self.clock.jump_to(self.now, theirs) {
             let before = self.timestamp();
-            self.holds.add(Hold { at: before - self.tuning.history, until: before + self.tuning.history });
+            self.holds.add(Hold {
+                at: before - self.tuning.history,
+                until: before + self.tuning.history,
+                is_requested: false,
+            });
             self.holds.prolong(jump, theirs + self.tuning.history.max(HOLD_LASTS));
         }
         self.clock.hear(self.now, theirs);

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::state_machine::Node;
+use super::tasks::Task;
 use crate::io::{RequestId, SyncTicket, WallClock};
+use crate::request::Compaction;
 use crate::ring::Relays;
 use crate::types::{Instant, Peer, Tidied, Timestamp, Transaction};
 use crate::wire::{Message, Packet};
@@ -29,6 +31,7 @@ impl Node {
             self.relays.note_packet(now, &packet, through);
             self.time_arrival(&packet, through.is_some());
             self.cx.io.holds.hear(packet.holds);
+            self.cx.io.hear_of_compaction(packet.compacted_ts);
             self.cx.peers.detector.note_packet(now, packet.from, packet.clock, packet.health);
             self.ring.inquiries.note_packet(packet.from.peer.id);
             self.maintenance.note_alive(packet.from.peer.id);
@@ -49,6 +52,21 @@ impl Node {
         self.cx.io.now = now;
         self.cx.flow.load_shedder.note_input(now);
         self.admission_queue.submit(&mut self.cx, request, transaction, timeout, &mut self.answers);
+    }
+
+    /// Has every node refuse reads below `at`. It is answered like a transaction. The caller must have read at `at`
+    /// just before, which shows that it does not lie in the future.
+    pub fn compact(&mut self, now: Instant, request: RequestId, at: Timestamp, timeout: Duration) {
+        self.cx.io.now = now;
+        self.cx.flow.stall_breaker.begin(now, request);
+        let compaction = Compaction::begin(&mut self.cx, request, at, now + timeout);
+        self.tasks.spawn(Task::Compaction(compaction));
+    }
+
+    /// The timestamp of the compaction that forbids reading at `at`, if this node has heard of one.
+    pub fn compaction_above(&mut self, now: Instant, at: Timestamp) -> Option<Timestamp> {
+        self.cx.io.now = now;
+        self.cx.io.is_compacted(at).then_some(self.cx.io.compacted_ts)
     }
 
     pub fn synced(&mut self, now: Instant, ticket: SyncTicket) {

@@ -12,6 +12,7 @@ mod inputs;
 mod inspection;
 mod membership;
 mod operator;
+mod renewals;
 mod reporting;
 mod restarts;
 mod runs;

@@ -34,7 +34,7 @@ impl Node {
         self.cx.io.now = now;
         // This node's clock may still be behind, after a start or a pause.
         let until = self.cx.io.timestamp().max(at) + HOLD_LASTS;
-        self.cx.io.holds.add(Hold { at, until });
+        self.cx.io.holds.add(Hold { at, until, is_requested: true });
     }
 
     /// Before a restart: refuses new requests, and has readers ask other replicas first.

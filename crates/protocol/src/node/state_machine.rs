@@ -15,7 +15,9 @@ use crate::request::{AdmissionQueue, Answers};
 use crate::ring::{Relays, Ring};
 use crate::txn::Watchdog;
 use crate::types::changes::Topic;
-use crate::types::{Bug, Config, Events, Incarnation, Instant, Peer, Sender, Store, Timestamp, Vitals};
+use crate::types::{
+    Bug, Config, Events, Incarnation, Instant, KeyRange, Peer, Sender, Store, Timestamp, Vitals,
+};
 use crate::watch::SharedByFeeds;
 use crate::wire::{NodeDescriptor, TaskId, TxnId};
 
@@ -58,6 +60,8 @@ pub struct Node {
     pub(super) vitals: Vitals,
     /// As of the last tick at which this node was slow or sick.
     pub(super) are_most_peers_well: bool,
+    /// What the driver was last told in an `Output::Renewals`.
+    pub(super) renewals: Vec<KeyRange>,
 }
 
 impl Node {
@@ -132,6 +136,7 @@ impl Node {
             ticks_since_leave: 0,
             vitals: Vitals::default(),
             are_most_peers_well: true,
+            renewals: Vec::new(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 
 use crate::read::{Fetch, SharedSnapshots};
-use crate::request::{ClientRequest, SharedPage};
+use crate::request::{ClientRequest, Compaction, SharedPage};
 use crate::txn::{Announcement, Finisher};
 use crate::types::{Instant, Key};
 use crate::watch::{Feed, Present};
@@ -24,6 +24,7 @@ pub(super) enum Task {
     SharedPage(Box<SharedPage>),
     Feed(Box<Feed>),
     Present(Box<Present>),
+    Compaction(Compaction),
     Maintenance,
 }
 

@@ -18,6 +18,7 @@ impl Node {
         self.note_steady_run();
         self.check_own_health();
         self.ask_after_other_runs();
+        self.announce_renewals();
         let Self { cx, server, ring, maintenance, .. } = self;
         // Uneven ticks keep the nodes of a ring that started together from acting in step.
         self.next_tick =

@@ -65,6 +65,7 @@ impl Node {
             pulse: Pulse { sent_at: now, late_packets: 0, symptoms: cx.flow.checkup.symptoms() },
             is_crowded: self.relays.is_crowded(),
             holds: cx.io.holds.in_force(clock).clone(),
+            compacted_ts: cx.io.compacted_ts,
             messages: Vec::new(),
         };
         let first = outputs.len();
@@ -132,6 +133,7 @@ impl Node {
                 snapshots.advance(cx).map(|()| _ = self.snapshots.remove(span))
             }
             Task::Retained(announcement) => announcement.advance_retained(cx, &mut server.manager),
+            Task::Compaction(compaction) => compaction.advance(cx).map(|ended| self.answers.push(ended)),
             Task::SharedPage(page) => page.advance(cx),
             Task::Feed(feed) => feed
                 .advance(cx, &mut self.shared_by_feeds)

@@ -35,7 +35,7 @@ impl Participant {
     /// Grants the locks, refuses them, or has the prepare wait for a junior transaction that holds them.
     pub fn lock(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Arc<Prepare>) {
         let Prepare { id, part, is_blind, .. } = &*prepare;
-        if replica.lacks_room && part.writes.iter().any(|write| write.value.is_some()) {
+        if replica.lacks_room && part.writes.iter().any(Write::needs_room) {
             return io.reply(caller, Reply::NoRoom);
         }
         let obstacle = self.intents.most_senior_in_the_way(*id, part);

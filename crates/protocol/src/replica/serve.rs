@@ -145,6 +145,7 @@ impl Admitted<'_> {
             }
             Request::Settle { ranges, up_to, .. } => participant.settle(io, replica, caller, &ranges, up_to),
             Request::Release { id, at } => participant.on_release(io, caller, id, at),
+            Request::Sync => io.reply_synced(caller, Reply::Synced),
 
             // Watches.
             Request::Changes(query) => participant.on_changes(io, replica, caller, &query),

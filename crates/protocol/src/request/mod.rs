@@ -2,6 +2,7 @@
 
 mod admission_queue;
 mod client_request;
+mod compaction;
 mod evaluate;
 mod permit;
 mod planner;
@@ -10,4 +11,5 @@ mod shed_gate;
 
 pub(crate) use admission_queue::{AdmissionQueue, Admitted, Answers};
 pub(crate) use client_request::ClientRequest;
+pub(crate) use compaction::Compaction;
 pub(crate) use shared_page::SharedPage;

@@ -57,6 +57,11 @@ pub(super) struct Planner {
 impl Planner {
     pub fn plan(&mut self, io: &mut Io, transaction: &Transaction) -> Plan {
         let Evaluation { result, missing, used, writes, key_metas } = evaluate(transaction, &self.facts);
+        // What has been read is checked too, since its replies may have brought the news of a compaction.
+        let mut named_timestamps = missing.iter().chain(used.keys().copied()).filter_map(|need| need.at);
+        if named_timestamps.any(|at| io.is_compacted(at)) {
+            return Plan::Reject(Refusal::Collected);
+        }
         if let Some((at, first)) = missing.iter().find_map(|need| Some((need.at?, need))) {
             if !self.has_synced_clock && at > io.timestamp() + DOUBTFULLY_AHEAD {
                 return Plan::SyncClock(first.first_key_now());

@@ -179,6 +179,20 @@ pub enum Bug {
     TokenWithoutPosition,
     /// Every new view throws away the copy that is under way.
     RestartCopies,
+    /// A compaction is acknowledged before other nodes have heard of it.
+    CompactLocally,
+    /// A lease that was found silent is ended even if it has been renewed since.
+    ExpireDespiteRenewal,
+    /// A lease's time runs on during a pause, an outage or a jump of the monotonic clock.
+    CountUnwitnessedSilence,
+    /// A lease ends when the ring's time has passed its last renewal by its time to live.
+    ExpireByRingTime,
+    /// The end of a lease deletes the keys that were listed for it, although they may have been overwritten since.
+    DeleteDetachedKeys,
+    /// A named request runs if its receipt was absent a moment ago.
+    TrustMissingReceipt,
+    /// A named request that writes nothing leaves no receipt.
+    ForgetFailedCompare,
     /// A node that keeps restarting does not say so.
     HideRestarts,
     /// A node's clock follows its wall clock.

@@ -18,11 +18,13 @@ const MOST: usize = 8;
 pub(crate) struct Hold {
     pub at: Timestamp,
     pub until: Timestamp,
+    /// Whether a client has asked for it, as a backup does. Only such a hold outranks a compaction.
+    pub is_requested: bool,
 }
 
 impl Hold {
     fn covers(&self, other: &Hold) -> bool {
-        self.at <= other.at && self.until >= other.until
+        self.at <= other.at && self.until >= other.until && self.is_requested >= other.is_requested
     }
 }
 
@@ -61,6 +63,10 @@ impl Holds {
     pub fn oldest(&self) -> Timestamp {
         self.0.first().map_or(Timestamp::MAX, |hold| hold.at)
     }
+
+    pub fn oldest_requested(&self) -> Timestamp {
+        self.0.iter().find(|hold| hold.is_requested).map_or(Timestamp::MAX, |hold| hold.at)
+    }
 }
 
 #[cfg(test)]
@@ -71,7 +77,7 @@ mod tests {
     fn a_later_hold_does_not_prolong_an_earlier_one() {
         let mut holds = Holds::default();
         for (at, until) in [(5, 30), (1, 10), (1, 20), (2, 15)] {
-            holds.add(Hold { at: Timestamp(at), until: Timestamp(until) });
+            holds.add(Hold { at: Timestamp(at), until: Timestamp(until), is_requested: true });
         }
         let oldest = [19, 20, 30].map(|now| holds.in_force(Timestamp(now)).oldest());
         assert_eq!(oldest, [Timestamp(1), Timestamp(5), Timestamp::MAX]);
@@ -82,7 +88,7 @@ mod tests {
         const LASTS: u64 = 3 * MOST as u64;
         let mut holds = Holds::default();
         for now in 1..1000 {
-            holds.add(Hold { at: Timestamp(now), until: Timestamp(now + LASTS) });
+            holds.add(Hold { at: Timestamp(now), until: Timestamp(now + LASTS), is_requested: true });
             let oldest = holds.in_force(Timestamp(now)).oldest().0;
             assert!(oldest <= (now + 1).saturating_sub(LASTS).max(1) && oldest + 2 * LASTS > now);
         }
@@ -91,7 +97,7 @@ mod tests {
     #[test]
     fn a_jump_from_a_clock_that_was_never_set_does_not_make_a_hold_last_for_ever() {
         let mut holds = Holds::default();
-        holds.add(Hold { at: Timestamp(1000), until: Timestamp(1005) });
+        holds.add(Hold { at: Timestamp(1000), until: Timestamp(1005), is_requested: true });
         holds.prolong(Duration::from_micros(1002), Timestamp(1007));
         let oldest = [1006, 1007].map(|now| holds.in_force(Timestamp(now)).oldest());
         assert_eq!(oldest, [Timestamp(1000), Timestamp::MAX]);

@@ -47,6 +47,8 @@ pub struct Packet {
     pub(crate) is_crowded: bool,
     /// The timestamps that the sender knows are to be kept readable.
     pub(crate) holds: Holds,
+    /// The highest timestamp at which the sender knows that a client has compacted the ring.
+    pub(crate) compacted_ts: Timestamp,
     pub(crate) messages: Vec<Message>,
 }
 
@@ -276,6 +278,8 @@ pub(crate) enum Request {
     Refetch { at: Timestamp },
     /// Asks one member for a bulk write's permit. It may queue the request for `stay` before it says no.
     Permit { id: TxnId, cost: usize, stay: Duration },
+    /// Is answered once the member has on disk all that it has heard, such as the `compacted_ts` of this packet.
+    Sync,
     /// Has the managers remember a commit, however far the transaction GC timestamp rises.
     Retain(Arc<Retained>),
 }
@@ -418,6 +422,8 @@ pub(crate) enum Reply {
     Permit {
         is_granted: bool,
     },
+    /// Answers `Sync`.
+    Synced,
     /// Answers `Retain`.
     Retained,
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::call::Ballot;
 use super::row::{Row, Version, size_of_row};
 use super::view::{View, ViewRef};
+use crate::types::reserved::RENEWALS;
 use crate::types::{Key, KeyRange, LeaseId, Timestamp, Value};
 
 /// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
@@ -40,6 +41,11 @@ pub(crate) struct Write {
 }
 
 impl Write {
+    /// Whether a full replica refuses it. Leases are still renewed and ended, or a full disk would end them all.
+    pub fn needs_room(&self) -> bool {
+        self.value.is_some() && !self.key.starts_with(RENEWALS)
+    }
+
     pub fn weigh(writes: &[Write]) -> usize {
         writes.iter().map(|write| size_of_row(&write.key, write.value.as_deref().unwrap_or_default())).sum()
     }

@@ -34,6 +34,6 @@ async fn etcd_client_works_across_all_nodes() -> Result<(), Error> {
     assert!(client.status().await?.errors().is_empty());
     assert!(!client.member_list().await?.members().is_empty());
     let is_unimplemented = |error| matches!(error, Error::GRpcStatus(it) if it.code() == Code::Unimplemented);
-    assert!(client.lease_grant(10, None).await.is_err_and(is_unimplemented));
+    assert!(client.user_list().await.is_err_and(is_unimplemented));
     Ok(())
 }

@@ -18,6 +18,7 @@ use super::World;
 use super::clock::Clock;
 use super::disk::{Disk, Image};
 use super::jumps::WALL_CLOCK_AT_ZERO;
+use super::lease_host::LeaseRuntime;
 use super::process::{Input, Process};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
@@ -185,8 +186,9 @@ impl World {
         if self.spec.tuning.planted_bug == Some(Bug::TokenWithoutPosition) {
             token = token.map(|token| BootToken { position: 0, ..token });
         }
-        let mut node =
-            Node::start(self.config(id), store, token, self.dice.seed(), clock.read(Duration::ZERO), wall);
+        let seed = self.dice.seed();
+        let leases = LeaseRuntime::new(seed, self.lease_settings, self.spec.tuning.planted_bug);
+        let mut node = Node::start(self.config(id), store, token, seed, clock.read(Duration::ZERO), wall);
         if forces_clock {
             node.force_clock(clock.read(Duration::ZERO), WALL_CLOCK_AT_ZERO + self.now + skew);
         }
@@ -196,7 +198,7 @@ impl World {
 
         let machine = &mut self.machines[id.0];
         machine.starts += 1;
-        machine.process = Some(Process::new(node, clock, self.now));
+        machine.process = Some(Process::new(node, leases, clock, self.now));
         self.note(format_args!("{id:?} starts at site {}, its clock {skew:.3?} ahead", self.site(id)));
         self.check_invariants(id);
         self.plan_turn(id, self.now);

@@ -7,6 +7,8 @@ mod calls;
 mod clock;
 mod disk;
 mod jumps;
+mod lease_calls;
+mod lease_host;
 mod machine;
 mod network;
 mod process;
@@ -107,6 +109,8 @@ pub struct World {
     pub(crate) spec: RingSpec,
     pub(crate) weather: Weather,
     pub(crate) max_packets_a_second: usize,
+    /// For the nodes that start from now on.
+    pub lease_settings: torc_leases::Settings,
     now: Duration,
     dice: Dice,
     schedule: Schedule<WorldEvent>,
@@ -140,6 +144,7 @@ impl World {
             spec,
             weather: Weather::default(),
             max_packets_a_second: MAX_PACKETS_A_SECOND,
+            lease_settings: Default::default(),
             now: Duration::ZERO,
             dice,
             schedule: Schedule::default(),

@@ -14,6 +14,7 @@ use torc_protocol::time::{Instant, Timestamp};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop, SyncTicket};
 
 use super::clock::Clock;
+use super::lease_host::{Job, LeaseRuntime};
 use super::schedule::Slot;
 use super::trace::Shown;
 use super::{CallId, Envelope, MachineId, World, WorldEvent};
@@ -43,6 +44,7 @@ pub(super) enum Input {
         follow: Follow,
         timeout: Duration,
     },
+    LeaseJob(Job),
     Synced(SyncTicket),
     Leave,
     DeclareLost(Vec<NodeId>),
@@ -55,6 +57,7 @@ pub(super) enum Input {
 
 pub(super) struct Process {
     pub node: Node,
+    leases: LeaseRuntime,
     pub shown: Shown,
     record: RunRecord,
     pub clock: Clock,
@@ -74,9 +77,10 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(node: Node, clock: Clock, started_at: Duration) -> Self {
+    pub fn new(node: Node, leases: LeaseRuntime, clock: Clock, started_at: Duration) -> Self {
         Self {
             node,
+            leases,
             shown: Shown::default(),
             record: RunRecord::default(),
             clock,
@@ -111,6 +115,7 @@ impl Process {
                 Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
                 Input::Hold(at) => self.node.hold(now, at),
                 Input::WallClock => self.node.note_wall_clock(now, wall),
+                Input::LeaseJob(job) => self.leases.spawn(job),
                 Input::Leave => self.node.leave(now),
                 Input::Follow { call, follow, timeout } => {
                     self.owed.insert(call, now + timeout);
@@ -123,7 +128,9 @@ impl Process {
             }
         }
         let (now, mut outputs) = (self.clock.read(time - self.started_at), Vec::new());
+        self.leases.run(now, &mut self.node);
         self.node.take_outputs(now, &mut outputs);
+        self.leases.take_own(&mut outputs);
 
         for output in &outputs {
             if let Output::Answer { request, .. } | Output::Changes { request, .. } = output {
@@ -141,6 +148,7 @@ impl Process {
         self.restless_turns = if wake <= now { self.restless_turns + 1 } else { 0 };
         assert!(self.restless_turns < MAX_RESTLESS_TURNS, "the node always wants to be woken at once");
 
+        let wake = wake.min(self.leases.next_wake());
         (outputs, (self.started_at + self.clock.uptime_at(wake)).max(time + Duration::from_micros(1)))
     }
 }
@@ -281,6 +289,7 @@ impl World {
                 }
                 Output::Changes { request, result } => self.end_follow(CallId(request.0), result),
                 Output::Sync(ticket, token) => self.begin_sync(id, ticket, token),
+                Output::Renewals(_) => unreachable!("the process has taken them"),
                 Output::Report(_) => unreachable!("no simulated node draws the ring"),
                 Output::Transition(transition) => self.note(format_args!("{id:?} reports: {transition}")),
                 Output::Stop(reason) => stop = Some(reason),

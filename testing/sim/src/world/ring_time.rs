@@ -26,6 +26,8 @@ pub(super) struct RingTime {
     /// The revisions that clients were given, each with the time at which the first such call began.
     issued: BTreeMap<Revision, Duration>,
     pub held: Option<Revision>,
+    /// The highest revision at which a client has asked for a compaction.
+    compacted: Revision,
 }
 
 impl RingTime {
@@ -63,12 +65,16 @@ impl RingTime {
         }
     }
 
+    pub fn note_compaction(&mut self, revision: Revision) {
+        self.compacted = self.compacted.max(revision);
+    }
+
     /// For a call that was refused as compacted.
     pub fn check_compacted(&self, now: Duration, history: Duration, operation: &Operation) {
         let revisions = revisions_read(operation);
         let must_be_kept = |revision: &Revision| match self.held {
             Some(held) if held <= *revision && self.hold_is_in_force(now) => true,
-            _ => self.is_younger_than(now, *revision, history),
+            _ => *revision >= self.compacted && self.is_younger_than(now, *revision, history),
         };
         let is_too_early = !revisions.is_empty() && revisions.iter().all(must_be_kept);
         assert!(!is_too_early, "compacted too early: {operation}");

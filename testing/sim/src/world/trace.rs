@@ -87,6 +87,7 @@ impl World {
                 | Input::FoundAnew(..)
                 | Input::WallClock
                 | Input::Hold(_) => self.note(format_args!("{id:?} <- operator")),
+                Input::LeaseJob(_) => self.note(format_args!("{id:?} <- a call on leases")),
             }
         }
     }

@@ -19,7 +19,7 @@ use stage::{Casting, Stage};
 /// A story depends a little on who is nearest and on what shares a packet, so it is told several times.
 const TELLINGS: u64 = 8;
 
-/// The bugs without a story are left to random seeds, in `tests/blind_spots.rs`.
+/// The bugs without a story are left to random seeds, in `tests/blind_spots.rs` and `tests/leases.rs`.
 fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
     Some(match bug {
         Bug::CountAcrossEpochs => views::five_become_six,
@@ -51,6 +51,13 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::OnlyVotersChoose
         | Bug::TokenWithoutPosition
         | Bug::RestartCopies
+        | Bug::CompactLocally
+        | Bug::ExpireDespiteRenewal
+        | Bug::CountUnwitnessedSilence
+        | Bug::ExpireByRingTime
+        | Bug::DeleteDetachedKeys
+        | Bug::TrustMissingReceipt
+        | Bug::ForgetFailedCompare
         | Bug::HideRestarts
         | Bug::TrustWallClock
         | Bug::CountUnseenTime

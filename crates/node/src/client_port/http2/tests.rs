@@ -49,6 +49,14 @@ impl Backend for Gate {
         std::future::pending().await
     }
 
+    async fn compaction_above(&self, _: Timestamp) -> Option<Timestamp> {
+        None
+    }
+
+    async fn compact(&self, _: Timestamp, _: Duration) -> Executed {
+        std::future::pending().await
+    }
+
     fn rights(&self) -> &Rights {
         static EVERYTHING: LazyLock<Rights> = LazyLock::new(Rights::everything);
         &EVERYTHING

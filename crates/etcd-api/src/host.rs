@@ -1,0 +1,38 @@
+//! Lets the code for leases run on a [`Backend`], with the runtime's clock.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use torc_leases::Host;
+use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Instant;
+
+use crate::backend::Backend;
+
+static ORIGIN: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
+
+pub(crate) struct OnRuntime<'a, B>(pub &'a B);
+
+impl<B: Backend> Host for OnRuntime<'_, B> {
+    async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
+        self.0.execute(transaction, timeout).await.result
+    }
+
+    fn now(&self) -> Instant {
+        Instant::default() + ORIGIN.elapsed()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        tokio::time::sleep(span).await;
+    }
+
+    fn random(&self) -> u64 {
+        getrandom::u64().expect("the system has given random numbers before")
+    }
+}
+
+/// Ends the silent leases whose renewals lie in `range`, until it is dropped.
+pub async fn expire_leases(backend: impl Backend, range: KeyRange) {
+    torc_leases::expire_leases(&OnRuntime(&backend), range).await;
+}

@@ -1,0 +1,140 @@
+//! Ends the leases that have been silent for their time to live. Every replica of their renewals does so by itself.
+//!
+//! A clock only chooses when to try. The transaction that ends a lease checks that the renewal which was counted from is
+//! still the last.
+
+use std::time::Duration;
+
+use futures_channel::mpsc::{self, Sender};
+use futures_util::future::{join, join_all};
+use futures_util::{FutureExt, StreamExt};
+use torc_protocol::api::{LeaseId, Operation, Page, Read, Refusal, Transaction};
+use torc_protocol::config::Bug;
+use torc_protocol::keys::{KeyRange, successor};
+use torc_protocol::time::Timestamp;
+
+use crate::call::Call;
+use crate::countdown::{Countdown, Countdowns, Stopwatch};
+use crate::host::Host;
+use crate::rows::Renewal;
+
+/// The times to live from which each class of leases begins, in seconds, and the rest between its scans. A lease ends up
+/// to two such rests late.
+const CLASSES: [(u64, Duration); 4] = [
+    (0, Duration::from_millis(500)),
+    (120, Duration::from_secs(2)),
+    (1800, Duration::from_secs(15)),
+    (21_600, Duration::from_secs(60)),
+];
+/// If a page takes longer than this to come, renewals were probably not getting through either.
+const OUTAGE: Duration = Duration::from_secs(1);
+const AFTER_FAILURE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_secs(10);
+const ENDED_AT_ONCE: usize = 32;
+const WAITING_TO_END: usize = 1024;
+
+/// Watches over the leases whose renewals lie in `range`, until it is dropped.
+pub async fn expire_leases(host: &impl Host, range: KeyRange) {
+    let (sender, due) = mpsc::channel(WAITING_TO_END);
+    let mut scanners = Vec::new();
+    for (index, &(shortest, rest)) in CLASSES.iter().enumerate() {
+        let beyond = CLASSES.get(index + 1).map_or(u64::MAX, |&(next, _)| next);
+        let border = |seconds| Renewal::key(Duration::from_secs(seconds), LeaseId::NONE);
+        let range = KeyRange::new(border(shortest), border(beyond)).intersect(&range);
+        if !range.is_empty() {
+            let stopwatch = Stopwatch::new(host.now());
+            scanners.push(Scanner { host, range, rest, stopwatch, due: sender.clone() }.run());
+        }
+    }
+    // A lease whose keys cannot be reached must not hold up the scans.
+    let ending = due.for_each_concurrent(ENDED_AT_ONCE, |renewal| try_to_end(host, renewal).boxed()).boxed();
+    join(join_all(scanners), ending).await;
+}
+
+/// After a failure the lease comes due again.
+async fn try_to_end(host: &impl Host, renewal: Renewal) {
+    _ = Call::new(host, TIMEOUT).expire(renewal).await;
+}
+
+/// Counts down the leases of one class in one segment.
+struct Scanner<'a, H> {
+    host: &'a H,
+    range: KeyRange,
+    rest: Duration,
+    stopwatch: Stopwatch,
+    due: Sender<Renewal>,
+}
+
+impl<H: Host> Scanner<'_, H> {
+    async fn run(mut self) {
+        let settings = self.host.settings();
+        let mut countdowns = Countdowns::default();
+        loop {
+            let renewals = self.scan().await;
+            countdowns.update(renewals, self.stopwatch.lap(), settings.grace);
+            let mut checkpoints = Vec::new();
+            for countdown in countdowns.iter_mut() {
+                if countdown.remaining.is_zero() && self.due.try_send(countdown.renewal).is_ok() {
+                    countdown.retry_later();
+                } else if countdown
+                    .needs_checkpoint(self.rest * settings.scans_per_checkpoint, settings.grace)
+                {
+                    checkpoints.push(checkpoint(countdown));
+                }
+            }
+            // An uneven rest keeps the replicas from ending the same leases at the same moment.
+            let rest = self.rest * 3 / 4 + self.rest * u32::from(self.host.random() as u8) / 1024;
+            join(self.host.sleep(rest), write_checkpoints(self.host, checkpoints, rest)).await;
+        }
+    }
+
+    async fn scan(&mut self) -> Vec<Renewal> {
+        let mut renewals = Vec::new();
+        let mut unread = self.range.clone();
+        let mut longest_gap = self.rest + OUTAGE;
+        loop {
+            let Ok((page, now)) = self.read_page(unread.clone()).await else {
+                self.host.sleep(AFTER_FAILURE).await;
+                continue;
+            };
+            if self.host.planted(Bug::CountUnwitnessedSilence) {
+                longest_gap = Duration::MAX;
+            }
+            self.stopwatch.note_read(self.host.now(), longest_gap);
+            longest_gap = OUTAGE;
+            for entry in &page.entries {
+                let renewal = Renewal::from_entry(entry);
+                if self.host.planted(Bug::ExpireByRingTime) && renewal.remaining_at(now).is_zero() {
+                    _ = self.due.try_send(renewal);
+                }
+                renewals.push(renewal);
+            }
+            match page.entries.last() {
+                Some(last) if page.more => unread.start = successor(&last.key),
+                _ => return renewals,
+            }
+        }
+    }
+
+    /// Reads at this node's own clock. That may miss the latest renewals, but unlike a snapshot it never delays them.
+    async fn read_page(&self, range: KeyRange) -> Result<(Page, Timestamp), Refusal> {
+        let call = Call::new(self.host, OUTAGE);
+        let at = call.execute(Transaction::default()).await?.timestamp;
+        call.read(Read { limit: Some(self.host.settings().rows_per_page), at: Some(at), ..Read::of(range) })
+            .await
+    }
+}
+
+/// Writes down the time that a lease has left, so that a long one outlives the nodes that count for it.
+fn checkpoint(Countdown { renewal, remaining }: &Countdown) -> Operation {
+    let then = vec![Renewal::put(Renewal::key(renewal.ttl, renewal.id), *remaining)];
+    Operation::Nested(Transaction { conditions: vec![renewal.is_unchanged()], then, otherwise: Vec::new() })
+}
+
+/// Writes as many as it can within `timeout`. The others come up again after the next scan.
+async fn write_checkpoints(host: &impl Host, checkpoints: Vec<Operation>, timeout: Duration) {
+    let call = Call::new(host, timeout);
+    for batch in checkpoints.chunks(host.settings().rows_per_page) {
+        _ = call.execute(Transaction { then: batch.to_vec(), ..Transaction::default() }).await;
+    }
+}

@@ -1,0 +1,56 @@
+//! All that leases need from a node.
+
+use std::time::Duration;
+
+use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::config::Bug;
+use torc_protocol::time::Instant;
+
+pub trait Host: Sync {
+    /// Answers or refuses within `timeout`.
+    fn execute(
+        &self,
+        transaction: Transaction,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
+
+    /// Reads a monotonic clock.
+    fn now(&self) -> Instant;
+
+    fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send;
+
+    fn random(&self) -> u64;
+
+    fn settings(&self) -> Settings {
+        Settings::default()
+    }
+
+    /// Only the simulator plants bugs.
+    fn planted(&self, _: Bug) -> bool {
+        false
+    }
+}
+
+/// The simulator makes these small, so that a few short leases take the paths of many long ones.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// After an outage a lease has at least this long to be renewed, or its whole time to live if that is shorter.
+    pub grace: Duration,
+    /// After this many scans without a renewal, the time that a lease has left is written down.
+    pub scans_per_checkpoint: u32,
+    /// The most keys that the end of a lease deletes in one transaction.
+    pub keys_per_commit: usize,
+    /// The most rows that a scan reads, or that a checkpoint writes, in one transaction.
+    pub rows_per_page: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            grace: Duration::from_secs(60),
+            scans_per_checkpoint: 32,
+            keys_per_commit: 10_000,
+            rows_per_page: 1024,
+        }
+    }
+}

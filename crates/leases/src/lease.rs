@@ -1,0 +1,95 @@
+//! Granting, finding, renewing, inspecting and listing leases.
+
+use std::time::Duration;
+
+use torc_protocol::api::{Detail, LeaseId, Operation, Read, Transaction};
+use torc_protocol::keys::{Key, KeyRange, prefix_range};
+use torc_protocol::reserved::LEASES;
+use torc_protocol::time::Timestamp;
+
+use crate::call::{Call, Error, pages};
+use crate::host::Host;
+use crate::rows::{Lease, Renewal, attached_key, is_unchanged};
+
+const SHORTEST_TTL: Duration = Duration::from_secs(1);
+/// The same as etcd's, which is some 285 years.
+pub const LONGEST_TTL: Duration = Duration::from_secs(9_000_000_000);
+
+/// How a lease stood at `revision`.
+#[derive(Clone, Debug)]
+pub struct Standing {
+    /// An estimate. The lease may well last longer.
+    pub remaining: Duration,
+    /// Empty unless they were asked for.
+    pub keys: Vec<Key>,
+    pub revision: Timestamp,
+}
+
+impl<H: Host> Call<'_, H> {
+    /// Chooses the id if `id` is [`LeaseId::NONE`]. The time to live is in whole seconds, and at least one.
+    pub async fn grant(&self, id: LeaseId, ttl: Duration, owner: &[KeyRange]) -> Result<Lease, Error> {
+        let id =
+            if id == LeaseId::NONE { LeaseId((self.host.random() >> 1).max(1).cast_signed()) } else { id };
+        let ttl = Duration::from_secs(ttl.as_secs()).max(SHORTEST_TTL);
+        let is_absent = |key| is_unchanged(&key, Timestamp::ZERO);
+        let grant = Transaction {
+            conditions: vec![is_absent(id.key()), is_absent(Renewal::key_after_end(id))],
+            then: vec![Lease::put(id, ttl, owner), Renewal::put(Renewal::key(ttl, id), ttl)],
+            otherwise: Vec::new(),
+        };
+        loop {
+            let answer = self.execute(grant.clone()).await?;
+            if answer.outcome.conditions_held {
+                return Ok(Lease { id, ttl, owner: owner.to_vec(), granted: answer.timestamp });
+            }
+            match self.find(id).await {
+                Ok(_) => return Err(Error::Exists),
+                Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub async fn find(&self, id: LeaseId) -> Result<Lease, Error> {
+        match self.get(&id.key()).await? {
+            (Some(entry), _) => Ok(Lease::from_entry(&entry)),
+            (None, _) => Err(self.not_found(id).await),
+        }
+    }
+
+    /// Once this succeeds, the lease lasts its whole time to live from when the call began.
+    pub async fn renew(&self, lease: &Lease) -> Result<Timestamp, Error> {
+        let then = vec![Renewal::put(lease.renewal_key(), lease.ttl)];
+        let answer = self
+            .execute(Transaction { conditions: vec![lease.exists()], then, otherwise: Vec::new() })
+            .await?;
+        if answer.outcome.conditions_held {
+            Ok(answer.timestamp)
+        } else {
+            Err(self.not_found(lease.id).await)
+        }
+    }
+
+    pub async fn inspect(&self, lease: &Lease, with_keys: bool) -> Result<Standing, Error> {
+        let mut then = vec![Operation::Read(Read::of(KeyRange::single(&lease.renewal_key())))];
+        if with_keys {
+            then.push(Operation::Read(Read { detail: Detail::Keys, ..Read::of(lease.id.attachments()) }));
+        }
+        let answer = self
+            .execute(Transaction { conditions: vec![lease.exists()], then, otherwise: Vec::new() })
+            .await?;
+        let revision = answer.timestamp;
+        let mut entries = pages(answer).flat_map(|page| page.entries);
+        let Some(renewal) = entries.next() else { return Err(self.not_found(lease.id).await) };
+        Ok(Standing {
+            remaining: Renewal::from_entry(&renewal).remaining_at(revision),
+            keys: entries.map(|attachment| attached_key(lease.id, &attachment)).collect(),
+            revision,
+        })
+    }
+
+    pub async fn list(&self) -> Result<(Vec<Lease>, Timestamp), Error> {
+        let (page, revision) = self.read(Read::of(prefix_range(LEASES))).await?;
+        Ok((page.entries.iter().map(Lease::from_entry).collect(), revision))
+    }
+}

@@ -1,0 +1,20 @@
+//! Leases and named requests, made of ordinary transactions. `docs/protocol/leases.md` explains them.
+//!
+//! Nothing here does I/O or reads a clock. All of that goes through a [`Host`], which is the real node or the
+//! simulator.
+
+mod call;
+mod countdown;
+mod ending;
+mod expiry;
+mod host;
+mod lease;
+mod named;
+mod rows;
+
+pub use call::{Call, Error};
+pub use expiry::expire_leases;
+pub use host::{Host, Settings};
+pub use lease::{LONGEST_TTL, Standing};
+pub use named::{Fingerprint, Name};
+pub use rows::Lease;

@@ -1,0 +1,135 @@
+//! The rows that a lease consists of. `torc_protocol::reserved` has the keys of those that transactions write by
+//! themselves.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use torc_protocol::api::{Condition, Entry, LeaseId, Operand, Operation, Relation};
+use torc_protocol::keys::{Key, KeyRange, Value};
+use torc_protocol::reserved::RENEWALS;
+use torc_protocol::time::Timestamp;
+
+/// A lease's own row, which never changes.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    pub id: LeaseId,
+    pub ttl: Duration,
+    /// The keys that the client which asked for it may write.
+    pub owner: Vec<KeyRange>,
+    /// Tells it from earlier and later leases with the same id.
+    pub granted: Timestamp,
+}
+
+impl Lease {
+    pub(crate) fn put(id: LeaseId, ttl: Duration, owner: &[KeyRange]) -> Operation {
+        Operation::Put { key: id.key(), value: encode(&(ttl.as_secs(), owner)) }
+    }
+
+    pub(crate) fn from_entry(entry: &Entry) -> Self {
+        let (seconds, owner) = decode(&entry.value);
+        Self { id: id_in(&entry.key), ttl: Duration::from_secs(seconds), owner, granted: entry.modified }
+    }
+
+    pub(crate) fn exists(&self) -> Condition {
+        is_unchanged(&self.id.key(), self.granted)
+    }
+
+    pub(crate) fn renewal_key(&self) -> Key {
+        Renewal::key(self.ttl, self.id)
+    }
+}
+
+/// The row that each renewal writes. These rows are in the order of their times to live, so that the short leases can
+/// be scanned more often than the long ones.
+///
+/// A lease that has ended, but may still have keys, has one with a time to live of zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Renewal {
+    pub id: LeaseId,
+    pub ttl: Duration,
+    /// How long the lease had left when this was written.
+    pub remaining: Duration,
+    pub written: Timestamp,
+}
+
+impl Renewal {
+    pub fn key(ttl: Duration, id: LeaseId) -> Key {
+        [RENEWALS, &ttl.as_secs().to_be_bytes(), &id.0.to_be_bytes()].concat().into()
+    }
+
+    pub fn key_after_end(id: LeaseId) -> Key {
+        Self::key(Duration::ZERO, id)
+    }
+
+    pub fn put(key: Key, remaining: Duration) -> Operation {
+        Operation::Put { key, value: encode(&remaining) }
+    }
+
+    pub fn from_entry(entry: &Entry) -> Self {
+        let seconds = entry.key[RENEWALS.len()..].first_chunk().expect("a renewal's key has a time to live");
+        Self {
+            id: id_in(&entry.key),
+            ttl: Duration::from_secs(u64::from_be_bytes(*seconds)),
+            remaining: decode(&entry.value),
+            written: entry.modified,
+        }
+    }
+
+    pub fn is_unchanged(&self) -> Condition {
+        is_unchanged(&Self::key(self.ttl, self.id), self.written)
+    }
+
+    /// How long the lease has left, if the ring's time is to be believed. That is only ever an estimate.
+    pub fn remaining_at(&self, now: Timestamp) -> Duration {
+        self.remaining.saturating_sub(Duration::from_micros(now.0.saturating_sub(self.written.0)))
+    }
+}
+
+/// Holds if `key` was last written at `written`, or is absent if that is zero.
+pub(crate) fn is_unchanged(key: &Key, written: Timestamp) -> Condition {
+    let operand = Operand::Modified(written.0.cast_signed());
+    Condition { range: KeyRange::single(key), relation: Relation::Equal, operand }
+}
+
+pub(crate) fn delete(key: &Key) -> Operation {
+    Operation::Delete { range: KeyRange::single(key) }
+}
+
+/// The key that an entry in the list of a lease's keys stands for.
+pub(crate) fn attached_key(id: LeaseId, attachment: &Entry) -> Key {
+    attachment.key.slice(id.attachments().start.len()..)
+}
+
+fn id_in(key: &Key) -> LeaseId {
+    LeaseId(i64::from_be_bytes(*key.last_chunk().expect("the key ends in an id")))
+}
+
+fn encode(record: &impl Serialize) -> Value {
+    postcard::to_stdvec(record).expect("a row is plain data").into()
+}
+
+fn decode<T: DeserializeOwned>(value: &Value) -> T {
+    postcard::from_bytes(value).expect("a lease's row is not in the format that this version writes")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, the disk format has changed, and `docs/upgrades.md` says what to do.
+    #[test]
+    fn rows_are_as_their_version_says() {
+        let ttl = Duration::from_secs(5);
+        let rows = [
+            Lease::put(LeaseId(7), ttl, &[KeyRange::new("a", "b")]),
+            Renewal::put(Renewal::key(ttl, LeaseId(7)), ttl),
+        ];
+        let shown = rows.map(|row| match row {
+            Operation::Put { key, value } => [key, value].join(&b'='),
+            _ => unreachable!(),
+        });
+        assert_eq!(shown[0], b"\0\0lease/\0\0\0\0\0\0\0\x07=\x05\x01\x01a\0\x01b");
+        assert_eq!(shown[1], b"\0\0renewal/\0\0\0\0\0\0\0\x05\0\0\0\0\0\0\0\x07=\x05\0");
+    }
+}

@@ -1,0 +1,41 @@
+//! Tells the driver which leases to watch over: those whose renewals lie in this node's segments.
+//!
+//! That spreads the work as the rows are spread, and gives each lease as many watchers as it has replicas. A node only
+//! looks at its own disk, so a ring without leases sends nothing for them.
+
+use std::ops::ControlFlow;
+
+use super::state_machine::Node;
+use crate::io::Output;
+use crate::types::keys::prefix_range;
+use crate::types::reserved::RENEWALS;
+use crate::types::{Direction, KeyRange, Store, Table};
+
+impl Node {
+    pub(super) fn announce_renewals(&mut self) {
+        let io = &self.cx.io;
+        let all = prefix_range(RENEWALS);
+        let mut renewals = Vec::new();
+        for replica in self.server.replicas.overlapping(&all) {
+            let range = replica.range.intersect(&all);
+            if replica.view.arc_of(io.me.peer.id).is_some() && has_rows(io.disk.store(), &range) {
+                renewals.push(range);
+            }
+        }
+        if renewals != self.renewals {
+            self.renewals = renewals.clone();
+            self.notices.push(Output::Renewals(renewals));
+        }
+    }
+}
+
+/// Tombstones count too, since there may be a great many to walk over.
+fn has_rows(store: &dyn Store, range: &KeyRange) -> bool {
+    let mut is_found = false;
+    let end = range.end.key().map(|end| &end[..]);
+    store.scan(Table::Current, &range.start, end, Direction::Ascending, &mut |_, _| {
+        is_found = true;
+        ControlFlow::Break(())
+    });
+    is_found
+}

@@ -1,0 +1,140 @@
+//! Clients that run the checker's workload of leases and named requests through random nodes.
+
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use torc_checker::Span;
+use torc_checker::leases::{Allowance, Call, Reply, Request, Workload, check};
+use torc_leases::Settings;
+
+use crate::dice::Dice;
+use crate::healing::time_limit;
+use crate::world::World;
+
+/// Above all the keys of the other clients.
+const PREFIX: &str = "~";
+const MOST_OPEN: usize = 12;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseLoad {
+    /// The mean time from one call to the next.
+    gap: Duration,
+    compacts: bool,
+    pub settings: Settings,
+}
+
+impl LeaseLoad {
+    pub fn draw(dice: &mut Dice, may_compact: bool) -> Self {
+        let mut settings = Settings::default();
+        if dice.chance(0.5) {
+            settings.grace = dice.millis(500.0, 3e3);
+            settings.scans_per_checkpoint = dice.among(1..=3) as u32;
+            settings.rows_per_page = dice.among(1..=4);
+        }
+        if dice.chance(0.3) {
+            settings.keys_per_commit = dice.among(1..=2);
+        }
+        Self { gap: dice.millis(25.0, 100.0), compacts: dice.chance(0.3) && may_compact, settings }
+    }
+}
+
+pub struct LeaseClients {
+    load: LeaseLoad,
+    dice: Dice,
+    workload: Workload,
+    next_at: Duration,
+    history: Vec<Call>,
+    /// Each with its place in the history.
+    open: Vec<(usize, oneshot::Receiver<Reply>)>,
+}
+
+impl LeaseClients {
+    pub fn new(load: LeaseLoad, mut dice: Dice) -> Self {
+        let workload = Workload::new(dice.seed(), PREFIX, load.compacts);
+        Self { load, dice, workload, next_at: Duration::ZERO, history: Vec::new(), open: Vec::new() }
+    }
+
+    pub fn next_at(&self) -> Duration {
+        self.next_at
+    }
+
+    /// Learns from the calls that have ended, and makes those that are due.
+    pub fn act(&mut self, world: &mut World) {
+        self.take_replies(world);
+        if world.now() < self.next_at {
+            return;
+        }
+        self.next_at = world.now() + self.load.gap * self.dice.among(0..=20) as u32 / 10;
+        let mut requests = self.workload.take_follow_ups();
+        if self.open.len() < MOST_OPEN {
+            requests.extend(self.workload.next_requests());
+        }
+        for request in requests {
+            self.submit(world, request);
+        }
+    }
+
+    /// Nobody renews any more, so every lease must end, and leave neither keys nor rows of the store's own.
+    pub fn await_every_end(&mut self, world: &mut World) -> Result<(), String> {
+        world.note(format_args!("=== every lease must end"));
+        let own_rows = Request::Scan(Span::new("\0\0", "\0\x01"));
+        world.await_that(time_limit(world), |world| {
+            let via = self.dice.pick(&world.running()).expect("a whole ring has nodes");
+            match world.lease_call(via, own_rows.clone(), Duration::from_secs(10)) {
+                Reply::Entries { entries, .. } if entries.is_empty() => Ok(()),
+                other => Err(format!("a lease does not end: {other:?}")),
+            }
+        })?;
+        let last_scan = self.history.len();
+        world.await_that(time_limit(world), |world| {
+            self.take_replies(world);
+            for call in &self.history[last_scan..] {
+                if let Reply::Entries { entries, .. } = &call.reply {
+                    let leased = entries.iter().find(|entry| entry.lease != 0);
+                    return leased.map_or(Ok(()), |entry| Err(format!("{entry:?} outlives every lease")));
+                }
+            }
+            self.submit(world, self.workload.scan());
+            Err("the last scan of the leased keys gets no answer".into())
+        })
+    }
+
+    pub fn judge(&self, world: &World) -> Result<(), String> {
+        let deletes_in_batches = self.load.settings.keys_per_commit < Settings::default().keys_per_commit;
+        let allowance = Allowance { clock_drift: world.spec.clock_drift, deletes_in_batches };
+        check(&self.history, allowance).map_err(|violation| format!("wrong answer: {violation}"))
+    }
+
+    /// Names such as `lease.renew.no_lease`, one for each call.
+    pub fn outcomes(&self) -> impl Iterator<Item = String> {
+        self.history
+            .iter()
+            .map(|call| format!("lease.{}.{}", <&str>::from(&call.request), <&str>::from(&call.reply)))
+    }
+
+    fn submit(&mut self, world: &mut World, request: Request) {
+        let Some(via) = self.dice.pick(&world.running()) else { return };
+        let timeout =
+            if self.dice.chance(0.1) { self.dice.millis(1.0, 300.0) } else { self.dice.millis(500.0, 10e3) };
+        self.open.push((self.history.len(), world.submit_lease_call(via, request.clone(), timeout)));
+        let began = world.now().as_micros() as u64;
+        self.history.push(Call { began, ended: u64::MAX, request, reply: Reply::Unknown });
+    }
+
+    fn take_replies(&mut self, world: &mut World) {
+        let open_before = self.open.len();
+        self.open.retain_mut(|(place, reply)| {
+            let Some(reply) = reply.try_recv().unwrap_or(Some(Reply::Unknown)) else { return true };
+            let call = &mut self.history[*place];
+            call.ended = world.now().as_micros() as u64;
+            call.reply = reply;
+            world.note(format_args!("a call ends: {call:?}"));
+            self.workload.learn(call);
+            false
+        });
+        if self.open.len() < open_before && self.workload.has_follow_ups() {
+            // Equal times order nothing.
+            self.next_at = world.now() + Duration::from_micros(1);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Leases, named requests and compactions: stories of what random seeds cannot demand, and the bugs that they must find.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use torc_checker::Span;
+use torc_checker::leases::{Entry, Reply, Request};
+use torc_protocol::config::{Bug, Tuning};
+use torc_sim::script::*;
+use torc_sim::{Fault, Layout, MachineId, Options, Scenario, Trace, simulate};
+
+const OUTAGE: Duration = Duration::from_secs(30);
+
+fn ring_with(seed: u64, bug: Option<Bug>) -> Scenario {
+    let mut ring = Scenario::calm(seed, Layout::even(7, 5), Tuning { planted_bug: bug, ..Tuning::default() });
+    ring.settle();
+    ring
+}
+
+fn call(ring: &mut Scenario, request: Request) -> Reply {
+    let via = ring.running()[0];
+    ring.lease_call(via, request, PROMISE)
+}
+
+fn done(ring: &mut Scenario, request: Request) {
+    let reply = call(ring, request.clone());
+    assert!(matches!(reply, Reply::Done { .. }), "{request:?}: {reply:?}");
+}
+
+fn attach(key: impl Into<String>, lease: i64) -> Request {
+    Request::Put { key: key.into(), value: String::new(), lease }
+}
+
+fn entries(ring: &mut Scenario) -> Vec<Entry> {
+    match call(ring, Request::Scan(Span::new("a", "z"))) {
+        Reply::Entries { entries, .. } => entries,
+        other => panic!("a scan gets {other:?}"),
+    }
+}
+
+/// Ten leases of five seconds, whose holders try to renew them every second. Returns how many outlast an outage.
+fn survivors(bug: Option<Bug>, outage: fn(&mut Scenario)) -> usize {
+    let mut ring = ring_with(1, bug);
+    for lease in 1..=10 {
+        done(&mut ring, Request::Grant { lease, seconds: 5 });
+        done(&mut ring, attach(format!("key{lease}"), lease));
+    }
+    let renew_for = |ring: &mut Scenario, seconds| {
+        for second in 0..seconds {
+            ring.run_for(SECOND);
+            for lease in 1..=10 {
+                drop(ring.submit_lease_call(MachineId(second % 7), Request::Renew { lease }, SECOND));
+            }
+        }
+    };
+    renew_for(&mut ring, 8);
+    ring.run_for(SECOND / 2);
+    outage(&mut ring);
+    // The holders need a moment to find the ring again.
+    ring.run_for(2 * SECOND);
+    renew_for(&mut ring, 15);
+    let survivors = entries(&mut ring).len();
+    ring.run_for(7 * SECOND);
+    assert_eq!(
+        entries(&mut ring),
+        [],
+        "leases that nobody renews have ended within two seconds of their time"
+    );
+    survivors
+}
+
+fn every_link_fails(ring: &mut Scenario) {
+    lose(ring, |_| true);
+    ring.run_for(OUTAGE);
+    heal(ring);
+}
+
+fn every_node_is_paused(ring: &mut Scenario) {
+    ring.running().into_iter().for_each(|id| ring.pause(id));
+    ring.run_for(OUTAGE);
+    ring.running().into_iter().for_each(|id| ring.resume(id));
+}
+
+fn the_power_fails(ring: &mut Scenario) {
+    ring.running().into_iter().for_each(|id| ring.crash(id));
+    ring.run_for(OUTAGE);
+    ring.machines().into_iter().for_each(|id| ring.start(id));
+}
+
+fn every_disk_hangs(ring: &mut Scenario) {
+    ring.running().into_iter().for_each(|id| ring.hang_disk(id, OUTAGE));
+    ring.run_for(OUTAGE);
+}
+
+#[test]
+fn an_outage_ends_no_lease() {
+    for outage in [every_link_fails, every_node_is_paused, the_power_fails, every_disk_hangs] {
+        assert_eq!(survivors(None, outage), 10);
+    }
+    assert_eq!(survivors(Some(Bug::CountUnwitnessedSilence), every_link_fails), 0);
+}
+
+#[test]
+fn a_long_lease_ends_nearly_on_time_although_no_node_lives_that_long() {
+    const MINUTE: Duration = Duration::from_secs(60);
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 900 });
+    done(&mut ring, attach("key", 1));
+    let granted = ring.now();
+    while !entries(&mut ring).is_empty() {
+        assert!(ring.now() - granted < 17 * MINUTE, "the lease does not end");
+        let oldest = ring.running()[0];
+        ring.destroy(oldest);
+        ring.add_machine();
+        ring.run_for(MINUTE / 2);
+    }
+    assert!(ring.now() - granted >= 15 * MINUTE);
+}
+
+#[test]
+fn a_lease_takes_thousands_of_keys_with_it_at_one_revision() {
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 3600 });
+    for number in 0..3000 {
+        drop(ring.submit_lease_call(MachineId(number % 7), attach(format!("key{number}"), 1), PROMISE));
+        ring.run_for(SECOND / 500);
+    }
+    ring.run_for(SECOND);
+    let mut revocation = ring.submit_lease_call(MachineId(1), Request::Revoke { lease: 1 }, PROMISE);
+    let mut counts = BTreeSet::from([entries(&mut ring).len()]);
+    while revocation.try_recv() == Ok(None) {
+        counts.insert(entries(&mut ring).len());
+    }
+    counts.insert(entries(&mut ring).len());
+    assert_eq!(counts, BTreeSet::from([0, 3000]));
+}
+
+/// Thirty clients create a key each at the same moment, again and again. Returns how many revisions were shared.
+fn ties(key_of: fn(usize, i64) -> String) -> usize {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(7, 5) }, Tuning::default());
+    ring.settle();
+    (1..=30).for_each(|lease| done(&mut ring, Request::Grant { lease, seconds: 3600 }));
+    for round in 0..30 {
+        for lease in 1..=30 {
+            drop(ring.submit_lease_call(
+                MachineId(lease as usize % 7),
+                attach(key_of(round, lease), lease),
+                PROMISE,
+            ));
+        }
+        ring.run_for(2 * SECOND);
+    }
+    ring.run_for(PROMISE);
+    let entries = entries(&mut ring);
+    assert_eq!(entries.len(), 900);
+    entries.len() - BTreeSet::from_iter(entries.iter().map(|entry| entry.create_revision)).len()
+}
+
+#[test]
+fn candidates_of_an_election_never_share_a_revision_although_other_keys_do() {
+    assert_eq!(ties(|round, lease| format!("election{round}/{lease:x}")), 0);
+    let ties = ties(|round, lease| format!("election{round}/{lease:x}/other"));
+    assert!(ties > 0, "this schedule proves nothing");
+    println!("{ties} of 900 keys shared a revision");
+}
+
+#[test]
+fn random_seeds_find_every_planted_bug() {
+    let hunts = [
+        (Bug::CompactLocally, Fault::Delay, "a compacted revision was read"),
+        (Bug::ExpireDespiteRenewal, Fault::Delay, "ended early"),
+        (Bug::CountUnwitnessedSilence, Fault::ClockJump, "ended early"),
+        (Bug::ExpireByRingTime, Fault::Clock, "ended early"),
+        (Bug::DeleteDetachedKeys, Fault::Delay, "vanished without a lease"),
+        (Bug::TrustMissingReceipt, Fault::Delay, "a named request had two outcomes"),
+        (Bug::ForgetFailedCompare, Fault::Delay, "a named request had two outcomes"),
+    ];
+    hunts.into_par_iter().for_each(|(bug, fault, complaint)| {
+        let options = Options {
+            bug: Some(bug),
+            faults: Some(vec![fault, Fault::Crash]),
+            leases: true,
+            ..Options::default()
+        };
+        let finds = |seed| {
+            simulate(seed, &options, Trace::Silent).failure.is_some_and(|failure| failure.contains(complaint))
+        };
+        assert!((0..500).any(finds), "no seed fails with \"{complaint}\": torc-sim run --seeds 500{options}");
+    });
+}

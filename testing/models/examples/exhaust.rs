@@ -7,6 +7,7 @@ use clap::Parser;
 use torc_models::choice::Choice;
 use torc_models::commit::Commit;
 use torc_models::handover::Handover;
+use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
 use torc_models::{exhaust, walk};
 
@@ -15,6 +16,7 @@ enum Command {
     Choice(Choice),
     Handover(Handover),
     Commit(Commit),
+    Sequencer(Sequencer),
     Thin(Thin),
     /// Random walks through the model of handovers.
     WalkHandover {
@@ -37,6 +39,7 @@ fn main() -> ExitCode {
         Command::Choice(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
+        Command::Sequencer(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),
         Command::WalkHandover { model, seeds } => walk(&model, 0..seeds),
         Command::WalkThin { model, seeds } => walk(&model, 0..seeds),

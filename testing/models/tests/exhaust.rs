@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
 use torc_models::handover::{self, Handover};
+use torc_models::sequencer::{self, Sequencer};
 use torc_models::thin::{self, Thin};
 use torc_models::{Refutation, exhaust, walk};
 
@@ -127,9 +128,18 @@ fn a_retained_commit_never_seems_forgotten() {
 fn stamped_votes_have_one_timestamp_whoever_proposes_them() {
     use commit::Flaw::*;
     const STAMPED: Commit = Commit { stamped: true, ..PLAIN };
-    check(&[ProposeTwice, TakeoverIgnoresChain], |flaw| exhaust(Commit { recoveries: 2, flaw, ..STAMPED }));
+    check(&[ProposeTwice, GiveUpAfterRelaying], |flaw| exhaust(Commit { recoveries: 2, flaw, ..STAMPED }));
     check(&[InheritFromOne], |flaw| exhaust(Commit { handoff: true, flaw, ..STAMPED }));
-    check(&[TakeoverBelowFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..STAMPED }));
+    check(&[ForgetWithoutFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..STAMPED }));
+}
+
+#[test]
+fn readers_may_pass_a_writer_that_has_no_stamp_yet() {
+    use sequencer::Flaw::*;
+    check(&[PassOnEarlierAnswer, PassByTimestamp], |flaw| exhaust(Sequencer { snapshots: 0, flaw }));
+    let flaws = [ManagersVouch, StampBelowPassedReader, SequencerOutlivesItsRun];
+    check(&flaws, |flaw| exhaust(Sequencer { snapshots: 1, flaw }));
+    check(&[StampBeforeLocks, CutByReadersClock], |flaw| exhaust(Sequencer { snapshots: 2, flaw }));
 }
 
 #[test]

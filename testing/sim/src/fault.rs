@@ -43,6 +43,8 @@ pub enum Fault {
     Survivors,
     /// After the healing, a minority of a group is away, and another member starts on an old disk with a live token.
     OldSurvivor,
+    /// A node appoints itself as the sequencer for no reason.
+    Usurper,
 }
 
 impl Fault {

@@ -81,6 +81,13 @@ impl Topology {
         self.groups.iter().find(|group| group.range.contains(key.as_bytes())).expect("groups cover every key")
     }
 
+    /// The machine that most nodes take to be the sequencer.
+    pub fn sequencer(&self) -> Option<MachineId> {
+        let named: Vec<_> = self.reports.values().filter_map(|report| report.sequencer).collect();
+        let support = |peer: &&Peer| named.iter().filter(|other| other == peer).count();
+        named.iter().max_by_key(support).map(|peer| MachineId::at(peer.address))
+    }
+
     /// The node's own account of its place in the group, if it knows the present members.
     pub(crate) fn seat(&self, group: &Group, node: NodeId) -> Option<&SeatReport> {
         let knows_members = |seat: &SeatReport| seat.members.iter().map(|(peer, _)| peer).eq(&group.members);

@@ -14,7 +14,6 @@ use crate::types::Timestamp;
 #[derive(Default)]
 pub struct Memory {
     replicas: Vec<SeenReplica>,
-    frontier: Timestamp,
     ceiling: Timestamp,
     floor: Timestamp,
     last_write: Option<SyncTicket>,
@@ -35,11 +34,8 @@ pub(crate) fn check(io: &mut Io, server: &Server, memory: &mut Memory) -> Result
 
 /// The watermarks that all of a node's segments share.
 fn check_watermarks(server: &Server, memory: &mut Memory) -> Result<(), String> {
-    let frontier = server.participant.frontier;
     let ceiling = server.participant.ceiling;
-    require!(frontier <= ceiling, "the frontier {frontier:?} is above the ceiling {ceiling:?}");
     for (name, before, now) in [
-        ("frontier", &mut memory.frontier, frontier),
         ("ceiling", &mut memory.ceiling, ceiling),
         ("manager's floor", &mut memory.floor, server.manager.floor()),
     ] {

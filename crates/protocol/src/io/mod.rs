@@ -1,5 +1,6 @@
 //! What a node can do without knowing anything of its peers: tell the time, draw random numbers, write and send.
 
+mod appointments;
 mod clock;
 mod continuity;
 mod disk;

@@ -6,6 +6,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
+use super::appointments::Appointments;
 use super::clock::{HybridClock, WallClock};
 use super::disk::Disk;
 use super::outbox::{Outbox, Urgency};
@@ -40,6 +41,7 @@ pub(crate) struct Io {
     pub holds: Holds,
     /// The highest timestamp at which a client is known to have compacted the ring.
     pub compacted_ts: Timestamp,
+    pub appointments: Appointments,
     pub disk: Disk,
     pub outbox: Outbox,
     pub events: Events,
@@ -72,6 +74,7 @@ impl Io {
             rng,
             holds: Default::default(),
             compacted_ts: disk.load(Table::Meta, COMPACTED_KEY).unwrap_or_default(),
+            appointments: Appointments::default(),
             outbox: Outbox::new(me.peer.id),
             events: Events::default(),
             transitions: Vec::new(),

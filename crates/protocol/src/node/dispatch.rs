@@ -9,6 +9,7 @@ use crate::maintenance::{seat_changes, view_name};
 use crate::read::SharedSnapshots;
 use crate::replica::PassedOn;
 use crate::request::{ClientRequest, SharedPage};
+use crate::txn::Sequencing;
 use crate::types::transitions::Transition;
 use crate::types::{Event, KeyRange, Peer, Read, RefusalReason, Sender};
 use crate::watch::Follower;
@@ -24,7 +25,6 @@ impl Node {
             Message::Request { call, segment, request } => {
                 self.serve(Caller { peer: from.peer, call }, &segment, request)
             }
-            Message::Forwarded { caller, segment, request } => self.serve(caller, &segment, request),
             Message::Reply { call, reply } => {
                 if let Reply::Moved(view) = &reply {
                     cx.peers.views.look_up_beside(cx.io.now, view);
@@ -35,6 +35,20 @@ impl Node {
             Message::Finished { id, anchor, decision } => {
                 server.on_finished(&mut cx.io, id, &anchor, decision)
             }
+            Message::Stamp { call, request } => {
+                let coordinator = Caller { peer: from.peer, call };
+                if let Some(task) = Sequencing::begin(&mut cx.io, &mut server.stamps, coordinator, request) {
+                    self.tasks.spawn(Task::Sequencing(task));
+                }
+            }
+            Message::Cut { call, sequencer, above } => {
+                server.stamps.on_cut(&mut cx.io, Caller { peer: from.peer, call }, sequencer, above)
+            }
+            Message::StampQuery(query) => server.stamps.on_query(&mut cx.io, from, query),
+            Message::StampReport(report) => {
+                server.participant.on_stamp_report(&mut cx.io, &mut server.replicas, report)
+            }
+            Message::SequencerSilent(run) => self.succession.on_silence_reported(cx, run),
             Message::Overdue => self.on_overdue(from.peer),
             Message::DoneBelow(at) => self.watchdog.on_done_below(&cx.io, server, from.peer, at),
             Message::PermitReturned(id) => {

@@ -32,6 +32,7 @@ impl Node {
             self.time_arrival(&packet, through.is_some());
             self.cx.io.holds.hear(packet.holds);
             self.cx.io.hear_of_compaction(packet.compacted_ts);
+            self.cx.io.appointments.note_packet(now, packet.from, packet.appointment);
             self.cx.peers.detector.note_packet(now, packet.from, packet.clock, packet.health);
             self.ring.inquiries.note_packet(packet.from.peer.id);
             self.maintenance.note_alive(packet.from.peer.id);
@@ -103,6 +104,13 @@ impl Node {
     #[cfg(feature = "planted-bugs")]
     pub fn force_clock(&mut self, now: Instant, to: Timestamp) {
         self.cx.io.clock.hear(now, to);
+    }
+
+    /// Makes this node the sequencer for no reason. No answer may depend on who is.
+    #[cfg(feature = "planted-bugs")]
+    pub fn usurp_sequencer(&mut self, now: Instant) {
+        self.cx.io.now = now;
+        crate::txn::Succession::usurp(&mut self.cx, &self.ring);
     }
 
     /// Has the store give up idle memory. Returns whether it was quiet enough for that.

@@ -81,6 +81,7 @@ impl Node {
             intents: server.participant.intents.len(),
             open_txn_records: server.manager.open_txn_records().len(),
             retained_commits: server.manager.retained().len(),
+            sequencer: cx.io.appointments.sequencer().map(|sequencer| sequencer.peer),
         }
     }
 }

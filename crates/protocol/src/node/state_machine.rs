@@ -13,7 +13,7 @@ use crate::quorum::Context;
 use crate::replica::Server;
 use crate::request::{AdmissionQueue, Answers};
 use crate::ring::{Relays, Ring};
-use crate::txn::Watchdog;
+use crate::txn::{Succession, Watchdog};
 use crate::types::changes::Topic;
 use crate::types::{
     Bug, Config, Events, Incarnation, Instant, KeyRange, Peer, Sender, Store, Timestamp, Vitals,
@@ -53,6 +53,7 @@ pub struct Node {
     pub(super) started: SyncTicket,
     pub(super) next_tick: Instant,
     pub(super) watchdog: Watchdog,
+    pub(super) succession: Succession,
     /// The seeds given at the start, until one of them has answered from the right ring.
     pub(super) unconfirmed_seeds: Vec<SocketAddr>,
     /// Stays at zero until a leave has ended, well or badly.
@@ -132,6 +133,7 @@ impl Node {
             notices: Vec::new(),
             next_tick: Instant::NEVER,
             watchdog: Watchdog::default(),
+            succession: Succession::default(),
             unconfirmed_seeds: seeds,
             ticks_since_leave: 0,
             vitals: Vitals::default(),

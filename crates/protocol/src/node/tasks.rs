@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use crate::read::{Fetch, SharedSnapshots};
 use crate::request::{ClientRequest, Compaction, SharedPage};
-use crate::txn::{Announcement, Finisher};
+use crate::txn::{Announcement, Finisher, Sequencing};
 use crate::types::{Instant, Key};
 use crate::watch::{Feed, Present};
 use crate::wire::TaskId;
@@ -19,6 +19,7 @@ pub(super) enum Task {
     Fetch(Fetch),
     ClientRequest(Box<ClientRequest>),
     Finisher(Finisher),
+    Sequencing(Sequencing),
     Retained(Announcement),
     Snapshots(Span, SharedSnapshots),
     SharedPage(Box<SharedPage>),

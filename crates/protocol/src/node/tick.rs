@@ -3,7 +3,7 @@
 use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::{Output, Stop};
-use crate::txn::Announcement;
+use crate::txn::{Announcement, Succession};
 use crate::types::Bug;
 
 /// After handing over, a node waits at most this many ticks for the requests that it is serving.
@@ -32,7 +32,9 @@ impl Node {
         cx.flow.stall_breaker.tick(cx.io.now);
         cx.flow.bulk_limiter.tick(&mut cx.io, &cx.flow.load_shedder);
         cx.peers.views.forget_old_lookups(cx.io.now);
-        server.participant.forget_stale_readers(cx.io.now);
+        server.participant.forget_stale_readers(&mut cx.io);
+        server.stamps.forget_old(&mut cx.io);
+        Succession::tick(cx, ring);
         for commit in server.manager.take_unannounced() {
             self.tasks.spawn(Task::Retained(Announcement::of_retained(&commit)));
         }

@@ -26,6 +26,8 @@ impl Node {
         self.run_until_idle();
         // The watchdog looks only at what is still undecided after all that. The finishers that it starts run at once.
         self.watch_commits();
+        self.succession.conclude_check(&mut self.cx, &self.ring);
+        self.server.participant.query_sequencers(&mut self.cx.io);
         self.run_until_idle();
 
         self.start_lookups();
@@ -66,6 +68,7 @@ impl Node {
             is_crowded: self.relays.is_crowded(),
             holds: cx.io.holds.in_force(clock).clone(),
             compacted_ts: cx.io.compacted_ts,
+            appointment: cx.io.appointments.best,
             messages: Vec::new(),
         };
         let first = outputs.len();
@@ -94,6 +97,8 @@ impl Node {
         let own = self
             .next_tick
             .min(self.watchdog.next_round)
+            .min(self.succession.next_due())
+            .min(self.server.participant.stamp_queries.next_due())
             .min(self.ring.inquiries.next_due())
             .min(self.ring.alerts.next_due())
             .min(self.admission_queue.next_due(&self.cx.io))
@@ -132,6 +137,7 @@ impl Node {
             Task::Snapshots(span, snapshots) => {
                 snapshots.advance(cx).map(|()| _ = self.snapshots.remove(span))
             }
+            Task::Sequencing(sequencing) => sequencing.advance(cx, &mut server.stamps),
             Task::Retained(announcement) => announcement.advance_retained(cx, &mut server.manager),
             Task::Compaction(compaction) => compaction.advance(cx).map(|ended| self.answers.push(ended)),
             Task::SharedPage(page) => page.advance(cx),
@@ -164,8 +170,6 @@ impl Node {
             &self.finishing,
         );
         overdue.into_iter().for_each(|finisher| self.spawn_finisher(finisher));
-        let seconded = self.watchdog.second_silent_coordinators(&mut self.cx, &self.server, &self.finishing);
-        seconded.into_iter().for_each(|finisher| self.spawn_finisher(finisher));
     }
 
     /// Runs at the end of a turn, so that readers of one key who came in it can share their work.

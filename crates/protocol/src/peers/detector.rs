@@ -20,8 +20,6 @@ const MISSED_PROBES: u32 = 3;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(8);
 /// Peers whose round trips differ by less than this are equally near, and share the load.
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
-/// A peer whose shortest round trip is this long is taken to be at another site.
-const FAR: Duration = Duration::from_millis(12);
 /// A longer round trip is not measured. What a peer says of its health is believed for as long.
 const LATE_FOR: Duration = Duration::from_secs(1);
 /// Nobody asks a peer that seems far away, so after this long it is taken to be as near as its site.
@@ -43,8 +41,6 @@ struct Observations {
     connected_at: Instant,
     clock: (Incarnation, Timestamp),
     round_trip: Option<RoundTrip>,
-    /// The shortest round trip ever measured to the peer.
-    shortest_trip: Option<Duration>,
     unanswered: u32,
     suspected_since: Option<Instant>,
     doubt: Option<Doubt>,
@@ -139,15 +135,15 @@ impl Detector {
         let sample = now - asked_at;
         let follow_peak =
             |peak: Duration| if sample > peak { (peak * 3 + sample) / 4 } else { (peak * 31 + sample) / 32 };
+        // The reply to a probe of an earlier run may seem to come before it was asked for.
         if let Some(peer) = self.peers.get_mut(&node)
             && sample < LATE_FOR
-            && asked_at >= peer.connected_at
+            && (peer.connected_at..=now).contains(&asked_at)
         {
             let (floor, peak) = peer.round_trip.map_or((sample, sample), |trip| (trip.floor, trip.peak));
             let floor = sample.min((floor * 63 + sample) / 64);
             let shortest = peer.round_trip.map_or(sample, |trip| trip.shortest.min(sample));
             peer.round_trip = Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now });
-            peer.shortest_trip = Some(sample.min(peer.shortest_trip.unwrap_or(sample)));
             self.slow_round_trip = follow_peak(self.slow_round_trip);
         }
     }
@@ -296,8 +292,9 @@ impl Detector {
         self.round_trip(node).map_or(Duration::ZERO, |trip| trip.shortest)
     }
 
-    pub fn is_far(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.shortest_trip >= Some(FAR))
+    /// The round trip to each site that this node has timed.
+    pub fn distances_of_sites(&self) -> impl ExactSizeIterator<Item = &Duration> {
+        self.sites.values()
     }
 
     /// A high estimate of the round trip to any peer. Few take longer.

@@ -3,9 +3,10 @@
 mod awaited;
 mod call;
 mod context;
+mod sequencer_call;
 mod tracer;
 
-pub(crate) use awaited::{AwaitedReply, ReplyState};
-pub(crate) use call::{Answered, Call};
+pub(crate) use call::Call;
 pub(crate) use context::Context;
+pub(crate) use sequencer_call::SequencerCall;
 pub(crate) use tracer::{Ended, Queued, Tracer};

@@ -35,8 +35,8 @@ pub(crate) struct Findings {
     pub facts: Facts,
     /// The timestamp at which the facts have been marked.
     pub marked: Timestamp,
-    /// Whether the snapshot was cut among the stamps of a segment in the ranges.
-    pub has_read_a_stamper: bool,
+    /// Whether a replica has said that its readers keep asking for this range, and keep meeting writers there.
+    pub is_popular: bool,
 }
 
 #[derive(Debug)]
@@ -51,7 +51,7 @@ pub(crate) struct Reading {
     scans: Vec<Scan>,
     routing: Routing,
     began: Instant,
-    has_read_a_stamper: bool,
+    is_popular: bool,
     step: Step,
 }
 
@@ -80,7 +80,7 @@ impl Reading {
             }
             Consistency::Snapshot => Step::Choosing(TimestampChoice::new(cx.io.now, routing, is_shared)),
         };
-        Self { consistency, scans, routing, began: cx.io.now, has_read_a_stamper: false, step }
+        Self { consistency, scans, routing, began: cx.io.now, is_popular: false, step }
     }
 
     pub fn waits_in(&self) -> Stage {
@@ -99,7 +99,7 @@ impl Reading {
                     if let Some(round) = chosen.first_pages {
                         paging.take_pages(&mut cx.io, &mut self.scans, round)?;
                     }
-                    self.has_read_a_stamper = chosen.has_read_a_stamper;
+                    self.is_popular = chosen.is_popular;
                     self.step = Step::Paging(paging);
                 }
                 Step::Paging(paging) => {
@@ -107,7 +107,7 @@ impl Reading {
                     return Poll::Ready(Ok(Findings {
                         facts: self.scans.drain(..).map(Scan::finish).collect(),
                         marked: paging.at,
-                        has_read_a_stamper: self.has_read_a_stamper,
+                        is_popular: self.is_popular,
                     }));
                 }
             }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use super::scan::Scan;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
-use crate::types::{Direction, Peer, Refusal, Timestamp};
-use crate::wire::{Member, Query, ReadMode, Reply, Request, Slice, View, ViewRef};
+use crate::types::{Direction, Peer, Refusal, Sender, Timestamp};
+use crate::wire::{Member, Query, ReadMode, Reply, Request, Slice, View};
 
 /// How long a reader waits for one view, or for a node that reads on its behalf, before it tries another way.
 pub(crate) fn timeout(cx: &Context) -> Duration {
@@ -106,8 +106,8 @@ pub(super) struct ViewQuery {
 }
 
 impl ViewQuery {
-    /// The view among whose stamps its timestamp was cut, if it belongs to the second round of such a snapshot.
-    pub fn stamper(&self) -> Option<&ViewRef> {
+    /// The sequencer that gave its timestamp, if it belongs to the round at a cut.
+    pub fn stamper(&self) -> Option<&Sender> {
         match &self.query.mode {
             ReadMode::Quiet { but_for } => but_for.as_ref(),
             _ => None,
@@ -116,11 +116,9 @@ impl ViewQuery {
 
     pub fn send(&self, cx: &mut Context, routing: Routing) -> Call {
         let majority = self.view.majority();
-        // Only the members that gave a stamp wait for its writer, so a stamper's pages often differ.
-        let is_stamper = self.stamper().is_some_and(|stamper| *stamper == self.view.name());
         // The nearest sends the values. So does any reserve, since it may stand in for the nearest.
         let request = |(rank, &(peer, since)): (usize, &(Peer, Timestamp))| {
-            let with_values = rank == 0 || rank >= majority || routing.values_from_all || is_stamper;
+            let with_values = rank == 0 || rank >= majority || routing.values_from_all;
             (peer, Request::Read { query: self.query.clone(), since, with_values })
         };
         let targets = self.members.iter().enumerate().map(request);
@@ -186,14 +184,6 @@ impl Round {
 
     pub fn replies(&self) -> impl Iterator<Item = &Reply> {
         self.calls.iter().flat_map(|(_, call)| call.replies())
-    }
-
-    pub fn includes(&self, view: &ViewRef) -> bool {
-        self.calls.iter().any(|(query, _)| query.view.name() == *view)
-    }
-
-    pub fn into_queries(self) -> Vec<ViewQuery> {
-        self.calls.into_iter().map(|(query, _)| query).collect()
     }
 }
 

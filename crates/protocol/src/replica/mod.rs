@@ -40,6 +40,7 @@ pub(crate) use reads::sleepers::LONGEST_SLEEP;
 pub(crate) use replicas::Replicas;
 pub(crate) use serve::PassedOn;
 pub(crate) use server::Server;
+pub(crate) use stamps::Stamps;
 pub(crate) use state::{Contents, Replica};
 pub(crate) use stats::traffic::HotSpot;
 pub(crate) use transfer::chunks::next_chunk;

@@ -17,20 +17,19 @@ use crate::replica::mvcc::versions::VersionPosition;
 use crate::replica::reads::parked::ParkedRead;
 use crate::replica::reads::recent_writes::RecentWrites;
 use crate::replica::reads::sleepers::Sleepers;
-use crate::types::{Bug, Instant, KeyRange, Source, Timestamp};
+use crate::replica::reads::stamp_queries::StampQueries;
+use crate::types::{Instant, KeyRange, Source, Timestamp};
 use crate::wire::{Caller, Intent, Reply, Row};
 
 #[derive(Debug)]
 pub(crate) struct Participant {
     pub intents: Intents,
     pub(super) recent_writes: RecentWrites,
-    /// The highest timestamp that this run has been asked to accept as a manager, or at which a reader has told it
-    /// of a cut. All of the node's segments share it.
-    pub frontier: Timestamp,
     pub(super) fences: Fences,
     pub(super) tombstone_runs: TombstoneRuns,
     pub(super) parked: Vec<ParkedRead>,
     pub(super) sleepers: Sleepers,
+    pub stamp_queries: StampQueries,
     pub waiters: Waiters,
     /// A logged bound on every timestamp that has been marked.
     pub ceiling: Timestamp,
@@ -49,11 +48,11 @@ impl Participant {
         Self {
             intents: Intents::load(io),
             recent_writes: RecentWrites::default(),
-            frontier: Timestamp::ZERO,
             fences: Fences::default(),
             tombstone_runs: TombstoneRuns::new(&io.tuning),
             parked: Vec::new(),
             sleepers: Sleepers::default(),
+            stamp_queries: StampQueries::default(),
             waiters: Waiters::default(),
             ceiling,
             former_ceiling: (Timestamp::ZERO, io.disk.unsynced().unwrap_or_default()),
@@ -157,6 +156,8 @@ impl Participant {
         self.answer_parked(io, replicas, |parked, replicas| {
             replicas.epoch_at(&parked.segment.key) != parked.segment.epoch
         });
+        // What was applied in an earlier view may have been dropped since.
+        self.stamp_queries.forget_applied_below(Timestamp::MAX);
         self.fences.drop_where(|fence| replicas.epoch_at(&fence.segment.key) != fence.segment.epoch);
     }
 
@@ -172,23 +173,6 @@ impl Participant {
             self.former_ceiling = (durable, raise);
             io.disk.sync_soon(io.now);
         }
-    }
-
-    /// From now on this node gives only stamps above `at`, and a reader that asks it cuts at or above `at`.
-    pub(super) fn raise_frontier(&mut self, io: &mut Io, at: Timestamp) {
-        self.mark(io, at);
-        self.frontier = self.frontier.max(at);
-    }
-
-    /// Serves a `Request::RaiseFrontier`, by which a reader reads the frontier or writes its cut back.
-    pub(super) fn on_raise_frontier(&mut self, io: &mut Io, caller: Caller, at: Timestamp) {
-        self.note_cut(io, at);
-        io.reply(caller, Reply::Frontier { frontier: self.frontier });
-    }
-
-    /// A reader is about to take its cut at `at`.
-    pub(super) fn note_cut(&mut self, io: &mut Io, at: Timestamp) {
-        if io.planted(Bug::CutsMayRetreat) { self.mark(io, at) } else { self.raise_frontier(io, at) }
     }
 
     /// Replies once the mark at `at` would survive a restart.

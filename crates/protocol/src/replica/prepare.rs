@@ -11,10 +11,8 @@ use crate::replica::locks::waiters::WaitingPrepare;
 use crate::replica::mvcc::layout::parse;
 use crate::replica::mvcc::tombstone_runs::TombstoneRuns;
 use crate::replica::mvcc::versions::newest;
-use crate::types::{Bug, Direction, Event, Key, KeyRange, RefusalReason, Source, Timestamp};
-use crate::wire::{
-    Caller, Decision, Intent, Observation, Prepare, Prepared, Reply, Row, TxnId, Votes, Write,
-};
+use crate::types::{Bug, Direction, Event, KeyRange, RefusalReason, Source, Timestamp};
+use crate::wire::{Caller, Decision, Intent, Observation, Prepare, Prepared, Reply, Row, TxnId, Write};
 
 impl Participant {
     pub(super) fn on_prepare(
@@ -66,8 +64,8 @@ impl Participant {
 
     /// Takes the locks and proposes a timestamp. The answer leaves once the intent is on disk.
     fn grant(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Prepare) {
-        let stamps_here = prepare.stamps_in(&replica.view);
-        let Prepare { id, first_tried, anchor, part, is_blind, stamper, had_choice } = prepare;
+        let Prepare { id, first_tried, anchor, part, is_blind, stamper } = prepare;
+        let is_anchor = stamper.is_some() && replica.range.contains(&anchor);
         let found =
             if is_blind { part.blind_keys().map(|key| newest(io, key)).collect() } else { Vec::new() };
         io.clock.hear(io.now, id.at);
@@ -75,7 +73,7 @@ impl Participant {
         for write in &part.writes {
             replica.stats.traffic.note_write(&write.key);
         }
-        if stamps_here && let Some(write) = part.writes.first() {
+        if is_anchor && let Some(write) = part.writes.first() {
             replica.stats.traffic.note_stamp(&write.key);
         }
         replica.last_activity_ts = replica.last_activity_ts.max(at);
@@ -86,9 +84,7 @@ impl Participant {
             epoch: replica.view.epoch,
             part,
             stamper,
-            // Until it is stamped here, readers need not wait for it. Any majority includes a replica that
-            // stamps it, which either makes the reader wait or gives a stamp above the reader's timestamp.
-            earliest: if stamps_here && !io.planted(Bug::StampBeforeLocks) { Timestamp::MAX } else { at },
+            earliest: at,
             first_tried,
             arrived: io.now,
             has_blocked: false,
@@ -96,32 +92,8 @@ impl Participant {
         };
         self.intents.insert(io, intent);
         let tombstone_gc_ts = replica.watermarks.tombstone_gc_ts;
-        let heat = replica.stats.contention.note_writer(io.now, stamps_here, had_choice);
+        let heat = replica.stats.contention.note_writer(io.now, is_anchor);
         io.reply_synced(caller, Reply::Prepared(Prepared { at, found, tombstone_gc_ts, heat }));
-    }
-
-    /// Gives a stamp, which is a reading of the clock. It refuses unless it holds the intents at `keys`, since its
-    /// readers must wait for them from then on.
-    pub(super) fn stamp<'a>(
-        &mut self,
-        io: &mut Io,
-        id: TxnId,
-        keys: impl IntoIterator<Item = &'a Key>,
-    ) -> Option<Timestamp> {
-        let stamp = io.timestamp();
-        keys.into_iter().all(|key| self.intents.note_stamp(id, key, stamp)).then_some(stamp)
-    }
-
-    pub(super) fn on_stamp(
-        &mut self,
-        io: &mut Io,
-        id: TxnId,
-        keys: &[Key],
-        accepted: Option<Arc<Votes>>,
-    ) -> Reply {
-        // Votes that are accepted here need no stamp, and their intent may be applied already.
-        let stamp = self.stamp(io, id, keys).or(accepted.as_ref().map(|_| Timestamp::ZERO));
-        stamp.map_or(Reply::NotServing, |stamp| Reply::Stamped { stamp, accepted })
     }
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.

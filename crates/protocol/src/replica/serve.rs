@@ -14,7 +14,7 @@ use crate::io::{Io, Urgency};
 use crate::replica::transfer::txn_state::txn_state_page;
 use crate::replica::transfer::vote::source_status;
 use crate::types::{Key, KeyRange, Read, RefusalReason};
-use crate::wire::{Ballot, Caller, Decision, Message, PullCursor, Reply, Request, TxnId, ViewRef};
+use crate::wire::{Caller, Decision, Message, PullCursor, Reply, Request, TxnId, ViewRef};
 
 /// A request that has passed the epoch check, but that a higher layer must answer.
 pub(crate) enum PassedOn {
@@ -58,7 +58,8 @@ impl Server {
                 if let Some(writes) = writes {
                     self.participant.apply_writes(io, &mut self.replicas, writes, decision);
                 }
-                has_applied = had_writes || writes.is_some();
+                has_applied =
+                    had_writes || writes.is_some() || self.participant.stamp_queries.take_applied(*id, scope);
             }
             Request::Settle { id, up_to, .. } => {
                 self.participant.open_fence(io, *id, *up_to);
@@ -67,7 +68,7 @@ impl Server {
             _ => {}
         }
 
-        let Self { replicas, participant, manager } = self;
+        let Self { replicas, participant, manager, .. } = self;
         let replica = match replicas.admit(io, segment, request.needs_voter()) {
             Ok(replica) => replica,
             Err(reply) => {
@@ -138,7 +139,6 @@ impl Admitted<'_> {
             Request::Read { query, since, with_values } => {
                 participant.on_read(io, replica, caller, query, since, with_values)
             }
-            Request::RaiseFrontier { at } => participant.on_raise_frontier(io, caller, at),
             Request::Fence { id, ranges, timeout } => {
                 let reply = participant.on_fence(io, replica, id, ranges, timeout);
                 io.reply(caller, reply);
@@ -154,26 +154,12 @@ impl Admitted<'_> {
 
             // Commits.
             Request::Prepare(prepare) => participant.on_prepare(io, replica, caller, prepare),
-            Request::ChainedVotes(chained) => {
-                chained.pass_on(io, replica, participant, manager, caller, segment)
-            }
-            Request::Stamp { id, keys, takes_over: false } => {
-                let reply = participant.on_stamp(io, id, &keys, None);
-                io.reply(caller, reply);
-            }
-            Request::Stamp { id, keys, takes_over: true } => {
-                let mut reply = manager.on_ballot(io, replica, id, key, Ballot::TAKEOVER, None);
-                if let Reply::Promised(accepted) = reply {
-                    reply = participant.on_stamp(io, id, &keys, accepted.map(|(_, votes)| votes));
-                }
-                io.reply_synced(caller, reply);
-            }
             Request::PromiseVotes { id, ballot } => {
                 let reply = manager.on_ballot(io, replica, id, key, ballot, None);
                 io.reply_synced(caller, reply);
             }
             Request::AcceptVotes { id, ballot, votes } => {
-                participant.raise_frontier(io, votes.timestamp().unwrap_or_default());
+                participant.mark(io, votes.timestamp().unwrap_or_default());
                 let reply = manager.on_ballot(io, replica, id, key, ballot, Some(votes));
                 io.reply_synced(caller, reply);
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::participant::Participant;
 use super::replicas::Replicas;
+use super::stamps::Stamps;
 use super::state::Contents;
 use super::txn_manager::TxnManager;
 use crate::io::Io;
@@ -17,6 +18,7 @@ pub(crate) struct Server {
     pub replicas: Replicas,
     pub participant: Participant,
     pub manager: TxnManager,
+    pub stamps: Stamps,
 }
 
 impl Server {
@@ -25,6 +27,7 @@ impl Server {
             replicas: Replicas::load(io),
             participant: Participant::load(io),
             manager: TxnManager::load(io),
+            stamps: Stamps::default(),
         };
         server.measure(io, &KeyRange::ALL);
         server

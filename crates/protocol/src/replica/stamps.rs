@@ -1,71 +1,119 @@
-//! A replica's side of stamping, when the votes travel along a chain of named replicas.
+//! What a node does as a sequencer: it gives stamps to writers and cuts to readers, all from its one clock.
 //!
-//! The stamp itself comes from `Participant::stamp` in `prepare.rs`, which also serves a coordinator that asks for it.
+//! A stamped transaction takes effect at the instant of its stamp, so this one process knows the order of all that
+//! name it. Nothing here is logged. A transaction names one run of the node, and no later run answers for that one.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use super::participant::Participant;
-use super::state::Replica;
-use super::txn_manager::TxnManager;
-use crate::io::Io;
-use crate::types::{Bug, Key, KeyRange, Timestamp};
-use crate::wire::{Ballot, Caller, ChainedVotes, Message, Reply, Request, ViewRef, Votes};
+use smallvec::SmallVec;
 
-impl ChainedVotes {
-    /// Adds this replica's stamp and sends the votes to the next one. The last replica proposes them at ballot 0.
-    pub fn pass_on(
-        mut self,
-        io: &mut Io,
-        replica: &mut Replica,
-        participant: &mut Participant,
-        manager: &mut TxnManager,
-        caller: Caller,
-        segment: &ViewRef,
-    ) {
-        let id = self.id;
-        let view = replica.view.clone();
-        let Some(stamp) = participant.stamp(io, id, self.votes.keys_in(&view.range)) else {
-            return io.reply(caller, Reply::NotServing);
-        };
-        self.votes.take_stamp(io, &view.range, stamp);
-        let forward = |request| Message::Forwarded { caller, segment: segment.clone(), request };
-        if let Some(next) = self.onward.pop() {
-            let Some(next) = view.members.get(usize::from(next)) else { return };
-            return io.send(next.peer, forward(Request::ChainedVotes(self)));
+use crate::io::Io;
+use crate::types::{Bug, Incarnation, Sender, Timestamp};
+use crate::wire::{Caller, Decision, Message, Reply, StampQuery, StampReport, StampState, TxnId, Votes};
+
+#[derive(Debug)]
+enum Stamp {
+    /// The replicas in `askers` have readers that may be waiting for the outcome.
+    Undecided {
+        at: Timestamp,
+        askers: SmallVec<[Sender; 2]>,
+    },
+    Committed(Arc<Decision>),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Stamps {
+    given: BTreeMap<TxnId, Stamp>,
+    /// The stamps of transactions that began below this have been forgotten, so they get none, and no answer.
+    floor: Timestamp,
+}
+
+impl Stamps {
+    /// Raises the votes to a fresh stamp, and returns whether they may be proposed at ballot 0. That is so only once.
+    pub fn give(&mut self, io: &mut Io, run: Incarnation, id: TxnId, votes: &mut Votes) -> bool {
+        if !is_this_run(io, run) || id.at < self.floor {
+            return false;
         }
-        // A duplicate of the message has other stamps, and ballot 0 may have only one value. A check in memory is
-        // enough, since a restart ends the membership.
-        if manager.has_accepted(id) {
+        let Entry::Vacant(entry) = self.given.entry(id) else { return false };
+        let highest_vote = votes.timestamp().unwrap_or_default();
+        io.clock.hear(io.now, highest_vote);
+        let at = if io.planted(Bug::StampBeforeLocks) { highest_vote } else { io.timestamp() };
+        for vote in &mut votes.0 {
+            vote.at = at;
+        }
+        entry.insert(Stamp::Undecided { at, askers: SmallVec::new() });
+        true
+    }
+
+    pub fn has_given(&self, id: TxnId) -> bool {
+        self.given.contains_key(&id)
+    }
+
+    /// The managers have chosen the stamped votes. The replicas that have asked are told at once.
+    pub fn note_commit(&mut self, io: &mut Io, id: TxnId, decision: Decision) {
+        let Some(stamp) = self.given.get_mut(&id) else { return };
+        let decision = Arc::new(decision);
+        let Stamp::Undecided { askers, .. } = std::mem::replace(stamp, Stamp::Committed(decision.clone()))
+        else {
+            return;
+        };
+        for asker in askers {
+            let states = vec![(id, StampState::Committed(decision.clone()))];
+            let report = StampReport { asker: asker.incarnation, asked_at: Timestamp::ZERO, states };
+            io.send(asker.peer, Message::StampReport(report));
+        }
+    }
+
+    /// Gives a reader its cut, which lies between the stamps given so far and all later ones.
+    pub fn on_cut(&self, io: &mut Io, caller: Caller, run: Incarnation, above: Timestamp) {
+        if !is_this_run(io, run) {
+            return io.reply(caller, Reply::NotServing);
+        }
+        io.clock.hear(io.now, above);
+        let at = if io.planted(Bug::CutByReadersClock) { above } else { io.timestamp() };
+        io.reply(caller, Reply::Cut(at));
+    }
+
+    pub fn on_query(&mut self, io: &mut Io, asker: Sender, query: StampQuery) {
+        let StampQuery { sequencer, asked_at, ids } = query;
+        if !is_this_run(io, sequencer) {
             return;
         }
-        let ballot = Ballot::default();
-        let votes = Arc::new(self.votes);
-        participant.raise_frontier(io, votes.timestamp().unwrap_or_default());
-        let reply = manager.on_ballot(io, replica, id, &segment.key, ballot, Some(votes.clone()));
-        if matches!(reply, Reply::AcceptedVotes { .. }) {
-            io.reply(caller, Reply::Proposed);
-            let me = io.me.peer.id;
-            for other in view.peers().filter(|peer| peer.id != me) {
-                io.send(other, forward(Request::AcceptVotes { id, ballot, votes: votes.clone() }));
-            }
+        if !io.planted(Bug::StampBelowPassedReader) {
+            io.clock.hear(io.now, asked_at);
         }
-        io.reply_synced(caller, reply);
+        let states = ids.into_iter().filter_map(|id| Some((id, self.state_for(io, asker, id)?))).collect();
+        io.send(asker.peer, Message::StampReport(StampReport { asker: asker.incarnation, asked_at, states }));
+    }
+
+    fn state_for(&mut self, io: &Io, asker: Sender, id: TxnId) -> Option<StampState> {
+        match self.given.get_mut(&id) {
+            None if id.at < self.floor && !io.planted(Bug::ForgottenMeansUnstamped) => None,
+            None => Some(StampState::Unstamped),
+            Some(Stamp::Undecided { .. }) if io.planted(Bug::UndecidedMeansUnstamped) => {
+                Some(StampState::Unstamped)
+            }
+            Some(Stamp::Undecided { at, askers }) => {
+                if !askers.contains(&asker) {
+                    askers.push(asker);
+                }
+                Some(StampState::Stamped(*at))
+            }
+            Some(Stamp::Committed(decision)) => Some(StampState::Committed(decision.clone())),
+        }
+    }
+
+    /// Forgets the transactions that are so old that their managers would refuse them too.
+    pub fn forget_old(&mut self, io: &mut Io) {
+        if !self.given.is_empty() {
+            self.floor = self.floor.max(io.timestamp() - io.tuning.max_lateness);
+            self.given = self.given.split_off(&TxnId { at: self.floor, nonce: 0 });
+        }
     }
 }
 
-impl Votes {
-    /// One key of each of the transaction's parts in `anchor`.
-    pub fn keys_in(&self, anchor: &KeyRange) -> impl Iterator<Item = &Key> {
-        self.0.iter().map(|vote| &vote.scope.start).filter(|key| anchor.contains(key))
-    }
-
-    /// Raises the votes of the parts in `anchor` to `stamp`.
-    pub fn take_stamp(&mut self, io: &Io, anchor: &KeyRange, stamp: Timestamp) {
-        if io.planted(Bug::StampBeforeLocks) {
-            return;
-        }
-        for vote in self.0.iter_mut().filter(|vote| anchor.contains(&vote.scope.start)) {
-            vote.at = vote.at.max(stamp);
-        }
-    }
+fn is_this_run(io: &Io, run: Incarnation) -> bool {
+    run == io.me.incarnation || io.planted(Bug::SequencerOutlivesItsRun)
 }

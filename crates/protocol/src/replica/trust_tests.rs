@@ -46,7 +46,7 @@ impl Node {
 
     /// Whether it is a source that counts, once it has lost what was only in memory.
     fn is_trusted_source(&mut self, key: &'static str) -> bool {
-        let Server { replicas, participant, manager } = &Server::load(&mut self.io);
+        let Server { replicas, participant, manager, .. } = &Server::load(&mut self.io);
         let replica: &Replica = replicas.get(&Key::from(key)).unwrap();
         let reply = source_status(&mut self.io, replica, participant, manager);
         matches!(reply, Reply::SourceStatus(status) if status.is_trusted)

@@ -11,7 +11,6 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::state::Replica;
 use crate::io::Io;
@@ -56,8 +55,7 @@ pub(crate) struct TxnManager {
     retained: BTreeMap<TxnId, Retained>,
     /// The retained commits that this node has yet to begin announcing.
     unannounced: Vec<Retained>,
-    /// A coordinator's ballots (0 and the takeover) are refused for ids at or below this. Only they bring in new
-    /// votes.
+    /// Ballot 0 is refused for ids at or below this. No other brings in new votes.
     floor: Timestamp,
 }
 
@@ -119,17 +117,6 @@ impl TxnManager {
         self.open.iter().map(|(&id, open)| (id, open))
     }
 
-    pub(super) fn has_accepted(&self, id: TxnId) -> bool {
-        self.open.get(&id).is_some_and(|open| open.acceptor.accepted.is_some())
-    }
-
-    /// The coordinator's proposal, if no higher ballot has been promised and the record is at least `age` old.
-    pub fn unopposed(&self, id: TxnId, now: Instant, age: Duration) -> Option<&Proposal> {
-        let AcceptorState { promised, accepted } =
-            &self.open.get(&id).filter(|open| now - open.opened >= age)?.acceptor;
-        accepted.as_ref().filter(|(ballot, _)| ballot == promised && *ballot <= Ballot::TAKEOVER)
-    }
-
     pub fn floor(&self) -> Timestamp {
         self.floor
     }
@@ -157,7 +144,7 @@ impl TxnManager {
         ballot: Ballot,
         votes: Option<Arc<Votes>>,
     ) -> Reply {
-        if ballot <= Ballot::TAKEOVER && id.at <= self.floor {
+        if ballot == Ballot::default() && id.at <= self.floor {
             return Reply::Outbid(ballot);
         }
         let open = match self.open_record(io, replica, id, anchor) {
@@ -171,11 +158,10 @@ impl TxnManager {
         let reply = match votes {
             None => Reply::Promised(open.acceptor.accepted.clone()),
             Some(votes) => {
-                let at = votes.timestamp().unwrap_or_default();
                 #[cfg(feature = "invariants")]
                 io.facts.accepted_votes(id, ballot, &votes);
                 open.acceptor.accepted = Some((ballot, votes));
-                Reply::AcceptedVotes { at }
+                Reply::AcceptedVotes
             }
         };
         save(io, id, anchor, TxnRecord::Open(open.acceptor.clone()));

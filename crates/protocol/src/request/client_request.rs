@@ -15,7 +15,7 @@ use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Audience, Consistency, Findings, Reading, SharedPageCall, only_page};
 use crate::txn::{Commit, Failure, Finisher, LockFailure, Locked, Locking};
 use crate::types::{Answer, Event, Instant, Outcome, Refusal, RefusalReason, Timestamp, Transaction, trace};
-use crate::wire::{TxnId, TxnPart};
+use crate::wire::{Stamper, TxnId, TxnPart};
 
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 
@@ -63,6 +63,8 @@ pub(crate) struct ClientRequest {
     planner: Planner,
     first_tried: Option<Timestamp>,
     conflicts: u32,
+    /// A sequencer that has let an earlier attempt down.
+    failed_sequencer: Stamper,
     stage: Stage,
     queued: Queued,
     tracer: Tracer,
@@ -116,6 +118,7 @@ impl ClientRequest {
             planner: Planner::default(),
             first_tried: None,
             conflicts: 0,
+            failed_sequencer: None,
             stage,
             queued: Queued::NOT_AT_ALL,
             tracer: Tracer::new(now),
@@ -228,6 +231,10 @@ impl ClientRequest {
                         Next::End(Ending::Answer(Answer { timestamp, outcome }))
                     }
                     Err(Failure::Forgotten) => Next::End(Ending::Refuse(RefusalReason::OutcomeUnknown)),
+                    Err(Failure::Aborted) if commit.stamper().is_some() => {
+                        self.failed_sequencer = commit.stamper();
+                        self.after_abort(cx, LockFailure::SequencerLost)
+                    }
                     Err(Failure::Aborted) => self.after_abort(cx, LockFailure::Conflict),
                 }
             }
@@ -268,7 +275,12 @@ impl ClientRequest {
             return Poll::Ready(Next::End(Ending::Refuse(reason)));
         }
         let is_blind = effects.is_none();
-        let locking = ready!(Locking::begin(cx, part, is_blind, &mut self.first_tried));
+        let sequencer = cx
+            .io
+            .appointments
+            .usable_sequencer(cx.io.now)
+            .filter(|&sequencer| Some(sequencer) != self.failed_sequencer);
+        let locking = ready!(Locking::begin(cx, part, is_blind, sequencer, &mut self.first_tried));
         Poll::Ready(Next::To(Stage::Locking(locking, effects)))
     }
 
@@ -280,7 +292,7 @@ impl ClientRequest {
     ) -> Next {
         match result {
             Ok(findings) => {
-                if findings.has_read_a_stamper
+                if findings.is_popular
                     && let Some(read) = only_page(&self.transaction)
                 {
                     cx.peers.popular_pages.note(cx.io.now, read);
@@ -296,6 +308,11 @@ impl ClientRequest {
     }
 
     fn after_locking(&mut self, cx: &mut Context, locked: Locked, effects: Option<Effects>) -> Next {
+        // The former sequencer may be dead, and to start again now is quicker than a recovery would be.
+        if locked.stamper().is_some_and(|stamper| Some(stamper) != cx.io.appointments.sequencer()) {
+            locked.abort(&mut cx.io);
+            return self.after_abort(cx, LockFailure::SequencerLost);
+        }
         let effects =
             effects.or_else(|| blind_effects(&self.transaction, self.blind_part.as_ref()?, &locked));
         let Some(Effects { outcome, key_metas }) = effects else {
@@ -315,7 +332,7 @@ impl ClientRequest {
         cx.io.count(Event::Aborted);
         self.tracer.note_abort(cx.io.now);
         self.planner.forget_present();
-        if failure == LockFailure::Superseded {
+        if failure == LockFailure::SequencerLost {
             return Next::To(Stage::Evaluating);
         }
         // Reading first finds a lost race, or waits for an absent segment, without holding anyone up.
@@ -339,13 +356,10 @@ impl ClientRequest {
                 locking.abort(cx);
                 RefusalReason::Deadline
             }
-            Stage::Committing(commit, _) => match commit.abandon(&mut cx.io) {
-                Some(finisher) => {
-                    finishers.push(finisher);
-                    RefusalReason::OutcomeUnknown
-                }
-                None => RefusalReason::Deadline,
-            },
+            Stage::Committing(commit, _) => {
+                finishers.push(commit.abandon());
+                RefusalReason::OutcomeUnknown
+            }
             _ => RefusalReason::Deadline,
         }
     }

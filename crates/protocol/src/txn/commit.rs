@@ -1,24 +1,22 @@
-//! The second half of a commit: the coordinator proposes the segments' votes to the managers.
+//! The second half of a commit: the segments' votes are proposed to the managers.
 //!
-//! If the anchor is hot, the votes take a stamp there first. Every lock is held by then, so the stamp is above the
-//! timestamp of every stamped transaction that could have come before this one. That lets the anchor's readers
-//! divide its writes by timestamp alone, without holding any writer back.
+//! The coordinator does that itself, unless the transaction names a sequencer. It then hands the votes to that node,
+//! which stamps and proposes them. Every lock is held by then, so the transaction can take effect at the instant of
+//! its stamp. That lets readers divide a busy range's writes by timestamp alone, without holding any writer back.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use super::announcement::Unconfirmed;
-use super::chain::{Chain, ChainEnd};
 use super::finisher::{Finisher, log_recovery};
 use super::locking::{Locked, LockedPart};
+use super::proposing::Proposing;
 use super::recovery::{Recovered, Recovery};
-use super::stamping::Stamping;
-use crate::io::Io;
-use crate::quorum::{Call, Context};
+use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
 use crate::types::{Bug, Event, Key, Timestamp};
-use crate::wire::{Ballot, Decision, KeyMeta, Prepare, Reply, Request, TxnId, Vote, Votes};
+use crate::wire::{Decision, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes};
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -30,10 +28,8 @@ pub(crate) enum Failure {
 
 #[derive(Debug)]
 enum Stage {
-    /// Holds the index of the anchor's part.
-    Chaining(Chain, usize),
-    Stamping(Stamping),
-    Proposing(Ballot, Option<Call>),
+    Stamping(SequencerCall),
+    Proposing(Proposing),
     Recovering(Box<Recovery>),
 }
 
@@ -50,7 +46,7 @@ impl Commit {
     /// `key_metas` are in key order.
     pub fn begin(cx: &mut Context, locked: Locked, key_metas: &[KeyMeta]) -> Self {
         let parts = &locked.parts;
-        let Prepare { id, anchor, .. } = &*parts[0].prepare;
+        let Prepare { id, anchor, stamper, .. } = &*parts[0].prepare;
         let id = *id;
         let anchor = anchor.clone();
         let vote = |part: &LockedPart| {
@@ -60,14 +56,20 @@ impl Commit {
             Vote { scope, at: part.proposal(), key_metas }
         };
         let votes = Arc::new(Votes(parts.iter().map(vote).collect()));
-        let is_stamper =
-            |part: &LockedPart| part.prepare.stamps_in(&part.view) && part.view.range.contains(&anchor);
-        let stage = match parts.iter().position(is_stamper) {
-            Some(hot) => match Chain::begin(cx, id, &anchor, &parts[hot], &votes) {
-                Some(chain) => Stage::Chaining(chain, hot),
-                None => Stage::Stamping(Stamping::begin(cx, id, &anchor, &parts[hot], &votes, false)),
-            },
-            None => Stage::Proposing(Ballot::default(), None),
+        let stage = match *stamper {
+            Some(sequencer) => {
+                let anchor_part = parts.iter().find(|part| part.view.range.contains(&anchor));
+                let witnesses = anchor_part.unwrap_or(&parts[0]).view.clone();
+                let request = StampRequest {
+                    sequencer: sequencer.incarnation,
+                    id,
+                    anchor: anchor.clone(),
+                    votes: Votes::clone(&votes),
+                };
+                let message = |call| Message::Stamp { call, request };
+                Stage::Stamping(SequencerCall::send(cx, sequencer, witnesses, message))
+            }
+            None => Stage::Proposing(Proposing::new(id, anchor.clone(), votes.clone())),
         };
         Self { id, anchor, locked, votes, stage }
     }
@@ -94,79 +96,46 @@ impl Commit {
         } else {
             Vec::new()
         };
-        if !self.has_proposed() {
-            return Poll::Ready((outcome, None));
-        }
         let finisher = Finisher::of_decided(&cx.io, self.id, self.anchor.clone(), decision, parts);
         Poll::Ready((outcome, Some(finisher)))
     }
 
-    /// Gives up because the client has stopped waiting. Returns a finisher if the transaction may still commit.
-    pub fn abandon(&self, io: &mut Io) -> Option<Finisher> {
-        if !self.has_proposed() {
-            self.locked.abort(io);
-            return None;
-        }
-        Some(Finisher::of_undecided(self.id, self.anchor.clone(), RecoveryCause::TimedOut))
+    /// Gives up because the client has stopped waiting. The transaction may still commit.
+    pub fn abandon(&self) -> Finisher {
+        Finisher::of_undecided(self.id, self.anchor.clone(), RecoveryCause::TimedOut)
+    }
+
+    pub fn stamper(&self) -> Stamper {
+        self.locked.stamper()
     }
 
     pub fn waits_in(&self) -> trace::Stage {
-        match self.stage {
-            Stage::Chaining(..) => trace::Stage::Chain,
+        match &self.stage {
             Stage::Stamping(_) => trace::Stage::Stamp,
-            Stage::Proposing(_, None) => trace::Stage::ViewLookup,
-            Stage::Proposing(_, Some(_)) => trace::Stage::Accept,
+            Stage::Proposing(proposing) if proposing.lacks_view() => trace::Stage::ViewLookup,
+            Stage::Proposing(_) => trace::Stage::Accept,
             Stage::Recovering(_) => trace::Stage::Recovery,
         }
     }
 
-    /// Whether the managers may have the votes. Until then, the coordinator can still abort by itself.
-    fn has_proposed(&self) -> bool {
-        !matches!(&self.stage, Stage::Stamping(stamping) if stamping.ballot == Ballot::default())
-    }
-
     /// Returns nothing if the managers have forgotten the outcome.
     fn decide(&mut self, cx: &mut Context) -> Poll<Option<Decision>> {
-        let recover = || Stage::Recovering(Box::new(Recovery::new(self.id, self.anchor.clone())));
         loop {
-            self.stage = match &mut self.stage {
-                Stage::Chaining(chain, hot) => match ready!(chain.advance(cx)) {
-                    ChainEnd::Chosen(at) => {
+            match &mut self.stage {
+                Stage::Stamping(call) => {
+                    if let Some(Reply::Committed(at)) = ready!(call.poll(cx)) {
                         cx.io.count(Event::CommitStamped);
-                        cx.io.count(Event::CommitChained);
                         return Poll::Ready(Some(self.votes.commit_at(at)));
                     }
-                    ChainEnd::Broken => {
-                        cx.io.count(Event::ChainTakenOver);
-                        let part = &self.locked.parts[*hot];
-                        Stage::Stamping(Stamping::begin(cx, self.id, &self.anchor, part, &self.votes, true))
+                    // Even a sequencer that declines may have proposed an earlier copy of the request.
+                    cx.io.count(Event::SequencerMissed);
+                    if cx.io.planted(Bug::SilenceMeansAborted) {
+                        return Poll::Ready(Some(Decision::Abort));
                     }
-                    ChainEnd::Superseded => recover(),
-                },
-                Stage::Stamping(stamping) => match ready!(stamping.advance(cx, &mut self.votes)) {
-                    Some(votes) => {
-                        cx.io.count(Event::CommitStamped);
-                        self.votes = votes;
-                        Stage::Proposing(stamping.ballot, None)
-                    }
-                    None if stamping.ballot == Ballot::TAKEOVER => recover(),
-                    None => return Poll::Ready(Some(Decision::Abort)),
-                },
-                &mut Stage::Proposing(ballot, None) => {
-                    let view = ready!(cx.view_of(&self.anchor));
-                    let request = Request::AcceptVotes { id: self.id, ballot, votes: self.votes.clone() };
-                    let call = Call::everyone(cx, &view, &self.anchor, request);
-                    Stage::Proposing(ballot, Some(call.with_timeout(cx.io.tuning.commit_timeout)))
                 }
-                Stage::Proposing(ballot, Some(call)) => {
-                    let polled = call.poll_majority(cx);
-                    if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes { .. })) {
-                        recover()
-                    } else {
-                        match ready!(polled) {
-                            Ok(()) => return Poll::Ready(Some(self.votes.decision())),
-                            Err(_) => Stage::Proposing(*ballot, None),
-                        }
+                Stage::Proposing(proposing) => {
+                    if ready!(proposing.advance(cx)).is_ok() {
+                        return Poll::Ready(Some(self.votes.decision()));
                     }
                 }
                 Stage::Recovering(recovery) => {
@@ -178,7 +147,8 @@ impl Commit {
                         Recovered::Forgotten => None,
                     });
                 }
-            };
+            }
+            self.stage = Stage::Recovering(Box::new(Recovery::new(self.id, self.anchor.clone())));
         }
     }
 }

@@ -12,12 +12,11 @@ use crate::quorum::{Call, Context};
 use crate::replica::Server;
 use crate::types::transitions::{RecoveryCause, Transition, TxnName, TxnOutcome};
 use crate::types::{Bug, Event, Instant, Key, KeyRange};
-use crate::wire::{Decision, Message, Proposal, Request, Retained, TxnId};
+use crate::wire::{Decision, Message, Request, Retained, TxnId};
 
 #[derive(Debug)]
 enum Stage {
     Deciding(Box<Recovery>, RecoveryCause),
-    Learning(Box<Recovery>),
     Announcing(Announcement, Retention),
     Closing(Decision),
 }
@@ -46,15 +45,6 @@ impl Finisher {
         }
     }
 
-    /// Learns the outcome for this node alone. The coordinator is expected back, and will tell the others.
-    pub fn of_proposed(id: TxnId, anchor: Key, proposal: Proposal) -> Self {
-        Self {
-            id,
-            anchor: anchor.clone(),
-            stage: Stage::Learning(Box::new(Recovery::seconding(id, anchor, proposal))),
-        }
-    }
-
     pub(super) fn of_decided(
         io: &Io,
         id: TxnId,
@@ -76,13 +66,6 @@ impl Finisher {
                         return Poll::Ready(());
                     };
                     Stage::announcing(&cx.io, id, decision, parts)
-                }
-                Stage::Learning(recovery) => {
-                    let recovered = ready!(recovery.advance(cx));
-                    let txn = name_of(id, &self.anchor);
-                    cx.io.log(Transition::CommitSeconded { txn, outcome: outcome_of(&recovered) });
-                    apply(&mut cx.io, server, id, recovered);
-                    return Poll::Ready(());
                 }
                 Stage::Announcing(announcement, retention) => {
                     if announcement.advance(cx).is_pending() {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use crate::io::Io;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
-use crate::types::{Bug, Instant, Key, KeyRange, Peer, Timestamp};
-use crate::wire::{Decision, Member, Prepare, Prepared, Reply, Request, TxnId, TxnPart, Version, View};
+use crate::types::{Instant, Key, KeyRange, Peer, Sender, Timestamp};
+use crate::wire::{Decision, Prepare, Prepared, Reply, Request, Stamper, TxnId, TxnPart, Version, View};
 
 /// A large transaction gets a longer timeout, as if it travelled at this many bytes a second.
 const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 20;
@@ -20,8 +20,8 @@ pub(crate) enum LockFailure {
     /// What it read has changed, or an older transaction holds a lock.
     Conflict,
     NoRoom,
-    /// The view that was to stamp it has been superseded.
-    Superseded,
+    /// The sequencer that it names has failed or been replaced.
+    SequencerLost,
     /// A segment has no majority within reach.
     NoMajority,
 }
@@ -52,38 +52,34 @@ pub(crate) struct Locked {
 }
 
 impl Locking {
-    /// Sends the prepares, once every view is known. `whole` must write something.
+    /// Sends the prepares, once every view is known. `whole` must write something. It takes a stamp from `sequencer`
+    /// if it writes in a hot segment.
     pub fn begin(
         cx: &mut Context,
         whole: &TxnPart,
         is_blind: bool,
+        sequencer: Option<Sender>,
         first_tried: &mut Option<Timestamp>,
     ) -> Poll<Self> {
         let tiles = ready!(touched_tiles(cx, whole));
         let id = TxnId { at: cx.io.timestamp(), nonce: cx.io.rng.u64(..) };
         let first_tried = *first_tried.get_or_insert(id.at);
         let parts: Vec<TxnPart> = tiles.iter().map(|tile| whole.within(&tile.range)).collect();
-        // Only the anchor can stamp, so the hottest written segment becomes the anchor. If none is hot, a random
-        // choice spreads the work.
+        // The hottest written segment becomes the anchor, so that the sequencer's proposals go to few nodes and share
+        // their packets. If none is hot, a random choice spreads the work.
         let written = parts.iter().enumerate().filter(|(_, part)| !part.writes.is_empty());
         let heats = written
             .filter_map(|(index, part)| Some((cx.peers.views.heat_at(cx.io.now, &part.scope.start)?, index)));
-        let hottest = heats.clone().max();
-        let had_choice =
-            hottest.is_some_and(|(hottest, _)| heats.filter(|(heat, _)| heat.rivals(hottest)).count() > 1);
+        let hottest = heats.max();
+        let stamper = hottest.and(sequencer);
         let anchor = hottest.map_or_else(|| cx.io.rng.usize(..tiles.len()), |(_, index)| index);
         let timeout = cx.io.tuning.commit_timeout
             + Duration::from_secs(whole.weight() as u64) / SLOWEST_BYTES_PER_SECOND;
 
         let anchor_tile = &tiles[anchor];
         let begin = |(tile, part): (&Tile, TxnPart)| {
-            let stamper = match hottest {
-                None => None,
-                Some(_) if cx.io.planted(Bug::StampEverywhere) => Some(tile.view.name()),
-                Some(_) => Some(anchor_tile.view.name()),
-            };
             let anchor = anchor_tile.range.start.clone();
-            let prepare = Prepare { id, first_tried, anchor, part, is_blind, stamper, had_choice };
+            let prepare = Prepare { id, first_tried, anchor, part, is_blind, stamper };
             ask(cx, tile, prepare, timeout)
         };
         let parts = tiles.iter().zip(parts).map(begin).collect();
@@ -99,7 +95,7 @@ impl Locking {
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Locked, LockFailure>> {
-        self.follow_view_changes(cx)?;
+        self.follow_view_changes(cx);
         let mut is_locked = self.displaced.is_empty();
         for (_, call) in &self.parts {
             if prepared(call) >= call.view().majority() {
@@ -143,23 +139,15 @@ impl Locking {
 
     /// Takes in replies. A part whose view has been superseded is prepared again in the new one, so that a wide
     /// transaction does not need all its segments to stay unchanged at once.
-    fn follow_view_changes(&mut self, cx: &mut Context) -> Result<(), LockFailure> {
+    fn follow_view_changes(&mut self, cx: &mut Context) {
         let is_superseded =
             |(_, call): &mut (_, Call)| prepared(call) < call.view().majority() && call.poll(cx).is_err();
-        let mut has_lost_stamper = false;
-        for (prepare, call) in self.parts.extract_if(.., is_superseded).collect::<Vec<_>>() {
-            has_lost_stamper |= prepare.stamps_in(call.view());
-            self.displaced.push(prepare);
-        }
-        if has_lost_stamper {
-            return Err(LockFailure::Superseded);
-        }
+        self.displaced.extend(self.parts.extract_if(.., is_superseded).map(|(prepare, _)| prepare));
         self.displaced.retain(|prepare| {
             let Poll::Ready(tiles) = touched_tiles(cx, &prepare.part) else { return true };
             for tile in tiles {
                 let anchor = prepare.anchor.clone();
-                let stamper = prepare.stamper.clone();
-                let piece = Prepare { part: prepare.part.within(&tile.range), anchor, stamper, ..**prepare };
+                let piece = Prepare { part: prepare.part.within(&tile.range), anchor, ..**prepare };
                 let (piece, mut call) = ask(cx, &tile, piece, self.timeout);
                 _ = call.poll(cx);
                 let place =
@@ -168,7 +156,6 @@ impl Locking {
             }
             false
         });
-        Ok(())
     }
 
     /// Whether a majority has locked the part that includes `key`.
@@ -190,14 +177,6 @@ impl Locking {
 }
 
 impl LockedPart {
-    /// The members, nearest first. Those that have just granted their locks are known to be alive, and come before
-    /// the rest.
-    pub fn holders_first(&self, cx: &mut Context) -> Vec<&Member> {
-        let mut members = cx.nearest_first(&self.view, 0);
-        members.sort_by_key(|member| self.holders.iter().all(|(holder, _)| *holder != member.peer));
-        members
-    }
-
     /// The newest version that the holders found of the key at `index` among those that were locked without a read.
     fn newest_version(&self, index: usize) -> Option<Version> {
         let version_in = |prepared: &Prepared| prepared.found.get(index).copied().flatten();
@@ -216,6 +195,10 @@ impl LockedPart {
 }
 
 impl Locked {
+    pub fn stamper(&self) -> Stamper {
+        self.parts[0].prepare.stamper
+    }
+
     /// For a blind transaction: the newest version of each key that it has locked.
     pub fn found(&self) -> impl Iterator<Item = (&Key, Option<Version>)> {
         self.parts.iter().flat_map(|locked| {

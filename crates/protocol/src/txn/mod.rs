@@ -8,16 +8,19 @@
 //! A commit passes through `locking`, `commit` and `finisher`. The `watchdog` starts a `recovery` if it stalls.
 
 mod announcement;
-mod chain;
 mod commit;
 mod finisher;
 mod locking;
+mod proposing;
 mod recovery;
-mod stamping;
+mod sequencing;
+mod succession;
 mod watchdog;
 
 pub(crate) use announcement::Announcement;
 pub(crate) use commit::{Commit, Failure};
 pub(crate) use finisher::Finisher;
 pub(crate) use locking::{LockFailure, Locked, Locking};
+pub(crate) use sequencing::Sequencing;
+pub(crate) use succession::Succession;
 pub(crate) use watchdog::Watchdog;

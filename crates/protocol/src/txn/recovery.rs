@@ -21,7 +21,6 @@ pub(super) enum Recovered {
 #[derive(Debug)]
 enum Phase {
     Idle { until: Instant },
-    Seconding(Proposal),
     Promise(Call, Ballot),
     Accept(Call, Arc<Votes>),
 }
@@ -46,23 +45,10 @@ impl Recovery {
         }
     }
 
-    /// Begins by seconding the coordinator: its proposal is sent again in the same ballot. That takes one round,
-    /// and does not disturb the coordinator if it is still at work.
-    pub fn seconding(id: TxnId, anchor: Key, proposal: Proposal) -> Self {
-        Self { phase: Phase::Seconding(proposal), ..Self::new(id, anchor) }
-    }
-
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Recovered> {
         loop {
             let call = match &mut self.phase {
                 Phase::Promise(call, _) | Phase::Accept(call, ..) => call,
-                Phase::Seconding((ballot, votes)) => {
-                    let view = ready!(cx.view_of(&self.anchor));
-                    let request = Request::AcceptVotes { id: self.id, ballot: *ballot, votes: votes.clone() };
-                    self.phase =
-                        Phase::Accept(Call::everyone(cx, &view, &self.anchor, request), votes.clone());
-                    continue;
-                }
                 Phase::Idle { until } => {
                     ready!(cx.io.sleep_until(*until));
                     let view = ready!(cx.view_of(&self.anchor));
@@ -112,11 +98,7 @@ impl Recovery {
                     self.phase = Phase::Accept(Call::everyone(cx, &view, &self.anchor, request), votes);
                 }
                 Phase::Accept(_, votes) if !superseded => {
-                    cx.io.count(if self.highest_seen == Ballot::default() {
-                        Event::CommitSeconded
-                    } else {
-                        Event::CommitRecovered
-                    });
+                    cx.io.count(Event::CommitRecovered);
                     return Poll::Ready(Recovered::Decided(votes));
                 }
                 _ => {}

@@ -20,7 +20,6 @@ use crate::wire::{Intent, Message, TxnId};
 const TIMEOUTS_WHILE_HEARD: u32 = 8;
 /// How many commit timeouts pass before the coordinator of an intent that blocks nobody is probed.
 const TIMEOUTS_WHILE_UNNOTICED: u32 = 3;
-const SECONDING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STARTED_AT_ONCE: usize = 128;
 
 #[derive(Debug)]
@@ -31,7 +30,6 @@ pub(crate) struct Watchdog {
     /// Transactions whose coordinators have said that they are done, and when.
     orphans: BTreeMap<TxnId, Instant>,
     next_reminder: Instant,
-    next_seconding: Instant,
 }
 
 impl Default for Watchdog {
@@ -41,7 +39,6 @@ impl Default for Watchdog {
             silent: BTreeMap::new(),
             orphans: BTreeMap::new(),
             next_reminder: Instant(0),
-            next_seconding: Instant(0),
         }
     }
 }
@@ -154,42 +151,6 @@ impl Watchdog {
             },
         };
         self.orphans.get(&intent.id).map_or(due, |&told| told.min(due))
-    }
-
-    /// Returns a finisher for each transaction that readers are waiting for, whose coordinator has proposed and
-    /// then fallen silent.
-    ///
-    /// Every reader of a hot range waits for every writer there, so among hundreds of coordinators some brief stall
-    /// would always be in the way. Once a coordinator has proposed, though, the managers can decide without it.
-    pub fn second_silent_coordinators(
-        &mut self,
-        cx: &mut Context,
-        server: &Server,
-        finishing: &BTreeSet<TxnId>,
-    ) -> Vec<Finisher> {
-        if cx.io.now < self.next_seconding || cx.knows_of_overload() {
-            return Vec::new();
-        }
-        self.next_seconding = cx.io.now + SECONDING_INTERVAL;
-        let usual =
-            cx.peers.detector.slow_round_trip() * 3 / 2 + 2 * cx.io.disk.last_wait + SECONDING_INTERVAL;
-        let is_silent =
-            |peer: Peer| peer != cx.io.me.peer && !cx.peers.detector.heard_within(cx.io.now, peer.id, usual);
-        let unattended = server
-            .participant
-            .awaited()
-            .filter(|intent| intent.coordinator.is_some_and(is_silent) && !finishing.contains(&intent.id));
-        let proposed = unattended.filter_map(|intent| {
-            Some((
-                intent.id,
-                (intent.anchor.clone(), server.manager.unopposed(intent.id, cx.io.now, usual)?.clone()),
-            ))
-        });
-        let by_id: BTreeMap<_, _> = proposed.collect();
-        by_id
-            .into_iter()
-            .map(|(id, (anchor, proposal))| Finisher::of_proposed(id, anchor, proposal))
-            .collect()
     }
 
     /// The coordinator has decided or given up everything that it began below `at`, so its intents from then are

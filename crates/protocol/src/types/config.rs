@@ -123,12 +123,26 @@ pub enum Bug {
     FenceIgnoresPending,
     /// A fence's timestamp is taken from the pending writers before they are decided.
     FenceTimestampFromProposals,
-    /// A stamp is as old as the hot key's own lock, not as the transaction's last.
+    /// A stamped transaction commits at the timestamp of its locks.
     StampBeforeLocks,
-    /// A transaction takes stamps in every segment that it touches.
-    StampEverywhere,
-    /// A cut binds the later stamps, but not the later cuts.
-    CutsMayRetreat,
+    /// A reader's cut is a reading of its own clock.
+    CutByReadersClock,
+    /// A reader at a cut overlooks the writers of every sequencer.
+    CutCoversEverySequencer,
+    /// A restarted node answers for its earlier run as a sequencer.
+    SequencerOutlivesItsRun,
+    /// A coordinator aborts by itself when the sequencer does not answer.
+    SilenceMeansAborted,
+    /// A sequencer lets readers pass a transaction that it has stamped, as long as that is undecided.
+    UndecidedMeansUnstamped,
+    /// A sequencer lets readers pass a transaction whose stamp it has forgotten.
+    ForgottenMeansUnstamped,
+    /// A reader of one key passes a writer on the answer to a question that was asked before the reader came.
+    PassOnEarlierAnswer,
+    /// A reader of one key passes a writer whose stamp is above the reader's clock.
+    PassByTimestamp,
+    /// A writer that a reader has passed may get a stamp below that reader's timestamp.
+    StampBelowPassedReader,
     /// A fence lets writers through again when it is asked to settle again.
     FenceReopens,
     /// A fence counts as having held without asking the replicas that set it.

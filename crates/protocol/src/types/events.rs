@@ -18,21 +18,19 @@ pub enum Event {
     IntentInherited,
     /// A node other than the coordinator finished a transaction.
     CommitRecovered,
-    /// A manager repeated the proposal of a silent coordinator, since readers were waiting.
-    CommitSeconded,
     /// An intent outlived its transaction's record.
     IntentExpired,
     CommitStamped,
-    /// A transaction was stamped and proposed along a chain of replicas.
-    CommitChained,
-    /// A chain broke, so the coordinator asked for the stamps itself.
-    ChainTakenOver,
+    /// This node stamped a transaction as its sequencer.
+    StampGiven,
+    /// The sequencer did not report a commit, so the coordinator had to recover the transaction.
+    SequencerMissed,
+    /// This node appointed itself as the sequencer, in the place of another.
+    SequencerReplaced,
+    /// A replica answered a reader without waiting for a writer, on the sequencer's word.
+    WriterPassed,
     SnapshotQuiet,
     SnapshotStamped,
-    /// The view that stamped was none of those that were read.
-    SnapshotStampedElsewhere,
-    /// A reader met the writers of two stampers at once.
-    RivalStampers,
     SnapshotFenced,
     FenceDropped,
     /// A prepare waited behind a fence.

@@ -66,7 +66,7 @@ pub struct Peer {
 }
 
 /// One run of one node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Sender {
     pub peer: Peer,
     pub incarnation: Incarnation,

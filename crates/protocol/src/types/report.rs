@@ -63,6 +63,9 @@ pub struct Report {
     pub open_txn_records: usize,
     /// Commits that this node remembers for segments which cannot confirm them.
     pub retained_commits: usize,
+    /// The node that this one takes to be the sequencer.
+    #[serde(default)]
+    pub sequencer: Option<Peer>,
 }
 
 /// The way in which a node does much worse than its peers.

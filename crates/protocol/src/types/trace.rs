@@ -30,7 +30,7 @@ pub enum Stage {
     SharedPage,
     /// The first round of a read.
     Read,
-    /// A scan was choosing its timestamp among the stamps of a hot segment.
+    /// A scan was asking the sequencer for its timestamp.
     Cut,
     /// The round that reads at the cut.
     ReadAtCut,
@@ -40,10 +40,8 @@ pub enum Stage {
     ReadMore,
     /// Replicas were locking and logging its writes.
     Lock,
-    /// A hot segment was stamping its votes.
+    /// The sequencer was stamping its votes and having them accepted.
     Stamp,
-    /// A chain of replicas was stamping its votes and having them accepted.
-    Chain,
     /// The managers were accepting its votes.
     Accept,
     /// Its commit had to be decided with a higher ballot.

@@ -62,10 +62,10 @@ pub enum Transition {
         outcome: TxnOutcome,
         cause: RecoveryCause,
     },
-    /// Readers were waiting for a silent coordinator, so this node repeated its proposal to learn the outcome.
-    CommitSeconded {
-        txn: TxnName,
-        outcome: TxnOutcome,
+    /// This node appointed itself as the sequencer.
+    BecameSequencer {
+        former: Peer,
+        cause: SuccessionCause,
     },
     /// These ranges did not confirm a commit in good time, so its managers will go on announcing it.
     CommitRetained {
@@ -89,6 +89,14 @@ pub enum Transition {
         ailment: Ailment,
     },
     NoLongerSick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub enum SuccessionCause {
+    #[strum(to_string = "this node is nearer to the other sites, or in better health")]
+    BetterPlaced,
+    #[strum(to_string = "neither this node nor another got an answer from it")]
+    Silent,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -218,8 +226,8 @@ impl Transition {
             Self::SeatOffered { .. }
             | Self::ViewAdopted { .. }
             | Self::CaughtUp { .. }
-            | Self::OutcomeLearned { .. }
-            | Self::CommitSeconded { .. } => true,
+            | Self::OutcomeLearned { .. } => true,
+            Self::BecameSequencer { cause, .. } => *cause != SuccessionCause::Silent,
             Self::MemberEvicted { .. }
             | Self::EvictedAlive { .. }
             | Self::CommitRecovered { .. }
@@ -263,8 +271,8 @@ impl fmt::Display for Transition {
             Self::OutcomeLearned { txn, outcome, cause } => {
                 write!(f, "found {txn} already {outcome}, on asking because {cause}")
             }
-            Self::CommitSeconded { txn, outcome } => {
-                write!(f, "seconded {txn} as {outcome}: readers are waiting for its silent coordinator")
+            Self::BecameSequencer { former, cause } => {
+                write!(f, "took over as the sequencer from {}: {cause}", former.address)
             }
             Self::CommitRetained { txn, unconfirmed } => {
                 write!(f, "left {txn} with its managers: {unconfirmed:?} did not confirm the commit in time")

@@ -29,8 +29,3 @@ pub(crate) struct Ballot {
     /// No two attempts share these, not even of one node.
     pub proposer: (Incarnation, u64),
 }
-
-impl Ballot {
-    /// Follows ballot 0, and belongs to a transaction's coordinator. Recoveries begin above it.
-    pub const TAKEOVER: Ballot = Ballot { round: 0, proposer: (Incarnation(0), 1) };
-}

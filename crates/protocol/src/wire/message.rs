@@ -9,17 +9,18 @@ use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
 use super::alert::Alert;
-use super::call::{Ballot, CallId, Caller};
+use super::call::{Ballot, CallId};
 use super::changes::{ChangePage, ChangeQuery};
 use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply, Pulse};
 use super::heartbeat::Heartbeat;
 use super::holds::Holds;
 use super::read::{FenceId, FenceToken, Newest, Query, Readout, SliceAnswer};
 use super::row::Row;
+use super::sequencer::{Appointment, StampQuery, StampReport, StampRequest};
 use super::transfer::{
     Chunk, Invitation, PullCursor, SourceStatus, TxnStateCursor, TxnStatePage, ViewPromise,
 };
-use super::txn::{ChainedVotes, Decision, Prepare, Prepared, TxnId, Votes, Write};
+use super::txn::{Decision, Heat, Prepare, Prepared, TxnId, Votes, Write};
 use super::txn_state::Retained;
 use super::view::{View, ViewRef};
 use crate::types::changes::{ChangeBatch, Topic};
@@ -49,6 +50,8 @@ pub struct Packet {
     pub(crate) holds: Holds,
     /// The highest timestamp at which the sender knows that a client has compacted the ring.
     pub(crate) compacted_ts: Timestamp,
+    /// Whom the sender takes to be the sequencer.
+    pub(crate) appointment: Option<Appointment>,
     pub(crate) messages: Vec<Message>,
 }
 
@@ -72,9 +75,7 @@ impl Packet {
     /// The kinds of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = Kind> {
         self.messages.iter().map(|message| match message {
-            Message::Request { request, .. } | Message::Forwarded { request, .. } => {
-                Kind::Request(request.into())
-            }
+            Message::Request { request, .. } => Kind::Request(request.into()),
             Message::Reply { reply, .. } => Kind::Reply(reply.into()),
             other => Kind::Message(other.into()),
         })
@@ -117,12 +118,6 @@ pub(crate) enum Message {
         segment: ViewRef,
         request: Request,
     },
-    /// A request from one member to another, whose reply goes to a third.
-    Forwarded {
-        caller: Caller,
-        segment: ViewRef,
-        request: Request,
-    },
     Reply {
         call: CallId,
         reply: Reply,
@@ -134,6 +129,22 @@ pub(crate) enum Message {
         anchor: Key,
         decision: Decision,
     },
+
+    /// Asks a sequencer to stamp and propose a transaction's votes.
+    Stamp {
+        call: CallId,
+        request: StampRequest,
+    },
+    /// Asks a sequencer for a reader's cut, which must be higher than `above`.
+    Cut {
+        call: CallId,
+        sequencer: Incarnation,
+        above: Timestamp,
+    },
+    StampQuery(StampQuery),
+    StampReport(StampReport),
+    /// The sender has had no answer from this sequencer, and asks the receiver to try for itself.
+    SequencerSilent(Incarnation),
 
     Probe(Probe),
     ProbeReply(ProbeReply),
@@ -213,8 +224,6 @@ pub(crate) enum Request {
     /// Reads the newest version of the key that names the segment. The replica then proposes only timestamps above
     /// `at`.
     Fetch { at: Timestamp, with_value: bool },
-    /// Raises the frontier of a stamper's member to `at`, which also marks `at`, and then reads the frontier.
-    RaiseFrontier { at: Timestamp },
     /// Asks one member to find a snapshot's timestamp by fencing. It does that once for all who are waiting.
     Establish {
         ranges: Vec<KeyRange>,
@@ -237,16 +246,6 @@ pub(crate) enum Request {
 
     /// Locks and logs a transaction's part in this segment.
     Prepare(Arc<Prepare>),
-    /// Asks for a stamp, once the transaction holds all its locks.
-    Stamp {
-        id: TxnId,
-        /// One key of each intent that the replica must hold.
-        keys: Vec<Key>,
-        /// The coordinator is taking over from a broken chain, so it needs a promise for its ballot as well.
-        takes_over: bool,
-    },
-    /// Asks the receiver to stamp the votes and pass them on, or to propose them if it is the last.
-    ChainedVotes(ChainedVotes),
     /// Announces the outcome of a transaction for its keys in `scope`.
     Decide {
         id: TxnId,
@@ -327,18 +326,17 @@ pub(crate) enum Reply {
     Disturbed {
         /// Whether writers without a stamp hold locks there even now.
         busy: bool,
+        heat: Option<Heat>,
     },
-    /// The range has been written, but only by transactions that `stamper` stamps, so the reader can take a cut
-    /// there.
+    /// The range has been written, but only by transactions that the present sequencer stamps, so the reader can take
+    /// a cut there.
     StampedWriters {
-        stamper: ViewRef,
-        /// The replying node's own frontier. It counts only if the view that was asked is the stamper.
-        frontier: Timestamp,
+        heat: Option<Heat>,
+        /// Whether most of the segment's readers that meet writers ask for this very range.
+        is_popular: bool,
     },
-    /// Answers a `RaiseFrontier`.
-    Frontier {
-        frontier: Timestamp,
-    },
+    /// Answers a `Cut`.
+    Cut(Timestamp),
     /// The read's timestamp is below the history GC timestamp.
     Collected,
     /// Answers an `Establish` with the snapshot's timestamp.
@@ -376,24 +374,15 @@ pub(crate) enum Reply {
     Conflict,
     /// A member of the segment holds as many bytes as its owner allows.
     NoRoom,
-    /// The votes have all their stamps, and are on their way to the managers.
-    Proposed,
-    /// Answers a `Stamp`.
-    Stamped {
-        stamp: Timestamp,
-        /// In a takeover, the votes that this manager had already accepted.
-        accepted: Option<Arc<Votes>>,
-    },
+    /// Answers a `Stamp`: the managers have chosen the votes, with this timestamp.
+    Committed(Timestamp),
     /// The commit's writes are on this replica's disk.
     Applied,
     /// The replica held no intent, so it needs the commit's writes.
     Missing,
     /// Answers `PromiseVotes` with the last proposal that was accepted.
     Promised(Option<(Ballot, Arc<Votes>)>),
-    /// The votes are accepted. `at` is their commit timestamp, or zero for an abort.
-    AcceptedVotes {
-        at: Timestamp,
-    },
+    AcceptedVotes,
     /// The transaction was finished with this outcome.
     Closed(Decision),
     /// The transaction is below the transaction GC timestamp. That never means that it aborted.

@@ -11,6 +11,7 @@ mod message;
 mod page;
 mod read;
 mod row;
+mod sequencer;
 mod transfer;
 mod txn;
 mod txn_state;
@@ -30,13 +31,14 @@ pub(crate) use message::{Message, Reply, Request};
 pub(crate) use page::{PackedPage, Packer};
 pub(crate) use read::{FenceId, FenceToken, Newest, Query, ReadMode, Readout, Slice, SliceAnswer};
 pub(crate) use row::{Row, Version, size_of_row};
+pub(crate) use sequencer::{Appointment, Remoteness, StampQuery, StampReport, StampRequest, StampState};
 pub(crate) use transfer::{
     Chunk, Invitation, MAX_SCALE, PullCursor, PullPosition, Reason, SourceStatus, TxnStateCursor,
     TxnStatePage, ViewPromise,
 };
 pub(crate) use txn::{
-    ChainedVotes, Decision, Heat, KeyMeta, Observation, Prepare, Prepared, Proposal, Stamper, TxnId, TxnPart,
-    Vote, Votes, Write,
+    Decision, Heat, KeyMeta, Observation, Prepare, Prepared, Proposal, Stamper, TxnId, TxnPart, Vote, Votes,
+    Write,
 };
 pub(crate) use txn_state::{AcceptorState, Intent, IntentKey, Retained, TxnRecord, TxnRecordRow};
 pub(crate) use view::{Epoch, Member, Merging, Origin, Predecessor, View, ViewRef};

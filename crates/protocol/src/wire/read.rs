@@ -24,7 +24,7 @@ pub(crate) enum ReadMode {
     /// The versions as of the query's timestamp.
     Past,
     /// Like `Past`, but only if nothing has been written since the read began, except by transactions that `but_for`
-    /// stamps. The first round of a snapshot names no stamper, and the round at a cut names the cut's.
+    /// stamps. The first round of a snapshot names nobody, and the round at a cut names who gave the cut.
     Quiet { but_for: Stamper },
 }
 
@@ -51,8 +51,6 @@ pub(crate) struct Readout {
     pub tombstone_gc_ts: Timestamp,
     /// The replica has every write up to this.
     pub resolved_ts: Timestamp,
-    /// The node's frontier, which matters if this view stamps.
-    pub frontier: Timestamp,
 }
 
 /// What one replica says about one slice.

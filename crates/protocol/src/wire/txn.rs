@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::call::Ballot;
 use super::row::{Row, Version, size_of_row};
-use super::view::{View, ViewRef};
 use crate::types::reserved::RENEWALS;
-use crate::types::{Key, KeyRange, LeaseId, Timestamp, Value};
+use crate::types::{Key, KeyRange, LeaseId, Sender, Timestamp, Value};
 
 /// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,22 +99,12 @@ impl TxnPart {
     }
 }
 
-/// The view that stamps a transaction, named by the start of its range. Unstamped ones have none.
-pub(crate) type Stamper = Option<ViewRef>;
+/// The run from which a transaction takes its stamp. Unstamped ones have none.
+pub(crate) type Stamper = Option<Sender>;
 
-/// How many writers a segment has, if its range readers keep meeting them.
-///
-/// A transaction takes its stamp from the hottest segment that it writes. The writers of one busy range should all
-/// choose the same, and the segment that most of them touch is the best bet.
+/// How many writers a segment has, if its readers keep meeting them. Those writers should then take stamps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Heat(pub u32);
-
-impl Heat {
-    /// Whether this segment would make nearly as good a stamper as the hottest.
-    pub fn rivals(self, hottest: Heat) -> bool {
-        self.0 >= hottest.0 / 2
-    }
-}
 
 /// Asks a replica to validate, lock and log a transaction's part in its segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,20 +117,14 @@ pub(crate) struct Prepare {
     pub part: TxnPart,
     /// Nothing was read beforehand, so the reply must say which versions are there.
     pub is_blind: bool,
-    /// A promise to ask this view for a stamp once every lock is held.
+    /// A promise to commit only with a stamp from this run, taken once every lock is held.
     pub stamper: Stamper,
-    /// Whether another of its segments would have made nearly as good a stamper.
-    pub had_choice: bool,
 }
 
 impl Prepare {
     /// The lower, the more senior.
     pub fn seniority(&self) -> (Timestamp, TxnId) {
         (self.first_tried, self.id)
-    }
-
-    pub fn stamps_in(&self, view: &View) -> bool {
-        self.stamper.as_ref().is_some_and(|stamper| *stamper == view.name())
     }
 }
 
@@ -231,13 +214,4 @@ impl Decision {
         };
         Some(Row { key: key.clone(), version, value: value.clone().unwrap_or_default() })
     }
-}
-
-/// The votes, on their way along a majority of the anchor's replicas. Each stamps them, and the last proposes them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ChainedVotes {
-    pub id: TxnId,
-    pub votes: Votes,
-    /// The arcs of the replicas that have yet to stamp, the next one last. The chain never changes for one id.
-    pub onward: Vec<u8>,
 }

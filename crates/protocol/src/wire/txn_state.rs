@@ -19,11 +19,11 @@ pub(crate) struct Intent {
     /// The epoch in which it was prepared.
     pub epoch: Epoch,
     pub part: TxnPart,
-    /// The view from which the transaction takes its stamp, if any.
+    /// The run from which the transaction takes its stamp, if any.
     pub stamper: Stamper,
-    /// A reader at a lower timestamp need not wait for it here. This is the timestamp that this replica proposed
-    /// or, in the stamper, the stamp that it gave, and `Timestamp::MAX` until it gives one. It is zero if the
-    /// intent was inherited or read from disk. Its locks carry a copy.
+    /// A reader at a lower timestamp need not wait for it here. This is the timestamp that this replica proposed, or
+    /// a later one that the sequencer has named. It is zero if the intent was inherited or read from disk. Its locks
+    /// carry a copy.
     #[serde(skip)]
     pub earliest: Timestamp,
     /// Its seniority, as in `Prepare::first_tried`. Zero when unknown, so that nobody waits for it.

@@ -2,7 +2,7 @@
 //!
 //! The anchor segment has three replicas, which are the managers. One intent stands for the other segment's
 //! majority. The coordinator relays the votes in either view, or gives up before it has begun to.
-//! Stamped votes are proposed by the last named replica instead, or by the coordinator when it takes over.
+//! Stamped votes are proposed by the sequencer instead, and their timestamp is new each time that it is asked.
 
 mod retention;
 mod steps;
@@ -18,14 +18,12 @@ const MAJORITY: u8 = 2;
 /// In the second view, the newcomer has the leaver's seat.
 const LEAVER: u8 = 0;
 const NEWCOMER: u8 = 3;
-/// The last of the named replicas.
-const PROPOSER: u8 = 1;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Commit {
     #[arg(long, default_value_t = 1)]
     pub recoveries: u8,
-    /// Whether the votes take a stamp. Then the first recovery is the coordinator's takeover.
+    /// Whether the votes take a stamp.
     #[arg(long)]
     pub stamped: bool,
     /// Whether a manager may be replaced.
@@ -52,15 +50,13 @@ pub enum Flaw {
     ForgetWithoutFloor,
     ForgottenMeansAborted,
     ProposeTwice,
-    TakeoverIgnoresChain,
-    TakeoverBelowFloor,
     CloseWhenOneRetains,
     ForgottenFromOne,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Decision {
-    /// Each round of stamps gives another timestamp.
+    /// Each stamp gives another timestamp.
     Commit {
         at: u8,
     },
@@ -93,7 +89,7 @@ pub struct State {
     recoveries: Vec<Recovery>,
     /// For each view, the managers that have accepted ballot 0 in it.
     relayed: [Set; 2],
-    /// How often the named replicas have proposed.
+    /// How often the sequencer has stamped the votes.
     proposals: u8,
     has_given_up: bool,
     /// What the other segment has done with its intent. To let it expire is to abort it.
@@ -146,7 +142,10 @@ impl Model for Commit {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let recoveries = || 0..self.recoveries;
-        actions.push(if self.stamped { Action::Propose } else { Action::GiveUp });
+        actions.push(Action::GiveUp);
+        if self.stamped {
+            actions.push(Action::Propose);
+        }
         actions.extend(recoveries().map(|recovery| Action::Advance { recovery }));
         for manager in 0..MANAGERS + u8::from(self.handoff) {
             actions.extend((0..=self.handoff.into()).map(|epoch| Action::Relay { manager, epoch }));

@@ -1,8 +1,7 @@
 //! What each action does, as in the protocol's `txn` module and `replica/watermarks.rs`.
 
 use super::{
-    Action, Commit, Decision, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, PROPOSER, Recovery, State,
-    TxnRecord,
+    Action, Commit, Decision, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, Recovery, State, TxnRecord,
 };
 use crate::demand;
 use crate::set::Set;
@@ -24,10 +23,6 @@ fn members(epoch: u8) -> Set {
 impl Commit {
     pub(super) fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
-    }
-
-    fn is_takeover(&self, recovery: u8) -> bool {
-        self.stamped && recovery == 0
     }
 
     fn has_caught_up(&self, state: &State) -> bool {
@@ -66,25 +61,22 @@ impl Commit {
         match action {
             Action::Relay { manager, epoch } => self.relay(state, manager, epoch)?,
             Action::Propose => {
-                let is_first =
-                    !matches!(state.manager(PROPOSER).record, TxnRecord::Open { accepted: Some(_), .. });
-                demand(is_first || self.has(Flaw::ProposeTwice) && state.proposals == 1)?;
+                demand(!state.has_given_up || self.has(Flaw::GiveUpAfterRelaying))?;
+                demand(state.proposals <= u8::from(self.has(Flaw::ProposeTwice)))?;
                 state.proposals += 1;
                 state.relayed = Default::default();
-                self.relay(state, PROPOSER, 0)?;
             }
             Action::GiveUp => {
-                demand(state.relayed == [Set::default(); 2] || self.has(Flaw::GiveUpAfterRelaying))?;
+                let has_relayed = state.relayed != [Set::default(); 2] || state.proposals > 0;
+                demand(!has_relayed || self.has(Flaw::GiveUpAfterRelaying))?;
                 state.has_given_up = true;
             }
             Action::Ask { recovery, manager } => {
                 state.recoveries[usize::from(recovery)] = self.ask(state, recovery, manager)?
             }
             Action::Advance { recovery } => {
-                let own =
-                    if self.is_takeover(recovery) { Decision::Commit { at: 0 } } else { Decision::Abort };
                 let recovery = &mut state.recoveries[usize::from(recovery)];
-                *recovery = recovery.advance(own)?;
+                *recovery = recovery.advance()?;
             }
             Action::Seal { manager } => {
                 let manager = state.manager_mut(manager);
@@ -136,7 +128,7 @@ impl Commit {
     fn relay(&self, state: &mut State, manager: u8, epoch: u8) -> Option<()> {
         let ignores_seal = self.has(Flaw::VoteAfterSeal) && epoch == 0 && manager != NEWCOMER;
         demand(!state.has_given_up && (self.serves(state, manager, epoch) || ignores_seal))?;
-        demand(!self.stamped || state.proposals > 0 && epoch == 0)?;
+        demand(!self.stamped || state.proposals > 0)?;
         let votes = Decision::Commit { at: state.proposals };
         state.relayed[usize::from(epoch)].add(manager);
         let manager = state.manager_mut(manager);
@@ -147,10 +139,6 @@ impl Commit {
     }
 
     fn ask(&self, state: &mut State, recovery: u8, manager: u8) -> Option<Recovery> {
-        let is_takeover = self.is_takeover(recovery);
-        demand(
-            !(is_takeover && state.manager(manager).has_raised_floor) || self.has(Flaw::TakeoverBelowFloor),
-        )?;
         let (ballot, mut recovery) = (recovery + 1, state.recoveries[usize::from(recovery)]);
         if recovery == Recovery::Idle {
             let epoch = state.manager(manager).epoch;
@@ -168,9 +156,6 @@ impl Commit {
                 return Some(Recovery::Decided(Decision::Abort));
             }
             (record, Recovery::Accept { value, .. }) => *record.promise(ballot)? = Some((ballot, *value)),
-            (record, _) if is_takeover && self.has(Flaw::TakeoverIgnoresChain) => {
-                _ = record.promise(ballot)?
-            }
             (record, Recovery::Promise { found, .. }) => *found = (*found).max(*record.promise(ballot)?),
             _ => return None,
         }
@@ -179,11 +164,11 @@ impl Commit {
 }
 
 impl Recovery {
-    /// It proposes `own` if it has found nothing accepted.
-    fn advance(self, own: Decision) -> Option<Recovery> {
+    /// It proposes to abort if it has found nothing accepted.
+    fn advance(self) -> Option<Recovery> {
         match self {
             Recovery::Promise { epoch, heard, found } if heard.count() >= MAJORITY => {
-                let value = found.map_or(own, |(_, value)| value);
+                let value = found.map_or(Decision::Abort, |(_, value)| value);
                 Some(Recovery::Accept { epoch, heard: Set::default(), value })
             }
             Recovery::Accept { heard, value, .. } if heard.count() >= MAJORITY => {

@@ -29,14 +29,20 @@ pub enum Day {
     PacketLoss,
     /// The same, for a replica of the end of recent changes
     PacketLossTail,
+    /// The same, for the sequencer
+    PacketLossSequencer,
     /// One machine is paused for the first half of the day
     Pause,
     /// The same, for a replica of the end of recent changes
     PauseTail,
+    /// The same, for the sequencer
+    PauseSequencer,
     /// One machine has no power for the first half of the day
     PowerLoss,
     /// The same, for a replica of the end of recent changes
     PowerLossTail,
+    /// The same, for the sequencer
+    PowerLossSequencer,
     /// Ten times the churn
     BadHour,
     /// The site that is 20 and 40 ms from the others is cut off, and comes back
@@ -69,15 +75,19 @@ impl Day {
     pub(super) fn sickness(self) -> Option<Sickness> {
         match self {
             Self::SlowDisk | Self::SlowDiskTail => Some(Sickness::SlowDisk),
-            Self::PacketLoss | Self::PacketLossTail => Some(Sickness::PacketLoss),
-            Self::Pause | Self::PauseTail => Some(Sickness::Pause),
-            Self::PowerLoss | Self::PowerLossTail => Some(Sickness::PowerLoss),
+            Self::PacketLoss | Self::PacketLossTail | Self::PacketLossSequencer => Some(Sickness::PacketLoss),
+            Self::Pause | Self::PauseTail | Self::PauseSequencer => Some(Sickness::Pause),
+            Self::PowerLoss | Self::PowerLossTail | Self::PowerLossSequencer => Some(Sickness::PowerLoss),
             _ => None,
         }
     }
 
     pub(super) fn strikes_the_tail(self) -> bool {
         matches!(self, Self::SlowDiskTail | Self::PacketLossTail | Self::PauseTail | Self::PowerLossTail)
+    }
+
+    pub(super) fn strikes_the_sequencer(self) -> bool {
+        matches!(self, Self::PacketLossSequencer | Self::PauseSequencer | Self::PowerLossSequencer)
     }
 
     pub(super) fn lost_site(self) -> Option<u8> {

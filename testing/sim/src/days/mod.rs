@@ -170,7 +170,10 @@ fn describe_changes(before: &Events, after: &Events, departures: usize) -> Strin
     let moves = after.get(Event::SeatMoved) - before.get(Event::SeatMoved);
     let repairs = after.get(Event::SeatRepaired) - before.get(Event::SeatRepaired);
     let kilobytes = (after.get(Event::BytesCopied) - before.get(Event::BytesCopied)) / 1000;
+    let sequencers = after.get(Event::SequencerReplaced) - before.get(Event::SequencerReplaced);
+    let splits = after.get(Event::SegmentSplit) - before.get(Event::SegmentSplit);
     format!(
-        "Nodes replaced: {departures}. Seats moved: {moves}. Seats repaired: {repairs}. Copied: {kilobytes} kB."
+        "Nodes replaced: {departures}. Seats moved: {moves}. Seats repaired: {repairs}. Copied: {kilobytes} kB. \
+        Splits: {splits}. Takeovers of the sequencer: {sequencers}."
     )
 }

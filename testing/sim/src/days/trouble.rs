@@ -19,8 +19,13 @@ pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineI
         return Ok(lost);
     }
     let Some(sickness) = day.sickness() else { return Ok(Vec::new()) };
-    let sick =
-        sick_machine(world, day.strikes_the_tail()).ok_or("the ring has no machine of the kind to strike")?;
+    let victim = if day.strikes_the_sequencer() {
+        Topology::of(world).sequencer()
+    } else {
+        sick_node(world, day.strikes_the_tail())
+    };
+    let host = world.location(victim.ok_or("the ring has no machine of the kind to strike")?);
+    let sick: Vec<_> = world.running().into_iter().filter(|&id| world.location(id) == host).collect();
     for &id in &sick {
         match sickness {
             Sickness::SlowDisk => world.cap_disk(id, f64::from(setup.disk_operations) / sick.len() as f64),
@@ -43,9 +48,9 @@ pub fn revive(world: &mut World, struck: &[MachineId]) {
     }
 }
 
-/// The nodes of one machine that does or does not hold the end of recent changes. It is at the most central site that has
+/// A node on a machine that does or does not hold the end of recent changes. It is at the most central site that has
 /// one, where it is among the nearest replicas for the most clients, and it is of middling load there.
-fn sick_machine(world: &World, holds_the_tail: bool) -> Option<Vec<MachineId>> {
+fn sick_node(world: &World, holds_the_tail: bool) -> Option<MachineId> {
     let tail = Topology::of(world).group_of(&SiteKey::recent(u32::MAX as usize).to_string()).machines();
     let tail_hosts: Vec<_> = tail.iter().map(|&id| world.location(id)).collect();
     let mut candidates = world.running();
@@ -53,8 +58,7 @@ fn sick_machine(world: &World, holds_the_tail: bool) -> Option<Vec<MachineId>> {
     let site = candidates.iter().map(|&id| world.site(id)).min()?;
     candidates.retain(|&id| world.site(id) == site);
     candidates.sort_by_cached_key(|&id| world.report(id).map(|report| report.ops_per_second));
-    let host = world.location(candidates[candidates.len() / 2]);
-    Some(world.running().into_iter().filter(|&id| world.location(id) == host).collect())
+    Some(candidates[candidates.len() / 2])
 }
 
 /// Nodes depart at even intervals, by a crash for good and by a graceful leave in turn. A new one joins for each.

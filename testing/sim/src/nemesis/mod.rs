@@ -225,6 +225,7 @@ impl Nemesis {
                 self.clone_disk(world, victim);
                 return false;
             }
+            Fault::Usurper => world.usurp_sequencer(victim),
             Fault::CrashLoop => self.crash_loop(world, victim),
             Fault::ClockJump => self.jump_clock(world, victim),
             _ => return false,

@@ -245,6 +245,16 @@ impl World {
         self.feed(id, Input::Leave);
     }
 
+    pub fn usurp_sequencer(&mut self, id: MachineId) {
+        self.note(format_args!("{id:?} appoints itself as the sequencer"));
+        self.feed(id, Input::UsurpSequencer);
+    }
+
+    /// Forces a running node's own clock `skew` ahead of the true time.
+    pub fn force_clock(&mut self, id: MachineId, skew: Duration) {
+        self.feed(id, Input::ForceClock(WALL_CLOCK_AT_ZERO + self.now + skew));
+    }
+
     pub fn is_parting(&self, id: MachineId) -> bool {
         self.process(id).is_some_and(|process| process.node.is_parting())
     }

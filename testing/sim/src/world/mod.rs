@@ -91,6 +91,10 @@ pub(crate) struct Weather {
     pub slow_syncs: f64,
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "most events are arrivals, and a box would cost each an allocation"
+)]
 enum WorldEvent {
     Arrival(Envelope),
     Turn(MachineId),

@@ -51,6 +51,8 @@ pub(super) enum Input {
     DeclareOutdated(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
+    UsurpSequencer,
+    ForceClock(Timestamp),
     /// The wall clock has been set.
     WallClock,
 }
@@ -114,6 +116,8 @@ impl Process {
                 Input::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
                 Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
                 Input::Hold(at) => self.node.hold(now, at),
+                Input::UsurpSequencer => self.node.usurp_sequencer(now),
+                Input::ForceClock(to) => self.node.force_clock(now, to),
                 Input::WallClock => self.node.note_wall_clock(now, wall),
                 Input::LeaseJob(job) => self.leases.spawn(job),
                 Input::Leave => self.node.leave(now),
@@ -180,7 +184,7 @@ impl World {
     }
 
     /// The packets that a turn has just put on their way.
-    pub(crate) fn sent_in(&self, turn: &Turn) -> impl Iterator<Item = &Envelope> {
+    pub fn sent_in(&self, turn: &Turn) -> impl Iterator<Item = &Envelope> {
         turn.arrivals.iter().filter_map(|&slot| match self.schedule.get(slot)? {
             WorldEvent::Arrival(envelope) => Some(envelope),
             _ => None,

@@ -86,6 +86,8 @@ impl World {
                 | Input::DeclareOutdated(_)
                 | Input::FoundAnew(..)
                 | Input::WallClock
+                | Input::UsurpSequencer
+                | Input::ForceClock(_)
                 | Input::Hold(_) => self.note(format_args!("{id:?} <- operator")),
                 Input::LeaseJob(_) => self.note(format_args!("{id:?} <- a call on leases")),
             }

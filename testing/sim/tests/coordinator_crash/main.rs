@@ -1,7 +1,7 @@
 //! A commit across two segments loses its coordinator after each of its steps in turn. Within ten
 //! seconds its keys must be readable and writable through other nodes, and show all of it or none.
 
-mod chain;
+mod sequencer;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,7 +19,6 @@ const NODES: usize = 11;
 const KEYS: [&str; 2] = ["a", "z"];
 /// A coordinator still has the decision to spread after it has answered.
 const AFTERMATH: Duration = Duration::from_millis(500);
-/// Stamps are taken along a chain between sites, and by the coordinator within one.
 const THREE_SITES: &[u8] = &[0, 1, 2];
 const ONE_SITE: &[u8] = &[0];
 
@@ -90,7 +89,7 @@ fn ring_with_keys_apart(sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2])
     (ring, groups.map(|group| group.machines()))
 }
 
-/// Has readers run into the coordinator's writes at the last key, until it takes stamps there.
+/// Has readers run into the coordinator's writes at the last key, until it takes stamps.
 fn heat_up(ring: &mut Scenario, coordinator: MachineId) {
     let scan = Request::of([Step::Read(Read::of(Span::new("z", "zz")))]);
     for round in 0.. {
@@ -184,7 +183,6 @@ fn survive_every_step(coordinator: MachineId, manner: Manner, co_victims: &[Vec<
     let steps = undisturbed.by_ref().count();
     let was = |event| undisturbed.ring.events().get(event) > before.get(event);
     assert_eq!(was(Event::CommitStamped), manner.is_stamped, "{manner:?}");
-    assert_eq!(was(Event::CommitChained), manner.is_stamped && manner.sites == THREE_SITES, "{manner:?}");
     assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");
 
     let moments = (0..steps).flat_map(|step| Delivery::EACH.map(|delivery| (step, delivery)));

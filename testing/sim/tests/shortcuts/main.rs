@@ -4,6 +4,7 @@
 mod commits;
 mod disks;
 mod pages;
+mod passing;
 mod snapshots;
 mod stage;
 mod stamps;
@@ -32,8 +33,16 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         }
         Bug::FenceReopens => snapshots::a_duplicate_lets_a_writer_through_the_fence,
         Bug::StampBeforeLocks => stamps::the_last_lock_comes_after_the_cut,
-        Bug::StampEverywhere => stamps::only_the_anchor_hears_the_timestamp,
-        Bug::CutsMayRetreat => stamps::a_later_reader_cuts_lower,
+        Bug::CutByReadersClock => stamps::the_readers_clock_is_behind_the_stamp,
+        Bug::CutCoversEverySequencer => stamps::the_new_sequencers_clock_is_behind,
+        Bug::SilenceMeansAborted => stamps::the_sequencers_answer_is_lost,
+        Bug::SequencerOutlivesItsRun => passing::the_sequencer_restarts,
+        Bug::ForgottenMeansUnstamped => passing::the_sequencer_has_forgotten_the_stamp,
+        Bug::UndecidedMeansUnstamped | Bug::PassByTimestamp => {
+            passing::the_sequencer_never_hears_the_managers
+        }
+        Bug::PassOnEarlierAnswer => passing::an_old_answer_reaches_a_new_reader,
+        Bug::StampBelowPassedReader => passing::a_reader_with_a_fast_clock_passes,
         Bug::SkipFenceConfirmation => snapshots::the_fence_lapses_unnoticed,
         Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
         Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it,
@@ -78,10 +87,10 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
     })
 }
 
-fn wrong_answer(bug: Bug, is_planted: bool, at_one_site: bool) -> Option<String> {
+fn wrong_answer(bug: Bug, is_planted: bool) -> Option<String> {
     let story = story(bug)?;
     (0..TELLINGS).into_par_iter().find_map_first(|seed| {
-        let verdict = story(Casting { seed, bug: is_planted.then_some(bug), at_one_site }).judge();
+        let verdict = story(Casting::new(seed, is_planted.then_some(bug))).judge();
         verdict.err().map(|violation| format!("{bug}, seed {seed}: {violation}"))
     })
 }
@@ -89,21 +98,12 @@ fn wrong_answer(bug: Bug, is_planted: bool, at_one_site: bool) -> Option<String>
 #[test]
 fn every_planted_bug_gives_a_wrong_answer() {
     let told = Bug::VARIANTS.iter().filter(|&&bug| story(bug).is_some());
-    let missed: Vec<_> = told.filter(|&&bug| wrong_answer(bug, true, false).is_none()).collect();
+    let missed: Vec<_> = told.filter(|&&bug| wrong_answer(bug, true).is_none()).collect();
     assert!(missed.is_empty(), "their stories do not expose {missed:?}");
 }
 
 #[test]
 fn without_its_bug_every_story_ends_well() {
-    let violations: Vec<_> =
-        Bug::VARIANTS.iter().filter_map(|&bug| wrong_answer(bug, false, false)).collect();
+    let violations: Vec<_> = Bug::VARIANTS.iter().filter_map(|&bug| wrong_answer(bug, false)).collect();
     assert!(violations.is_empty(), "{}", violations.join("\n"));
-}
-
-#[test]
-fn the_stories_of_stamps_hold_without_a_chain_too() {
-    for bug in [Bug::StampBeforeLocks, Bug::StampEverywhere, Bug::CutsMayRetreat] {
-        assert!(wrong_answer(bug, true, true).is_some(), "its story does not expose {bug}");
-        assert_eq!(wrong_answer(bug, false, true), None);
-    }
 }

@@ -22,13 +22,11 @@ const FAST_BY: Duration = Duration::from_millis(1500);
 pub struct Casting {
     pub seed: u64,
     pub bug: Option<Bug>,
-    /// Then the coordinator gathers the stamps itself, and there is no chain.
-    pub at_one_site: bool,
 }
 
 impl Casting {
     pub fn new(seed: u64, bug: Option<Bug>) -> Self {
-        Self { seed, bug, at_one_site: false }
+        Self { seed, bug }
     }
 
     /// One group of three, and three spares that never get a seat unless a member leaves.
@@ -56,7 +54,11 @@ impl Casting {
         let [k, z]: [[MachineId; 3]; 2] =
             ["k", "z"].map(|key| topology.group_of(key).machines().try_into().expect("three members"));
         let is_outside = |node: &MachineId| !k.contains(node) && !z.contains(node);
-        let outsiders: Vec<_> = stage.running().into_iter().filter(is_outside).collect();
+        let mut outsiders: Vec<_> = stage.running().into_iter().filter(is_outside).collect();
+        // A sequencer at any other site would soon be replaced.
+        let central = outsiders.iter().rposition(|&node| stage.site(node) == 0).expect("each site has four");
+        let sequencer = outsiders.remove(central);
+        stage.usurp_sequencer(sequencer);
         let [fast, stamping, p, q, r, ..] = outsiders[..] else { unreachable!("two groups leave six over") };
         for via in stage.running() {
             ["k", "z"].into_iter().for_each(|key| stage.get(via, key));
@@ -71,13 +73,13 @@ impl Casting {
         stage.set_clock_ahead(fast);
         stage.put(fast, "z0");
         stage.run_for(3 * FAST_BY);
-        (stage, Ends { k, fast, stamping, slow: [p, q, r] })
+        assert_eq!(Topology::of(&stage).sequencer(), Some(sequencer));
+        (stage, Ends { k, sequencer, fast, stamping, slow: [p, q, r] })
     }
 
     pub fn ring(self, layout: Layout, tune: impl FnOnce(&mut Tuning)) -> Stage {
         let mut tuning = Tuning { planted_bug: self.bug, ..Tuning::default() };
         tune(&mut tuning);
-        let layout = if self.at_one_site { Layout { sites: &[0], ..layout } } else { layout };
         let (mut ring, rules) = (Scenario::calm(self.seed, layout, tuning), Rules::default());
         if self.bug.is_some() {
             // A broken invariant would end the story before the bug has given its wrong answer.
@@ -100,8 +102,9 @@ impl Casting {
 pub struct Ends {
     /// The replicas of the keys from `k`. The other nodes named here replicate neither end.
     pub k: [MachineId; 3],
+    pub sequencer: MachineId,
     pub fast: MachineId,
-    /// A slow node that has found the `z` end hot, and will take its next stamp there.
+    /// A slow node that has found the `z` end hot, and will take a stamp for its next write there.
     pub stamping: MachineId,
     pub slow: [MachineId; 3],
 }

@@ -2,18 +2,19 @@
 
 use rayon::prelude::*;
 use torc_checker::Request;
-use torc_protocol::RequestKind;
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 
 use crate::TELLINGS;
 use crate::stage::{Casting, Ends, SECOND, Stage, scan, scan_z};
 
 pub fn the_last_lock_comes_after_the_cut(casting: Casting) -> Stage {
-    let (mut stage, Ends { k, fast, stamping, slow: [p, q, _] }) = casting.two_ends(|_| {});
+    let (mut stage, Ends { k, fast, stamping, slow: [p, q, _], .. }) = casting.two_ends(|_| {});
     let last_lock = stage.hold(move |packet| packet.carries(RequestKind::Prepare) && k.contains(&packet.to));
     let writing = stage.begin_puts(stamping, ["k1", "z1"]);
     stage.run_for(SECOND / 5);
 
     // The reader will show z1 but not z2, although k1 is still absent after z2 has been acknowledged.
+    stage.lose(|packet| packet.carries(MessageKind::StampQuery));
     let reading = stage.begin(fast, [scan_z()]);
     stage.run_for(SECOND / 3);
     let repeats = stage.lose(move |packet| packet.carries(RequestKind::Read) && packet.from == fast);
@@ -27,8 +28,7 @@ pub fn the_last_lock_comes_after_the_cut(casting: Casting) -> Stage {
     stage
 }
 
-/// The replicas of k1 have accepted nothing, so their frontier lies below its timestamp.
-pub fn only_the_anchor_hears_the_timestamp(casting: Casting) -> Stage {
+pub fn the_readers_clock_is_behind_the_stamp(casting: Casting) -> Stage {
     let (mut stage, Ends { stamping, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
     let writing = stage.begin_puts(stamping, ["k1", "z1"]);
     stage.finish(writing);
@@ -36,35 +36,38 @@ pub fn only_the_anchor_hears_the_timestamp(casting: Casting) -> Stage {
     stage
 }
 
-pub fn a_later_reader_cuts_lower(casting: Casting) -> Stage {
-    let (mut stage, Ends { fast, stamping, slow: [p, q, _], .. }) = casting.two_ends(|_| {});
-    // The coordinator has to gather the stamps itself, so no manager hears of the timestamp yet.
-    stage.lose(move |packet| packet.carries(RequestKind::ChainedVotes) && packet.from == stamping);
-    let votes = stage.hold(move |packet| packet.carries(RequestKind::AcceptVotes) && packet.from == stamping);
+pub fn the_new_sequencers_clock_is_behind(casting: Casting) -> Stage {
+    let (mut stage, Ends { stamping, slow: [reader, usurper, _], .. }) = casting.two_ends(|_| {});
+    let writing = stage.begin_puts(stamping, ["k1", "z1"]);
+    stage.finish(writing);
+    stage.usurp_sequencer(usurper);
+    stage.run_for(SECOND / 100);
+    stage.get(usurper, "k0");
+    stage.ask(reader, Request::of([scan()]));
+    stage
+}
+
+/// The write commits and is read. To try it again would write it twice.
+pub fn the_sequencers_answer_is_lost(casting: Casting) -> Stage {
+    let (mut stage, Ends { stamping, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
+    let answer = stage.lose(|packet| packet.carries(ReplyKind::Committed));
     let writing = stage.begin_puts(stamping, ["z1"]);
-    stage.await_catch(&votes);
-
-    // One reader cuts above z1's stamp and waits for it. It will not show k1, which is written meanwhile.
-    let first = stage.begin(fast, [scan(), scan_z()]);
-    stage.run_for(SECOND / 2);
-    stage.put(p, "k1");
-
-    // So z1 comes before k1, and a reader who begins after k1 must show it.
-    let second = stage.begin(q, [scan_z()]);
-    stage.run_for(SECOND / 3);
-    stage.lift(votes);
-    [writing, first, second].into_iter().for_each(|call| stage.finish(call));
+    stage.await_catch(&answer);
+    stage.lift(answer);
+    stage.get(reader, "z1");
+    stage.finish(writing);
+    stage.get(reader, "z1");
     stage
 }
 
 #[test]
-fn a_range_can_be_read_while_the_view_that_stamped_it_is_out_of_reach() {
+fn a_range_can_be_read_while_the_sequencer_is_out_of_reach() {
     (0..TELLINGS).into_par_iter().for_each(|seed| {
         let (mut stage, Ends { stamping, slow: [reader, ..], .. }) =
             Casting::new(seed, None).two_ends(|tuning| tuning.commit_timeout = SECOND / 4);
         let writing = stage.begin_puts(stamping, ["k1", "z1"]);
         stage.finish(writing);
-        stage.lose(|packet| packet.carries(RequestKind::RaiseFrontier));
+        stage.lose(|packet| packet.carries(MessageKind::Cut));
         assert!(stage.ask(reader, Request::of([scan()])).is_some(), "seed {seed}");
         stage.judge().unwrap();
     });

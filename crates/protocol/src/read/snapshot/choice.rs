@@ -5,9 +5,8 @@
 //! 1. **Quiet.** Each replica is told a reading of its own clock from before the attempt began, and
 //!    says whether it has a writer pending in the ranges or has applied one since. If none has, the
 //!    versions at the attempt's timestamp are the state as it began. That takes one round.
-//! 2. **Stamped.** If the only writers all take their stamps from one view, the timestamp rises to
-//!    that view's frontier. Once a majority of the view has been told of it, a second round
-//!    waits for the writers up to it, and checks that nobody else has come since the attempt began.
+//! 2. **Stamped.** If the only writers all take their stamps from the sequencer, that node gives the timestamp. A
+//!    round then waits for the writers up to it, and checks that nobody else has come since the attempt began.
 //! 3. **Fenced**, when other writers keep coming.
 //!
 //! In the first two ways, the round that confirms the timestamp also brings the first pages.
@@ -16,16 +15,13 @@ use std::mem::take;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::cut::Cut;
 use super::fence_request::FenceRequest;
 use crate::io::Io;
-use crate::quorum::{Call, Context};
-use crate::read::round::{
-    Extent, Round, RoundStatus, Routing, SlicePosition, Slices, ViewQuery, refusal_for,
-};
+use crate::quorum::{Context, SequencerCall};
+use crate::read::round::{Extent, Round, RoundStatus, Routing, Slices, ViewQuery, refusal_for};
 use crate::read::scan::Scan;
-use crate::types::{Event, Instant, Refusal, Timestamp, trace};
-use crate::wire::{Query, ReadMode, Reply, ViewRef};
+use crate::types::{Event, Instant, Refusal, Sender, Timestamp, trace};
+use crate::wire::{Message, Query, ReadMode, Reply};
 
 const UNFENCED_ATTEMPTS: u32 = 3;
 
@@ -33,8 +29,8 @@ pub(in crate::read) struct Chosen {
     pub at: Timestamp,
     /// The round that confirmed the timestamp, unless a fence did.
     pub first_pages: Option<Round>,
-    /// Whether the timestamp was cut among the stamps of a segment in the ranges.
-    pub has_read_a_stamper: bool,
+    /// Whether a replica has said that the range is much read and much written.
+    pub is_popular: bool,
 }
 
 /// What a round has shown of the writers in the ranges.
@@ -42,11 +38,9 @@ pub(in crate::read) struct Chosen {
 enum RoundOutcome {
     /// No writer casts doubt on the round's timestamp.
     Confirmed,
-    /// A first round has its majorities, and all the writers that it met take their stamps from this view.
-    OneStamper(ViewRef),
-    /// The replies so far all name this stamper, which is none of the views that were asked. The rest would
-    /// add nothing that the next round does not check, and the nearest reply comes far sooner.
-    OutsideStamper(ViewRef),
+    /// A first round has met writers, and so far only stamped ones. The other replies would add nothing that the next
+    /// round does not check, and the nearest comes far sooner.
+    Stamped,
     /// It met writers that no one cut can order.
     Disturbed,
     /// A replica sees so many of those that only a fence will help.
@@ -60,11 +54,9 @@ enum RoundOutcome {
 enum Stage {
     Starting,
     BackingOff(Instant),
-    /// A first round that has gone only to the view that is expected to stamp.
-    Probing(Vec<ViewQuery>, Call),
     Checking(Round),
-    /// Holds the queries to repeat once the cut is known.
-    Cutting(Vec<ViewQuery>, Cut),
+    /// Holds the queries to send once the cut is known.
+    Cutting(Vec<ViewQuery>, SequencerCall),
     NeedingFence,
     Fencing(FenceRequest),
 }
@@ -72,8 +64,9 @@ enum Stage {
 #[derive(Debug)]
 pub(in crate::read) struct TimestampChoice {
     routing: Routing,
-    /// Whether the segment in which the scan begins is likely to stamp its writers. The others then need no first round.
-    expects_a_stamper: bool,
+    /// Whether the next attempt begins with a cut, and not with a round that looks for writers.
+    expects_stamps: bool,
+    is_popular: bool,
     began: Instant,
     failed_attempts: u32,
     failed_fences: u32,
@@ -81,10 +74,11 @@ pub(in crate::read) struct TimestampChoice {
 }
 
 impl TimestampChoice {
-    pub fn new(now: Instant, routing: Routing, expects_a_stamper: bool) -> Self {
+    pub fn new(now: Instant, routing: Routing, expects_stamps: bool) -> Self {
         Self {
             routing,
-            expects_a_stamper,
+            expects_stamps,
+            is_popular: false,
             began: now,
             failed_attempts: 0,
             failed_fences: 0,
@@ -101,36 +95,40 @@ impl TimestampChoice {
                     ready!(cx.io.sleep_until(*until));
                     Stage::Starting
                 }
-                Stage::Probing(queries, call) => ready!(poll_probe(cx, queries, call)),
-                Stage::Checking(round) => match ready!(poll_round(cx, round)) {
-                    RoundOutcome::Confirmed => return Poll::Ready(Ok(confirmed_by(&mut cx.io, take(round)))),
-                    RoundOutcome::OneStamper(stamper) => {
-                        let calls = round.calls.iter().map(|(_, call)| call);
-                        let cut = Cut::new(cx, stamper, timestamp_of(round), calls);
-                        Stage::Cutting(take(round).into_queries(), cut)
+                Stage::Checking(round) => match ready!(poll_round(cx, round, &mut self.is_popular)) {
+                    RoundOutcome::Confirmed => {
+                        return Poll::Ready(Ok(confirmed_by(&mut cx.io, take(round), self.is_popular)));
                     }
-                    RoundOutcome::OutsideStamper(stamper) => {
-                        let cut = Cut::new(cx, stamper, timestamp_of(round), std::iter::empty());
-                        Stage::Cutting(take(round).into_queries(), cut)
+                    RoundOutcome::Stamped if cx.io.appointments.usable_sequencer(cx.io.now).is_none() => {
+                        self.try_again(&cx.io)
+                    }
+                    RoundOutcome::Stamped => {
+                        self.expects_stamps = true;
+                        Stage::Starting
                     }
                     RoundOutcome::Disturbed => self.try_again(&cx.io),
                     RoundOutcome::Busy => Stage::NeedingFence,
-                    RoundOutcome::Superseded => Stage::Starting,
+                    RoundOutcome::Superseded => {
+                        self.expects_stamps = stamper_of(round).is_some();
+                        Stage::Starting
+                    }
                     RoundOutcome::Failed(refusal) => return Poll::Ready(Err(refusal)),
                 },
-                Stage::Cutting(queries, cut) => match ready!(cut.advance(cx, self.routing.asks_all)) {
-                    Some(at) => {
-                        let queries = at_cut(take(queries), &cut.stamper, at);
+                Stage::Cutting(queries, call) => match ready!(call.poll(cx)) {
+                    Some(Reply::Cut(at)) => {
+                        cx.peers.detector.note_round_trip(cx.io.now, call.sequencer.peer.id, call.began());
+                        cx.io.clock.hear(cx.io.now, at);
+                        let queries = at_cut(take(queries), call.sequencer, at);
                         Stage::Checking(Round::send(cx, self.routing, queries))
                     }
-                    None => self.try_again(&cx.io),
+                    _ => self.try_again(&cx.io),
                 },
                 Stage::NeedingFence => {
                     Stage::Fencing(ready!(FenceRequest::send(cx, scans, self.failed_fences)))
                 }
                 Stage::Fencing(request) => match ready!(request.advance(cx)) {
                     Some(at) => {
-                        return Poll::Ready(Ok(Chosen { at, first_pages: None, has_read_a_stamper: false }));
+                        return Poll::Ready(Ok(Chosen { at, first_pages: None, is_popular: false }));
                     }
                     // Whatever made the range busy may be over by now.
                     None => {
@@ -147,7 +145,7 @@ impl TimestampChoice {
             Stage::Starting | Stage::NeedingFence => trace::Stage::ViewLookup,
             Stage::BackingOff(_) => trace::Stage::Backoff,
             Stage::Checking(round) if stamper_of(round).is_some() => trace::Stage::ReadAtCut,
-            Stage::Probing(..) | Stage::Checking(_) => trace::Stage::Read,
+            Stage::Checking(_) => trace::Stage::Read,
             Stage::Cutting(..) => trace::Stage::Cut,
             Stage::Fencing(_) => trace::Stage::Fence,
         }
@@ -157,17 +155,18 @@ impl TimestampChoice {
         let slices = ready!(Slices::locate(cx, scans, Extent::WholeRanges));
         let at = cx.io.timestamp();
         let queries = slices.into_queries(cx, self.routing, &ReadMode::Quiet { but_for: None }, at);
-        let is_foremost = |query: &&ViewQuery| query.positions[0] == SlicePosition { scan: 0, rank: 0 };
-        // Only the first attempt trusts the expectation.
-        let should_probe = take(&mut self.expects_a_stamper) && queries.len() > 1;
-        if should_probe && let Some(foremost) = queries.iter().find(is_foremost) {
-            let call = foremost.send(cx, self.routing);
-            return Poll::Ready(Stage::Probing(queries, call));
+        if take(&mut self.expects_stamps)
+            && let Some(sequencer) = cx.io.appointments.usable_sequencer(cx.io.now)
+        {
+            // The cut has to be above the clocks that the queries carry, and `at` is.
+            let message = |call| Message::Cut { call, sequencer: sequencer.incarnation, above: at };
+            let call = SequencerCall::send(cx, sequencer, queries[0].view.clone(), message);
+            return Poll::Ready(Stage::Cutting(queries, call));
         }
         Poll::Ready(Stage::Checking(Round::send(cx, self.routing, queries)))
     }
 
-    /// Two stampers usually mean that one is taking over from the other, which soon passes. A fence
+    /// Two sequencers usually mean that one is taking over from the other, which soon passes. A fence
     /// would hold up every writer, so it is worth some waiting.
     fn try_again(&mut self, io: &Io) -> Stage {
         self.failed_attempts += 1;
@@ -178,104 +177,63 @@ impl TimestampChoice {
     }
 }
 
-/// Goes on to the cut if a majority of the probed view says that it stamps, and to an ordinary attempt otherwise.
-fn poll_probe(cx: &mut Context, queries: &mut Vec<ViewQuery>, call: &mut Call) -> Poll<Stage> {
-    let has_majority = ready!(call.poll_majority(cx)).is_ok();
-    let probed = call.view().name();
-    if !has_majority || !call.replies().all(|reply| stamper_in(reply) == Some(&probed)) {
-        return Poll::Ready(Stage::Starting);
-    }
-    let cut = Cut::new(cx, probed, queries[0].query.at, std::iter::once(&*call));
-    Poll::Ready(Stage::Cutting(take(queries), cut))
-}
-
-fn poll_round(cx: &mut Context, round: &mut Round) -> Poll<RoundOutcome> {
+fn poll_round(cx: &mut Context, round: &mut Round, is_popular: &mut bool) -> Poll<RoundOutcome> {
     let status = round.poll(cx);
-    // One replica's word is enough, whatever has become of the other calls.
-    if round.replies().any(|reply| matches!(reply, Reply::Disturbed { busy: true })) {
-        return Poll::Ready(RoundOutcome::Busy);
-    }
-    match status {
-        RoundStatus::Complete => Poll::Ready(judge(&mut cx.io, round)),
-        RoundStatus::Superseded => Poll::Ready(RoundOutcome::Superseded),
-        // A first round is waited for, so that it finds every view that has moved on. A second may wait for writers.
-        RoundStatus::WaitingToRepeat => match stamper_of(round) {
-            None => Poll::Pending,
-            Some(_) => Poll::Ready(RoundOutcome::Superseded),
-        },
-        RoundStatus::Waiting => match outside_stamper(round) {
-            None => Poll::Pending,
-            Some(stamper) => Poll::Ready(RoundOutcome::OutsideStamper(stamper.clone())),
-        },
-    }
-}
-
-/// Decides what the majorities of a complete round have shown.
-fn judge(io: &mut Io, round: &Round) -> RoundOutcome {
-    let mut is_disturbed = false;
-    let mut stampers = Vec::new();
-    for reply in round.replies() {
-        match reply {
-            Reply::Readout(_) => {}
-            Reply::Disturbed { .. } => is_disturbed = true,
-            Reply::StampedWriters { stamper, .. } => stampers.push(stamper),
-            other => return RoundOutcome::Failed(refusal_for(other)),
+    let outcome = ready!(judge(round, status));
+    for (query, call) in &round.calls {
+        for reply in call.replies() {
+            *is_popular |= matches!(reply, Reply::StampedWriters { is_popular: true, .. });
+            // This node's own writers there would otherwise go unstamped once, and disturb the other readers.
+            if let Reply::StampedWriters { heat, .. } | Reply::Disturbed { heat, .. } = reply
+                && heat.is_some()
+            {
+                cx.peers.views.note_heat(cx.io.now, &query.view.range, *heat);
+            }
         }
     }
-    stampers.dedup();
-    if stampers.len() > 1 {
-        io.count(Event::RivalStampers);
-    }
-    if is_disturbed {
-        return RoundOutcome::Disturbed;
-    }
-    let is_first_round = stamper_of(round).is_none();
-    match stampers[..] {
-        [] => RoundOutcome::Confirmed,
-        [stamper] if is_first_round => RoundOutcome::OneStamper(stamper.clone()),
-        _ => RoundOutcome::Disturbed,
-    }
+    Poll::Ready(outcome)
 }
 
-fn confirmed_by(io: &mut Io, round: Round) -> Chosen {
-    let stamper = stamper_of(&round);
-    let has_read_a_stamper = stamper.is_some_and(|stamper| round.includes(stamper));
-    io.count(if stamper.is_some() { Event::SnapshotStamped } else { Event::SnapshotQuiet });
-    if stamper.is_some() && !has_read_a_stamper {
-        io.count(Event::SnapshotStampedElsewhere);
+/// Decides what a round has shown, as soon as that is clear.
+fn judge(round: &Round, status: RoundStatus) -> Poll<RoundOutcome> {
+    // One replica's word is enough, whatever has become of the other calls.
+    if round.replies().any(|reply| matches!(reply, Reply::Disturbed { busy: true, .. })) {
+        return Poll::Ready(RoundOutcome::Busy);
     }
-    Chosen { at: timestamp_of(&round), first_pages: Some(round), has_read_a_stamper }
+    let is_disturbed = round.replies().any(|reply| matches!(reply, Reply::Disturbed { .. }));
+    let is_stamped = round.replies().any(|reply| matches!(reply, Reply::StampedWriters { .. }));
+    let is_failure = |reply: &&Reply| {
+        !matches!(reply, Reply::Readout(_) | Reply::Disturbed { .. } | Reply::StampedWriters { .. })
+    };
+    Poll::Ready(match status {
+        RoundStatus::Waiting | RoundStatus::Complete if is_stamped && !is_disturbed => RoundOutcome::Stamped,
+        RoundStatus::Waiting => return Poll::Pending,
+        // A first round is waited for, so that it finds every view that has moved on. A second may wait for writers.
+        RoundStatus::WaitingToRepeat if stamper_of(round).is_none() => return Poll::Pending,
+        RoundStatus::WaitingToRepeat | RoundStatus::Superseded => RoundOutcome::Superseded,
+        RoundStatus::Complete => match round.replies().find(is_failure) {
+            Some(reply) => RoundOutcome::Failed(refusal_for(reply)),
+            None if is_disturbed => RoundOutcome::Disturbed,
+            None => RoundOutcome::Confirmed,
+        },
+    })
 }
 
-/// Turns the queries of a first round into those of the second.
-fn at_cut(mut queries: Vec<ViewQuery>, stamper: &ViewRef, at: Timestamp) -> Vec<ViewQuery> {
+fn confirmed_by(io: &mut Io, round: Round, is_popular: bool) -> Chosen {
+    io.count(if stamper_of(&round).is_some() { Event::SnapshotStamped } else { Event::SnapshotQuiet });
+    Chosen { at: round.calls[0].0.query.at, first_pages: Some(round), is_popular }
+}
+
+/// Turns the queries of a first round into those of the round at a cut.
+fn at_cut(mut queries: Vec<ViewQuery>, sequencer: Sender, at: Timestamp) -> Vec<ViewQuery> {
     for ViewQuery { query, .. } in &mut queries {
-        let mode = ReadMode::Quiet { but_for: Some(stamper.clone()) };
+        let mode = ReadMode::Quiet { but_for: Some(sequencer) };
         *query = Arc::new(Query { mode, at, slices: query.slices.clone() });
     }
     queries
 }
 
-fn timestamp_of(round: &Round) -> Timestamp {
-    round.calls[0].0.query.at
-}
-
-/// The stamper that a second round names. A first round has none.
-fn stamper_of(round: &Round) -> Option<&ViewRef> {
+/// The sequencer that the round at a cut names. A first round has none.
+fn stamper_of(round: &Round) -> Option<&Sender> {
     round.calls[0].0.stamper()
-}
-
-fn stamper_in(reply: &Reply) -> Option<&ViewRef> {
-    match reply {
-        Reply::StampedWriters { stamper, .. } => Some(stamper),
-        _ => None,
-    }
-}
-
-/// The stamper that all the replies which met writers agree on, if it is none of the views that were asked.
-fn outside_stamper(round: &Round) -> Option<&ViewRef> {
-    let mut with_writers = round.replies().filter(|reply| !matches!(reply, Reply::Readout(_)));
-    let stamper = stamper_in(with_writers.next()?)?;
-    let is_unanimous = with_writers.all(|reply| stamper_in(reply) == Some(stamper));
-    (is_unanimous && !round.includes(stamper)).then_some(stamper)
 }

@@ -1,7 +1,6 @@
 //! Chooses a timestamp that divides the writes to some ranges as one instant would.
 
 mod choice;
-mod cut;
 mod fence_request;
 mod fencing;
 

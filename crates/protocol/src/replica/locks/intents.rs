@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use super::table::{Lock, Locks};
 use crate::io::Io;
-use crate::types::{Change, Direction, Key, KeyRange, Source, Table, Timestamp, Value, decode, encoded_size};
-use crate::wire::{Intent, IntentKey, Observation, TxnId, TxnPart, ViewRef, Write};
+use crate::types::{
+    Change, Direction, Key, KeyRange, Sender, Source, Table, Timestamp, Value, decode, encoded_size,
+};
+use crate::wire::{Intent, IntentKey, Observation, Stamper, TxnId, TxnPart, Write};
 
 /// The keys of all of one transaction's intents.
 fn of(id: TxnId) -> Range<IntentKey> {
@@ -22,7 +24,7 @@ pub(crate) struct Intents {
     write_locks: Locks,
     key_read_locks: Locks,
     range_read_locks: Vec<(KeyRange, TxnId)>,
-    last_stamper: Option<Arc<ViewRef>>,
+    last_stamper: Option<Arc<Sender>>,
 }
 
 impl Intents {
@@ -60,14 +62,19 @@ impl Intents {
         self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.has_blocked = true);
     }
 
-    /// Notes that the intent which holds `key` may now commit as low as `stamp`. Returns whether there is one.
-    pub fn note_stamp(&mut self, id: TxnId, key: &Key, stamp: Timestamp) -> bool {
-        let mut own = self.intents.range_mut(of(id)).map(|(_, intent)| intent);
-        let Some(intent) = own.find(|intent| intent.part.scope.contains(key)) else { return false };
-        intent.earliest = intent.earliest.min(stamp);
-        let lock = intent.lock(&mut self.last_stamper);
-        intent.part.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
-        true
+    pub fn stamper_of(&self, id: TxnId) -> Stamper {
+        self.of(id).next()?.stamper
+    }
+
+    /// Notes that the transaction cannot commit below `earliest`.
+    pub fn raise_earliest(&mut self, id: TxnId, earliest: Timestamp) {
+        for (_, intent) in self.intents.range_mut(of(id)).filter(|(_, intent)| intent.earliest < earliest) {
+            intent.earliest = earliest;
+            let lock = intent.lock(&mut self.last_stamper);
+            for write in &intent.part.writes {
+                self.write_locks.take(&write.key, &lock);
+            }
+        }
     }
 
     pub fn writers_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
@@ -163,12 +170,7 @@ impl Intent {
     }
 
     pub fn within(&self, range: &KeyRange) -> Intent {
-        Intent {
-            anchor: self.anchor.clone(),
-            stamper: self.stamper.clone(),
-            part: self.part.within(range),
-            ..*self
-        }
+        Intent { anchor: self.anchor.clone(), part: self.part.within(range), ..*self }
     }
 
     /// Its writes, and where their values lie in its record.
@@ -185,10 +187,10 @@ impl Intent {
         })
     }
 
-    fn lock(&self, last_stamper: &mut Option<Arc<ViewRef>>) -> Lock {
+    fn lock(&self, last_stamper: &mut Option<Arc<Sender>>) -> Lock {
         let stamper = self.stamper.as_ref().map(|stamper| {
             last_stamper.take_if(|last| **last != *stamper);
-            last_stamper.get_or_insert_with(|| Arc::new(stamper.clone())).clone()
+            last_stamper.get_or_insert_with(|| Arc::new(*stamper)).clone()
         });
         Lock { id: self.id, earliest: self.earliest, stamper }
     }

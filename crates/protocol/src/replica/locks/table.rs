@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::types::{Key, KeyRange, Timestamp};
-use crate::wire::{TxnId, ViewRef};
+use crate::types::{Key, KeyRange, Sender, Timestamp};
+use crate::wire::TxnId;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lock {
@@ -15,7 +15,7 @@ pub(crate) struct Lock {
     /// A copy of `Intent::earliest`. A reader at a lower timestamp need not wait for this lock.
     pub earliest: Timestamp,
     /// Neighbouring locks mostly share one allocation, which makes them quick to compare.
-    pub stamper: Option<Arc<ViewRef>>,
+    pub stamper: Option<Arc<Sender>>,
 }
 
 /// Inherited intents may conflict with each other, so even a write lock can have several holders.

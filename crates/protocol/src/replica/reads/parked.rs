@@ -26,6 +26,8 @@ pub(crate) struct ParkedRead {
     /// The transactions that it waits for, sorted.
     pub(super) awaited: Vec<TxnId>,
     pub(super) since: Instant,
+    /// A reading of this node's clock, which shows whether a sequencer was asked after the reader had come.
+    pub(super) arrived_at: Timestamp,
     /// How many commits have added to its page since it was parked.
     pub(super) commits_since: usize,
 }

@@ -33,7 +33,7 @@ impl Participant {
         key: &Key,
         at: Timestamp,
     ) {
-        let reply = self.fetch(io, replica, key, true);
+        let reply = self.fetch(io, replica, key, at, true);
         self.reply_marked(io, caller, at, reply);
     }
 
@@ -42,25 +42,26 @@ impl Participant {
         io: &Io,
         replica: &mut Replica,
         key: &Key,
+        at: Timestamp,
         with_value: bool,
     ) -> Reply {
         replica.stats.traffic.note_read(key, 0);
         let common = replica.common_resolved_ts;
         let tombstone_gc_ts = replica.watermarks.tombstone_gc_ts;
-        if with_value {
-            let record = io.disk.store().get(Table::Current, key);
-            let version = record.as_deref().map(|record| parse(record).0);
-            let value = record.map_or_else(Value::new, Version::strip);
-            Reply::Newest(Newest {
-                version,
-                value,
-                tombstone_gc_ts,
-                resolved_ts: replica.watermarks.resolved_ts,
-            })
-        } else if replica.last_activity_ts <= common || !self.recent_writes.may_have_written(key, common) {
-            Reply::NothingAbove(common)
-        } else {
-            Reply::NothingAbove(newest(io, key).map_or(tombstone_gc_ts, |version| version.at))
+        if !with_value {
+            if replica.last_activity_ts <= common || !self.recent_writes.may_have_written(key, common) {
+                return Reply::NothingAbove(common);
+            }
+            // The replica that sends the value may have answered before a write that is younger than the read.
+            // To send that value unasked saves the reader a second round.
+            let written = newest(io, key).map_or(tombstone_gc_ts, |version| version.at);
+            if written <= at {
+                return Reply::NothingAbove(written);
+            }
         }
+        let record = io.disk.store().get(Table::Current, key);
+        let version = record.as_deref().map(|record| parse(record).0);
+        let value = record.map_or_else(Value::new, Version::strip);
+        Reply::Newest(Newest { version, value, tombstone_gc_ts, resolved_ts: replica.watermarks.resolved_ts })
     }
 }

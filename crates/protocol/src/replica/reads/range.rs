@@ -10,7 +10,7 @@ use crate::replica::locks::table::ids;
 use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
-use crate::types::{Instant, RefusalReason, Timestamp};
+use crate::types::{RefusalReason, Timestamp};
 use crate::wire::{Caller, Intent, PackedPage, Query, ReadMode, Readout, Reply, SliceAnswer, TxnId};
 
 const MAX_PARKED: usize = 4096;
@@ -30,24 +30,26 @@ impl Participant {
         with_values: bool,
     ) {
         self.mark(io, query.at);
-        let (pending, awaited) = match self.concurrent_writers(&query, since) {
+        let (pending, awaited) = match self.concurrent_writers(io, &query, since) {
             ConcurrentWriters::Nobody if query.mode == ReadMode::Latest => {
                 let writers = ids(self.writers_in(&query));
                 (PendingReply::Read { query, with_values }, writers)
             }
             ConcurrentWriters::Nobody => (PendingReply::Read { query, with_values }, Vec::new()),
-            ConcurrentWriters::StampedBy(stamper) => {
-                note_read_conflict(io, replica, &query, stamper.key != replica.range.start);
-                // The cut will be at or above the query's timestamp. Raising the frontier now may save this
-                // member the write-back.
-                if stamper == replica.view.name() {
-                    self.note_cut(io, query.at);
+            ConcurrentWriters::Stamped => {
+                // A reader at a cut counts too, or the segment would cool while it is read all the time.
+                note_read_conflict(io, replica, &query, !replica.stats.contention.anchors_most_writers());
+                if query.mode == (ReadMode::Quiet { but_for: None }) {
+                    let listing = replica.stats.traffic.listing.range();
+                    let is_popular = query.slices.iter().any(|slice| Some(&slice.range) == listing);
+                    let heat = replica.stats.contention.heat();
+                    return io.reply(caller, Reply::StampedWriters { heat, is_popular });
                 }
-                return io.reply(caller, Reply::StampedWriters { stamper, frontier: self.frontier });
+                (PendingReply::Read { query, with_values }, Vec::new())
             }
             ConcurrentWriters::Mixed => {
                 note_read_conflict(io, replica, &query, false);
-                let writers = self.in_the_way_of_a_retry(&query);
+                let writers = self.in_the_way_of_a_retry(io, &query);
                 (PendingReply::Disturbed { query }, writers)
             }
         };
@@ -67,6 +69,7 @@ impl Participant {
         } else if self.parked.len() >= MAX_PARKED {
             io.count_refusal(RefusalReason::ReplicaParkedReads);
         } else if self.parked.iter().all(|parked| parked.caller != caller) {
+            self.plan_query(&pending, &awaited);
             let segment = replica.segment();
             self.parked.push(ParkedRead {
                 caller,
@@ -74,6 +77,7 @@ impl Participant {
                 pending,
                 awaited,
                 since: io.now,
+                arrived_at: io.timestamp(),
                 commits_since: 0,
             });
         }
@@ -133,20 +137,16 @@ impl Participant {
             || self.parked.iter().any(|parked| parked.awaited.binary_search(&intent.id).is_ok())
     }
 
-    /// For each parked reader, the intent that it is waiting for now.
-    pub fn awaited(&self) -> impl Iterator<Item = &Intent> {
-        self.parked.iter().filter_map(|parked| self.intents.of(*parked.awaited.last()?).next())
-    }
-
-    pub fn forget_stale_readers(&mut self, now: Instant) {
-        self.parked.retain(|parked| now - parked.since < MAX_PARKED_FOR);
-        self.sleepers.forget_stale(now);
+    pub fn forget_stale_readers(&mut self, io: &mut Io) {
+        self.parked.retain(|parked| io.now - parked.since < MAX_PARKED_FOR);
+        self.sleepers.forget_stale(io.now);
+        self.stamp_queries.forget_applied_below(io.timestamp() - MAX_PARKED_FOR);
     }
 
     fn answer(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, pending: PendingReply) {
         match pending {
             PendingReply::Fetch { key, at, with_value } => {
-                let reply = self.fetch(io, replica, &key, with_value);
+                let reply = self.fetch(io, replica, &key, at, with_value);
                 self.reply_marked(io, caller, at, reply);
             }
             PendingReply::Settled => {
@@ -155,7 +155,7 @@ impl Participant {
             }
             PendingReply::Disturbed { query } => {
                 let busy = self.writers_in(&query).any(|writer| writer.stamper.is_none());
-                io.reply(caller, Reply::Disturbed { busy });
+                io.reply(caller, Reply::Disturbed { busy, heat: replica.stats.contention.heat() });
             }
             PendingReply::Read { query, .. }
                 if query.mode != ReadMode::Latest && query.at < replica.watermarks.history_gc_ts =>
@@ -189,9 +189,9 @@ impl Participant {
     }
 }
 
-fn note_read_conflict(io: &Io, replica: &mut Replica, query: &Query, is_stamped_elsewhere: bool) {
+fn note_read_conflict(io: &Io, replica: &mut Replica, query: &Query, is_anchored_elsewhere: bool) {
     replica.stats.contention.note_read_conflict(io.now);
     for slice in query.slices.iter().filter(|slice| slice.limit > 0 && slice.range.only_key().is_none()) {
-        replica.stats.traffic.listing.note_read_conflict(&slice.range, is_stamped_elsewhere);
+        replica.stats.traffic.listing.note_read_conflict(&slice.range, is_anchored_elsewhere);
     }
 }

@@ -51,7 +51,6 @@ impl Participant {
             with_values,
             tombstone_gc_ts: replica.watermarks.tombstone_gc_ts,
             resolved_ts: replica.watermarks.resolved_ts,
-            frontier: self.frontier,
         }
     }
 }

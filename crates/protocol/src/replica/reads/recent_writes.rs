@@ -6,8 +6,8 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::last_writes::LastWrites;
-use crate::types::{Instant, Key, KeyRange, Timestamp};
-use crate::wire::{Stamper, ViewRef};
+use crate::types::{Instant, Key, KeyRange, Sender, Timestamp};
+use crate::wire::Stamper;
 
 const MAX_STAMPERS: usize = 4;
 const HASH_SLOTS: usize = 1 << 15;
@@ -15,7 +15,7 @@ const HASH_SLOTS: usize = 1 << 15;
 #[derive(Debug, Default)]
 pub(crate) struct RecentWrites {
     unstamped: LastWrites,
-    stamped: Vec<(ViewRef, LastWrites)>,
+    stamped: Vec<(Sender, LastWrites)>,
     /// The time of the last write, by the hash of its key, which is quicker to ask about one key. Empty until the
     /// first write.
     by_hash: Vec<Timestamp>,
@@ -36,7 +36,7 @@ impl RecentWrites {
                     self.unstamped.raise_floor(written.latest());
                 }
             }
-            self.stamped.push((stamper.clone(), LastWrites::default()));
+            self.stamped.push((*stamper, LastWrites::default()));
             self.stamped.len() - 1
         });
         self.stamped[index].1.raise_key(now, key, clock);
@@ -56,7 +56,7 @@ impl RecentWrites {
         &'a self,
         range: &'a KeyRange,
         since: Timestamp,
-    ) -> impl Iterator<Item = Option<&'a ViewRef>> {
+    ) -> impl Iterator<Item = Option<&'a Sender>> {
         let all = [(None, &self.unstamped)]
             .into_iter()
             .chain(self.stamped.iter().map(|(stamper, written)| (Some(stamper), written)));

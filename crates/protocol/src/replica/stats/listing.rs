@@ -1,7 +1,7 @@
-//! The one range, if any, that most of a segment's readers ask for while it is being written under the segment's own stamps.
+//! The one range, if any, that most of a segment's readers ask for while the segment is the anchor of its writers.
 //!
-//! Each of them needs one instant for all of it, wherever its page ends. With a border inside, the writers on either side
-//! would have a stamper of their own, and every reader would have to fence them all.
+//! Such a page is worth sharing among its readers. Each of them needs one instant for the whole range, so a border
+//! inside it would add to their work and not divide it.
 
 use std::time::Duration;
 
@@ -23,12 +23,12 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    /// A reader has met writers in `range`. If another segment stamps them all, borders do no harm there.
-    pub fn note_read_conflict(&mut self, range: &KeyRange, is_stamped_elsewhere: bool) {
-        if self.lead == 0 && !is_stamped_elsewhere {
+    /// A reader has met writers in `range`. If they are anchored at a hotter segment, this range is not the busy one.
+    pub fn note_read_conflict(&mut self, range: &KeyRange, is_anchored_elsewhere: bool) {
+        if self.lead == 0 && !is_anchored_elsewhere {
             self.candidate = Some(range.clone());
         }
-        if self.candidate.as_ref() == Some(range) && !is_stamped_elsewhere {
+        if self.candidate.as_ref() == Some(range) && !is_anchored_elsewhere {
             self.lead = LONGEST_LEAD.min(self.lead + 1);
             self.unread_for = Duration::ZERO;
         } else {
@@ -60,7 +60,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn is_the_range_of_most_readers_until_they_stay_away_or_another_segment_stamps_it() {
+    fn is_the_range_of_most_readers_until_they_stay_away_or_another_segment_anchors_its_writers() {
         let (popular, mut listing) = (KeyRange::new("b", "c"), Listing::default());
         let cursor = |n: u32| KeyRange::new(format!("a{n}"), "z");
         (0..100).for_each(|n| listing.note_read_conflict(&cursor(n), false));

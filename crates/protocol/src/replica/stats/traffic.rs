@@ -10,7 +10,7 @@ use super::listing::Listing;
 use crate::types::{Key, KeyRange};
 
 const WORK_PER_WRITE: u64 = 5;
-/// The segment that stamps a write also manages its commit, and has readers wait for it.
+/// The anchor of a stamped write also manages its commit, and has readers wait for it.
 const WORK_PER_STAMP: u64 = 10;
 const ROWS_PER_WORK: u64 = 10;
 /// The rate is the mean of so many ticks, without the busiest and the idlest third. So a burst or a

@@ -1,0 +1,105 @@
+//! One request to a sequencer, and its reply. A caller that gets none reports the silence, so that another node can
+//! take over.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use super::awaited::{AwaitedReply, ReplyState};
+use super::context::Context;
+use crate::types::trace::Delay;
+use crate::types::{Instant, Sender};
+use crate::wire::{CallId, Message, Reply, View};
+
+/// How much longer than a round trip a reply may take before it is overdue. A stamp's has to wait for the managers.
+const MARGIN: Duration = Duration::from_millis(25);
+/// How often an overdue call looks whether the sequencer has been replaced.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// How often a node reports a silent sequencer, however many of its calls are overdue.
+const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
+/// For how long a node that cannot reach the sequencer does without stamps, before it tries again.
+const AVOIDED_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(crate) struct SequencerCall {
+    pub sequencer: Sender,
+    id: CallId,
+    /// Its members are told if the sequencer stays silent.
+    witnesses: Arc<View>,
+    began: Instant,
+    overdue_at: Instant,
+}
+
+impl SequencerCall {
+    pub fn send(
+        cx: &mut Context,
+        sequencer: Sender,
+        witnesses: Arc<View>,
+        message: impl FnOnce(CallId) -> Message,
+    ) -> Self {
+        let id = cx.io.new_call_id();
+        cx.io.send(sequencer.peer, message(id));
+        let began = cx.io.now;
+        let overdue_at = began + cx.peers.detector.timeout(began, sequencer.peer.id) + MARGIN;
+        Self { sequencer, id, witnesses, began, overdue_at }
+    }
+
+    pub fn began(&self) -> Instant {
+        self.began
+    }
+
+    /// Returns nothing if the sequencer declines, does not answer in time, or is overdue and has been replaced.
+    pub fn poll(&mut self, cx: &mut Context) -> Poll<Option<Reply>> {
+        match cx.io.take_reply(self.id) {
+            Some((from, Reply::NotServing)) => {
+                self.report_wait(cx, ReplyState::Declined);
+                if from != self.sequencer {
+                    self.report_silence(cx);
+                }
+                return Poll::Ready(None);
+            }
+            Some((_, reply)) => {
+                self.report_wait(cx, ReplyState::Arrived);
+                return Poll::Ready(Some(reply));
+            }
+            None => {}
+        }
+        if cx.io.sleep_until(self.overdue_at).is_pending() {
+            return Poll::Pending;
+        }
+        let is_replaced = cx.io.appointments.sequencer() != Some(self.sequencer);
+        let has_timed_out = cx.io.now >= self.overdue_at + cx.io.tuning.commit_timeout;
+        if has_timed_out && !is_replaced && cx.io.appointments.heard_at <= self.began {
+            // Nobody has taken over, so the other nodes seem to hear it.
+            cx.io.appointments.avoided_until = cx.io.now + AVOIDED_FOR;
+        }
+        if is_replaced || has_timed_out {
+            self.report_wait(cx, ReplyState::Missing);
+            return Poll::Ready(None);
+        }
+        if cx.io.now - cx.io.appointments.heard_at >= MARGIN {
+            self.report_silence(cx);
+        }
+        cx.io.wake_at(cx.io.now + LOOK_INTERVAL);
+        Poll::Pending
+    }
+
+    fn report_silence(&self, cx: &mut Context) {
+        let io = &mut cx.io;
+        let is_another = self.sequencer != io.me && io.appointments.sequencer() == Some(self.sequencer);
+        if is_another && io.now - io.appointments.doubted_at >= DOUBT_INTERVAL {
+            io.appointments.doubted_at = io.now;
+            let me = io.me.peer.id;
+            // A node that loses its own packets must not be able to replace the sequencer by itself.
+            for witness in self.witnesses.peers().filter(|peer| peer.id != me) {
+                io.send(witness, Message::SequencerSilent(self.sequencer.incarnation));
+            }
+        }
+    }
+
+    fn report_wait(&self, cx: &mut Context, state: ReplyState) {
+        let peer = self.sequencer.peer;
+        AwaitedReply { peer, asked_at: self.began, state, resend: None, if_held: Delay::PeerWorking }
+            .report(cx);
+    }
+}

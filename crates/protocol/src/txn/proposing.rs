@@ -1,0 +1,57 @@
+//! Proposes a transaction's votes to its managers at ballot 0, which needs no phase 1.
+//!
+//! That ballot belongs to the sequencer that the transaction names, or to its coordinator if it names none.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use crate::quorum::{Call, Context};
+use crate::types::Key;
+use crate::wire::{Ballot, Reply, Request, TxnId, Votes};
+
+/// A recovery has begun or the transaction is too old, so only a higher ballot can tell the outcome.
+#[derive(Debug)]
+pub(super) struct Refused;
+
+#[derive(Debug)]
+pub(super) struct Proposing {
+    id: TxnId,
+    anchor: Key,
+    pub votes: Arc<Votes>,
+    call: Option<Call>,
+}
+
+impl Proposing {
+    pub fn new(id: TxnId, anchor: Key, votes: Arc<Votes>) -> Self {
+        Self { id, anchor, votes, call: None }
+    }
+
+    pub fn lacks_view(&self) -> bool {
+        self.call.is_none()
+    }
+
+    /// Succeeds once a majority of one view has accepted the votes.
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<(), Refused>> {
+        loop {
+            let Some(call) = &mut self.call else {
+                let view = ready!(cx.view_of(&self.anchor));
+                let request = Request::AcceptVotes {
+                    id: self.id,
+                    ballot: Ballot::default(),
+                    votes: self.votes.clone(),
+                };
+                let call = Call::everyone(cx, &view, &self.anchor, request);
+                self.call = Some(call.with_timeout(cx.io.tuning.commit_timeout));
+                continue;
+            };
+            let polled = call.poll_majority(cx);
+            if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes)) {
+                return Poll::Ready(Err(Refused));
+            }
+            if ready!(polled).is_ok() {
+                return Poll::Ready(Ok(()));
+            }
+            self.call = None;
+        }
+    }
+}

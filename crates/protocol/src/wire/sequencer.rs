@@ -1,0 +1,84 @@
+//! Which node is thought to be the sequencer, and what it says of the transactions that name it.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::txn::{Decision, TxnId, Votes};
+use crate::types::{Incarnation, Key, Sender, Timestamp};
+
+/// The run that new transactions should take their stamps from. Every packet repeats the best appointment that its
+/// sender knows. It is only a hint: any run stamps for whoever names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Appointment {
+    pub term: u64,
+    pub sequencer: Sender,
+    pub remoteness: Remoteness,
+}
+
+impl Appointment {
+    /// The later term wins. Of two nodes that have appointed themselves at once, the more central one does.
+    pub fn beats(&self, other: &Appointment) -> bool {
+        let rank = |it: &Appointment| (it.term, Reverse(it.remoteness), it.sequencer.incarnation);
+        rank(self) > rank(other)
+    }
+}
+
+/// The sum of a node's round trips to all the sites that it has timed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Remoteness {
+    pub millis: u16,
+    pub sites: u8,
+}
+
+impl Remoteness {
+    /// That of a node which is unwell or about to stop, and would like to be relieved.
+    pub const UNFIT: Self = Self { millis: u16::MAX, sites: 0 };
+
+    /// Whether it is lower by more than the noise of the measurements. A node that has yet to time some site only
+    /// seems central.
+    pub fn is_clearly_below(self, other: Remoteness) -> bool {
+        let with_margin = self.millis.saturating_add(self.millis / 8).saturating_add(8);
+        self.sites >= other.sites && with_margin < other.millis
+    }
+}
+
+/// A coordinator that holds every lock hands its votes, and ballot 0, to the sequencer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StampRequest {
+    /// The run that the transaction's intents name. No other stamps it.
+    pub sequencer: Incarnation,
+    pub id: TxnId,
+    pub anchor: Key,
+    pub votes: Votes,
+}
+
+/// A replica asks a sequencer about the transactions that its readers are waiting for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StampQuery {
+    /// The run that the transactions name. No other answers.
+    pub sequencer: Incarnation,
+    /// A reading of the replica's clock.
+    pub asked_at: Timestamp,
+    pub ids: Vec<TxnId>,
+}
+
+/// Answers a `StampQuery`. A transaction that was stamped and undecided is reported again once it has committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StampReport {
+    /// The run that asked. Its clock says nothing about the readers of another.
+    pub asker: Incarnation,
+    pub asked_at: Timestamp,
+    /// A transaction that is too old for the sequencer to know is left out.
+    pub states: Vec<(TxnId, StampState)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum StampState {
+    /// It had no stamp when the query arrived, and any that it gets will be above `asked_at`.
+    Unstamped,
+    /// It commits at this timestamp, or not at all.
+    Stamped(Timestamp),
+    Committed(Arc<Decision>),
+}

@@ -97,11 +97,14 @@ pub struct Output {
     /// Write the counts of every second, endpoint and operation to FILE
     #[arg(long, value_name = "FILE")]
     pub csv: Option<PathBuf>,
+    /// Write a line of CSV for each missed operation to FILE, with its time, endpoint and cause
+    #[arg(long, value_name = "FILE")]
+    pub misses: Option<PathBuf>,
     /// A file, read when the traffic ends, of the endpoints that were killed or paused; they are counted apart
     #[arg(long, value_name = "FILE")]
     pub set_apart: Option<PathBuf>,
     /// Send nothing, and add up the JSON reports of a run's shares
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["csv", "set_apart"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["csv", "misses", "set_apart"])]
     pub merge: Vec<PathBuf>,
 }
 

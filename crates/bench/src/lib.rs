@@ -33,8 +33,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Opened first, so that a bad path does not cost a whole run.
     args.output.json.as_deref().map(create).transpose()?;
     let csv = args.output.csv.as_deref().map(create).transpose()?;
+    let misses = args.output.misses.as_deref().map(create).transpose()?;
     let report = match &args.output.merge[..] {
-        [] => measure(&args, csv)?,
+        [] => measure(&args, csv, misses)?,
         [first, others @ ..] => {
             others.iter().try_fold(Report::read(first)?, |sum, other| sum.merged(Report::read(other)?))?
         }
@@ -45,7 +46,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Loads a site, offers it traffic and audits it. It blocks, and starts runtimes of its own.
-fn measure(args: &Args, csv: Option<impl Write>) -> Result<Report> {
+fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> Result<Report> {
     client::raise_open_file_limit();
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let rng = &mut SmallRng::seed_from_u64(seed);
@@ -68,6 +69,7 @@ fn measure(args: &Args, csv: Option<impl Write>) -> Result<Report> {
     if args.has(Phase::Traffic) {
         let (tally, cpu) = phases::traffic(args, &oracle, &mix, rng)?;
         csv.map(|file| tally.write_csv(file)).transpose().context("cannot write the CSV file")?;
+        misses.map(|file| tally.write_misses(file)).transpose().context("cannot write the misses")?;
         // No file means that no node was disturbed.
         let set_apart =
             args.output.set_apart.as_deref().filter(|path| path.exists()).map(client::read_addresses);

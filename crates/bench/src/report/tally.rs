@@ -16,6 +16,8 @@ use crate::check::Anomaly;
 use crate::client::{Address, Failure};
 use crate::site::Kind;
 
+const MOST_LISTED: usize = 200_000;
+
 #[derive(Clone, Copy)]
 pub struct Attempt<'a> {
     pub kind: Kind,
@@ -53,6 +55,15 @@ struct Series {
     waiting_since: Option<Instant>,
     longest_stall: Duration,
     misses_by_cause: BTreeMap<String, u64>,
+    /// The first `MOST_LISTED` of them.
+    misses: Vec<Missed>,
+}
+
+struct Missed {
+    node: Address,
+    offset: Duration,
+    waited: Duration,
+    cause: String,
 }
 
 #[derive(Default)]
@@ -71,7 +82,10 @@ impl Series {
         *longest_wait = waited.max(*longest_wait);
     }
 
-    fn note_miss(&mut self, cause: &str) {
+    fn note_miss(&mut self, node: &Address, offset: Duration, waited: Duration, cause: &str) {
+        if self.misses.len() < MOST_LISTED {
+            self.misses.push(Missed { node: node.clone(), offset, waited, cause: cause.to_owned() });
+        }
         *self.misses_by_cause.entry(cause.to_owned()).or_default() += 1;
     }
 
@@ -143,6 +157,7 @@ impl Tally {
                 waiting_since: None,
                 longest_stall: Duration::ZERO,
                 misses_by_cause: BTreeMap::new(),
+                misses: Vec::new(),
             })
         });
         Self {
@@ -164,7 +179,7 @@ impl Tally {
         let counts = Counts { offered: 1, shed: 1, ..Counts::default() };
         self.update(attempt, |series, offset| {
             series.count(attempt.node, offset, counts, Duration::ZERO);
-            series.note_miss(causes::NOT_SENT);
+            series.note_miss(attempt.node, offset, Duration::ZERO, causes::NOT_SENT);
         });
     }
 
@@ -195,12 +210,12 @@ impl Tally {
                 series.note_served(offset, latency);
             }
             if counts.late > 0 {
-                series.note_miss(causes::of_late(latency, lag, timings));
+                series.note_miss(attempt.node, offset, latency, causes::of_late(latency, lag, timings));
             }
             match outcome {
                 Ok(_) => series.end_stall(attempt.due, now),
                 Err(Miss::Failed(failure)) => {
-                    series.note_miss(&causes::of_failure(failure));
+                    series.note_miss(attempt.node, offset, latency, &causes::of_failure(failure));
                     let first = || Errors { count: 0, example: failure.to_string() };
                     self.errors.lock().entry(failure.kind()).or_insert_with(first).count += 1;
                 }
@@ -277,6 +292,16 @@ impl Tally {
             }
         }
         traffic.concluded()
+    }
+
+    pub fn write_misses(&self, mut file: impl Write) -> io::Result<()> {
+        writeln!(file, "due,endpoint,operation,milliseconds,cause")?;
+        for kind in Kind::ALL {
+            for Missed { node, offset, waited, cause } in &self.series[kind as usize].lock().misses {
+                writeln!(file, "{:.3},{node},{kind},{},{cause}", offset.as_secs_f64(), waited.as_millis())?;
+            }
+        }
+        file.flush()
     }
 
     pub fn write_csv(&self, mut file: impl Write) -> io::Result<()> {

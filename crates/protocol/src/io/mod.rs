@@ -3,6 +3,7 @@
 mod appointments;
 mod clock;
 mod continuity;
+mod copy_pace;
 mod disk;
 #[cfg(feature = "invariants")]
 pub(crate) mod facts;

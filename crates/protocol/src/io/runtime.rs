@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::appointments::Appointments;
 use super::clock::{HybridClock, WallClock};
+use super::copy_pace::CopyPace;
 use super::disk::Disk;
 use super::outbox::{Outbox, Urgency};
 use crate::types::transitions::Transition;
@@ -44,6 +45,7 @@ pub(crate) struct Io {
     pub appointments: Appointments,
     pub disk: Disk,
     pub outbox: Outbox,
+    pub copy_pace: CopyPace,
     pub events: Events,
     /// Those of the present turn, which the driver has not taken yet.
     pub transitions: Vec<Transition>,
@@ -76,6 +78,7 @@ impl Io {
             compacted_ts: disk.load(Table::Meta, COMPACTED_KEY).unwrap_or_default(),
             appointments: Appointments::default(),
             outbox: Outbox::new(me.peer.id),
+            copy_pace: CopyPace::default(),
             events: Events::default(),
             transitions: Vec::new(),
             #[cfg(feature = "invariants")]
@@ -125,6 +128,11 @@ impl Io {
             self.holds.prolong(jump, theirs + self.tuning.history.max(HOLD_LASTS));
         }
         self.clock.hear(self.now, theirs);
+    }
+
+    /// The bytes a second at which this node now fetches copies, and sends them.
+    pub fn copy_rate(&self) -> u64 {
+        self.copy_pace.rate(self.tuning.copy_bandwidth)
     }
 
     pub fn count(&mut self, event: Event) {

@@ -116,7 +116,7 @@ impl Node {
         if !self.identity.ring_config.is_some_and(|ring_config| view.is_well_formed(ring_config.replicas)) {
             return;
         }
-        if cx.peers.views.learn(view) {
+        if cx.peers.learn(cx.io.now, view) {
             std::mem::take(&mut cx.peers.views.waiting).into_iter().for_each(|task| self.tasks.wake(task));
         }
         let me = cx.io.me.peer.id;

@@ -52,6 +52,7 @@ pub struct Node {
     /// Nothing is sent until this has been synced, so that nobody relies on an identity that a crash undoes.
     pub(super) started: SyncTicket,
     pub(super) next_tick: Instant,
+    pub(super) doubts_acted_on: u32,
     pub(super) watchdog: Watchdog,
     pub(super) succession: Succession,
     /// The seeds given at the start, until one of them has answered from the right ring.
@@ -132,6 +133,7 @@ impl Node {
             answers: Vec::new(),
             notices: Vec::new(),
             next_tick: Instant::NEVER,
+            doubts_acted_on: 0,
             watchdog: Watchdog::default(),
             succession: Succession::default(),
             unconfirmed_seeds: seeds,

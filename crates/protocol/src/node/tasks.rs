@@ -11,6 +11,8 @@ use crate::types::{Instant, Key};
 use crate::watch::{Feed, Present};
 use crate::wire::TaskId;
 
+const MOST_WOKEN_EARLY: usize = 64;
+
 /// Readers share fences if their ranges begin in the same segment and end in the same one.
 pub(super) type Span = (Key, Key);
 
@@ -72,6 +74,12 @@ impl Tasks {
         if self.woken.back() != Some(&id) {
             self.woken.push_back(id);
         }
+    }
+
+    /// Wakes the few tasks whose timers are set for the next moments, which are mostly waiting to hedge.
+    pub fn wake_those_due_by(&mut self, by: Instant) {
+        let due = self.timers.iter().take_while(|(at, _)| *at <= by).take(MOST_WOKEN_EARLY);
+        self.woken.extend(due.map(|&(_, id)| id));
     }
 
     pub fn sleep_until(&mut self, id: TaskId, wake: Instant) {

@@ -29,6 +29,7 @@ impl Node {
         ring.tick(cx);
         ring.probe_seeds_while_new(cx, &self.unconfirmed_seeds);
         self.relays.tick(cx, ring);
+        cx.io.copy_pace.tick(cx.io.tuning.probe_interval);
         cx.flow.stall_breaker.tick(cx.io.now);
         cx.flow.bulk_limiter.tick(&mut cx.io, &cx.flow.load_shedder);
         cx.peers.views.forget_old_lookups(cx.io.now);

@@ -24,6 +24,8 @@ impl Node {
         self.server.participant.drop_expired_fences(&mut self.cx.io);
         self.let_requests_in();
         self.run_until_idle();
+        self.ring.inquire(&mut self.cx);
+        self.act_on_new_doubts();
         // The watchdog looks only at what is still undecided after all that. The finishers that it starts run at once.
         self.watch_commits();
         self.succession.conclude_check(&mut self.cx, &self.ring);
@@ -31,7 +33,6 @@ impl Node {
         self.run_until_idle();
 
         self.start_lookups();
-        self.ring.inquire(&mut self.cx);
         // Nothing more is written in this turn, so one sync covers all of it. It is asked for ahead of the packets,
         // so that the disk works while they are sent.
         outputs.extend(
@@ -42,6 +43,15 @@ impl Node {
         outputs.append(&mut self.shared_by_feeds.answers);
         outputs.extend(self.cx.io.transitions.drain(..).map(Output::Transition));
         outputs.append(&mut self.notices);
+    }
+
+    /// Calls that are waiting for a peer which has just become doubtful need not wait until it is overdue.
+    fn act_on_new_doubts(&mut self) {
+        let detector = &self.cx.peers.detector;
+        if self.doubts_acted_on != detector.doubts_so_far() {
+            self.doubts_acted_on = detector.doubts_so_far();
+            self.tasks.wake_those_due_by(self.cx.io.now + 2 * detector.slow_round_trip());
+        }
     }
 
     /// Tasks only note which views they miss, so that all who miss the same one share a lookup.

@@ -26,6 +26,10 @@ const LATE_FOR: Duration = Duration::from_secs(1);
 const REMEASURE_AFTER: Duration = Duration::from_secs(30);
 /// A peer that has been much nearer before was probably just busy, so it is measured again sooner.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
+/// How long a peer is on probation after it has declined a request, taken a seat or restarted.
+const PROBATION: Duration = Duration::from_secs(2);
+/// One that has been away has a backlog to work off. Its probation lasts for a part of its absence, up to this.
+const LONGEST_PROBATION: Duration = Duration::from_secs(15);
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 /// A node has moved once it has been heard at one address alone for this long. Two processes that run on copies of
 /// one disk would keep alternating.
@@ -44,6 +48,7 @@ struct Observations {
     unanswered: u32,
     suspected_since: Option<Instant>,
     doubt: Option<Doubt>,
+    probation_until: Instant,
     health: Health,
     silences: Silences,
 }
@@ -79,6 +84,8 @@ pub(crate) struct Detector {
     last_packet_at: Instant,
     /// The peers that have just become doubtful by missing a request, and have yet to be probed.
     overdue: Vec<Peer>,
+    /// Counts the times that a peer has become doubtful.
+    doubts: u32,
     away_sites: Vec<Arc<str>>,
 }
 
@@ -90,7 +97,13 @@ impl Detector {
         }
         peer.last_contact = now;
         peer.heard_at = Some(now);
-        peer.doubt = None;
+        if let Some(doubt) = peer.doubt.take() {
+            let probation = (doubt.length(now) / 3).min(LONGEST_PROBATION);
+            peer.probation_until = peer.probation_until.max(now + probation);
+        }
+        if peer.clock.0 != from.incarnation && peer.clock.0 != Incarnation::default() {
+            peer.probation_until = peer.probation_until.max(now + PROBATION);
+        }
         self.last_packet_at = now;
         if peer.address.is_none_or(|(address, _)| address != from.peer.address) {
             peer.address = Some((from.peer.address, now));
@@ -162,6 +175,7 @@ impl Detector {
         peer.last_contact = now;
         if peer.doubt.is_none() && peer.heard_at.is_none_or(|heard_at| heard_at <= asked_at) {
             peer.doubt = Some(Doubt::default());
+            self.doubts = self.doubts.wrapping_add(1);
             if let Some((address, _)) = peer.address {
                 self.overdue.push(Peer { id: node, address });
             }
@@ -176,7 +190,25 @@ impl Detector {
     pub fn doubt(&mut self, now: Instant, node: NodeId) -> &mut Doubt {
         let peer = self.peers.entry(node).or_default();
         peer.last_contact = now;
+        self.doubts = self.doubts.wrapping_add(u32::from(peer.doubt.is_none()));
         peer.doubt.get_or_insert_default()
+    }
+
+    /// A number that changes whenever some peer becomes doubtful.
+    pub fn doubts_so_far(&self) -> u32 {
+        self.doubts
+    }
+
+    /// For a while, the peer is likely to decline requests.
+    pub fn put_on_probation(&mut self, now: Instant, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        peer.last_contact = now;
+        peer.probation_until = peer.probation_until.max(now + PROBATION);
+    }
+
+    /// Whether the peer is alive, but may be a learner or be catching up after an absence.
+    pub fn is_on_probation(&self, now: Instant, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| now < peer.probation_until)
     }
 
     /// Whether the peer is doubtful, and it is time for a request to try it all the same.

@@ -22,6 +22,12 @@ pub(crate) struct Doubt {
 }
 
 impl Doubt {
+    /// How long this node has gone on asking the peer in vain.
+    pub fn length(&self, now: Instant) -> Duration {
+        let since = self.first_try.into_iter().chain(self.unanswered_since).min();
+        since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub fn alerted_at(&mut self, reach: Reach) -> &mut Option<Timestamp> {
         match reach {
             Reach::BusyNodes => &mut self.busy_nodes_alerted_at,

@@ -1,12 +1,33 @@
 //! All that a node has learned about other nodes and their segments.
 
+use std::sync::Arc;
+
 use super::detector::Detector;
 use super::popular_pages::PopularPages;
 use super::view_cache::ViewCache;
+use crate::types::Instant;
+use crate::wire::View;
 
 #[derive(Default)]
 pub(crate) struct Peers {
     pub detector: Detector,
     pub views: ViewCache,
     pub popular_pages: PopularPages,
+}
+
+impl Peers {
+    /// Returns whether the view changed the cache. A member that the cached view lacks may still be a learner.
+    pub fn learn(&mut self, now: Instant, view: &Arc<View>) -> bool {
+        if let Some(cached) = self.views.view_at(&view.range.start)
+            && cached.epoch < view.epoch
+        {
+            for member in &view.members {
+                if cached.member(member.peer.id).is_none_or(|before| before.incarnation != member.incarnation)
+                {
+                    self.detector.put_on_probation(now, member.peer.id);
+                }
+            }
+        }
+        self.views.learn(view)
+    }
 }

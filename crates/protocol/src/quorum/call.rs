@@ -33,7 +33,7 @@ enum State {
     /// It is asked only if the others decline or are slow.
     InReserve,
     Asked,
-    /// It is doubtful, so it has been asked in addition to those on which the call relies.
+    /// It is doubtful or on probation, so it has been asked in addition to those on which the call relies.
     Tried,
     Declined,
     Answered(Answered),
@@ -61,6 +61,10 @@ pub(crate) struct Call {
     last_resend: Option<(Resend, Instant)>,
     /// How much longer than its distance a member may take, before the reserves are asked.
     allowance: Duration,
+    /// For a call that asks only a majority: how many doubts the detector had counted when the call last looked.
+    doubts_seen: Option<u32>,
+    /// When to probe the nearest members, if they have not answered.
+    next_check: Instant,
     /// Whether reply times still say something about the network.
     measures_round_trips: bool,
     /// Whether the time that its majority takes has yet to be reported to the concurrency limit.
@@ -114,10 +118,36 @@ impl Call {
             call.ask_reserve(cx);
         }
         if count >= view.majority() {
+            call.doubts_seen = Some(cx.peers.detector.doubts_so_far());
+            call.back_up(cx, |cx, peer| cx.peers.detector.is_on_probation(cx.io.now, peer.id));
             call.try_doubtful_reserves(cx);
         }
         call.schedule_hedge(cx);
         call
+    }
+
+    /// Asks a reserve for each awaited member that may well not answer. Under overload that would do more harm than good.
+    fn back_up(&mut self, cx: &mut Context, is_unreliable: impl Fn(&Context, Peer) -> bool) {
+        for index in 0..self.targets.len() {
+            let Target { peer, state, .. } = &self.targets[index];
+            if matches!(state, State::Asked)
+                && *peer != cx.io.me.peer
+                && is_unreliable(cx, *peer)
+                && !cx.knows_of_overload()
+                && self.has_trusted_reserve(cx)
+            {
+                self.ask_reserve(cx);
+                self.targets[index].state = State::Tried;
+                if cx.io.now > self.began {
+                    self.last_resend = Some((Resend::Hedged, cx.io.now));
+                }
+            }
+        }
+    }
+
+    fn has_trusted_reserve(&self, cx: &Context) -> bool {
+        let next = self.targets.iter().find(|target| matches!(target.state, State::InReserve));
+        next.is_some_and(|target| !cx.peers.detector.is_doubtful(cx.io.now, target.peer.id))
     }
 
     /// Thus a wrong doubt costs a request no time, and ends with the member's answer.
@@ -136,6 +166,36 @@ impl Call {
     fn schedule_hedge(&mut self, cx: &Context) {
         self.next_resend =
             self.awaited().map(|peer| self.due_from(cx, peer)).min().unwrap_or(self.next_resend);
+        self.schedule_check(cx);
+    }
+
+    /// A near member's silence shows even before a hedge is worth its packets. The sooner it is probed, the sooner
+    /// distant nodes hear of it, for which a hedge would come too late.
+    fn schedule_check(&mut self, cx: &Context) {
+        let checks = self.awaited().map(|peer| self.check_due(cx, peer));
+        self.next_check = checks.filter(|&due| due > cx.io.now).min().unwrap_or(Instant::NEVER);
+    }
+
+    fn check_due(&self, cx: &Context, peer: Peer) -> Instant {
+        self.began + cx.peers.detector.timeout(cx.io.now, peer.id)
+    }
+
+    /// Does what can be done about silent members before the hedge.
+    fn watch_members(&mut self, cx: &mut Context) {
+        if cx.io.sleep_until(self.next_check).is_ready() {
+            for peer in self.awaited() {
+                if peer != cx.io.me.peer && self.check_due(cx, peer) <= cx.io.now {
+                    cx.peers.detector.note_waiting(cx.io.now, peer.id, self.began);
+                }
+            }
+            self.schedule_check(cx);
+            cx.io.wake_at(self.next_check);
+        }
+        let doubts = cx.peers.detector.doubts_so_far();
+        if self.doubts_seen.is_some_and(|seen| seen != doubts) {
+            self.doubts_seen = Some(doubts);
+            self.back_up(cx, |cx, peer| cx.peers.detector.is_doubtful(cx.io.now, peer.id));
+        }
     }
 
     fn due_from(&self, cx: &Context, peer: Peer) -> Instant {
@@ -150,6 +210,7 @@ impl Call {
     pub fn with_timeout(mut self, timeout: Duration) -> Self {
         self.next_resend = self.began + timeout;
         self.repeat_after = self.repeat_after.max(timeout);
+        self.next_check = Instant::NEVER;
         self.measures_round_trips = false;
         self.measures_queues = false;
         self
@@ -180,6 +241,8 @@ impl Call {
             repeat_after: FIRST_REPEAT,
             last_resend: None,
             allowance: Duration::ZERO,
+            doubts_seen: None,
+            next_check: Instant::NEVER,
             measures_round_trips: false,
             measures_queues: false,
             doubts_view: false,
@@ -276,6 +339,7 @@ impl Call {
         if let Some((from, reply)) = cx.io.take_reply(self.id) {
             self.take_in(cx, from, reply)?;
         }
+        self.watch_members(cx);
         cx.io.wake_at(self.next_resend);
         let is_due = cx.io.now >= self.next_resend;
         if (is_due || self.doubts_view) && cx.peers.views.epoch_at(&self.key) > self.view.epoch {
@@ -298,12 +362,18 @@ impl Call {
         else {
             return Ok(());
         };
+        if matches!(reply, Reply::Behind | Reply::NotServing) && self.doubts_seen.is_some() {
+            cx.peers.detector.put_on_probation(cx.io.now, from.peer.id);
+        }
         match reply {
             Reply::Moved(_) => {
                 self.targets[index].state = State::Declined;
                 return Err(Superseded);
             }
             Reply::Behind | Reply::NotServing if matches!(self.targets[index].state, State::Tried) => {
+                if matches!(reply, Reply::Behind) {
+                    cx.io.send(from.peer, Message::Views(vec![self.view.clone()]));
+                }
                 self.targets[index].state = State::InReserve;
             }
             Reply::Behind if matches!(self.targets[index].state, State::Asked) => {
@@ -320,7 +390,10 @@ impl Call {
                 self.targets[index].state = State::Answered(Answered { from, reply });
                 self.report_answer(cx, index);
                 if self.measures_round_trips {
-                    cx.peers.detector.note_round_trip(cx.io.now, from.peer.id, self.began);
+                    let asked_at = self.targets[index].asked_at;
+                    cx.peers.detector.note_round_trip(cx.io.now, from.peer.id, asked_at);
+                    let distance = cx.peers.detector.distance(from.peer.id);
+                    cx.io.copy_pace.note_reply((cx.io.now - asked_at).saturating_sub(distance));
                     self.schedule_hedge(cx);
                 }
             }
@@ -331,12 +404,16 @@ impl Call {
     /// Asks all the reserves or, if there are none, repeats the request.
     fn resend(&mut self, cx: &mut Context) {
         self.measures_round_trips = false;
+        self.next_check = Instant::NEVER;
         self.report_silent_members(cx);
         let are_all_silent = self.targets.iter().all(|target| {
             cx.peers.detector.is_doubtful(cx.io.now, target.peer.id)
                 || matches!(target.state, State::InReserve)
         });
-        let is_hedge = self.ask_reserve(cx);
+        // If the reserves were asked early, it is too soon to repeat.
+        let has_hedged_early = cx.io.now < self.began + FIRST_REPEAT
+            && self.targets.iter().any(|target| matches!(target.state, State::Tried));
+        let is_hedge = self.ask_reserve(cx) || has_hedged_early;
         self.last_resend = Some((if is_hedge { Resend::Hedged } else { Resend::Repeated }, cx.io.now));
         self.report_missing(cx);
         if are_all_silent || !is_hedge {
@@ -376,8 +453,9 @@ impl Call {
     /// whose silence made the hedge necessary.
     fn report_answer(&self, cx: &mut Context, index: usize) {
         let answered = &self.targets[index];
-        let is_passed_over =
-            |target: &&Target| matches!(target.state, State::Asked) && target.asked_at < answered.asked_at;
+        let is_passed_over = |target: &&Target| {
+            matches!(target.state, State::Asked | State::Tried) && target.asked_at < answered.asked_at
+        };
         if matches!(self.last_resend, Some((Resend::Hedged, _)))
             && let Some(silent) = self.targets.iter().find(is_passed_over)
         {

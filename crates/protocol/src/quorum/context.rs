@@ -67,9 +67,14 @@ impl Context {
             );
             (self.peers.detector.is_doubtful(self.io.now, node), self.health_of(node), is_other, distance)
         });
-        // The first is the one that is asked for the values, which a thin member mostly lacks.
-        if let Some(full) = members.iter().position(|member| member.thin.is_none()) {
-            members[..=full].rotate_right(1);
+        let is_up_to_date = |member: &&Member| {
+            member.thin.is_none() && !self.peers.detector.is_on_probation(self.io.now, member.peer.id)
+        };
+        // The first is the one that is asked for the values, which a thin member mostly lacks. One that has just come
+        // back may have old ones.
+        let best = members.iter().take(view.majority()).position(is_up_to_date);
+        if let Some(first) = best.or_else(|| members.iter().position(|member| member.thin.is_none())) {
+            members[..=first].rotate_right(1);
         }
         members
     }

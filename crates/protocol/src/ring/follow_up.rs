@@ -15,7 +15,7 @@ const PROBES: u32 = 3;
 const CONNECTED_FOR: Duration = Duration::from_secs(30);
 
 impl Ring {
-    /// Runs at the end of every turn.
+    /// Runs in every turn.
     pub fn inquire(&mut self, cx: &mut Context) {
         for peer in cx.peers.detector.take_overdue() {
             if self.inquiries.begin(cx, peer, true) {

@@ -26,7 +26,7 @@ enum Stage {
 #[derive(Debug)]
 enum Retention {
     NotBefore(Instant),
-    Asked(Call),
+    Asked(Box<Call>),
 }
 
 #[derive(Debug)]
@@ -107,7 +107,7 @@ impl Retention {
                     ready!(cx.io.sleep_until(*due));
                     let managers = ready!(cx.view_of(anchor));
                     let request = Request::Retain(Arc::new(announcement.to_retain(anchor)));
-                    Self::Asked(Call::everyone(cx, &managers, anchor, request))
+                    Self::Asked(Box::new(Call::everyone(cx, &managers, anchor, request)))
                 }
                 Self::Asked(call) => match ready!(call.poll_majority(cx)) {
                     Ok(()) => {

@@ -24,6 +24,8 @@ pub(in crate::maintenance) struct Pull {
     pub is_urgent: bool,
     pub last_chunk_at: Instant,
     not_before: Instant,
+    /// Anti-entropy usually fetches next to nothing, and waits its turn only after a large chunk.
+    has_backlog: bool,
     /// The request that is out, and when it was sent.
     call: Option<(Call, Instant)>,
 }
@@ -47,6 +49,7 @@ impl Pull {
             is_urgent: false,
             last_chunk_at: Instant(0),
             not_before: Instant(0),
+            has_backlog: false,
             call: None,
         }
     }
@@ -56,7 +59,7 @@ impl Pull {
         loop {
             let replica = server.replicas.get(key).ok_or(Failed)?;
             let Some((call, asked_at)) = &mut self.call else {
-                if self.ingest.until == Timestamp::MAX
+                if (self.ingest.until == Timestamp::MAX || self.has_backlog)
                     && !self.is_urgent
                     && cx.io.sleep_until(throttle.next_at.max(self.not_before)).is_pending()
                 {
@@ -89,8 +92,9 @@ impl Pull {
                     let bytes = Row::weigh(&chunk.rows) as u64;
                     cx.io.events.add(Event::BytesCopied, bytes);
                     self.last_chunk_at = cx.io.now;
+                    self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
                     let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
-                    throttle.spend(&cx.io, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
+                    throttle.spend(&mut cx.io, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(GIVE_UP_AFTER);
                     if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
@@ -117,7 +121,7 @@ impl Pull {
         } else {
             4
         };
-        let in_flight = round_trip.as_secs_f64() * (cx.io.tuning.copy_bandwidth / sharers) as f64;
+        let in_flight = round_trip.as_secs_f64() * (cx.io.copy_rate() / sharers) as f64;
         ((in_flight / cx.io.tuning.chunk_bytes as f64) as u8).clamp(1, MAX_SCALE)
     }
 

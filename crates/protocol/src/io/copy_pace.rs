@@ -1,0 +1,87 @@
+//! Lets copies go only as fast as the clients' requests can bear.
+//!
+//! Copies and requests share links and processors, and the owner's limit says nothing of how much room is left on
+//! those. So on a node that serves clients, copies begin gently, speed up while replies come promptly, and slow down
+//! when replies queue.
+
+use std::time::Duration;
+
+/// In bytes a second. Copies are never held below this, however late the replies are.
+const GENTLE: u64 = 8 << 20;
+/// A reply that takes this much longer than the peer's fastest has queued somewhere.
+const QUEUED: Duration = Duration::from_millis(12);
+/// A node that times fewer replies than this in a tick has no clients to speak of.
+const FEWEST_REPLIES: u32 = 32;
+
+#[derive(Debug)]
+pub(crate) struct CopyPace {
+    /// In bytes a second.
+    limit: u64,
+    // These count since the last tick.
+    replies: u32,
+    queued_replies: u32,
+    bytes: u64,
+}
+
+impl Default for CopyPace {
+    fn default() -> Self {
+        Self { limit: u64::MAX, replies: 0, queued_replies: 0, bytes: 0 }
+    }
+}
+
+impl CopyPace {
+    /// The bytes a second at which to copy, if the owner allows `bandwidth`.
+    pub fn rate(&self, bandwidth: u64) -> u64 {
+        self.limit.min(bandwidth).max(1)
+    }
+
+    pub fn note_reply(&mut self, queueing: Duration) {
+        self.replies += 1;
+        self.queued_replies += u32::from(queueing > QUEUED);
+    }
+
+    pub fn note_copied(&mut self, bytes: u64) {
+        self.bytes += bytes;
+    }
+
+    pub fn tick(&mut self, interval: Duration) {
+        let used = (self.bytes as f64 / interval.as_secs_f64()) as u64;
+        let queued_percent = 100 * self.queued_replies / self.replies.max(1);
+        // The limit follows what is really used, so that it is low again before the next copy begins.
+        let limit = match queued_percent {
+            _ if self.replies < FEWEST_REPLIES => u64::MAX,
+            0..=1 => self.limit.saturating_add(self.limit / 3).min(2 * used),
+            2..=5 => self.limit.min(2 * used),
+            _ => self.limit.min(used) / 2,
+        };
+        *self = Self { limit: limit.max(GENTLE), ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BANDWIDTH: u64 = 100 << 20;
+
+    /// Returns the rate after some seconds in which each of `replies` has queued for `millis`.
+    fn run(pace: &mut CopyPace, seconds: u32, is_copying: bool, replies: u32, millis: u64) -> u64 {
+        for _ in 0..seconds {
+            (0..replies).for_each(|_| pace.note_reply(Duration::from_millis(millis)));
+            if is_copying {
+                pace.note_copied(pace.rate(BANDWIDTH));
+            }
+            pace.tick(Duration::from_secs(1));
+        }
+        pace.rate(BANDWIDTH)
+    }
+
+    #[test]
+    fn copies_begin_gently_and_give_way_but_only_to_clients() {
+        let pace = &mut CopyPace::default();
+        assert_eq!(run(pace, 1, false, 100, 1), GENTLE);
+        assert_eq!(run(pace, 10, true, 100, 1), BANDWIDTH);
+        assert_eq!(run(pace, 5, true, 100, 20), GENTLE);
+        assert_eq!(run(pace, 1, true, 5, 20), BANDWIDTH);
+    }
+}

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::Bytes;
-use rocksdb::{Cache, ColumnFamily, DB, Error, ReadOptions, WriteBatch, WriteOptions};
+use rocksdb::{Cache, ColumnFamily, DB, Error, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Table, Visitor};
 use torc_wal::{Action, Entry, Lsn};
@@ -23,6 +23,7 @@ const BATCH_BYTES: usize = 256 << 10;
 pub struct Engine {
     db: DB,
     block_cache: Cache,
+    from_memory: ReadOptions,
 }
 
 impl Engine {
@@ -30,7 +31,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors(&options::database()?, path, families)?;
-        Ok(Self { db, block_cache })
+        Ok(Self { db, block_cache, from_memory: from_memory() })
     }
 
     /// Changes nothing in the folder, whereas [`open`](Self::open) deletes the files that the manifest does not name.
@@ -38,7 +39,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors_read_only(&options::database()?, path, families, false)?;
-        Ok(Self { db, block_cache })
+        Ok(Self { db, block_cache, from_memory: from_memory() })
     }
 
     pub fn empty_block_cache(&self) {
@@ -49,6 +50,15 @@ impl Engine {
 
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
         Ok(self.db.get_pinned_cf(self.family(table), key)?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    /// Answers from the filters and the block cache alone. Gives `None` if those do not suffice.
+    pub fn get_from_memory(&self, table: Table, key: &[u8]) -> Result<Option<Option<Bytes>>, Error> {
+        match self.db.get_pinned_cf_opt(self.family(table), key, &self.from_memory) {
+            Ok(value) => Ok(Some(value.map(|value| Bytes::copy_from_slice(&value)))),
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     pub fn scan(&self, table: Table, span: &Span, direction: Direction, visit: Visitor) -> Result<(), Error> {
@@ -176,5 +186,11 @@ impl Engine {
 fn without_wal() -> WriteOptions {
     let mut options = WriteOptions::default();
     options.disable_wal(true);
+    options
+}
+
+fn from_memory() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(ReadTier::BlockCache);
     options
 }

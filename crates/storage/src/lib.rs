@@ -13,6 +13,7 @@ mod disk;
 mod engine;
 mod folder;
 mod idle;
+mod loader;
 mod manifest;
 mod options;
 mod recovery;
@@ -23,5 +24,6 @@ mod wipe;
 
 pub use disk::Syncer;
 pub use folder::{Folder, OpenError};
+pub use loader::Loader;
 pub use options::Sizes;
 pub use store::DiskStore;

@@ -6,11 +6,12 @@ use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Source, Store, Table, Tidied, Visitor};
+use torc_protocol::store::{Change, Loaded, Miss, Source, Store, Table, Tidied, Visitor};
 use torc_wal::{Action, Entry, Lsn};
 
 use crate::cache::{Cache, Row, SLOT_BYTES};
@@ -18,14 +19,14 @@ use crate::checkpoint;
 use crate::disk::{Disk, Syncer, Unwritten};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
+use crate::loader::Loader;
 use crate::options::Sizes;
-use crate::span::{Span, successor};
+use crate::span::Span;
 use crate::value_ref::ValueRef;
 
 /// A scan fetches this many rows at first, and then four times as many each time.
 const FIRST_FETCHED_ROWS: usize = 16;
 const MOST_FETCHED_ROWS: usize = 256;
-const FETCHED_BYTES: usize = 256 << 10;
 
 pub struct DiskStore {
     disk: Arc<Disk>,
@@ -33,6 +34,7 @@ pub struct DiskStore {
     /// Where the next batch will lie in the WAL.
     written: Lsn,
     idleness: IdleDetector,
+    blocking_reads: Arc<AtomicU64>,
 }
 
 impl DiskStore {
@@ -45,7 +47,13 @@ impl DiskStore {
         let disk = Arc::new(Disk::open(folder, sizes)?);
         let caches = Table::VARIANTS.iter().map(|&table| Cache::new(sizes.cache_of(table)).into()).collect();
         let written = disk.checkpointed();
-        let store = Self { disk, caches, written, idleness: IdleDetector::new(written) };
+        let store = Self {
+            disk,
+            caches,
+            written,
+            idleness: IdleDetector::new(written),
+            blocking_reads: Arc::default(),
+        };
         // A table that starts out empty is known whole, until it outgrows its cache.
         if store.written == 0 {
             for cache in &store.caches {
@@ -82,63 +90,125 @@ impl DiskStore {
         Ok(self.disk.folder().former_peers()?)
     }
 
-    /// Teaches the cache the near end of `span`.
-    fn fetch(&self, table: Table, span: &Span, direction: Direction, most_rows: usize) {
+    pub fn loader(&self) -> Loader {
+        Loader(self.disk.clone())
+    }
+
+    /// Counts the reads for which the store's own thread has had to go to the disk.
+    pub fn blocking_reads(&self) -> Arc<AtomicU64> {
+        self.blocking_reads.clone()
+    }
+
+    fn load_here(&self, miss: Miss, most_rows: usize) -> Loaded {
+        self.blocking_reads.fetch_add(1, Relaxed);
+        self.loader().load(miss, most_rows)
+    }
+
+    /// Makes room in the cache for so many rows.
+    fn trim(&self, table: Table, rows: usize) {
         let cache = &mut *self.caches[table as usize].borrow_mut();
-        for _ in 0..most_rows / 4 {
+        for _ in 0..=rows / 4 {
             cache.trim(self.disk.checkpointed());
         }
-        let mut covered = span.clone();
-        let mut rows = 0;
-        let mut bytes = 0;
-        let scanned = self.disk.engine().scan(table, span, direction, &mut |key, value| {
-            cache.learn(key, Some(Bytes::copy_from_slice(value)));
-            rows += 1;
-            bytes += value.len();
-            if rows < most_rows && bytes < FETCHED_BYTES {
-                return ControlFlow::Continue(());
+    }
+
+    /// Nothing may have been evicted that was checkpointed after the rows were read.
+    fn teach_cache(&self, Loaded { miss, mut rows, .. }: Loaded) {
+        match miss {
+            Miss::Row { table, key } => {
+                self.caches[table as usize].borrow_mut().learn(&key, rows.pop().map(|(_, value)| value));
             }
-            match direction {
-                Direction::Ascending => covered.end = Some(successor(key)),
-                Direction::Descending => covered.start = key.into(),
+            Miss::Scan { table, start, end, .. } => {
+                let cache = &mut *self.caches[table as usize].borrow_mut();
+                for (key, value) in rows {
+                    cache.learn(&key, Some(value));
+                }
+                cache.learn_gaps(&Span::new(&start, end.as_deref()));
             }
-            ControlFlow::Break(())
-        });
-        self.disk.or_stop("read", scanned);
-        cache.learn_gaps(&covered);
+        }
+    }
+
+    fn remember_row(&self, table: Table, key: &[u8], value: Option<Bytes>) {
+        // The cache is taken while a scan of this table is under way.
+        if let Ok(mut cache) = self.caches[table as usize].try_borrow_mut() {
+            cache.trim(self.disk.checkpointed());
+            cache.learn(key, value);
+        }
     }
 }
 
 impl Store for DiskStore {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
         self.idleness.note_read();
-        let cache = &self.caches[table as usize];
-        match cache.borrow().get(key) {
-            Row::Present(value) => return Some(value),
-            Row::Absent => return None,
-            Row::Unknown => {}
-        }
-        let value = self.disk.or_stop("read", self.disk.engine().get(table, key));
-        // It is taken while a scan of this table is under way.
-        if let Ok(mut cache) = cache.try_borrow_mut() {
-            cache.trim(self.disk.checkpointed());
-            cache.learn(key, value.clone());
-        }
-        value
+        self.try_get(table, key).unwrap_or_else(|miss| {
+            let value = self.load_here(miss, 1).rows.pop().map(|(_, value)| value);
+            self.remember_row(table, key, value.clone());
+            value
+        })
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
         self.idleness.note_read();
-        let mut span = Span::new(start, end);
         let mut most_rows = FIRST_FETCHED_ROWS;
-        while !span.is_empty() {
-            let unknown = self.caches[table as usize].borrow().scan(&span, direction, visit);
-            match unknown {
-                Some(rest) if !rest.is_empty() => span = rest,
-                _ => return,
-            }
-            self.fetch(table, &span, direction, most_rows);
+        let mut scanned = self.try_scan(table, start, end, direction, visit);
+        while let Err(Miss::Scan { start, end, .. }) = scanned {
+            self.trim(table, most_rows);
+            let miss = Miss::Scan { table, start: start.clone(), end: end.clone(), direction };
+            self.teach_cache(self.load_here(miss, most_rows));
             most_rows = MOST_FETCHED_ROWS.min(4 * most_rows);
+            scanned = self.try_scan(table, &start, end.as_deref(), direction, visit);
+        }
+    }
+
+    fn try_get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Miss> {
+        match self.caches[table as usize].borrow().get(key) {
+            Row::Present(value) => return Ok(Some(value)),
+            Row::Absent => return Ok(None),
+            Row::Unknown => {}
+        }
+        // Most often the key is new, and the engine's filters show that without the disk.
+        let Some(value) = self.disk.or_stop("read", self.disk.engine().get_from_memory(table, key)) else {
+            return Err(Miss::Row { table, key: key.to_vec() });
+        };
+        self.remember_row(table, key, value.clone());
+        Ok(value)
+    }
+
+    fn try_scan(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        let span = Span::new(start, end);
+        if span.is_empty() {
+            return Ok(());
+        }
+        match self.caches[table as usize].borrow().scan(&span, direction, visit) {
+            Some(rest) if !rest.is_empty() => Err(Miss::Scan {
+                table,
+                start: rest.start.to_vec(),
+                end: rest.end.map(|end| end.to_vec()),
+                direction,
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    fn learn(&mut self, loads: Vec<Loaded>) {
+        for loaded in &loads {
+            let (Miss::Row { table, .. } | Miss::Scan { table, .. }) = loaded.miss;
+            self.trim(table, loaded.rows.len());
+        }
+        // A changed row stays in the cache until it is checkpointed, and the cache's word counts before the engine's.
+        // But after a checkpoint the row may have been evicted, and what was read before would pass for its value.
+        let checkpointed = self.disk.checkpointed();
+        for loaded in loads {
+            if loaded.as_of == checkpointed {
+                self.teach_cache(loaded);
+            }
         }
     }
 

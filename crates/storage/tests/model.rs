@@ -153,3 +153,36 @@ fn agrees_with_ordered_maps_while_it_gives_up_idle_memory() {
         store.syncer().sync();
     }
 }
+
+/// Each load is handed back only after further writes, checkpoints and evictions.
+#[test]
+fn agrees_with_ordered_maps_when_loads_come_late() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut rng = Rng::with_seed(4);
+    let mut model = Model::new();
+    let sizes = Sizes { cache: 0, wal_file: 8 << 10 };
+    let mut store = DiskStore::open_with(Folder::claim(dir.path()).unwrap(), sizes).unwrap();
+    let mut under_way = Vec::new();
+    let mut loads = 0;
+    for _ in 0..1000 {
+        let direction = if rng.bool() { Direction::Ascending } else { Direction::Descending };
+        let go_on = &mut |_: &[u8], _: &[u8]| ControlFlow::Continue(());
+        let scanned = store.try_scan(table(&mut rng), &key(&mut rng), None, direction, go_on);
+        let got = store.try_get(table(&mut rng), &key(&mut rng));
+        for miss in scanned.err().into_iter().chain(got.err()) {
+            under_way.push(store.loader().load(miss, rng.usize(1..40)));
+            loads += 1;
+        }
+        let batch: Vec<_> = (0..rng.usize(..24)).map(|_| change(&mut rng)).collect();
+        store.write(batch.clone());
+        batch.into_iter().for_each(|change| apply(&mut model, change));
+        if rng.u8(..4) == 0 {
+            store.syncer().sync();
+        }
+        if rng.u8(..16) == 0 {
+            store.learn(std::mem::take(&mut under_way));
+            (0..50).for_each(|_| compare(&store, &model, &mut rng));
+        }
+    }
+    assert!(loads > 100, "only {loads} reads missed");
+}

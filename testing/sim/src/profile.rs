@@ -110,6 +110,7 @@ fn spec(dice: &mut Dice, options: &Options, faults: &[Fault]) -> RingSpec {
         has_wal: faults.contains(&Fault::GarbledWrite),
         batching: dice.one_of([0.0, 0.2, 0.9]),
         share_of_kills: dice.one_of([0.0, 0.0, 0.5, 1.0]),
+        cold_share: dice.one_of([0.0, 0.0, 0.03, 0.3, 1.0]),
         tuning,
     }
 }

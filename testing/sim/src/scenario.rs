@@ -56,6 +56,7 @@ impl Scenario {
             clock_drift: 0.0,
             has_wal: false,
             share_of_kills: 0.0,
+            cold_share: 0.0,
             batching: 0.0,
             tuning,
         };

@@ -84,7 +84,7 @@ fn describe_refusals(registry: &mut Registry, meters: &Meters, events: &Events) 
 }
 
 fn describe_node(registry: &mut Registry, snapshot: Snapshot) {
-    let Snapshot { report, events, traffic, requests_in_progress } = snapshot;
+    let Snapshot { report, events, traffic, blocking_reads, requests_in_progress } = snapshot;
 
     let by_event = Family::<Labels<1>, Counter>::default();
     for (event, count) in events.iter() {
@@ -99,6 +99,7 @@ fn describe_node(registry: &mut Registry, snapshot: Snapshot) {
         ("peer_bytes_sent", "Bytes written to peers", traffic.bytes_sent.get()),
         ("peer_bytes_received", "Bytes read from peers", traffic.bytes_received.get()),
         ("peer_connections_opened", "Connections dialled or accepted", traffic.connections_opened.get()),
+        ("blocking_reads", "Reads from the disk that held the whole node up", blocking_reads),
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }

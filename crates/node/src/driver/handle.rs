@@ -13,6 +13,7 @@ use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{Ailment, Report};
+use torc_protocol::store::{LoadTicket, Loaded};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Packet, SyncTicket};
 
@@ -32,6 +33,7 @@ pub enum Command {
     Compact { at: Timestamp, timeout: Duration, reply: Reply },
     CompactionAbove(Timestamp, oneshot::Sender<Option<Timestamp>>),
     Synced(SyncTicket),
+    Loaded(LoadTicket, Vec<Loaded>),
     SetCopyBandwidth(u64),
     Leave,
     WindDown(watch::Sender<bool>),
@@ -52,6 +54,7 @@ pub struct Snapshot {
     pub report: Report,
     pub events: Events,
     pub traffic: Traffic,
+    pub blocking_reads: u64,
     pub requests_in_progress: usize,
 }
 

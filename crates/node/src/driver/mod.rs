@@ -8,6 +8,7 @@ mod disk;
 mod followers;
 mod handle;
 mod line_limit;
+mod loads;
 mod report_requests;
 mod slow_log;
 mod timer;
@@ -17,7 +18,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::mem;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Instant;
@@ -39,6 +40,7 @@ use disk::Disk;
 use followers::Followers;
 use handle::{Command, Reply};
 pub use handle::{Handle, Snapshot};
+use loads::Loads;
 use report_requests::ReportRequests;
 use slow_log::SlowLog;
 use timer::Timer;
@@ -55,6 +57,8 @@ pub struct Driver {
     commands: mpsc::Receiver<Command>,
     /// Dropped after `commands`, where its thread may be waiting for room.
     disk: Disk,
+    loads: Loads,
+    blocking_reads: Arc<AtomicU64>,
     /// The protocol answers every request, and bounds how many it takes on.
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,
@@ -97,6 +101,8 @@ impl Driver {
         if let Some(threshold) = settings.log_slow_requests {
             config.tuning.trace_after = config.tuning.trace_after.min(threshold);
         }
+        let loads = Loads::new(store.loader(), sender.clone());
+        let blocking_reads = store.blocking_reads();
         let timer = Timer::new();
         // Clones of one virtual machine may start at the same uptime, so the seed must not come from a clock.
         let seed = getrandom::u64().map_err(io::Error::other)?;
@@ -106,6 +112,8 @@ impl Driver {
             node,
             timer,
             disk,
+            loads,
+            blocking_reads,
             transport,
             packets,
             meters: meters.clone(),
@@ -197,6 +205,7 @@ impl Driver {
                 self.node.compact(now, request, at, timeout);
             }
             Command::Synced(ticket) => self.node.synced(now, ticket),
+            Command::Loaded(ticket, rows) => self.node.loaded(now, ticket, rows),
             Command::SetCopyBandwidth(bytes_per_second) => self.node.set_copy_bandwidth(bytes_per_second),
             Command::Leave => self.node.leave(now),
             Command::WindDown(is_idle) => {
@@ -249,6 +258,7 @@ impl Driver {
                     self.followers.deliver(self.timer.now(), request, result)
                 }
                 Output::Sync(ticket, token) => self.disk.request((ticket, token)),
+                Output::Load(request) => self.loads.begin(request),
                 Output::Report(report) => self.report_requests.deliver(*report),
                 Output::Transition(transition) => self.transition_log.log(self.timer.now(), &transition),
                 Output::Renewals(ranges) => _ = self.renewals.send_replace(ranges),
@@ -292,6 +302,7 @@ impl Driver {
             report: Report { strangers: self.transport.strangers.recent(), ..self.node.report() },
             events: self.node.events().clone(),
             traffic: self.transport.traffic.clone(),
+            blocking_reads: self.blocking_reads.load(Relaxed),
             requests_in_progress: self.replies.len(),
         }
     }

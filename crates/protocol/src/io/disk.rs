@@ -1,10 +1,12 @@
 //! The store, and how much of what was written to it is known to be durable.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 
 use super::continuity::{BootToken, Continuity};
+use crate::types::store::{LoadRequest, LoadTicket, Loaded, Miss};
 use crate::types::{Change, Incarnation, Instant, Store, Table, Tidied, decode};
 
 /// How long a write that nobody waits for may go without asking for a sync of its own.
@@ -20,7 +22,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(250);
 pub struct SyncTicket(u64);
 
 pub(crate) struct Disk {
-    store: Box<dyn Store>,
+    store: Box<dyn Store + Send>,
     continuity: Continuity,
     /// Whether anything has been written since the last request for a sync.
     is_dirty: bool,
@@ -35,10 +37,15 @@ pub(crate) struct Disk {
     pub last_wait: Duration,
     /// The sum and the number of the waits since their mean was last taken.
     waits: (Duration, u32),
+    last_load: LoadTicket,
+    /// The loads that the driver has yet to be asked for.
+    load_requests: Vec<LoadRequest>,
+    /// When it was asked for each of the others that are under way.
+    loading_since: BTreeMap<LoadTicket, Instant>,
 }
 
 impl Disk {
-    pub fn new(store: Box<dyn Store>, token: Option<BootToken>, run: Incarnation) -> Self {
+    pub fn new(store: Box<dyn Store + Send>, token: Option<BootToken>, run: Incarnation) -> Self {
         // After a mere process crash the store may show writes that never reached the disk,
         // so what it holds at the start counts as unsynced.
         Self {
@@ -53,6 +60,9 @@ impl Disk {
             waiting_since: None,
             last_wait: Duration::ZERO,
             waits: (Duration::ZERO, 0),
+            last_load: LoadTicket::default(),
+            load_requests: Vec::new(),
+            loading_since: BTreeMap::new(),
         }
     }
 
@@ -138,6 +148,33 @@ impl Disk {
         self.last_wait = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
         self.waiting_since = (self.requested > self.synced).then_some(now);
         self.note_wait(self.last_wait);
+    }
+
+    pub(super) fn load_soon(&mut self, misses: Vec<Miss>, rows: usize) -> LoadTicket {
+        self.last_load.0 += 1;
+        self.load_requests.push(LoadRequest { ticket: self.last_load, misses, rows });
+        self.last_load
+    }
+
+    /// Only the load that was asked for last can be called off.
+    pub fn cancel_load(&mut self, ticket: LoadTicket) {
+        self.load_requests.pop_if(|request| request.ticket == ticket);
+    }
+
+    pub(super) fn is_loading(&self, ticket: LoadTicket) -> bool {
+        self.loading_since.contains_key(&ticket) || self.load_requests.iter().any(|it| it.ticket == ticket)
+    }
+
+    pub fn take_load_requests(&mut self, now: Instant) -> impl Iterator<Item = LoadRequest> {
+        self.loading_since.extend(self.load_requests.iter().map(|request| (request.ticket, now)));
+        self.load_requests.drain(..)
+    }
+
+    pub fn note_loaded(&mut self, now: Instant, ticket: LoadTicket, rows: Vec<Loaded>) {
+        self.store.learn(rows);
+        if let Some(since) = self.loading_since.remove(&ticket) {
+            self.note_wait(now - since);
+        }
     }
 
     fn note_wait(&mut self, wait: Duration) {

@@ -5,10 +5,12 @@ mod clock;
 mod continuity;
 mod copy_pace;
 mod disk;
+mod dry_run;
 #[cfg(feature = "invariants")]
 pub(crate) mod facts;
 mod outbox;
 mod output;
+mod prefetch;
 mod runtime;
 mod throttle;
 
@@ -22,5 +24,6 @@ pub use disk::SyncTicket;
 pub(crate) use facts::Fact;
 pub(crate) use outbox::Urgency;
 pub use output::{Output, RequestId, Stop};
+pub(crate) use prefetch::Prefetch;
 pub(crate) use runtime::{Io, RunningTask};
 pub(crate) use throttle::Throttle;

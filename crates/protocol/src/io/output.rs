@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::continuity::BootToken;
 use super::disk::SyncTicket;
 use crate::types::changes::{ChangeBatch, FollowError};
+use crate::types::store::LoadRequest;
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
 use crate::types::{Answer, KeyRange, Refusal, Report};
@@ -39,6 +40,8 @@ pub enum Output {
     /// Make the store durable, then note the token if there is a place for it, and only then call
     /// [`Node::synced`](crate::Node::synced).
     Sync(SyncTicket, BootToken),
+    /// Read these rows from the disk, without holding the node up, and then call [`Node::loaded`](crate::Node::loaded).
+    Load(LoadRequest),
     /// A peer's answer to [`Node::enquire`](crate::Node::enquire).
     Report(Box<Report>),
     /// Something that the node has decided. The driver may log it, and need do nothing else.

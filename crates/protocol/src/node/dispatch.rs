@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use super::load_queue::{Incoming, Waiting};
 use super::state_machine::Node;
 use super::tasks::Task;
-use crate::io::Output;
+use crate::io::{Output, Prefetch};
 use crate::maintenance::{seat_changes, view_name};
 use crate::read::SharedSnapshots;
 use crate::replica::PassedOn;
@@ -23,7 +24,7 @@ impl Node {
         let Self { cx, server, ring, .. } = self;
         match message {
             Message::Request { call, segment, request } => {
-                self.serve(Caller { peer: from.peer, call }, &segment, request)
+                self.take_request(Incoming { caller: Caller { peer: from.peer, call }, segment, request })
             }
             Message::Reply { call, reply } => {
                 if let Reply::Moved(view) = &reply {
@@ -139,6 +140,36 @@ impl Node {
         }
         self.maintenance.on_view_change(cx, server, &mut self.ring, &touched);
         self.tasks.wake(self.maintenance_task);
+    }
+
+    fn take_request(&mut self, incoming: Incoming) {
+        if let Some(incoming) = self.load_queue.hold_behind_prepare(incoming) {
+            self.serve_once_loaded(Waiting {
+                incoming,
+                prefetch: Prefetch::default(),
+                decisions: Vec::new(),
+            });
+        }
+    }
+
+    pub(super) fn serve_once_loaded(&mut self, mut waiting: Waiting) {
+        let io = &mut self.cx.io;
+        let Incoming { caller, segment, request } = &waiting.incoming;
+        match self.server.prefetch(io, &mut waiting.prefetch, segment, request) {
+            Some(ticket) if self.load_queue.is_full() => {
+                io.disk.cancel_load(ticket);
+                io.count_refusal(RefusalReason::ReplicaColdRows);
+                io.reply(*caller, Reply::NotServing);
+            }
+            Some(ticket) => {
+                io.count(Event::WaitedForRows);
+                return self.load_queue.insert(ticket, waiting);
+            }
+            None => self.serve(waiting.incoming.caller, &waiting.incoming.segment, waiting.incoming.request),
+        }
+        for decision in waiting.decisions {
+            self.take_request(decision);
+        }
     }
 
     fn serve(&mut self, caller: Caller, segment: &ViewRef, request: Request) {

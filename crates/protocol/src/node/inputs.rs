@@ -8,6 +8,7 @@ use super::tasks::Task;
 use crate::io::{RequestId, SyncTicket, WallClock};
 use crate::request::Compaction;
 use crate::ring::Relays;
+use crate::types::store::{LoadTicket, Loaded};
 use crate::types::{Instant, Peer, Tidied, Timestamp, Transaction};
 use crate::wire::{Message, Packet};
 
@@ -81,6 +82,17 @@ impl Node {
         if !self.ring.descriptor.is_enrolled && self.identity.is_enrolled(&cx.io.disk) {
             self.ring.update_descriptor(&mut cx.io, |descriptor| descriptor.is_enrolled = true);
             self.next_tick = now;
+        }
+    }
+
+    /// The result of an [`Output::Load`](crate::Output::Load).
+    pub fn loaded(&mut self, now: Instant, ticket: LoadTicket, rows: Vec<Loaded>) {
+        self.cx.io.now = now;
+        self.cx.io.disk.note_loaded(now, ticket, rows);
+        match self.load_queue.remove(ticket) {
+            Some(waiting) => self.serve_once_loaded(waiting),
+            // Garbage collection is the only other user.
+            None => self.tasks.wake(self.maintenance_task),
         }
     }
 

@@ -10,6 +10,7 @@ mod identity;
 mod inputs;
 #[cfg(feature = "invariants")]
 mod inspection;
+mod load_queue;
 mod membership;
 mod operator;
 mod renewals;

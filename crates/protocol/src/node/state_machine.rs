@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::identity::Identity;
+use super::load_queue::LoadQueue;
 use super::restarts::{DuplicateCheck, Restarts};
 use super::tasks::{Span, Task, Tasks};
 use crate::io::{BootToken, Disk, HybridClock, Io, Output, SyncTicket};
@@ -45,6 +46,7 @@ pub struct Node {
     /// The transactions for which a finisher is running.
     pub(super) finishing: BTreeSet<TxnId>,
     pub(super) admission_queue: AdmissionQueue,
+    pub(super) load_queue: LoadQueue,
     pub(super) answers: Answers,
     /// Peers' reports and the reason to stop, until the driver takes them.
     pub(super) notices: Vec<Output>,
@@ -71,7 +73,7 @@ impl Node {
     /// disk since the machine booted, and no other process may use it while this one runs.
     pub fn start(
         config: Config,
-        store: Box<dyn Store>,
+        store: Box<dyn Store + Send>,
         token: Option<BootToken>,
         seed: u64,
         now: Instant,
@@ -130,6 +132,7 @@ impl Node {
             shared_by_feeds: SharedByFeeds::default(),
             finishing: BTreeSet::new(),
             admission_queue: AdmissionQueue::default(),
+            load_queue: LoadQueue::default(),
             answers: Vec::new(),
             notices: Vec::new(),
             next_tick: Instant::NEVER,

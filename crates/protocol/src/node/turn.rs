@@ -38,6 +38,7 @@ impl Node {
         outputs.extend(
             self.cx.io.disk.take_sync_request(now).map(|(ticket, token)| Output::Sync(ticket, token)),
         );
+        outputs.extend(self.cx.io.disk.take_load_requests(now).map(Output::Load));
         self.take_packets(outputs);
         self.take_answers(outputs);
         outputs.append(&mut self.shared_by_feeds.answers);

@@ -8,10 +8,10 @@ use std::ops::ControlFlow;
 
 use super::replicas::Replicas;
 use super::state::{Contents, Replica};
-use crate::io::Io;
+use crate::io::{Io, Prefetch};
 use crate::replica::mvcc::layout::{Timeline, whole_buckets};
 use crate::replica::mvcc::versions::{INDEXED_DELETION, collect_tombstone};
-use crate::types::{Event, Key, Table, Timestamp};
+use crate::types::{Event, Key, Store, Table, Timestamp};
 use crate::wire::Watermarks;
 
 const RUNS_PER_STEP: usize = 8;
@@ -26,6 +26,7 @@ pub(crate) struct GarbageCollector {
     change_index: Timestamp,
     /// The goal of the search for tombstones that is under way, and its cursor.
     search: Option<(Timestamp, Vec<u8>)>,
+    prefetch: Prefetch,
 }
 
 impl GarbageCollector {
@@ -35,6 +36,14 @@ impl GarbageCollector {
         else {
             return false;
         };
+        let mut prefetch = std::mem::take(&mut self.prefetch);
+        // Clearing needs only the first row of a run.
+        let rows = if self.next_to_clear(replica).is_some() { 1 } else { io.tuning.chunk_rows + 1 };
+        let awaited = prefetch.poll(&mut io.disk, rows, |store| self.touch_rows(store, replica, rows));
+        self.prefetch = prefetch;
+        if awaited.is_some() {
+            return false;
+        }
         let Watermarks { txn_gc_ts, history_gc_ts, .. } = replica.watermarks;
         if let Some(runs) = clear(io, replica, Table::TxnRecords, &mut self.txn_records, txn_gc_ts) {
             io.events.add(Event::DecisionsForgotten, runs);
@@ -46,31 +55,54 @@ impl GarbageCollector {
         true
     }
 
+    /// The first timeline that has something to delete.
+    fn next_to_clear<'a>(&self, replica: &'a Replica) -> Option<Timeline<'a>> {
+        let goals = [
+            (Table::TxnRecords, self.txn_records, replica.watermarks.txn_gc_ts),
+            (Table::History, self.history, replica.watermarks.history_gc_ts),
+            (Table::ChangeIndex, self.change_index, self.tombstones),
+        ];
+        let mut timelines = goals.into_iter().map(|(table, after, gc_ts)| Timeline {
+            table,
+            range: &replica.range,
+            after,
+            until: whole_buckets(gc_ts),
+        });
+        timelines.find(|timeline| timeline.after < timeline.until)
+    }
+
+    /// Reads what the next step will.
+    fn touch_rows(&self, store: &dyn Store, replica: &Replica, most_rows: usize) {
+        if let Some(timeline) = self.next_to_clear(replica) {
+            timeline.clear(store).take(RUNS_PER_STEP).for_each(drop);
+        } else if let Some((until, cursor)) = self.next_search(replica) {
+            let change_index =
+                Timeline { table: Table::ChangeIndex, range: &replica.range, after: self.tombstones, until };
+            for (key, _) in deletions_in(store, change_index, cursor, most_rows - 1).0 {
+                store.get(Table::Current, &key);
+            }
+        }
+    }
+
+    /// The goal and the cursor of the search for tombstones, if one is due.
+    fn next_search(&self, replica: &Replica) -> Option<(Timestamp, &[u8])> {
+        let tombstone_gc_ts = whole_buckets(replica.watermarks.tombstone_gc_ts);
+        match &self.search {
+            Some((until, cursor)) => Some((*until, cursor)),
+            None if self.tombstones < tombstone_gc_ts => Some((tombstone_gc_ts, &[])),
+            None => None,
+        }
+    }
+
     /// Returns whether there was anything to search.
     fn collect_tombstones(&mut self, io: &mut Io, replica: &mut Replica) -> bool {
-        let tombstone_gc_ts = whole_buckets(replica.watermarks.tombstone_gc_ts);
-        let (until, cursor) = match self.search.take() {
-            Some(search) => search,
-            None if self.tombstones < tombstone_gc_ts => (tombstone_gc_ts, Vec::new()),
-            None => return false,
-        };
-        let mut visited = 0;
-        let mut deleted = Vec::new();
+        let Some((until, cursor)) = self.next_search(replica) else { return false };
         let change_index =
             Timeline { table: Table::ChangeIndex, range: &replica.range, after: self.tombstones, until };
-        let stopped_at = change_index.scan(io.disk.store(), &cursor, |row| {
-            if visited == io.tuning.chunk_rows {
-                return ControlFlow::Break(());
-            }
-            visited += 1;
-            if row.value == INDEXED_DELETION {
-                deleted.push((row.key(), row.at));
-            }
-            ControlFlow::Continue(())
-        });
-        match stopped_at {
-            Some(cursor) => self.search = Some((until, cursor)),
-            None => self.tombstones = until,
+        let (deleted, stopped_at) = deletions_in(io.disk.store(), change_index, cursor, io.tuning.chunk_rows);
+        self.search = stopped_at.map(|cursor| (until, cursor));
+        if self.search.is_none() {
+            self.tombstones = until;
         }
         let mut batch = Vec::new();
         for (key, at) in deleted {
@@ -81,6 +113,28 @@ impl GarbageCollector {
         io.disk.write(batch);
         true
     }
+}
+
+/// The deletions among the next entries of the change index, and a cursor if there are more entries.
+fn deletions_in(
+    store: &dyn Store,
+    change_index: Timeline,
+    cursor: &[u8],
+    most_rows: usize,
+) -> (Vec<(Key, Timestamp)>, Option<Vec<u8>>) {
+    let mut visited = 0;
+    let mut deleted = Vec::new();
+    let stopped_at = change_index.scan(store, cursor, |row| {
+        if visited == most_rows {
+            return ControlFlow::Break(());
+        }
+        visited += 1;
+        if row.value == INDEXED_DELETION {
+            deleted.push((row.key(), row.at));
+        }
+        ControlFlow::Continue(())
+    });
+    (deleted, stopped_at)
 }
 
 /// Deletes some more of a timeline up to `gc_ts`. Returns how many runs of rows that was, or `None` if it was done

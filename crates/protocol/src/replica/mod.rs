@@ -4,6 +4,7 @@
 //! after another, as in the consistent quorums of CATS (Arad, Shafaat and Haridi, 2013).
 
 mod ceiling;
+mod cold_rows;
 mod gc;
 mod locks;
 mod mvcc;

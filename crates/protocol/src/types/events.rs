@@ -42,6 +42,8 @@ pub enum Event {
     /// One read of a page, at one of its replicas, answered a further request.
     PageShared,
     ValueRefetched,
+    /// A request waited while rows that it needs were loaded from the disk.
+    WaitedForRows,
     /// A reader had to ask for tombstones, to settle a key on which the replicas differed.
     PageInDoubt,
     /// A replica had more changes than one reply has room for, in the same second.

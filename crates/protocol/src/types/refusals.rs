@@ -41,6 +41,8 @@ pub enum RefusalReason {
     ReplicaLoadShedding,
     /// Too many reads are waiting for undecided writes.
     ReplicaParkedReads,
+    /// Too many requests are waiting for rows from the disk.
+    ReplicaColdRows,
     /// Too many prepares are waiting for locks.
     ReplicaLockWaiters,
     /// Too many prepares are waiting behind fences.
@@ -70,6 +72,7 @@ impl From<RefusalReason> for Refusal {
             }
             ReplicaLoadShedding
             | ReplicaParkedReads
+            | ReplicaColdRows
             | ReplicaLockWaiters
             | ReplicaDeferredPrepares
             | ReplicaFenceLimit

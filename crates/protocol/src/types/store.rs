@@ -38,12 +38,33 @@ pub enum Table {
 
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
-pub trait Store: Send {
+pub trait Store {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes>;
 
     /// Visits the rows from `start` up to but not including `end`, until told to break.
     /// The visitor may itself get rows, and scan other tables. `end` may lie at or below `start`.
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor);
+
+    /// Like [`get`](Self::get), but it never waits for the disk.
+    fn try_get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Miss> {
+        Ok(self.get(table, key))
+    }
+
+    /// Like [`scan`](Self::scan), but it stops at the first stretch that is not in memory.
+    fn try_scan(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        self.scan(table, start, end, direction, visit);
+        Ok(())
+    }
+
+    /// Keeps loaded rows in memory, unless they may be out of date by now. It changes no row.
+    fn learn(&mut self, _: Vec<Loaded>) {}
 
     /// Applies the changes in order, all or none.
     fn write(&mut self, batch: Vec<Change>);
@@ -52,6 +73,46 @@ pub trait Store: Send {
     fn tidy(&mut self) -> Tidied {
         Tidied::TooBusy
     }
+}
+
+/// Rows that a store does not have in memory. The driver reads them on another thread, and hands them back as
+/// [`Loaded`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Miss {
+    Row {
+        table: Table,
+        key: Vec<u8>,
+    },
+    /// The rest of a scan. Only its near end is to be loaded.
+    Scan {
+        table: Table,
+        start: Vec<u8>,
+        end: Option<Vec<u8>>,
+        direction: Direction,
+    },
+}
+
+/// What the disk had for one miss.
+#[derive(Clone, Debug)]
+pub struct Loaded {
+    /// A scan is narrowed to the stretch that `rows` cover.
+    pub miss: Miss,
+    pub rows: Vec<(Vec<u8>, Bytes)>,
+    /// The store's own record of the state that was read, by which it tells whether the rows may be out of date.
+    pub as_of: u64,
+}
+
+/// Matches the result of a load with whoever waits for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LoadTicket(pub(crate) u64);
+
+/// A job for the driver.
+#[derive(Clone, Debug)]
+pub struct LoadRequest {
+    pub ticket: LoadTicket,
+    pub misses: Vec<Miss>,
+    /// The most rows that are wanted of each scan.
+    pub rows: usize,
 }
 
 /// The result of [`Store::tidy`].

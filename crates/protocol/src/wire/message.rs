@@ -296,6 +296,16 @@ impl Request {
         )
     }
 
+    /// Roughly the bytes of its keys and values.
+    pub fn weight(&self) -> usize {
+        match self {
+            Request::Prepare(prepare) => prepare.part.weight(),
+            Request::Decide { writes: Some(writes), .. } => Write::weigh(writes),
+            Request::Read { query, .. } => query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum(),
+            _ => 0,
+        }
+    }
+
     /// Only a voter may answer a read or a step of a commit. The other requests are about views and copies, and their
     /// replies say how far they can be trusted.
     pub fn needs_voter(&self) -> bool {
@@ -421,13 +431,7 @@ impl Message {
     /// Roughly the bytes of payload, to keep packets from growing without bound.
     pub fn weight(&self) -> usize {
         let payload = match self {
-            Message::Request { request: Request::Prepare(prepare), .. } => prepare.part.weight(),
-            Message::Request { request: Request::Decide { writes: Some(writes), .. }, .. } => {
-                Write::weigh(writes)
-            }
-            Message::Request { request: Request::Read { query, .. }, .. } => {
-                query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum()
-            }
+            Message::Request { request, .. } => request.weight(),
             Message::Reply { reply: Reply::Newest(newest), .. } => newest.value.len(),
             Message::Reply { reply: Reply::Readout(readout), .. } => {
                 let weigh = |answer: &SliceAnswer| {

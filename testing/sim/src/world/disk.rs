@@ -11,8 +11,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use strum::VariantArray;
 use torc_protocol::keys::{Direction, Value};
-use torc_protocol::store::{Change, Store, Table, Visitor};
+use torc_protocol::store::{Change, Loaded, Miss, Store, Table, Visitor};
 
+use super::cache::Cache;
 use super::wal::Wal;
 use crate::dice::Dice;
 
@@ -53,6 +54,7 @@ struct Platter {
     durable_batches: usize,
     unsynced: VecDeque<Vec<Change>>,
     keys_scanned: usize,
+    cold_share: f64,
     logged: Option<Logged>,
 }
 
@@ -75,8 +77,19 @@ impl Disk {
         self.platter().durable.clone()
     }
 
-    pub fn mount(&self) -> Box<dyn Store> {
-        Box::new(Mounted { visible: self.image(), disk: self.clone(), scanning: Default::default() })
+    pub fn mount(&self) -> Box<dyn Store + Send> {
+        let visible = self.image();
+        Box::new(Mounted {
+            visible,
+            disk: self.clone(),
+            scanning: Default::default(),
+            cache: Cache::default(),
+        })
+    }
+
+    /// From now on, this share of the reads that may not wait find that their rows are not in memory.
+    pub fn set_cold_share(&self, share: f64) {
+        self.platter().cold_share = share;
     }
 
     /// From now on, each sync goes through a WAL.
@@ -140,6 +153,32 @@ struct Mounted {
     disk: Disk,
     /// The real store cannot scan a table within a scan of the same, but finds that out only on a miss in its cache.
     scanning: [RefCell<()>; Table::VARIANTS.len()],
+    cache: Cache,
+}
+
+impl Mounted {
+    /// Returns how many rows it has visited.
+    fn visit_rows(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> usize {
+        let _alone = self.scanning[table as usize].borrow_mut();
+        let mut visited = 0;
+        let mut rows = self.visible.rows(table, start, end);
+        let visit = |(key, value): (&Vec<u8>, &Value)| {
+            visited += 1;
+            visit(key, value)
+        };
+        let _: ControlFlow<()> = match direction {
+            Direction::Ascending => rows.try_for_each(visit),
+            Direction::Descending => rows.rev().try_for_each(visit),
+        };
+        visited
+    }
 }
 
 impl Store for Mounted {
@@ -148,14 +187,35 @@ impl Store for Mounted {
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
-        let _alone = self.scanning[table as usize].borrow_mut();
-        let mut visited = 0;
-        let mut rows = self.visible.rows(table, start, end).inspect(|_| visited += 1);
-        let _: ControlFlow<()> = match direction {
-            Direction::Ascending => rows.try_for_each(|(key, value)| visit(key, value)),
-            Direction::Descending => rows.rev().try_for_each(|(key, value)| visit(key, value)),
-        };
+        let visited = self.visit_rows(table, start, end, direction, visit);
         self.disk.platter().keys_scanned += if table == Table::Current { visited } else { 0 };
+    }
+
+    fn try_get(&self, table: Table, key: &[u8]) -> Result<Option<Value>, Miss> {
+        let cold_share = self.disk.platter().cold_share;
+        self.cache.check(cold_share, || Miss::Row { table, key: key.to_vec() })?;
+        Ok(self.get(table, key))
+    }
+
+    fn try_scan(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        let cold_share = self.disk.platter().cold_share;
+        let miss = || Miss::Scan { table, start: start.to_vec(), end: end.map(<[u8]>::to_vec), direction };
+        self.cache.check(cold_share, miss)?;
+        self.visit_rows(table, start, end, direction, visit);
+        Ok(())
+    }
+
+    fn learn(&mut self, loads: Vec<Loaded>) {
+        for loaded in loads {
+            self.cache.learn(loaded.miss);
+        }
     }
 
     fn write(&mut self, batch: Vec<Change>) {
@@ -179,7 +239,7 @@ mod tests {
         keys
     }
 
-    fn write_four(disk: &Disk) -> Box<dyn Store> {
+    fn write_four(disk: &Disk) -> Box<dyn Store + Send> {
         let mut store = disk.mount();
         for key in 0..4 {
             store.write(vec![Change::Put { table: Table::Current, key: vec![key], value: Value::new() }]);

@@ -176,6 +176,7 @@ impl World {
         if self.spec.has_wal {
             disk.use_wal();
         }
+        disk.set_cold_share(self.spec.cold_share);
         let store = disk.mount();
         self.machines[id.0].seeds = self.choose_seeds(id);
         let clock = Clock::draw(&mut self.dice, self.spec.clock_drift);
@@ -296,6 +297,14 @@ impl World {
         self.note(format_args!("{id:?} has its disk capped at {operations_per_second} operations a second"));
         let sync = Duration::from_micros((1e6 * OPERATIONS_PER_SYNC / operations_per_second) as u64);
         self.machines[id.0].capped_sync = Some(sync);
+    }
+
+    /// Until it restarts, the node has none of its rows in memory but the last few that it has loaded.
+    pub fn empty_cache(&mut self, id: MachineId) {
+        self.note(format_args!("{id:?} has no rows in memory"));
+        if let Some(disk) = &self.machines[id.0].disk {
+            disk.set_cold_share(1.0);
+        }
     }
 
     pub fn lift_disk_cap(&mut self, id: MachineId) {

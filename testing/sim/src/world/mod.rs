@@ -3,6 +3,7 @@
 //! The world is a driver like any other: it keeps its side of the contract with [`torc_protocol::Node`],
 //! and panics when a node breaks the other side.
 
+mod cache;
 mod calls;
 mod clock;
 mod disk;
@@ -30,6 +31,7 @@ use torc_protocol::SyncTicket;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
+use torc_protocol::store::LoadRequest;
 
 use crate::dice::Dice;
 use crate::invariants::Invariants;
@@ -75,6 +77,8 @@ pub(crate) struct RingSpec {
     pub has_wal: bool,
     /// The share of crashes that only kill the process, and leave its boot token.
     pub share_of_kills: f64,
+    /// The share of reads that find their rows missing from memory.
+    pub cold_share: f64,
     pub tuning: Tuning,
 }
 
@@ -106,6 +110,11 @@ enum WorldEvent {
         ticket: SyncTicket,
         token: BootToken,
         batches: usize,
+    },
+    LoadDone {
+        machine: MachineId,
+        start: u32,
+        request: LoadRequest,
     },
 }
 
@@ -197,6 +206,7 @@ impl World {
                 WorldEvent::Arrival(Envelope { from, to, packet, .. }) => {
                     self.feed(to, Input::Packet { from, packet });
                 }
+                WorldEvent::LoadDone { machine, start, request } => self.finish_load(machine, start, request),
                 WorldEvent::SyncDone { machine, start, ticket, token, batches } => {
                     self.finish_sync(machine, start, ticket, token, batches);
                 }

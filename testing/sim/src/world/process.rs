@@ -10,6 +10,7 @@ use torc_protocol::api::Transaction;
 use torc_protocol::changes::{Follow, FollowError};
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
+use torc_protocol::store::{LoadRequest, LoadTicket, Loaded};
 use torc_protocol::time::{Instant, Timestamp};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop, SyncTicket};
 
@@ -46,6 +47,7 @@ pub(super) enum Input {
     },
     LeaseJob(Job),
     Synced(SyncTicket),
+    Loaded(LoadTicket, Vec<Loaded>),
     Leave,
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
@@ -112,6 +114,7 @@ impl Process {
             match input {
                 Input::Packet { packet, .. } => self.node.receive(now, packet),
                 Input::Synced(ticket) => self.node.synced(now, ticket),
+                Input::Loaded(ticket, rows) => self.node.loaded(now, ticket, rows),
                 Input::DeclareLost(lost) => self.node.declare_lost(now, lost),
                 Input::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
                 Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
@@ -294,6 +297,7 @@ impl World {
                 Output::Changes { request, result } => self.end_follow(CallId(request.0), result),
                 Output::Sync(ticket, token) => self.begin_sync(id, ticket, token),
                 Output::Renewals(_) => unreachable!("the process has taken them"),
+                Output::Load(request) => self.begin_load(id, request),
                 Output::Report(_) => unreachable!("no simulated node draws the ring"),
                 Output::Transition(transition) => self.note(format_args!("{id:?} reports: {transition}")),
                 Output::Stop(reason) => stop = Some(reason),
@@ -340,9 +344,28 @@ impl World {
         }
     }
 
-    fn begin_sync(&mut self, id: MachineId, ticket: SyncTicket, token: BootToken) {
+    fn draw_disk_latency(&mut self) -> Duration {
         let is_slow = self.dice.chance(self.weather.slow_syncs);
-        let latency = if is_slow { self.dice.millis(10.0, 600.0) } else { self.dice.millis(0.1, 4.0) };
+        if is_slow { self.dice.millis(10.0, 600.0) } else { self.dice.millis(0.1, 4.0) }
+    }
+
+    /// Loads wait for a disk that hangs, but not for each other.
+    fn begin_load(&mut self, id: MachineId, request: LoadRequest) {
+        let latency = self.draw_disk_latency();
+        let machine = &self.machines[id.0];
+        let done = WorldEvent::LoadDone { machine: id, start: machine.starts, request };
+        self.schedule.plan(machine.disk_busy_until.max(self.now) + latency, done);
+    }
+
+    pub(super) fn finish_load(&mut self, id: MachineId, start: u32, request: LoadRequest) {
+        if self.machines[id.0].starts == start {
+            let loaded = request.misses.into_iter().map(|miss| Loaded { miss, rows: Vec::new(), as_of: 0 });
+            self.feed(id, Input::Loaded(request.ticket, loaded.collect()));
+        }
+    }
+
+    fn begin_sync(&mut self, id: MachineId, ticket: SyncTicket, token: BootToken) {
+        let latency = self.draw_disk_latency();
         let machine = &mut self.machines[id.0];
         let batches = machine.disk.as_ref().expect("a running machine has a disk").batches_written();
         machine.disk_busy_until = match machine.capped_sync {

@@ -81,6 +81,7 @@ impl World {
                 Input::Request { call, .. } => self.note(format_args!("{id:?} <- {call:?}")),
                 Input::Follow { follow, .. } => self.note(format_args!("{id:?} <- {follow:?}")),
                 Input::Synced(ticket) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
+                Input::Loaded(ticket, _) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
                 Input::Leave
                 | Input::DeclareLost(_)
                 | Input::DeclareOutdated(_)

@@ -127,8 +127,33 @@ impl TombstoneRuns {
         range: &KeyRange,
         direction: Direction,
         at: Timestamp,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Timestamp {
+        let (hopped, learned) = self.walk(store, range, direction, at, visit);
+        learned.into_iter().for_each(|run| self.remember(run));
+        hopped
+    }
+
+    /// Visits the same rows, but remembers nothing, so the store may be that of a dry run.
+    pub fn preview(
+        &self,
+        store: &dyn Store,
+        range: &KeyRange,
+        direction: Direction,
+        at: Timestamp,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) {
+        self.walk(store, range, direction, at, visit);
+    }
+
+    fn walk(
+        &self,
+        store: &dyn Store,
+        range: &KeyRange,
+        direction: Direction,
+        at: Timestamp,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> (Timestamp, Vec<TombstoneRun>) {
         let mut walk = Walk { store, direction, at, long_run: self.long_run, learned: Vec::new() };
         let mut rest = range.clone();
         let mut hopped = None;
@@ -142,8 +167,7 @@ impl TombstoneRuns {
         if flow.is_continue() {
             _ = walk.through(&rest, false, &mut visit);
         }
-        walk.learned.into_iter().for_each(|run| self.remember(run));
-        hopped.unwrap_or_default()
+        (hopped.unwrap_or_default(), walk.learned)
     }
 
     fn remember(&mut self, run: TombstoneRun) {

@@ -12,7 +12,7 @@ use crate::replica::mvcc::versions;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
 use crate::types::keys::successor;
-use crate::types::{Bug, Key, KeyRange, Table, Timestamp};
+use crate::types::{Bug, Key, KeyRange, Store, Table, Timestamp};
 use crate::wire::{Caller, ChangePage, ChangeQuery, Reply, size_of_row};
 
 impl Participant {
@@ -38,7 +38,7 @@ impl Participant {
             until = writer.earliest.previous().max(query.after);
             self.intents.note_blocking(writer.id);
         }
-        let page = read_page(io, query, until);
+        let page = read_changes(io.disk.store(), query, until);
         replica.stats.traffic.note_read(&query.range.start, page.rows.len());
         self.reply_marked(io, caller, query.until, Reply::ChangePage(Box::new(page)));
     }
@@ -56,8 +56,11 @@ impl Participant {
     }
 }
 
-fn read_page(io: &Io, query: &ChangeQuery, until: Timestamp) -> ChangePage {
-    let store = io.disk.store();
+pub(in crate::replica) fn read_changes(
+    store: &dyn Store,
+    query: &ChangeQuery,
+    until: Timestamp,
+) -> ChangePage {
     let mut page =
         ChangePage { until, stops_before: None, is_full: false, rows: Vec::new(), listed: Vec::new() };
     if until <= query.after {

@@ -13,6 +13,13 @@ use crate::types::{Bug, Key, KeyRange, Timestamp};
 use crate::wire::{PackedPage, Packer, Query, ReadMode, Readout, Slice, SliceAnswer, size_of_row};
 
 impl Participant {
+    /// Whether every member is known to have all the writes that this one has in `range`.
+    pub(in crate::replica) fn has_nothing_new(&self, replica: &Replica, range: &KeyRange) -> bool {
+        let common = replica.common_resolved_ts;
+        replica.last_activity_ts <= common
+            || self.recent_writes.stampers_after(range, common).next().is_none()
+    }
+
     pub(super) fn read_out(
         &mut self,
         io: &Io,
@@ -27,13 +34,9 @@ impl Participant {
             if budget.is_used_up() {
                 break;
             }
-            let common = replica.common_resolved_ts;
-            if !with_values
-                && (replica.last_activity_ts <= common
-                    || self.recent_writes.stampers_after(&slice.range, common).next().is_none())
-            {
+            if !with_values && self.has_nothing_new(replica, &slice.range) {
                 replica.stats.traffic.note_read(&slice.range.start, 0);
-                pages.push(SliceAnswer::NothingAbove(common));
+                pages.push(SliceAnswer::NothingAbove(replica.common_resolved_ts));
                 continue;
             }
             pages.push(SliceAnswer::Page(read_page(

@@ -10,16 +10,16 @@ use crate::replica::mvcc::history;
 use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
-use crate::types::{Direction, Key, KeyRange, Table, Timestamp};
+use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning};
 use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row, size_of_row};
 
 /// A leisurely copy counts so many more bytes for each row that is sent.
 const LEISURE_PER_ROW_SENT: u64 = 200;
 
 impl PullCursor {
-    fn is_full(&self, io: &Io, rows: usize, bytes: usize) -> bool {
+    fn is_full(&self, tuning: &Tuning, rows: usize, bytes: usize) -> bool {
         let scale = usize::from(self.scale.clamp(1, MAX_SCALE));
-        rows >= io.tuning.chunk_rows * scale || bytes >= io.tuning.chunk_bytes * scale
+        rows >= tuning.chunk_rows * scale || bytes >= tuning.chunk_bytes * scale
     }
 }
 
@@ -32,12 +32,8 @@ pub(crate) fn next_chunk(
     if !replica.is_source(io.me) {
         return Reply::NotServing;
     }
-    let (rows, next) = match &cursor.from {
-        PullPosition::ChangeIndex(_) if cursor.after < replica.watermarks.tombstone_gc_ts => {
-            return Reply::Truncated;
-        }
-        PullPosition::ChangeIndex(start) => missing_from_change_index(io, replica, cursor, start),
-        PullPosition::Keys(key, at) => all_versions(io, replica, cursor, key, *at),
+    let Some((rows, next)) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor) else {
+        return Reply::Truncated;
     };
     let leisure = if cursor.is_leisurely { LEISURE_PER_ROW_SENT * rows.len() as u64 } else { 0 };
     uplink.spend(io, io.now, Row::weigh(&rows) as u64 + leisure);
@@ -45,8 +41,25 @@ pub(crate) fn next_chunk(
     Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
 }
 
+/// Returns the rows and where to go on, or nothing if the change index no longer reaches back to the cursor.
+pub(in crate::replica) fn rows_of_chunk(
+    store: &dyn Store,
+    tuning: &Tuning,
+    replica: &Replica,
+    cursor: &PullCursor,
+) -> Option<(Vec<Row>, Option<PullPosition>)> {
+    match &cursor.from {
+        PullPosition::ChangeIndex(_) if cursor.after < replica.watermarks.tombstone_gc_ts => None,
+        PullPosition::ChangeIndex(start) => {
+            Some(missing_from_change_index(store, tuning, replica, cursor, start))
+        }
+        PullPosition::Keys(key, at) => Some(all_versions(store, tuning, replica, cursor, key, *at)),
+    }
+}
+
 fn missing_from_change_index(
-    io: &Io,
+    store: &dyn Store,
+    tuning: &Tuning,
     replica: &Replica,
     cursor: &PullCursor,
     start: &[u8],
@@ -61,14 +74,14 @@ fn missing_from_change_index(
         until: cursor.until,
     };
     let mut visited = 0;
-    let stopped_at = change_index.scan(io.disk.store(), start, |entry| {
+    let stopped_at = change_index.scan(store, start, |entry| {
         let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.table_key >= &end[..]);
-        if is_unlisted || cursor.is_full(io, visited / 2, bytes) {
+        if is_unlisted || cursor.is_full(tuning, visited / 2, bytes) {
             return ControlFlow::Break(());
         }
         visited += 1;
         if !have.contains(&xxh3_64(entry.table_key))
-            && let Some(row) = versions::exact(io.disk.store(), entry.key(), entry.at)
+            && let Some(row) = versions::exact(store, entry.key(), entry.at)
         {
             bytes += row.weight();
             rows.push(row);
@@ -81,13 +94,13 @@ fn missing_from_change_index(
 /// One chunk of a full copy. It leaves out what garbage collection would delete, since the copy gets no change index
 /// entries by which to find that later.
 fn all_versions(
-    io: &Io,
+    store: &dyn Store,
+    tuning: &Tuning,
     replica: &Replica,
     cursor: &PullCursor,
     first: &Key,
     first_at: Timestamp,
 ) -> (Vec<Row>, Option<PullPosition>) {
-    let store = io.disk.store();
     let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
     let mut rows = Vec::new();
     let mut visited = 0;
@@ -100,7 +113,7 @@ fn all_versions(
             let (version, value) = parse(record);
             let is_last_needed = version.at <= replica.watermarks.tombstone_gc_ts;
             if version.at <= up_to {
-                if cursor.is_full(io, visited, bytes) {
+                if cursor.is_full(tuning, visited, bytes) {
                     next = Some(PullPosition::Keys(key.clone(), version.at));
                     return ControlFlow::Break(());
                 }

@@ -1,0 +1,47 @@
+//! A dry run of some reads, which finds the rows that they would have to wait for.
+
+use std::cell::RefCell;
+
+use crate::types::store::{Miss, Visitor};
+use crate::types::{Change, Direction, Store, Table, Value};
+
+const MOST_MISSED_ROWS: usize = 1024;
+/// A reader that is told of no rows goes on to further scans, which the real read would seldom reach.
+const MOST_MISSED_SCANS: usize = 8;
+
+/// Treats whatever is not in memory as absent, and notes it. Its answers are therefore wrong, and must be thrown away.
+pub(super) struct DryRun<'a> {
+    store: &'a dyn Store,
+    rows: RefCell<Vec<Miss>>,
+    scans: RefCell<Vec<Miss>>,
+}
+
+impl<'a> DryRun<'a> {
+    pub fn misses_of(store: &'a dyn Store, reads: impl FnOnce(&dyn Store)) -> Vec<Miss> {
+        let dry_run = Self { store, rows: RefCell::default(), scans: RefCell::default() };
+        reads(&dry_run);
+        let mut misses = dry_run.rows.into_inner();
+        misses.truncate(MOST_MISSED_ROWS);
+        misses.extend(dry_run.scans.into_inner().into_iter().take(MOST_MISSED_SCANS));
+        misses
+    }
+}
+
+impl Store for DryRun<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
+        self.store.try_get(table, key).unwrap_or_else(|miss| {
+            self.rows.borrow_mut().push(miss);
+            None
+        })
+    }
+
+    fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
+        if let Err(miss) = self.store.try_scan(table, start, end, direction, visit) {
+            self.scans.borrow_mut().push(miss);
+        }
+    }
+
+    fn write(&mut self, _: Vec<Change>) {
+        unreachable!("a dry run is only ever lent for reading");
+    }
+}

@@ -1,0 +1,71 @@
+//! Requests wait here while their rows are loaded from the disk, and everything else goes on meanwhile.
+//!
+//! Nothing is done for a request before its wait is over, not even the epoch check. So to the protocol the wait is
+//! just a delay on the network.
+
+use std::collections::BTreeMap;
+
+use crate::io::Prefetch;
+use crate::types::store::LoadTicket;
+use crate::wire::{Caller, Request, ViewRef};
+
+/// A disk that is this far behind will not be in time, and further requests are left to the other members.
+const MOST_WAITING: usize = 2048;
+const MOST_WAITING_BYTES: usize = 64 << 20;
+const MOST_DECISIONS: usize = 8;
+
+#[derive(Debug)]
+pub(super) struct Incoming {
+    pub caller: Caller,
+    pub segment: ViewRef,
+    pub request: Request,
+}
+
+#[derive(Debug)]
+pub(super) struct Waiting {
+    pub incoming: Incoming,
+    pub prefetch: Prefetch,
+    /// The other members may decide a transaction while its prepare waits here. If the decision went first, the prepare
+    /// would then take locks that nobody releases until they are overdue.
+    pub decisions: Vec<Incoming>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct LoadQueue {
+    waiting: BTreeMap<LoadTicket, Waiting>,
+    bytes: usize,
+}
+
+impl LoadQueue {
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= MOST_WAITING || self.bytes >= MOST_WAITING_BYTES
+    }
+
+    pub fn insert(&mut self, ticket: LoadTicket, waiting: Waiting) {
+        self.bytes += waiting.incoming.request.weight();
+        self.waiting.insert(ticket, waiting);
+    }
+
+    pub fn remove(&mut self, ticket: LoadTicket) -> Option<Waiting> {
+        let waiting = self.waiting.remove(&ticket)?;
+        self.bytes -= waiting.incoming.request.weight();
+        Some(waiting)
+    }
+
+    /// Keeps a decision whose prepare is waiting, and gives any other request back.
+    pub fn hold_behind_prepare(&mut self, incoming: Incoming) -> Option<Incoming> {
+        let Request::Decide { id, scope, writes: None, .. } = &incoming.request else {
+            return Some(incoming);
+        };
+        let is_its_prepare = |waiting: &&mut Waiting| match &waiting.incoming.request {
+            Request::Prepare(prepare) => prepare.id == *id && prepare.part.scope.overlaps(scope),
+            _ => false,
+        };
+        let Some(waiting) = self.waiting.values_mut().find(is_its_prepare) else { return Some(incoming) };
+        // Any beyond these are repeats.
+        if waiting.decisions.len() < MOST_DECISIONS {
+            waiting.decisions.push(incoming);
+        }
+        None
+    }
+}

@@ -1,0 +1,111 @@
+//! Finds out which rows a request is going to read, so that they can be loaded while the node does other work.
+//!
+//! A read that is left out here is still right. It only holds the node up if it has to wait for the disk.
+
+use std::ops::ControlFlow;
+
+use super::participant::Participant;
+use super::server::Server;
+use super::state::Replica;
+use crate::io::{Io, Prefetch};
+use crate::replica::mvcc::history;
+use crate::replica::mvcc::layout::parse;
+use crate::replica::reads::changes::read_changes;
+use crate::replica::transfer::chunks::rows_of_chunk;
+use crate::types::store::LoadTicket;
+use crate::types::{Direction, Store, Table, Timestamp, Tuning};
+use crate::wire::{Query, ReadMode, Request, TxnPart, ViewRef, Write, size_of_row};
+
+impl Server {
+    /// Returns the load that the request should wait for, if any of its rows are not in memory.
+    pub fn prefetch(
+        &self,
+        io: &mut Io,
+        prefetch: &mut Prefetch,
+        segment: &ViewRef,
+        request: &Request,
+    ) -> Option<LoadTicket> {
+        let Io { disk, tuning, me, .. } = io;
+        let participant = &self.participant;
+        let replica =
+            || self.replicas.get(&segment.key).filter(|replica| replica.view.epoch == segment.epoch);
+        match request {
+            Request::Fetch { with_value: true, .. } | Request::Refetch { .. } => {
+                prefetch.poll(disk, 1, |store| drop(store.get(Table::Current, &segment.key)))
+            }
+            Request::Read { query, with_values, .. } => {
+                let replica = replica()?;
+                let rows = query.slices.iter().map(|slice| slice.limit).max()?.min(tuning.page_rows);
+                prefetch.poll(disk, rows, |store| {
+                    participant.touch_pages(store, tuning, replica, query, *with_values)
+                })
+            }
+            Request::Prepare(prepare) => {
+                let rows = prepare.part.reads.iter().map(|read| read.rows.len() + 1).max().unwrap_or(1);
+                prefetch.poll(disk, rows, |store| participant.touch_part(store, &prepare.part))
+            }
+            Request::Decide { writes: Some(writes), .. } => {
+                prefetch.poll(disk, 1, |store| touch_keys(store, writes))
+            }
+            Request::Pull(cursor) => {
+                let replica = replica().filter(|replica| replica.is_source(*me))?;
+                let rows = tuning.chunk_rows * usize::from(cursor.scale) + 1;
+                prefetch.poll(disk, rows, |store| drop(rows_of_chunk(store, tuning, replica, cursor)))
+            }
+            Request::Changes(query) => {
+                prefetch.poll(disk, tuning.chunk_rows, |store| drop(read_changes(store, query, query.until)))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Participant {
+    fn touch_pages(
+        &self,
+        store: &dyn Store,
+        tuning: &Tuning,
+        replica: &Replica,
+        query: &Query,
+        with_values: bool,
+    ) {
+        let mut rows = 0;
+        let mut bytes = 0;
+        for slice in query.slices.iter().filter(|slice| slice.limit > 0) {
+            let has_room = rows < tuning.page_rows && bytes < tuning.chunk_bytes;
+            if !has_room || !with_values && self.has_nothing_new(replica, &slice.range) {
+                continue;
+            }
+            let mut live = 0;
+            self.tombstone_runs.preview(store, &slice.range, slice.direction, query.at, |key, record| {
+                let (version, value) = parse(record);
+                // In the other modes, a version that is too new has only just replaced one that is still in memory.
+                if version.at > query.at && query.mode == ReadMode::Past {
+                    history::as_of(store, key, version.at, query.at);
+                }
+                live += usize::from(
+                    version.is_live() && (version.at <= query.at || query.mode == ReadMode::Latest),
+                );
+                rows += 1;
+                bytes += size_of_row(key, if slice.values { value } else { &[] });
+                let goes_on = live < slice.limit && rows < tuning.page_rows && bytes < tuning.chunk_bytes;
+                if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+        }
+    }
+
+    /// The written keys are needed even if the locks can be granted without them, since the commit will replace them.
+    fn touch_part(&self, store: &dyn Store, part: &TxnPart) {
+        touch_keys(store, &part.writes);
+        for read in &part.reads {
+            let go_on = |_: &[u8], _: &[u8]| ControlFlow::Continue(());
+            self.tombstone_runs.preview(store, &read.range, Direction::Ascending, Timestamp::MAX, go_on);
+        }
+    }
+}
+
+fn touch_keys(store: &dyn Store, writes: &[Write]) {
+    for write in writes {
+        store.get(Table::Current, &write.key);
+    }
+}

@@ -183,7 +183,8 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         false => (NeedsPerson, otherwise),
     };
     let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
-    let is_short = |segment: &Segment| segment.serves() && segment.count(ReplicaStatus::Voting) < replicas;
+    let is_short = |segment: &Segment| segment.serves() && segment.voters() < replicas;
+    let is_whole_but_stuck = |segment: &Segment| !segment.serves() && !lacks_disks(segment);
     let has_lost_one = |segment: &Segment| segment.members.iter().any(|member| member.is_gone);
     let too_soon_to_tell =
         (Mending, "Their nodes fell silent only seconds ago, and may be back by themselves.");
@@ -205,12 +206,19 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         ),
         (
             "Most disks are too old for",
-            ranges(&|segment| !segment.serves() && !lacks_disks(segment) && segment.is_outdated),
+            ranges(&|segment| is_whole_but_stuck(segment) && segment.is_outdated),
             (NeedsPerson, "Start their nodes on their latest disks, or see what `torc recover` offers."),
         ),
         (
+            "Only thin members answer, which lack the older data of",
+            ranges(&needs_full_copy),
+            (NeedsPerson, "Bring a node with a full copy back, or see what `torc recover` offers."),
+        ),
+        (
             "No majority has caught up yet with",
-            ranges(&|segment| !segment.serves() && !lacks_disks(segment) && !segment.is_outdated),
+            ranges(&|segment| {
+                is_whole_but_stuck(segment) && !segment.is_outdated && !needs_full_copy(segment)
+            }),
             (Mending, "All their nodes are running."),
         ),
         (
@@ -222,8 +230,13 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
             },
         ),
         (
+            "Thin members vote in place of absent nodes for",
+            ranges(&|segment| segment.serves() && segment.count(ReplicaStatus::Thin) > 0),
+            (Mending, "Unless those come back, the ring makes new full copies."),
+        ),
+        (
             "Replicas share a host for",
-            ranges(&|segment| most_sharing(segment, host) > 1),
+            ranges(&|segment| segment.holders.is_empty() && most_sharing(segment, host) > 1),
             mended_given(
                 hosts.len(),
                 "Add nodes on other hosts; if their names are alike, give each its own --host.",
@@ -231,7 +244,7 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         ),
         (
             "One site holds too many replicas of",
-            ranges(&|segment| most_sharing(segment, site) > site_limit),
+            ranges(&|segment| segment.holders.is_empty() && most_sharing(segment, site) > site_limit),
             mended_given(seats_within_limit, "Add nodes at the other sites."),
         ),
     ]
@@ -243,18 +256,21 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
     })
 }
 
+fn needs_full_copy(segment: &Segment) -> bool {
+    segment.lost_past.is_some() && (segment.missing().next().is_none() || !segment.may_soon_serve())
+}
+
 /// The machines without which some keys cannot be served.
 fn awaited(topology: &Topology) -> Option<Concern> {
     let stranded = topology.segments.iter().filter(|segment| !segment.serves() && !segment.may_soon_serve());
-    let missing: BTreeSet<Peer> = stranded.flat_map(Segment::missing).collect();
+    let mut missing: BTreeSet<Peer> = stranded.flat_map(Segment::missing).collect();
+    for segment in topology.segments.iter().filter(|segment| needs_full_copy(segment)) {
+        missing.extend(&segment.missing_holders);
+    }
     if missing.is_empty() {
         return None;
     }
-    // A predecessor is no member any more, but may still be somebody's contact.
-    let members = topology.segments.iter().flat_map(|it| &it.members).map(|it| (it.peer.id, &it.location));
-    let contacts = topology.nodes.iter().flat_map(|it| &it.contacts).map(|it| (it.peer.id, &it.location));
-    let locations: HashMap<_, _> = contacts.chain(members).collect();
-    let describe = |peer: &Peer| match locations.get(&peer.id) {
+    let describe = |peer: &Peer| match topology.location_of(peer.id) {
         Some(location) => format!("{} ({})", location.host, peer.address),
         None => peer.address.to_string(),
     };
@@ -309,7 +325,7 @@ mod tests {
     use torc_protocol::report::{ContactReport, Report, SeatReport};
 
     use super::*;
-    use crate::fixtures::{node, seat, topology};
+    use crate::fixtures::{node, seat, thin_seat, topology};
 
     /// Judges a ring of a single segment, of which only some nodes answer.
     #[track_caller]
@@ -348,6 +364,31 @@ mod tests {
             topology([1, 2, 3].map(|at| node(at, [seat.clone()]))).verdict().severity
         };
         assert_eq!([severity(false), severity(true)], [Mending, NeedsPerson]);
+    }
+
+    #[test]
+    fn a_thin_member_counts_as_a_voter_but_not_as_a_replica() {
+        let thin = || [thin_seat([1, 2, 3], 2, 6)];
+        let verdict = topology([1, 2, 3].map(|number| node(number, thin()))).verdict();
+        assert_eq!((verdict.severity, verdict.concerns.len()), (Mending, 1), "{verdict:?}");
+        assert!(verdict.concerns[0].text.starts_with("Thin members vote"));
+        assert!(topology([node(1, thin()), node(3, thin())]).segments[0].serves());
+    }
+
+    #[test]
+    fn names_the_holder_if_only_a_thin_member_is_left() {
+        let verdict = topology([node(3, [thin_seat([1, 2, 3], 2, 6)])]).verdict();
+        let says = |words| verdict.concerns.iter().any(|concern| concern.text.contains(words));
+        assert!(says("Only thin members answer") && says("host-6 (127.0.0.2:6)"), "{verdict:?}");
+    }
+
+    #[test]
+    fn calls_nobody_while_a_survivor_with_a_boot_token_is_being_seated() {
+        let severity = |trusted| {
+            let restarted = SeatReport { voting: false, trusted, ..seat("", "", 1, [1, 2, 3]) };
+            topology([node(1, [seat("", "", 1, [1, 2, 3])]), node(2, [restarted])]).verdict().severity
+        };
+        assert_eq!([severity(true), severity(false)], [Mending, NeedsPerson]);
     }
 
     #[test]

@@ -4,6 +4,7 @@ use torc_protocol::formats::{RELEASE, WIRE};
 use torc_protocol::identity::{Gathering, Location, NodeId, Peer, RingConfig, RingId};
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::report::{Report, SeatReport, Vitals};
+use torc_protocol::time::Timestamp;
 
 use super::Topology;
 
@@ -22,6 +23,10 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         members: members.map(member).into(),
         relieved: Vec::new(),
         thin_seats: Vec::new(),
+        former_locations: Vec::new(),
+        base: Timestamp::ZERO,
+        resolved_ts: Timestamp::ZERO,
+        trusted: false,
         thin: false,
         voting: true,
         complete: true,
@@ -30,6 +35,17 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         outdated: false,
         bytes: 0,
         ops_per_second: 0,
+    }
+}
+
+/// A seat for all keys, in a view whose member on `arc` is thin above the timestamp 100.
+pub fn thin_seat(members: [u16; 3], arc: u8, holder: u16) -> SeatReport {
+    let (holder, location) = member(holder);
+    SeatReport {
+        thin_seats: vec![(arc, holder)],
+        former_locations: vec![(holder.id, location)],
+        base: Timestamp(100),
+        ..seat("", "", 1, members)
     }
 }
 
@@ -58,6 +74,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         lookups_by_hops: Vec::new(),
         contacts: Vec::new(),
         seats: seats.into(),
+        former_copies: Vec::new(),
         copies: Vec::new(),
         intents: 0,
         open_txn_records: 0,

@@ -18,13 +18,13 @@ use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
 
 use tokio::task::{JoinSet, spawn_blocking};
-use torc_protocol::identity::NodeId;
+use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 
 pub use concerns::{Concern, Severity, Verdict};
 pub use moves::Move;
-pub use segments::{Member, ReplicaStatus, Segment};
+pub use segments::{LostPast, Member, ReplicaStatus, Segment};
 pub use traffic::{TrafficSample, client_ops_per_second};
 
 const CALLS_AT_ONCE: usize = 128;
@@ -145,6 +145,14 @@ impl Topology {
         }
         let report = self.nodes.iter().find(|report| report.peer.id == node)?;
         Some(report.client_address.to_string())
+    }
+
+    /// Where a node is or last was, if some view names it.
+    pub fn location_of(&self, node: NodeId) -> Option<&Location> {
+        let members = self.segments.iter().flat_map(|it| &it.members).map(|it| (it.peer.id, &it.location));
+        let seats = self.nodes.iter().flat_map(|it| &it.seats);
+        let former = seats.flat_map(|seat| &seat.former_locations).map(|(id, location)| (*id, location));
+        members.chain(former).find(|(id, _)| *id == node).map(|(_, location)| location)
     }
 
     /// The index of the segment that holds `key`.

@@ -7,6 +7,7 @@ use serde::Serialize;
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
 use torc_protocol::report::{Report, SeatReport};
+use torc_protocol::time::Timestamp;
 
 /// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
 const PASSING_SILENCE: u64 = 10;
@@ -20,8 +21,22 @@ pub struct Segment {
     pub relieved: Vec<Peer>,
     /// Former members that do not answer, while the holder of their seat is not known to have caught up.
     pub missing_predecessors: Vec<Peer>,
+    /// The last full member of each thin seat.
+    pub holders: Vec<Peer>,
+    /// Those of them that do not answer, while only a minority of the members' disks is left.
+    pub missing_holders: Vec<Peer>,
+    /// Set if only a minority of the members' disks is left, and no copy has all that the thin ones lack.
+    pub lost_past: Option<LostPast>,
     /// Whether its members have found that too few of their disks are recent enough to restore it.
     pub is_outdated: bool,
+}
+
+/// The writes above `kept_to` and up to `base` are on no disk that answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LostPast {
+    /// Zero if there is no full copy at all.
+    pub kept_to: Timestamp,
+    pub base: Timestamp,
 }
 
 pub struct Member {
@@ -30,6 +45,8 @@ pub struct Member {
     /// Known only if it answered.
     pub client: Option<SocketAddr>,
     pub status: ReplicaStatus,
+    /// Whether it votes, or will again as soon as it has been seated.
+    pub is_trusted: bool,
     /// Whether it does not answer, and has been silent for longer than a restart takes.
     pub is_gone: bool,
     /// This replica's traffic, in reads of one key.
@@ -39,11 +56,25 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaStatus {
+    /// It votes, and has all the data.
     Voting,
+    /// It votes, but has only the recent writes.
+    Thin,
     /// Its disk has caught up with the group before, but it does not vote now.
     Complete,
     Incomplete,
     Unreachable,
+}
+
+impl ReplicaStatus {
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Voting | Self::Thin)
+    }
+
+    /// Whether its disk is there, and has caught up with its seat at some time.
+    pub fn has_caught_up(self) -> bool {
+        self.votes() || self == Self::Complete
+    }
 }
 
 impl Segment {
@@ -59,6 +90,10 @@ impl Segment {
         self.with(status).count()
     }
 
+    pub fn voters(&self) -> usize {
+        self.members.iter().filter(|member| member.status.votes()).count()
+    }
+
     /// The nodes that do not answer, although their disks may be needed.
     pub fn missing(&self) -> impl Iterator<Item = Peer> {
         self.with(ReplicaStatus::Unreachable)
@@ -70,12 +105,12 @@ impl Segment {
     pub fn may_soon_serve(&self) -> bool {
         let gone = self.members.iter().filter(|member| member.is_gone).count();
         let returning = self.count(ReplicaStatus::Unreachable) - gone;
-        gone + self.missing_predecessors.len() == 0
-            || self.count(ReplicaStatus::Voting) + returning >= self.majority()
+        let trusted = self.members.iter().filter(|member| member.is_trusted).count();
+        gone + self.missing_predecessors.len() == 0 || trusted + returning >= self.majority()
     }
 
     pub fn serves(&self) -> bool {
-        self.count(ReplicaStatus::Voting) >= self.majority()
+        self.voters() >= self.majority()
     }
 }
 
@@ -117,13 +152,19 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     let member = |(arc, (peer, location)): (usize, &(Peer, Location))| {
         let silence = witnesses.iter().filter_map(|seat| seat.silent_secs.get(arc)).max();
         let node = nodes.get(&peer.id);
-        let status = node.map_or(ReplicaStatus::Unreachable, |node| status(node, &range, view.epoch));
+        let mut status = node.map_or(ReplicaStatus::Unreachable, |node| status(node, &range, view.epoch));
+        if status == ReplicaStatus::Voting
+            && view.thin_seats.iter().any(|(thin, _)| usize::from(*thin) == arc)
+        {
+            status = ReplicaStatus::Thin;
+        }
         let seat = node.and_then(|node| node.seats.iter().find(|seat| seat.range.covers(&range)));
         Member {
             peer: *peer,
             location: location.clone(),
             client: node.map(|node| node.client_address),
             status,
+            is_trusted: status.votes() || seat.is_some_and(|seat| seat.trusted),
             is_gone: node.is_none() && silence.is_none_or(|&secs| secs >= PASSING_SILENCE),
             ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),
         }
@@ -136,7 +177,17 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         view.relieved.iter().filter(|(arc, _)| members.get(usize::from(*arc)).is_some_and(is_doubtful));
     let missing_predecessors =
         needed.map(|&(_, peer)| peer).filter(|peer| !nodes.contains_key(&peer.id)).collect();
+    let holders = Vec::from_iter(view.thin_seats.iter().map(|&(_, holder)| holder));
+    let mut missing_holders = Vec::new();
+    let mut lost_past = None;
+    if 2 * members.iter().filter(|member| member.status.has_caught_up()).count() < members.len() {
+        missing_holders.extend(holders.iter().filter(|holder| !nodes.contains_key(&holder.id)));
+        lost_past = find_lost_past(&range, view, nodes);
+    }
     Segment {
+        holders,
+        missing_holders,
+        lost_past,
         is_outdated: witnesses.iter().any(|seat| seat.outdated),
         range,
         epoch: view.epoch,
@@ -145,6 +196,20 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         relieved: view.relieved.iter().map(|&(_, peer)| peer).collect(),
         missing_predecessors,
     }
+}
+
+fn find_lost_past(range: &KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>) -> Option<LostPast> {
+    let members = view.members.iter().map(|(peer, _)| peer);
+    let former = view.relieved.iter().chain(&view.thin_seats).map(|(_, peer)| peer);
+    let mut kept_to = Timestamp::ZERO;
+    for node in members.chain(former).filter_map(|peer| nodes.get(&peer.id)) {
+        let seats = node.seats.iter().map(|seat| (&seat.range, seat.resolved_ts));
+        let copies = node.former_copies.iter().map(|copy| (&copy.range, copy.resolved_ts));
+        for (_, resolved_ts) in seats.chain(copies).filter(|(held, _)| held.covers(range)) {
+            kept_to = kept_to.max(resolved_ts);
+        }
+    }
+    (kept_to < view.base).then_some(LostPast { kept_to, base: view.base })
 }
 
 fn status(node: &Report, range: &KeyRange, epoch: u64) -> ReplicaStatus {

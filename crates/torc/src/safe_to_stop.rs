@@ -59,12 +59,18 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<()> {
     let has_answered = |id: &NodeId| topology.nodes.iter().any(|node| node.peer.id == *id);
     ensure!(stopping.iter().all(has_answered), "these nodes are not all in touch with one ring");
     for segment in &topology.segments {
-        let peers = segment.members.iter().map(|member| &member.peer).chain(&segment.relieved);
+        let peers = segment
+            .members
+            .iter()
+            .map(|member| &member.peer)
+            .chain(&segment.relieved)
+            .chain(&segment.holders);
         let affected: BTreeSet<_> = peers.map(|peer| peer.id).filter(|id| stopping.contains(id)).collect();
         if affected.is_empty() {
             continue;
         }
-        let voting = segment.count(ReplicaStatus::Voting);
+        let voting = segment.voters();
+        let full = segment.count(ReplicaStatus::Voting);
         let members = segment.members.len();
         let keys = abridge::range(&segment.range);
         ensure!(
@@ -73,6 +79,7 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<()> {
             affected.len()
         );
         ensure!(voting == members, "only {voting} of {members} replicas vote for {keys}");
+        ensure!(full == members, "only {full} of {members} voters have a full copy of {keys}");
     }
     Ok(())
 }
@@ -80,7 +87,7 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use torc_protocol::report::SeatReport;
-    use torc_topology::fixtures::{node, seat, topology};
+    use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
     use super::*;
 
@@ -95,5 +102,15 @@ mod tests {
         };
         assert_eq!([1, 2, 3].map(|number| is_safe(&[number])), [true, false, false]);
         assert!(is_safe(&[1, 7]) && !is_safe(&[1, 6]) && !is_safe(&[1, 9]));
+    }
+
+    #[test]
+    fn a_thin_voter_is_no_replica_and_its_holder_is_still_needed() {
+        let member = |number| node(number, [thin_seat([1, 2, 3], 2, 6)]);
+        let topology = topology([member(1), member(2), member(3), node(6, []), node(7, [])]);
+        assert_eq!(
+            [1, 3, 6, 7].map(|id| judge(&topology, &[NodeId(id)]).is_ok()),
+            [false, false, false, true]
+        );
     }
 }

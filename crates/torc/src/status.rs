@@ -81,6 +81,7 @@ fn as_json(topology: &Topology) -> Value {
             "epoch": segment.epoch,
             "bytes": segment.bytes,
             "members": Vec::from_iter(segment.with(ReplicaStatus::Voting).filter_map(|member| member.client)),
+            "thin_voters": Vec::from_iter(segment.with(ReplicaStatus::Thin).filter_map(|member| member.client)),
         })
     };
     let unreachable = |node: &UnreachablePeer| json!({ "peer": node.address, "site": node.location.site, "host": node.location.host, "reason": node.reason });
@@ -193,6 +194,7 @@ fn replicas_of(topology: &Topology, key: &Key) -> String {
 fn describe(member: &Member) -> String {
     let remark = match member.status {
         ReplicaStatus::Voting => "",
+        ReplicaStatus::Thin => "(thin)",
         ReplicaStatus::Complete | ReplicaStatus::Incomplete => "(catching up)",
         ReplicaStatus::Unreachable => "(unreachable)",
     };
@@ -208,16 +210,22 @@ fn table<const COLUMNS: usize>(
 
 #[cfg(test)]
 mod tests {
-    use torc_topology::fixtures::{node, seat, topology};
+    use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
     use super::*;
 
     #[test]
     fn json_has_base64_keys_and_only_the_members_that_vote() {
         let json = as_json(&topology([node(1, [seat("m", "", 7, [1, 2, 3])]), node(2, [])]));
-        let segment =
-            json!({ "start": "bQ==", "end": "", "epoch": 7, "bytes": 0, "members": ["127.0.0.1:1"] });
+        let segment = json!({ "start": "bQ==", "end": "", "epoch": 7, "bytes": 0, "members": ["127.0.0.1:1"], "thin_voters": [] });
         assert_eq!(json["segments"], json!([segment]));
         assert_eq!(json["nodes"][1]["client"], "127.0.0.1:2");
+    }
+
+    #[test]
+    fn json_lists_thin_voters_apart() {
+        let json = as_json(&topology([1, 2, 3].map(|number| node(number, [thin_seat([1, 2, 3], 2, 6)]))));
+        assert_eq!(json["segments"][0]["members"], json!(["127.0.0.1:1", "127.0.0.1:2"]));
+        assert_eq!(json["segments"][0]["thin_voters"], json!(["127.0.0.1:3"]));
     }
 }

@@ -122,7 +122,18 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     for (name, help, value) in [
         ("segments", "Segments that name this node", report.seats.len()),
         ("segments_voting", "Those in which this node has caught up", seats(|seat| seat.voting)),
-        ("segments_short", "Those in which some member does not vote", seats(SeatReport::is_short)),
+        ("segments_thin", "Those of which this node has only the recent writes", seats(|seat| seat.thin)),
+        (
+            "segments_with_thin_seat",
+            "Those in which any member is thin",
+            seats(|seat| !seat.thin_seats.is_empty()),
+        ),
+        (
+            "segments_short",
+            "Those in which some member does not vote or is thin",
+            seats(SeatReport::is_short),
+        ),
+        ("former_copies", "Copies kept for seats that this node has lost", report.former_copies.len()),
         ("segments_without_majority", "Those that cannot serve", seats(SeatReport::lacks_majority)),
         ("contacts", "Peers that this node keeps track of", report.contacts.len()),
         ("contacts_suspected", "Contacts that seem dead", suspected),

@@ -31,6 +31,8 @@ pub enum Loss {
     Lost(Vec<NodeId>),
     /// Keys whose members all run, but on disks that are too old, and whose newer disks will never return.
     Outdated(KeyRange),
+    /// Keys of which only thin copies are left, and at best a full one that has the writes up to `kept_to`.
+    OlderData { range: KeyRange, kept_to: Timestamp },
     /// Keys of which no replica will, and which this node is to found anew with some of the survivors.
     Abandoned { range: KeyRange, survivors: Vec<NodeId> },
 }
@@ -93,6 +95,7 @@ async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl Int
     match loss {
         Loss::Lost(nodes) => node.declare_lost(nodes).await,
         Loss::Outdated(range) => node.declare_outdated(range).await,
+        Loss::OlderData { range, kept_to } => node.declare_older_data_lost(range, kept_to).await,
         Loss::Abandoned { range, survivors } => node.found_anew(range, survivors).await,
     }
     .ok_or(STOPPING)

@@ -39,6 +39,7 @@ pub enum Command {
     WindDown(watch::Sender<bool>),
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
+    DeclareOlderDataLost(KeyRange, Timestamp),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
     WallClock(Timestamp),
@@ -156,6 +157,10 @@ impl Handle {
 
     pub async fn declare_outdated(&self, range: KeyRange) -> Option<()> {
         self.command(Command::DeclareOutdated(range)).await
+    }
+
+    pub async fn declare_older_data_lost(&self, range: KeyRange, kept_to: Timestamp) -> Option<()> {
+        self.command(Command::DeclareOlderDataLost(range, kept_to)).await
     }
 
     pub async fn found_anew(&self, range: KeyRange, survivors: Vec<NodeId>) -> Option<()> {

@@ -215,6 +215,9 @@ impl Driver {
             Command::Hold(at) => self.node.hold(now, at),
             Command::WallClock(wall) => self.node.note_wall_clock(now, wall),
             Command::CpuShare(share) => self.node.note_cpu_share(share),
+            Command::DeclareOlderDataLost(range, kept_to) => {
+                self.node.declare_older_data_lost(now, &range, kept_to)
+            }
             Command::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
             Command::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),

@@ -1,5 +1,7 @@
 //! A graceful leave. The node only says in its descriptor that it is leaving, and the stewards move its seats.
 
+use std::time::Duration;
+
 use super::job::Job;
 use super::state::Maintenance;
 use crate::io::{Io, Stop};
@@ -40,7 +42,19 @@ impl Maintenance {
                 || live.iter().any(|descriptor| !descriptor.leaving && is_outside(descriptor.peer.id))
         };
         let timeout = if needed.iter().any(has_candidate) { LEAVE_TIMEOUT } else { HOPELESS_LEAVE_TIMEOUT };
-        let is_stuck = cx.io.now - self.last_progress > cx.io.tuning.probe_interval * timeout;
+        let patience = cx.io.tuning.probe_interval * timeout + time_to_fill(&cx.io, &needed);
+        let is_stuck = cx.io.now - self.last_progress > patience;
         is_stuck.then_some(Stop::NobodyToTakeOver)
     }
+}
+
+/// A group with a thin seat has all its voters, but is short of full copies, and the leaver has one. That seat is filled
+/// before the leaver's moves, perhaps from another source. So the leaver waits for about twice as long as that should take.
+fn time_to_fill(io: &Io, needed: &[&Replica]) -> Duration {
+    if !needed.iter().any(|replica| replica.view.has_thin_seat() && !replica.is_thin()) {
+        return Duration::ZERO;
+    }
+    let bytes: u64 = needed.iter().map(|replica| replica.stats.bytes).sum();
+    let copy = Duration::from_secs(bytes / io.tuning.copy_bandwidth.max(1));
+    2 * (io.tuning.repair_after + copy) + copy.min(io.tuning.reboot_grace)
 }

@@ -13,6 +13,7 @@ mod offers;
 mod placement;
 mod position;
 mod reconciler;
+mod recovery;
 mod scheduling;
 mod state;
 mod status;

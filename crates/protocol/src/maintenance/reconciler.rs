@@ -66,6 +66,8 @@ pub(super) struct Reconciler {
     pub thin_offer: Option<(ThinOffer, Instant)>,
     pub collector: GarbageCollector,
     pub disk_verdict: DiskVerdict,
+    /// Set if an operator has agreed to go on although no full copy reaches beyond this.
+    pub kept_to: Option<Timestamp>,
     /// Whether this node's last heartbeat said that the segment is quiescent.
     pub is_quiescent: bool,
     /// The last heartbeat in this epoch of each member, this node included, and of each holder of a thin seat.

@@ -4,21 +4,20 @@ use std::collections::BTreeSet;
 use std::task::Poll;
 
 use super::job::{Job, JobEnd};
-use super::placement::spread::Shortfall;
 use super::reconciler::Reconciler;
+use super::recovery::recovery;
 use super::state::Maintenance;
 use super::transfer::anti_entropy::AntiEntropy;
-use super::transfer::catch_up::{CatchUp, DiskVerdict};
+use super::transfer::catch_up::CatchUp;
 use super::transfer::destination::Destination;
 use super::transfer::handoff::{Handoff, HandoffEnd};
 use super::views::change::{ViewChange, ViewChangeEnd};
-use super::views::newcomer::newcomer;
 use super::views::proposal::ViewProposal;
 use crate::quorum::Context;
-use crate::replica::{Failed, Replica, Server};
+use crate::replica::{Failed, Server};
 use crate::ring::Ring;
 use crate::types::{Key, NodeId};
-use crate::wire::{Ballot, Member, Origin, Reason};
+use crate::wire::{Ballot, Reason};
 
 /// In probe intervals: how long a new reconciler listens before it draws conclusions from silence.
 const LISTEN_FOR: u32 = 3;
@@ -149,50 +148,4 @@ fn next_job(
     };
     let change = ViewChange::begin(cx, &server.replicas, key, reconciler.rival, proposal)?;
     Some(Job::ViewChange(Box::new(change)))
-}
-
-/// For a segment without a healthy majority: the recovery that an operator has allowed, if it is still to be done.
-fn recovery(
-    cx: &mut Context,
-    ring: &Ring,
-    replica: &Replica,
-    reconciler: &Reconciler,
-    lost: &BTreeSet<NodeId>,
-) -> Option<ViewProposal> {
-    let view = &replica.view;
-    let is_waited_for = |node: &NodeId| {
-        let is_member = view.member(*node).is_some_and(|member| !member.is_lost());
-        is_member || view.relievers_of(*node).any(|arc| !reconciler.is_complete(view.members[arc].peer.id))
-    };
-    let is_requested = lost.iter().any(is_waited_for) || reconciler.disk_verdict == DiskVerdict::Accepted;
-    // An earlier recovery gave up a majority, and found nobody to take their seats.
-    let is_unfinished = view.members.iter().filter(|member| member.is_lost()).count() > view.slack();
-    let stand_ins = stand_ins(cx, ring, replica, lost);
-    let is_due = is_requested || is_unfinished && !stand_ins.is_empty();
-    is_due.then(|| ViewProposal::Recover { lost: lost.clone(), stand_ins, range: replica.range.clone() })
-}
-
-/// Live nodes for the seats of lost members, as far as there are any.
-fn stand_ins(
-    cx: &mut Context,
-    ring: &Ring,
-    replica: &Replica,
-    lost: &BTreeSet<NodeId>,
-) -> Vec<(usize, Member)> {
-    let mut view = (*replica.view).clone();
-    let mut chosen = Vec::new();
-    let is_given_up = |member: &Member| member.is_lost() || lost.contains(&member.peer.id);
-    for arc in (0..view.members.len()).filter(|&arc| is_given_up(&replica.view.members[arc])) {
-        let is_free = |node| !lost.contains(&node) && view.arc_of(node).is_none();
-        let live = ring.contacts.live(cx).into_iter();
-        let free = live.filter(|descriptor| !descriptor.leaving && is_free(descriptor.peer.id));
-        let best = free.min_by_key(|descriptor| {
-            (Shortfall::with(&view, arc, &descriptor.location), descriptor.load.bytes)
-        });
-        if let Some(descriptor) = best {
-            view.members[arc] = newcomer(&mut cx.io, descriptor, Origin::Excused);
-            chosen.push((arc, view.members[arc].clone()));
-        }
-    }
-    chosen
 }

@@ -8,7 +8,7 @@ use super::transfer::catch_up::DiskVerdict;
 use super::transfer::handoff::Handoff;
 use crate::io::Throttle;
 use crate::replica::Replicas;
-use crate::types::{Instant, Key, KeyRange, NodeId};
+use crate::types::{Instant, Key, KeyRange, NodeId, Timestamp};
 
 #[derive(Debug, Default)]
 pub(crate) struct Maintenance {
@@ -47,6 +47,15 @@ impl Maintenance {
                 && reconciler.disk_verdict == DiskVerdict::Outdated
             {
                 reconciler.disk_verdict = DiskVerdict::Accepted;
+            }
+        }
+    }
+
+    /// Takes an operator's word that no full copy of `range` which reaches beyond `kept_to` will ever return.
+    pub fn give_up_older_data(&mut self, replicas: &Replicas, range: &KeyRange, kept_to: Timestamp) {
+        for replica in replicas.overlapping(range) {
+            if let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) {
+                reconciler.kept_to = Some(kept_to);
             }
         }
     }

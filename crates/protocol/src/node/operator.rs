@@ -29,6 +29,13 @@ impl Node {
         self.maintenance.accept_outdated(&self.server.replicas, range);
     }
 
+    /// Takes an operator's word that these keys are to go on from thin copies, and from a full one that has only the writes
+    /// up to `kept_to`. If that is zero, there is no full copy at all.
+    pub fn declare_older_data_lost(&mut self, now: Instant, range: &KeyRange, kept_to: Timestamp) {
+        self.cx.io.now = now;
+        self.maintenance.give_up_older_data(&self.server.replicas, range, kept_to);
+    }
+
     /// Asks the whole ring to keep `at` readable for another [`HOLD_LASTS`].
     pub fn hold(&mut self, now: Instant, at: Timestamp) {
         self.cx.io.now = now;

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::state_machine::Node;
-use crate::types::{ContactReport, Instant, RELEASE, Report, SeatReport, Vitals, WIRE};
-use crate::wire::{Message, NodeDescriptor};
+use crate::types::{
+    ContactReport, FormerCopy, Instant, RELEASE, Report, SeatReport, Timestamp, Vitals, WIRE,
+};
+use crate::wire::{Message, NodeDescriptor, View};
 
 impl Node {
     /// Asks the node at `address` for its report, once. It may come as an [`Output::Report`](crate::Output).
@@ -17,6 +19,14 @@ impl Node {
 
     pub fn set_vitals(&mut self, vitals: Vitals) {
         self.vitals = vitals;
+    }
+
+    fn former_copies(&self) -> Vec<FormerCopy> {
+        let me = self.cx.io.me;
+        let is_former = |view: &View| view.mentions(me.peer.id) && view.arc_of(me.peer.id).is_none();
+        let kept = self.server.replicas.iter().filter(|it| is_former(&it.view) && it.is_source(me));
+        kept.map(|it| FormerCopy { range: it.range.clone(), resolved_ts: it.watermarks.resolved_ts })
+            .collect()
     }
 
     pub fn report(&self) -> Report {
@@ -43,9 +53,17 @@ impl Node {
                 .collect(),
             relieved: replica.view.relieved().collect(),
             thin_seats: replica.view.thin_seats().collect(),
+            former_locations: replica.view.former_locations(),
+            base: replica.view.lowest_base(),
             thin: replica.is_thin(),
+            resolved_ts: if replica.is_source(cx.io.me) {
+                replica.watermarks.resolved_ts
+            } else {
+                Timestamp::ZERO
+            },
             voting: replica.is_serving(cx.io.me) && replica.is_catch_up_durable(&cx.io),
             complete: replica.is_complete(cx.io.me) && replica.is_catch_up_durable(&cx.io),
+            trusted: replica.is_trusted_member(&cx.io),
             healthy: maintenance.healthy_members(cx, replica),
             silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
             outdated: maintenance.is_outdated(replica),
@@ -77,6 +95,7 @@ impl Node {
             lookups_by_hops: ring.lookups_by_hops.into(),
             contacts: ring.contacts.all().map(contact).collect(),
             seats: seats.collect(),
+            former_copies: self.former_copies(),
             copies: maintenance.copies(),
             intents: server.participant.intents.len(),
             open_txn_records: server.manager.open_txn_records().len(),

@@ -26,7 +26,7 @@ impl Replica {
         self.is_voter(io.me) || self.has_kept_everything(io) && self.was_last_to_hold_seat(io)
     }
 
-    pub(super) fn is_trusted_member(&self, io: &Io) -> bool {
+    pub fn is_trusted_member(&self, io: &Io) -> bool {
         self.is_complete(io.me) && self.is_trusted(io)
     }
 

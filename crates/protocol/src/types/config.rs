@@ -189,6 +189,8 @@ pub enum Bug {
     DoubtKilledPredecessor,
     /// A learner's promise counts only in a roll call, and its restart always leaves a gap.
     OnlyVotersChoose,
+    /// After an operator's recovery, a segment goes on from its thin members without being told to.
+    RecoverFromThinAlone,
     /// A disk passes for intact if it has the token's run, however little of it.
     TokenWithoutPosition,
     /// Every new view throws away the copy that is under way.

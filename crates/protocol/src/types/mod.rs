@@ -31,6 +31,8 @@ pub(crate) use identity::{
 pub(crate) use keys::{Direction, End, Key, KeyRange, Value};
 pub(crate) use range_map::{RangeMap, Ranged};
 pub(crate) use refusals::RefusalReason;
-pub(crate) use report::{Ailment, ContactReport, CopyReport, Purpose, Report, SeatReport, Vitals};
+pub(crate) use report::{
+    Ailment, ContactReport, CopyReport, FormerCopy, Purpose, Report, SeatReport, Vitals,
+};
 pub(crate) use store::{Change, Source, Store, Table, Tidied, decode, encoded_size};
 pub(crate) use time::{Instant, Timestamp};

@@ -9,6 +9,7 @@ use strum::{Display, IntoStaticStr, VariantArray};
 use super::formats::Versions;
 use super::identity::{Location, NodeId, Peer, RingConfig};
 use super::keys::{Key, KeyRange};
+use super::time::Timestamp;
 
 /// A larger offset is pointed out, although it does no harm to data.
 pub const TOLERABLE_CLOCK_OFFSET_MS: u64 = 5000;
@@ -54,6 +55,8 @@ pub struct Report {
     pub contacts: Vec<ContactReport>,
     /// The segments whose newest known view names this node.
     pub seats: Vec<SeatReport>,
+    /// The copies that it keeps as a predecessor, or as the holder of a thin seat.
+    pub former_copies: Vec<FormerCopy>,
     /// The seats that it is copying the data for, in order to take them over.
     pub copies: Vec<CopyReport>,
     /// Transactions that hold locks here.
@@ -174,12 +177,20 @@ pub struct SeatReport {
     pub relieved: Vec<(u8, Peer)>,
     /// The arcs whose members are thin, each with the last full member of that seat, which may still have its copy.
     pub thin_seats: Vec<(u8, Peer)>,
+    /// Where those, and the nodes that were `relieved`, last were.
+    pub former_locations: Vec<(NodeId, Location)>,
+    /// Only full copies have the writes up to this. It is zero if no seat is thin.
+    pub base: Timestamp,
     /// Whether this node's copy lacks the segment's older writes.
     pub thin: bool,
+    /// This node's copy has every write up to this.
+    pub resolved_ts: Timestamp,
     /// Whether this node has caught up since it last started, and so votes and answers.
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.
     pub complete: bool,
+    /// Whether it votes, or can show that its disk has kept everything since it did.
+    pub trusted: bool,
     /// How many members have told this node lately that they vote, itself included.
     pub healthy: usize,
     /// For how many seconds each member has sent no heartbeat, in this epoch and this run of the node.
@@ -194,13 +205,21 @@ pub struct SeatReport {
 }
 
 impl SeatReport {
+    /// Whether some member does not vote, or has only the recent writes.
     pub fn is_short(&self) -> bool {
-        self.healthy < self.members.len()
+        self.healthy < self.members.len() || !self.thin_seats.is_empty()
     }
 
     pub fn lacks_majority(&self) -> bool {
         self.healthy <= self.members.len() / 2
     }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerCopy {
+    pub range: KeyRange,
+    /// It has every write up to this.
+    pub resolved_ts: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -68,13 +68,15 @@ pub(crate) struct Thin {
     pub base: Timestamp,
     /// The last full member in this seat. It keeps its copy, so that it can return without a bulk copy.
     pub holder: Peer,
-    pub holder_site: Arc<str>,
+    pub holder_location: Location,
 }
 
 /// A former holder of a seat, as the last view that seated it had it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Predecessor {
     pub peer: Peer,
+    /// So that an operator can be told which machine is missing, when nobody else remembers it.
+    pub location: Location,
     pub incarnation: Incarnation,
     pub replica_id: ReplicaId,
     /// The `has_gap` of its own origin, which concerns the next predecessor in the list.
@@ -132,20 +134,25 @@ impl Origin {
 impl Member {
     /// How a later view would name this member, once it has been replaced.
     pub fn as_predecessor(&self) -> Predecessor {
-        let has_gap = matches!(self.origin, Origin::Relieves { has_gap: true, .. });
-        Predecessor { peer: self.peer, incarnation: self.incarnation, replica_id: self.replica_id, has_gap }
+        Predecessor {
+            peer: self.peer,
+            location: self.location.clone(),
+            incarnation: self.incarnation,
+            replica_id: self.replica_id,
+            has_gap: matches!(self.origin, Origin::Relieves { has_gap: true, .. }),
+        }
     }
 
     /// This member's stay in the seat, and then the earlier ones that still matter, the most recent first.
     pub fn stays(&self) -> impl Iterator<Item = Predecessor> {
-        [self.as_predecessor()].into_iter().chain(self.predecessors().iter().copied())
+        [self.as_predecessor()].into_iter().chain(self.predecessors().iter().cloned())
     }
 
     /// What a view would say of a thin member that takes this one's seat.
     pub fn thin_successor(&self, base: Timestamp) -> Thin {
         match &self.thin {
             Some(thin) => Thin { base, ..thin.clone() },
-            None => Thin { base, holder: self.peer, holder_site: self.location.site.clone() },
+            None => Thin { base, holder: self.peer, holder_location: self.location.clone() },
         }
     }
 
@@ -214,6 +221,23 @@ impl View {
     /// The arcs of the thin seats, each with the seat's last full member.
     pub fn thin_seats(&self) -> impl Iterator<Item = (u8, Peer)> {
         (0..).zip(&self.members).filter_map(|(arc, member)| Some((arc, member.thin.as_ref()?.holder)))
+    }
+
+    /// Only full copies have the writes up to this. It is zero if no seat is thin.
+    pub fn lowest_base(&self) -> Timestamp {
+        self.members.iter().filter_map(|member| Some(member.thin.as_ref()?.base)).min().unwrap_or_default()
+    }
+
+    /// Where the predecessors and the holders were when they last had their seats.
+    pub fn former_locations(&self) -> Vec<(NodeId, Location)> {
+        let mut locations = Vec::new();
+        for member in &self.members {
+            locations.extend(member.predecessors().iter().map(|it| (it.peer.id, it.location.clone())));
+            if let Some(thin) = &member.thin {
+                locations.push((thin.holder.id, thin.holder_location.clone()));
+            }
+        }
+        locations
     }
 
     pub fn holders(&self) -> impl Iterator<Item = Peer> {

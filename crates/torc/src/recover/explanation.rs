@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::keys::KeyRange;
-use torc_topology::{ReplicaStatus, Segment, Topology, abridge};
+use torc_protocol::report::FormerCopy;
+use torc_protocol::time::Timestamp;
+use torc_topology::{LostPast, Segment, Topology, abridge};
 
 /// Its paragraphs each end in an empty line.
 pub fn of(topology: &Topology, stuck: &[&Segment]) -> String {
@@ -23,19 +25,48 @@ pub fn of(topology: &Topology, stuck: &[&Segment]) -> String {
         let heading = format!("No majority serves {}. {stakes}", segments(ranges.len()));
         text += &paragraph(&heading, describe(ranges));
     }
+    let lost_pasts =
+        stuck.iter().filter_map(|segment| Some(describe_loss(&segment.range, segment.lost_past?)));
+    text += &paragraph(
+        "Thin members have only the recent writes, and no full copy has all the rest. OLDER DATA IS LOST:",
+        lost_pasts.collect(),
+    );
     let heading = "No reachable node holds these keys, so there is nothing to recover them from:";
-    text + &paragraph(heading, describe(&topology.uncovered))
+    text += &paragraph(heading, describe(&topology.uncovered));
+    let heading = "These former members still have older copies of some of them, which --found-anew deletes:";
+    text + &paragraph(heading, former_members(topology))
+}
+
+/// Revisions count microseconds of the ring's time.
+fn describe_loss(range: &KeyRange, LostPast { kept_to, base }: LostPast) -> String {
+    let keys = abridge::range(range);
+    if kept_to == Timestamp::ZERO {
+        return format!("{keys}: EVERYTHING but what was written after revision {}", base.0);
+    }
+    let seconds = (base.0 - kept_to.0) as f64 / 1e6;
+    format!("{keys}: up to {seconds:.1} s of writes, between the revisions {} and {}", kept_to.0, base.0)
+}
+
+fn former_members(topology: &Topology) -> Vec<String> {
+    let is_uncovered = |copy: &FormerCopy| topology.uncovered.iter().any(|range| range.overlaps(&copy.range));
+    let nodes = topology.nodes.iter().filter(|node| node.former_copies.iter().any(is_uncovered));
+    nodes.map(|node| format!("{} at {}", node.location.host, node.peer.address)).collect()
+}
+
+/// The nodes that a recovery of the segment declares lost.
+pub fn to_be_given_up(segment: &Segment) -> BTreeSet<Peer> {
+    segment.missing().chain(segment.missing_holders.iter().copied()).collect()
 }
 
 fn missing_nodes(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
     let mut needed_by = BTreeMap::<Peer, usize>::new();
     for segment in stuck {
-        for peer in segment.missing().collect::<BTreeSet<_>>() {
+        for peer in to_be_given_up(segment) {
             *needed_by.entry(peer).or_default() += 1;
         }
     }
     let describe = |(peer, count): (Peer, usize)| {
-        let name = match location_of(topology, peer) {
+        let name = match topology.location_of(peer.id) {
             Some(Location { host, site }) => format!("{host} (site {site})"),
             None => "a node that was being replaced".to_owned(),
         };
@@ -44,13 +75,6 @@ fn missing_nodes(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
     let mut lines: Vec<_> = needed_by.into_iter().map(describe).collect();
     lines.sort();
     lines
-}
-
-fn location_of(topology: &Topology, peer: Peer) -> Option<&Location> {
-    let members = topology.segments.iter().flat_map(|segment| &segment.members);
-    let members = members.map(|member| (member.peer, &member.location));
-    let silent = topology.silent.iter().map(|contact| (contact.peer, &contact.location));
-    members.chain(silent).find(|(other, _)| other.id == peer.id).map(|(_, location)| location)
 }
 
 fn out_of_reach(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
@@ -73,10 +97,10 @@ fn paragraph(heading: &str, lines: Vec<String>) -> String {
 }
 
 fn stakes(segment: &Segment) -> &'static str {
-    let whole_disks = segment.count(ReplicaStatus::Voting) + segment.count(ReplicaStatus::Complete);
+    let whole_disks = segment.members.iter().filter(|member| member.status.has_caught_up()).count();
     if segment.is_outdated {
         "Most of the disks are older than their seats. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
-    } else if segment.missing().next().is_none() {
+    } else if segment.missing().next().is_none() && segment.lost_past.is_none() {
         "Every member is reachable, so no help is needed."
     } else if whole_disks >= segment.majority() {
         "A majority still has the data. Nothing is lost, unless one of those disks is an old copy."
@@ -89,8 +113,8 @@ fn stakes(segment: &Segment) -> &'static str {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::report::SeatReport;
-    use torc_topology::fixtures::{node, seat, topology};
+    use torc_protocol::report::{Report, SeatReport};
+    use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
     use super::*;
 
@@ -118,6 +142,22 @@ mod tests {
             |complete| stakes(&topology([restarted(1, true), restarted(2, complete)]).segments[0]);
         assert!(with_second_disk(true).contains("Nothing is lost"));
         assert!(with_second_disk(false).contains("MAY BE LOST"));
+    }
+
+    #[test]
+    fn says_how_much_is_lost_if_no_holder_reaches_the_base() {
+        let text = |kept_to: Option<u64>| {
+            let mut nodes = vec![node(3, [thin_seat([1, 2, 3], 2, 6)])];
+            if let Some(kept_to) = kept_to {
+                let copy = FormerCopy { range: KeyRange::ALL, resolved_ts: Timestamp(kept_to) };
+                nodes.push(Report { former_copies: vec![copy], ..node(6, []) });
+            }
+            let topology = topology(nodes);
+            of(&topology, &[&topology.segments[0]])
+        };
+        assert!(text(None).contains("EVERYTHING but") && text(None).contains("host-6 (site site-0)"));
+        assert!(text(Some(99)).contains("between the revisions 99 and 100"));
+        assert!(!text(Some(100)).contains("OLDER DATA"));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use torc_node::Loss;
 use torc_protocol::keys::KeyRange;
-use torc_topology::{Segment, Topology};
+use torc_topology::{LostPast, Segment, Topology};
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
@@ -30,6 +30,9 @@ pub struct Args {
     /// Give up the keys that no reachable node holds, so that their ranges serve again, empty
     #[arg(long)]
     found_anew: bool,
+    /// Let segments go on from their thin members, although no full copy has all the older data
+    #[arg(long)]
+    give_up_older_data: bool,
     /// How long to wait for the segments to serve again
     #[arg(long, value_name = "N", default_value_t = 120)]
     wait_secs: u32,
@@ -41,11 +44,24 @@ pub async fn run(args: Args) -> Result<()> {
     let stuck: Vec<_> = topology.segments.iter().filter(|segment| !segment.serves()).collect();
     print!("{}", explanation::of(&topology, &stuck));
 
-    let lost: BTreeSet<_> = stuck.iter().flat_map(|segment| segment.missing()).map(|peer| peer.id).collect();
+    let given_up = stuck.iter().flat_map(|segment| explanation::to_be_given_up(segment));
+    let lost: BTreeSet<_> = given_up.map(|peer| peer.id).collect();
     let outdated = stuck.iter().filter(|segment| segment.is_outdated);
     let mut losses = Vec::from_iter(outdated.map(|segment| Loss::Outdated(segment.range.clone())));
     if !losses.is_empty() {
         println!("This goes on from the old disks. No later copy of them may ever run again.");
+    }
+    if stuck.iter().any(|segment| segment.lost_past.is_some()) {
+        ensure!(
+            args.give_up_older_data,
+            "nothing was changed; bring back a node with a full copy, or if none ever will return, add --give-up-older-data"
+        );
+        println!("This GIVES UP THE OLDER DATA that is listed above.");
+    }
+    for segment in &stuck {
+        if let Some(LostPast { kept_to, .. }) = segment.lost_past {
+            losses.push(Loss::OlderData { range: segment.range.clone(), kept_to });
+        }
     }
     if !lost.is_empty() {
         println!("This declares the missing nodes lost for good. They must never run with their data again.");

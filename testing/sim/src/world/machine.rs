@@ -332,6 +332,15 @@ impl World {
         }
     }
 
+    pub fn declare_older_data_lost(&mut self, range: &KeyRange, kept_to: Timestamp) {
+        self.note(format_args!("an operator gives up the older data of {range:?} above {kept_to:?}"));
+        // Committed writes are given up.
+        self.ignore_invariants();
+        for id in self.running() {
+            self.feed(id, Input::DeclareOlderDataLost(range.clone(), kept_to));
+        }
+    }
+
     /// Asks the ring, through one node, to keep a revision readable.
     pub fn hold(&mut self, via: MachineId, revision: Revision) {
         self.feed(via, Input::Hold(Timestamp(revision.cast_unsigned())));

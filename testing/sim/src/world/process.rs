@@ -51,6 +51,7 @@ pub(super) enum Input {
     Leave,
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
+    DeclareOlderDataLost(KeyRange, Timestamp),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
     UsurpSequencer,
@@ -116,6 +117,9 @@ impl Process {
                 Input::Synced(ticket) => self.node.synced(now, ticket),
                 Input::Loaded(ticket, rows) => self.node.loaded(now, ticket, rows),
                 Input::DeclareLost(lost) => self.node.declare_lost(now, lost),
+                Input::DeclareOlderDataLost(range, kept_to) => {
+                    self.node.declare_older_data_lost(now, &range, kept_to)
+                }
                 Input::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
                 Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
                 Input::Hold(at) => self.node.hold(now, at),

@@ -11,5 +11,6 @@ mod packets;
 mod recovery;
 mod stranded;
 mod survivors;
+mod thin_recovery;
 mod twins;
 mod views;

@@ -58,6 +58,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::SpeakForAnotherRun
         | Bug::DoubtKilledPredecessor
         | Bug::OnlyVotersChoose
+        | Bug::RecoverFromThinAlone
         | Bug::TokenWithoutPosition
         | Bug::RestartCopies
         | Bug::CompactLocally

@@ -101,7 +101,10 @@ impl<'a, 'b> Group<'a, 'b> {
         let is_due = match self.returned_holder(arc) {
             Some(holder) => !self.is_welcome(arc, holder) || !self.can_spare(arc),
             None if self.is_being_copied(arc) => true,
-            None => io.now - since >= self.patience(load) && !self.waits_for_site(&thin.holder_site, since),
+            None => {
+                io.now - since >= self.patience(load)
+                    && !self.waits_for_site(&thin.holder_location.site, since)
+            }
         };
         // A holder that is heard may still be unable to take its seat, for instance for lack of room.
         let is_overdue = io.now - self.reconciler.opened > io.tuning.site_grace + io.tuning.reboot_grace;

@@ -25,8 +25,8 @@ pub(in crate::maintenance) struct CatchUp(Stage);
 
 #[derive(Debug)]
 enum Stage {
-    /// Asks the members and their predecessors what they have.
-    Asking { call: Call, deadline: Instant },
+    /// Asks the members, their predecessors and the holders of thin seats what they have.
+    Asking { call: Call, asked_at: Instant },
     /// The next step is the last in the list.
     Copying { sources: Sources, steps: Vec<Step>, not_before: Instant },
 }
@@ -45,7 +45,8 @@ enum Step {
 impl CatchUp {
     pub fn begin(cx: &mut Context, replica: &Replica) -> Self {
         let view = &replica.view;
-        let former = view.relieved().map(|(_, peer)| peer).filter(|peer| view.arc_of(peer.id).is_none());
+        let former = view.relieved().map(|(_, peer)| peer).chain(view.holders());
+        let former = former.filter(|peer| view.arc_of(peer.id).is_none());
         let asked: BTreeSet<_> = view.peers().chain(former).collect();
         let call = Call::each(
             cx,
@@ -53,7 +54,7 @@ impl CatchUp {
             &replica.range.start,
             asked.into_iter().map(|peer| (peer, Request::SourceStatus)),
         );
-        Self(Stage::Asking { call, deadline: cx.io.now + TIMEOUT })
+        Self(Stage::Asking { call, asked_at: cx.io.now })
     }
 
     /// Sets `verdict` if it finds that the catch-up cannot succeed without an operator.
@@ -65,12 +66,13 @@ impl CatchUp {
     ) -> Poll<Result<(), Failed>> {
         loop {
             match &mut self.0 {
-                Stage::Asking { call, deadline } => {
-                    if call.poll(cx).is_err() || cx.io.sleep_until(*deadline).is_ready() {
+                Stage::Asking { call, asked_at } => {
+                    if call.poll(cx).is_err() || cx.io.sleep_until(*asked_at + TIMEOUT).is_ready() {
                         return Poll::Ready(Err(Failed));
                     }
                     let needed = if cx.io.planted(Bug::CatchUpFromOne) { 1 } else { call.view().majority() };
-                    let sources = match choose_sources(call.view(), statuses_in(call), needed) {
+                    let is_patient = cx.io.sleep_until(*asked_at + TIMEOUT / 2).is_pending();
+                    let sources = match choose_sources(call.view(), statuses_in(call), needed, is_patient) {
                         SourceChoice::Found(sources) => sources,
                         SourceChoice::Outdated => {
                             *verdict = DiskVerdict::Outdated.max(*verdict);

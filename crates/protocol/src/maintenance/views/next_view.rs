@@ -5,7 +5,7 @@
 
 use super::proposal::ViewProposal;
 use super::quorum::is_roll_call;
-use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender};
+use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender, Timestamp};
 use crate::wire::{Member, Merging, Origin, Reason, View, ViewPromise};
 
 /// A promise, and the run of the member that made it.
@@ -31,7 +31,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             }
             reseat(&mut next, promises)?;
         }
-        ViewProposal::Recover { stand_ins, range, .. } => {
+        ViewProposal::Recover { stand_ins, range, kept_to, .. } => {
             // A member that has not promised would go on waiting for its lost predecessors, and ask for another recovery.
             let has_promised = |node| promises.iter().any(|(from, _)| from.peer.id == node);
             if voters(promises).count() < view.majority() && !is_roll_call(view, has_promised, proposal) {
@@ -40,6 +40,9 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             reseat(&mut next, promises)?;
             give_up(&mut next, promises, stand_ins, proposal);
             next.range = range.clone();
+            for thin in next.members.iter_mut().filter_map(|member| member.thin.as_mut()) {
+                thin.base = thin.base.min(kept_to.unwrap_or(Timestamp::MAX));
+            }
         }
         // Without a majority of voters nothing else may change, because that could leave the only copies behind.
         _ if voters(promises).count() < view.majority() => return None,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::types::{Key, KeyRange, NodeId, Sender};
+use crate::types::{Key, KeyRange, NodeId, Sender, Timestamp};
 use crate::wire::{Member, Merging, Reason, View};
 
 /// What a proposer asks for, unless Paxos obliges it to finish an earlier proposal.
@@ -30,6 +30,8 @@ pub(in crate::maintenance) enum ViewProposal {
         stand_ins: Vec<(usize, Member)>,
         /// The part of the view's range for which the proposer knows of no later view.
         range: KeyRange,
+        /// Set if the operator has also given up the writes between this and the bases of the thin seats.
+        kept_to: Option<Timestamp>,
     },
 }
 

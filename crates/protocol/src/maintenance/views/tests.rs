@@ -108,6 +108,7 @@ fn recover(lost: &[u64], stand_in_for_0: Option<u64>) -> ViewProposal {
         lost: lost.iter().map(|&node| NodeId(node)).collect(),
         stand_ins: stand_in_for_0.map(|node| (0, member(node))).into_iter().collect(),
         range: KeyRange::new("a", "m"),
+        kept_to: None,
     }
 }
 
@@ -334,7 +335,8 @@ fn a_recovery_gives_up_the_named_nodes_and_no_others() {
 #[test]
 fn a_recovery_leaves_out_the_keys_that_have_moved_on() {
     let range = KeyRange::new("f", "m");
-    let proposal = ViewProposal::Recover { lost: [].into(), stand_ins: Vec::new(), range: range.clone() };
+    let proposal =
+        ViewProposal::Recover { lost: [].into(), stand_ins: Vec::new(), range: range.clone(), kept_to: None };
     assert_eq!(next_one(&view(Origin::Established), "lllll", &proposal).range, range);
 }
 

@@ -43,11 +43,13 @@ pub(crate) enum SourceChoice {
     Outdated,
 }
 
-/// `needed` is a majority of the view, unless a bug is planted.
+/// `needed` is a majority of the view, unless a bug is planted. `is_patient` is whether there is still time to wait for
+/// holders, which a roll call asks but does not depend on.
 pub(crate) fn choose_sources(
     view: &View,
     statuses: Vec<(Sender, SourceStatus)>,
     needed: usize,
+    is_patient: bool,
 ) -> SourceChoice {
     let speakers = view.members.iter().filter_map(|member| speaker_for(member, &statuses));
     let mut sources: Vec<_> = speakers.cloned().collect();
@@ -58,18 +60,33 @@ pub(crate) fn choose_sources(
         return SourceChoice::Found(Sources { statuses: sources, is_roll_call: false });
     }
 
-    let mut accounted_for = 0;
+    let mut found = 0;
+    let mut excused = 0;
     for member in &view.members {
         match find_past(member, &statuses) {
-            SeatPast::AccountedFor => accounted_for += 1,
+            SeatPast::Found => found += 1,
+            SeatPast::Excused => excused += 1,
             SeatPast::Missing => {}
             SeatPast::Unknown => return SourceChoice::TooFewAnswers,
         }
     }
-    if accounted_for < view.majority() {
+    if found + excused < view.majority() {
         return SourceChoice::Outdated;
     }
+    // Any majority includes a full copy. Where an operator has given one up, only thin copies may be left.
+    if found < view.majority() {
+        let awaits_holder = view.holders().any(|holder| status_of(holder.id, &statuses).is_none());
+        if is_patient && awaits_holder || !has_older_data(view, &statuses) {
+            return SourceChoice::TooFewAnswers;
+        }
+    }
     SourceChoice::Found(Sources { statuses, is_roll_call: true })
+}
+
+/// Whether some copy has all the writes that the thin members lack.
+fn has_older_data(view: &View, statuses: &[(Sender, SourceStatus)]) -> bool {
+    let whole = statuses.iter().filter(|(_, status)| status.whole);
+    whole.map(|(_, status)| status.watermarks.resolved_ts).max().unwrap_or_default() >= view.lowest_base()
 }
 
 fn status_of(node: NodeId, statuses: &[(Sender, SourceStatus)]) -> Option<&(Sender, SourceStatus)> {
@@ -96,8 +113,10 @@ fn speaker_for<'a>(
 
 /// What a roll call shows about the past of one seat.
 enum SeatPast {
-    /// It is on a disk that has answered, or it was empty, or an operator has given it up.
-    AccountedFor,
+    /// It is on a disk that has answered.
+    Found,
+    /// It was empty, or an operator has given it up.
+    Excused,
     /// Every disk that could have it has answered, and none does.
     Missing,
     /// A disk that may have it has not answered.
@@ -108,11 +127,11 @@ fn find_past(member: &Member, statuses: &[(Sender, SourceStatus)]) -> SeatPast {
     for holder in member.stays().skip(member.is_lost().into()) {
         let Some((_, status)) = status_of(holder.peer.id, statuses) else { return SeatPast::Unknown };
         if status.replica_id == Some(holder.replica_id) {
-            return SeatPast::AccountedFor;
+            return SeatPast::Found;
         }
     }
     match member.origin {
         Origin::Established | Origin::Relieves { is_excused: false, .. } => SeatPast::Missing,
-        _ => SeatPast::AccountedFor,
+        _ => SeatPast::Excused,
     }
 }

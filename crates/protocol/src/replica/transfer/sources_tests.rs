@@ -86,7 +86,7 @@ fn choose(replicas: u64, origins: &[(usize, Origin)], answers: &[(u64, Answer)])
     }
     let view = View { range: KeyRange::ALL, epoch: Epoch(2), members, merging: Merging::No };
     let statuses = answers.iter().map(|&(node, answer)| status(node, answer)).collect();
-    match choose_sources(&view, statuses, view.majority()) {
+    match choose_sources(&view, statuses, view.majority(), false) {
         SourceChoice::Found(sources) if sources.is_roll_call() => {
             assert_eq!(
                 sources.iter().count(),

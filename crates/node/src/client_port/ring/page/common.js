@@ -29,5 +29,5 @@ export function size(bytes) {
   return `${scaled.toFixed(power && scaled < 100 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-// The class that colours a replica which does not vote.
+// The class that colours a replica which does not vote, or is thin.
 export const flaw = status => ({ voting: "", unreachable: "down" })[status] ?? "short";

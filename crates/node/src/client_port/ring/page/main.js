@@ -37,8 +37,9 @@ function link(ring) {
   const byId = new Map(ring.nodes.map(node => [node.id, node]));
   const segments = ring.segments.map(segment => {
     const seats = segment.seats.map(([id, status, work]) => ({ node: byId.get(id), status, work }));
-    const voting = sum(seats, seat => seat.status === "voting");
-    return { ...segment, seats, voting, work: sum(seats, seat => seat.work) };
+    const full = sum(seats, seat => seat.status === "voting");
+    const voting = full + sum(seats, seat => seat.status === "thin");
+    return { ...segment, seats, full, voting, work: sum(seats, seat => seat.work) };
   });
   return { ...ring, sites, byId, segments, work: sum(segments, segment => segment.work) };
 }

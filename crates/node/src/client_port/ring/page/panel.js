@@ -35,10 +35,11 @@ export function showPanel(ring) {
     ];
   }));
 
-  const short = ring.segments.filter(it => it.voting < ring.replicas).sort((a, b) => a.voting - b.voting);
-  show("short", table(["Short of replicas", "Voting"], short, segment => [
+  const short = ring.segments.filter(it => it.full < ring.replicas).sort((a, b) => a.voting - b.voting || a.full - b.full);
+  show("short", table(["Short of replicas", "Voting", "Full copies"], short, segment => [
     key(segment),
     html("span", { class: 2 * segment.voting > ring.replicas ? "short" : "down" }, `${segment.voting} of ${ring.replicas}`),
+    number(segment.full),
   ], ROWS));
 
   show("moves", table(["Moving", "For", "From", "To"], ring.moves, ({ segment, purpose, from, to }) =>
@@ -82,6 +83,7 @@ function describeSeat(ring, { node, segment, status, work }) {
   const lines = [node.host, `${node.site} · ${node.address}`];
   lines.push(node.figures ? `${health(node)} · holds ${size(node.figures.bytes)}` : health(node));
   if (!segment) return [...lines, "a spare"];
-  const state = flaw(status) === "short" ? "catching up" : `${percent(work, ring.work)} of all work`;
+  const share = `${percent(work, ring.work)} of all work`;
+  const state = { thin: "thin: only recent writes", complete: "catching up", incomplete: "catching up" }[status] ?? share;
   return [...lines, html("br", {}), key(segment), `${size(segment.bytes)} · ${state}`];
 }

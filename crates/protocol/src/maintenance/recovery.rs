@@ -1,0 +1,80 @@
+//! Turns what an operator has given up into a proposal for a segment's next view.
+
+use std::collections::BTreeSet;
+
+use super::placement::spread::Shortfall;
+use super::reconciler::Reconciler;
+use super::transfer::catch_up::DiskVerdict;
+use super::views::newcomer::newcomer;
+use super::views::proposal::ViewProposal;
+use crate::quorum::Context;
+use crate::replica::Replica;
+use crate::ring::Ring;
+use crate::types::{Bug, NodeId, Timestamp};
+use crate::wire::{Member, Origin};
+
+/// For a segment without a healthy majority: the recovery that an operator has allowed, if it is still to be done.
+pub(super) fn recovery(
+    cx: &mut Context,
+    ring: &Ring,
+    replica: &Replica,
+    reconciler: &Reconciler,
+    lost: &BTreeSet<NodeId>,
+) -> Option<ViewProposal> {
+    let view = &replica.view;
+    let is_waited_for = |node: &NodeId| {
+        let is_member = view.member(*node).is_some_and(|member| !member.is_lost());
+        is_member || view.relievers_of(*node).any(|arc| !reconciler.is_complete(view.members[arc].peer.id))
+    };
+    let kept_to =
+        if cx.io.planted(Bug::RecoverFromThinAlone) { Some(Timestamp::ZERO) } else { reconciler.kept_to };
+    let is_requested = lost.iter().any(is_waited_for)
+        || reconciler.disk_verdict == DiskVerdict::Accepted
+        || kept_to.is_some_and(|kept_to| kept_to < view.lowest_base());
+    // An earlier recovery gave up a majority, and found nobody to take their seats.
+    let is_unfinished = view.members.iter().filter(|member| member.is_lost()).count() > view.slack();
+    let stand_ins = stand_ins(cx, ring, replica, lost);
+    let is_due = is_requested || is_unfinished && !stand_ins.is_empty();
+    is_due.then(|| ViewProposal::Recover {
+        lost: lost.clone(),
+        stand_ins,
+        range: replica.range.clone(),
+        kept_to,
+    })
+}
+
+/// Live nodes for the seats of lost members, as far as there are any.
+fn stand_ins(
+    cx: &mut Context,
+    ring: &Ring,
+    replica: &Replica,
+    lost: &BTreeSet<NodeId>,
+) -> Vec<(usize, Member)> {
+    let mut view = (*replica.view).clone();
+    let mut chosen = Vec::new();
+    let is_given_up = |member: &Member| member.is_lost() || lost.contains(&member.peer.id);
+    for arc in (0..view.members.len()).filter(|&arc| is_given_up(&replica.view.members[arc])) {
+        let is_free = |node| !lost.contains(&node) && view.arc_of(node).is_none();
+        let live = ring.contacts.live(cx).into_iter();
+        let free = live.filter(|descriptor| !descriptor.leaving && is_free(descriptor.peer.id));
+        // A thin seat stays thin, or its holder would delete what may be the last full copy. But a thin member begins by
+        // clearing the range, so a node whose copy may be needed can only be a full one.
+        let thin = &replica.view.members[arc].thin;
+        let must_be_full = |node| thin.is_some() && replica.view.mentions(node);
+        let best = free.min_by_key(|descriptor| {
+            (
+                must_be_full(descriptor.peer.id),
+                Shortfall::with(&view, arc, &descriptor.location),
+                descriptor.load.bytes,
+            )
+        });
+        if let Some(descriptor) = best {
+            view.members[arc] = newcomer(&mut cx.io, descriptor, Origin::Excused);
+            if !must_be_full(descriptor.peer.id) {
+                view.members[arc].thin = thin.clone();
+            }
+            chosen.push((arc, view.members[arc].clone()));
+        }
+    }
+    chosen
+}

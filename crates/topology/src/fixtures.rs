@@ -33,6 +33,7 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         healthy: 3,
         silent_secs: Vec::new(),
         outdated: false,
+        covers: Vec::new(),
         bytes: 0,
         ops_per_second: 0,
     }

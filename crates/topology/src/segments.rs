@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::Serialize;
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
-use torc_protocol::report::{Report, SeatReport};
+use torc_protocol::report::{CoverReport, Report, SeatReport};
 use torc_protocol::time::Timestamp;
 
 /// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
@@ -29,6 +29,8 @@ pub struct Segment {
     pub lost_past: Option<LostPast>,
     /// Whether its members have found that too few of their disks are recent enough to restore it.
     pub is_outdated: bool,
+    /// The covers that have their roots here.
+    pub covers: Vec<CoverReport>,
 }
 
 /// The writes above `kept_to` and up to `base` are on no disk that answers.
@@ -190,6 +192,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         lost_past,
         is_outdated: witnesses.iter().any(|seat| seat.outdated),
         range,
+        covers: view.covers.clone(),
         epoch: view.epoch,
         bytes: view.bytes,
         members,

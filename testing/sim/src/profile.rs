@@ -67,8 +67,19 @@ impl Profile {
             // A hold outranks a compaction.
             profile.leases = Some(LeaseLoad::draw(dice, !profile.holds_a_revision));
         }
+        if !options.default_tuning && dice.chance(0.6) {
+            cover_eagerly(&mut profile.spec.tuning, dice);
+        }
         profile
     }
+}
+
+/// Has a page or two open a cover, and a few idle seconds close it.
+fn cover_eagerly(tuning: &mut Tuning, dice: &mut Dice) {
+    tuning.cover_segments = dice.one_of([1, 2, 2]);
+    tuning.cover_pages = dice.one_of([1, 1, 2]);
+    tuning.cover_memory = dice.millis(400.0, 10e3);
+    tuning.cover_write_cost = dice.one_of([0, 0, 1]);
 }
 
 fn spec(dice: &mut Dice, options: &Options, faults: &[Fault]) -> RingSpec {

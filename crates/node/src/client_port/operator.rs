@@ -33,7 +33,9 @@ pub enum Loss {
     Outdated(KeyRange),
     /// Keys of which only thin copies are left, and at best a full one that has the writes up to `kept_to`.
     OlderData { range: KeyRange, kept_to: Timestamp },
-    /// Keys of which no replica will, and which this node is to found anew with some of the survivors.
+    /// Keys that are about to lose data in one of these ways, so that no cover may stay over them.
+    Covered(KeyRange),
+    /// Keys of which no replica will return, and which this node is to found anew with some of the survivors.
     Abandoned { range: KeyRange, survivors: Vec<NodeId> },
 }
 
@@ -96,6 +98,7 @@ async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl Int
         Loss::Lost(nodes) => node.declare_lost(nodes).await,
         Loss::Outdated(range) => node.declare_outdated(range).await,
         Loss::OlderData { range, kept_to } => node.declare_older_data_lost(range, kept_to).await,
+        Loss::Covered(range) => node.close_covers(range).await,
         Loss::Abandoned { range, survivors } => node.found_anew(range, survivors).await,
     }
     .ok_or(STOPPING)

@@ -40,6 +40,7 @@ pub enum Command {
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
     DeclareOlderDataLost(KeyRange, Timestamp),
+    CloseCovers(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
     WallClock(Timestamp),
@@ -161,6 +162,10 @@ impl Handle {
 
     pub async fn declare_older_data_lost(&self, range: KeyRange, kept_to: Timestamp) -> Option<()> {
         self.command(Command::DeclareOlderDataLost(range, kept_to)).await
+    }
+
+    pub async fn close_covers(&self, range: KeyRange) -> Option<()> {
+        self.command(Command::CloseCovers(range)).await
     }
 
     pub async fn found_anew(&self, range: KeyRange, survivors: Vec<NodeId>) -> Option<()> {

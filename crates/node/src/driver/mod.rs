@@ -218,6 +218,7 @@ impl Driver {
             Command::DeclareOlderDataLost(range, kept_to) => {
                 self.node.declare_older_data_lost(now, &range, kept_to)
             }
+            Command::CloseCovers(range) => self.node.close_covers(&range),
             Command::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
             Command::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
             Command::DeclareLost(lost) => self.node.declare_lost(now, lost),

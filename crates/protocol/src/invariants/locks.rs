@@ -23,7 +23,10 @@ pub(super) fn check_locks(intents: &Intents) -> Result<(), String> {
             }
         }
     }
-    let locks = intents.writers_in(&KeyRange::ALL).count();
+    let locks = intents.write_locks_in(&KeyRange::ALL).count();
     require!(locks == writes, "there are {locks} write locks for {writes} writes");
+    let roots: usize = intents.iter().map(|intent| intent.part.roots.len()).sum();
+    let intention_locks = intents.writers_in(&KeyRange::ALL).count() - locks;
+    require!(intention_locks == roots, "there are {intention_locks} intention locks for {roots} roots");
     Ok(())
 }

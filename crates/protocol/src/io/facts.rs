@@ -34,6 +34,9 @@ pub enum Fact {
         epoch: u64,
         members: Vec<Run>,
         view: Digest,
+        /// The covers that it lists, and the ranges of those that are open.
+        listed_covers: Vec<Digest>,
+        open_covers: Vec<(KeyRange, Digest)>,
     },
     /// It has accepted a proposal for a segment's next views. No two proposers share such a ballot.
     AcceptedViews {
@@ -88,6 +91,13 @@ impl Facts {
             epoch: view.epoch.0,
             members: view.members.iter().map(|member| (member.peer.id, member.incarnation)).collect(),
             view: Digest::of(view),
+            listed_covers: view.covers.listed.iter().map(Digest::of).collect(),
+            open_covers: view
+                .covers
+                .open
+                .iter()
+                .map(|cover| (cover.range.clone(), Digest::of(cover)))
+                .collect(),
         });
     }
 

@@ -36,13 +36,14 @@ const THIN_OFFER_TIMEOUT: u32 = 3;
 
 impl Maintenance {
     /// Runs at every tick. This node's own balance is seen to only if its groups need nothing more urgent.
-    pub(super) fn make_offers(&mut self, cx: &mut Context, server: &Server, ring: &mut Ring) {
+    pub(super) fn make_offers(&mut self, cx: &mut Context, server: &mut Server, ring: &mut Ring) {
         self.unwilling.retain(|_, until| cx.io.now < *until);
         let contacts = ring.contacts.snapshot(cx);
         let candidates = self.candidates(&cx.io, &contacts, ring);
         let terms = self.balancer.terms(cx, &server.replicas, &candidates);
         ring.update_descriptor(&mut cx.io, |descriptor| descriptor.terms = terms);
 
+        self.keep_covers(cx, server, &candidates);
         let mut offers = self.act_as_steward(cx, server, ring, &candidates);
         if offers.iter().all(|offer| offer.reason == Reason::Balance) && !ring.descriptor.leaving {
             let me = &ring.descriptor;
@@ -58,6 +59,14 @@ impl Maintenance {
             ring.watch(offer.to);
             self.invite(cx, offer, &candidates);
         }
+    }
+
+    fn keep_covers(&mut self, cx: &mut Context, server: &mut Server, candidates: &Candidates) {
+        let distant_writers = server.participant.take_distant_writers();
+        self.covers.tick(cx, &server.replicas, &distant_writers, |cx, replica| {
+            let reconciler = self.reconcilers.get(&replica.range.start);
+            reconciler.is_some_and(|reconciler| is_steward(cx, replica, reconciler, candidates))
+        });
     }
 
     fn candidates<'a>(&self, io: &Io, live: &'a [Arc<NodeDescriptor>], ring: &Ring) -> Candidates<'a> {

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::balance::balancer::Balancer;
+use super::covers::CoverKeeper;
 use super::reconciler::Reconciler;
 use super::transfer::catch_up::DiskVerdict;
 use super::transfer::handoff::Handoff;
 use crate::io::Throttle;
 use crate::replica::Replicas;
 use crate::types::{Instant, Key, KeyRange, NodeId, Timestamp};
+use crate::wire::PageCounts;
 
 #[derive(Debug, Default)]
 pub(crate) struct Maintenance {
@@ -18,6 +20,7 @@ pub(crate) struct Maintenance {
     pub(super) downlink: Throttle,
     pub(super) uplink: Throttle,
     pub(super) balancer: Balancer,
+    pub(super) covers: CoverKeeper,
     /// Nodes that have declined or ignored an offer, and until when they get no other.
     pub(super) unwilling: BTreeMap<NodeId, Instant>,
     /// Nodes that an operator has given up.
@@ -58,6 +61,15 @@ impl Maintenance {
                 reconciler.kept_to = Some(kept_to);
             }
         }
+    }
+
+    pub fn on_wide_pages(&mut self, now: Instant, listing: KeyRange, pages: PageCounts) {
+        self.covers.on_wide_pages(now, listing, pages);
+    }
+
+    /// Has the covers over `range` closed, as far as their roots are here.
+    pub fn close_covers(&mut self, range: &KeyRange) {
+        self.covers.close_over(range);
     }
 
     pub(super) fn handoffs(&self) -> impl Iterator<Item = &Handoff> {

@@ -76,6 +76,7 @@ impl Maintenance {
     /// The step of the maintenance task.
     pub fn advance(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring) {
         self.advance_jobs(cx, server, ring);
+        self.covers.advance(cx);
         if cx.io.sleep_until(self.next_collection).is_ready() && self.collect_a_little(&mut cx.io, server) {
             self.next_collection = cx.io.now + GC_PAUSE;
             cx.io.wake_at(self.next_collection);

@@ -102,6 +102,9 @@ impl Node {
             Message::Follow { call, topic, after } => {
                 self.add_follower(topic, Follower::Child(Caller { peer: from.peer, call }), after)
             }
+            Message::WidePages { listing, pages } => {
+                self.maintenance.on_wide_pages(cx.io.now, listing, pages)
+            }
 
             Message::Enquiry => {
                 let report = Box::new(self.report());

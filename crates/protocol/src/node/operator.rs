@@ -36,6 +36,12 @@ impl Node {
         self.maintenance.give_up_older_data(&self.server.replicas, range, kept_to);
     }
 
+    /// Closes the covers over `range` whose roots this node holds. That must come before any data there is given up,
+    /// since the view that follows may not know of them.
+    pub fn close_covers(&mut self, range: &KeyRange) {
+        self.maintenance.close_covers(range);
+    }
+
     /// Asks the whole ring to keep `at` readable for another [`HOLD_LASTS`].
     pub fn hold(&mut self, now: Instant, at: Timestamp) {
         self.cx.io.now = now;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use super::state_machine::Node;
 use crate::types::{
-    ContactReport, FormerCopy, Instant, RELEASE, Report, SeatReport, Timestamp, Vitals, WIRE,
+    ContactReport, CoverReport, FormerCopy, Instant, RELEASE, Report, SeatReport, Timestamp, Vitals, WIRE,
 };
-use crate::wire::{Message, NodeDescriptor, View};
+use crate::wire::{Cover, Message, NodeDescriptor, View};
 
 impl Node {
     /// Asks the node at `address` for its report, once. It may come as an [`Output::Report`](crate::Output).
@@ -67,6 +67,7 @@ impl Node {
             healthy: maintenance.healthy_members(cx, replica),
             silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
             outdated: maintenance.is_outdated(replica),
+            covers: covers_rooted_in(&replica.view),
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,
         });
@@ -103,4 +104,13 @@ impl Node {
             sequencer: cx.io.appointments.sequencer().map(|sequencer| sequencer.peer),
         }
     }
+}
+
+fn covers_rooted_in(view: &View) -> Vec<CoverReport> {
+    let report = |cover: &Cover| CoverReport {
+        range: cover.range.clone(),
+        since: cover.since.0,
+        is_open: view.covers.open.contains(cover),
+    };
+    view.covers.listed.iter().filter(|cover| view.range.contains(&cover.root)).map(report).collect()
 }

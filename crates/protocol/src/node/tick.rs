@@ -33,6 +33,7 @@ impl Node {
         cx.flow.stall_breaker.tick(cx.io.now);
         cx.flow.bulk_limiter.tick(&mut cx.io, &cx.flow.load_shedder);
         cx.peers.views.forget_old_lookups(cx.io.now);
+        cx.peers.wide_pages.report(&mut cx.io, &mut cx.peers.views);
         server.participant.forget_stale_readers(&mut cx.io);
         server.stamps.forget_old(&mut cx.io);
         Succession::tick(cx, ring);

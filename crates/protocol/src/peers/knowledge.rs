@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::detector::Detector;
 use super::popular_pages::PopularPages;
 use super::view_cache::ViewCache;
+use super::wide_pages::WidePages;
 use crate::types::Instant;
 use crate::wire::View;
 
@@ -13,6 +14,7 @@ pub(crate) struct Peers {
     pub detector: Detector,
     pub views: ViewCache,
     pub popular_pages: PopularPages,
+    pub wide_pages: WidePages,
 }
 
 impl Peers {

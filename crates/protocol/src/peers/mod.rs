@@ -6,6 +6,7 @@ mod knowledge;
 mod popular_pages;
 mod silences;
 mod view_cache;
+mod wide_pages;
 
 pub(crate) use knowledge::Peers;
 pub(crate) use view_cache::Tile;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::io::Io;
 use crate::types::{Direction, End, Instant, Key, KeyRange, RangeMap, Ranged};
-use crate::wire::{Epoch, Heat, TaskId, View};
+use crate::wire::{Cover, Epoch, Heat, TaskId, View};
 
 const CAPACITY: usize = 1 << 15;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
@@ -63,6 +63,16 @@ impl ViewCache {
     /// The view whose range ends at `key`.
     pub fn view_below(&self, key: &Key) -> Option<&Arc<View>> {
         self.tiles.below(key).map(|tile| &tile.view)
+    }
+
+    /// The root of an open cover that stands for all of `range`, if it lies at one of the range's ends.
+    pub fn root_in(&self, range: &KeyRange) -> Option<Tile> {
+        [Direction::Descending, Direction::Ascending].into_iter().find_map(|direction| {
+            let view = self.view_at(&range.front(direction))?;
+            let is_fit = |cover: &&Cover| cover.range.covers(range) && range.contains(&cover.root);
+            let cover = view.covers.open.iter().find(is_fit)?;
+            Some(Tile { range: KeyRange::single(&cover.root), view: view.clone() })
+        })
     }
 
     pub fn epoch_at(&self, key: &Key) -> Epoch {
@@ -228,7 +238,13 @@ mod tests {
         let mut learn = |start: &'static str, end: &'static str, epoch| {
             let range = KeyRange::new(start, end);
             let epoch = Epoch(epoch);
-            views.learn(&Arc::new(View { range, epoch, members: Vec::new(), merging: Merging::No }))
+            views.learn(&Arc::new(View {
+                range,
+                epoch,
+                members: Vec::new(),
+                merging: Merging::No,
+                covers: Default::default(),
+            }))
         };
         assert!(learn("a", "z", 1) && learn("a", "m", 3) && learn("a", "z", 2) && !learn("a", "z", 2));
         assert_eq!(["b", "n"].map(|key| views.epoch_at(&key.into())), [Epoch(3), Epoch(2)]);

@@ -8,7 +8,7 @@ use crate::flow::Flow;
 use crate::io::Io;
 use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
-use crate::types::{Direction, Key, KeyRange, NodeId};
+use crate::types::{Direction, Key, KeyRange, NodeId, Transaction};
 use crate::wire::{Health, Member, Shed, View};
 
 pub(crate) struct Context {
@@ -96,9 +96,9 @@ impl Context {
         }
     }
 
-    /// Draws whether load shedding refuses a new request for these ranges. A segment counts as overloaded only as
+    /// Draws whether load shedding refuses a new request for this transaction. A segment counts as overloaded only as
     /// far as its least loaded majority is.
-    pub fn sheds(&mut self, ranges: impl Iterator<Item = KeyRange>) -> bool {
+    pub fn sheds(&mut self, transaction: &Transaction) -> bool {
         if !self.knows_of_overload() {
             return false;
         }
@@ -106,17 +106,35 @@ impl Context {
             let mut sheds: Vec<Shed> = view.peers().map(|peer| self.health_of(peer.id).shed).collect();
             *sheds.select_nth_unstable(view.majority() - 1).1
         };
-        let worst = ranges
+        let worst = self
+            .ranges_asked(transaction)
+            .into_iter()
             .filter_map(|range| self.peers.views.views_in(&range).map(shed_of).max())
             .fold(self.flow.load_shedder.shed(), Shed::max);
         Shed(self.io.rng.u8(..)) < worst
     }
 
-    /// Whether the stall breaker refuses a new request for these ranges, because enough others are stuck already.
-    pub fn waits_for_stalled_segment(&self, mut ranges: impl Iterator<Item = KeyRange>) -> bool {
+    /// Whether the stall breaker refuses a new request for this transaction, because enough others are stuck already.
+    pub fn waits_for_stalled_segment(&self, transaction: &Transaction) -> bool {
         let stall_breaker = &self.flow.stall_breaker;
         stall_breaker.has_too_many_stuck()
-            && ranges
+            && self
+                .ranges_asked(transaction)
+                .into_iter()
                 .any(|range| self.peers.views.views_in(&range).any(|view| stall_breaker.is_stalled(view)))
+    }
+
+    /// Roughly where a transaction will ask. A page that needs no snapshot of its whole range asks only where it begins.
+    fn ranges_asked(&self, transaction: &Transaction) -> Vec<KeyRange> {
+        if let Some(read) = transaction.only_read().filter(|read| read.limit.is_some()) {
+            let front = KeyRange::single(&read.range.front(read.direction));
+            if read.at.is_some() {
+                return vec![front];
+            }
+            if let Some(root) = self.peers.views.root_in(&read.range) {
+                return vec![front, root.range];
+            }
+        }
+        transaction.ranges().collect()
     }
 }

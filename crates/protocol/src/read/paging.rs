@@ -3,7 +3,7 @@
 use std::task::{Poll, ready};
 
 use super::pages::{Combined, ReplicaReply, combine_next};
-use super::round::{Extent, Round, RoundStatus, Routing, Slices, ViewQuery, refusal_for};
+use super::round::{Round, RoundStatus, Routing, Slices, ViewQuery, refusal_for};
 use super::scan::Scan;
 use crate::io::Io;
 use crate::quorum::Context;
@@ -37,7 +37,9 @@ impl Paging {
                     return Poll::Ready(Ok(()));
                 }
                 self.hold_history_if_slow(&mut cx.io);
-                let slices = ready!(Slices::locate(cx, scans, Extent::NextPages));
+                let slices = ready!(Slices::locate(cx, scans, |cx, scan| {
+                    cx.tile_ahead(&scan.unread, scan.need.direction, scan.width)
+                }));
                 let queries = slices.into_queries(cx, self.routing, &self.mode, self.at);
                 self.round = Some(Round::send(cx, self.routing, queries));
                 continue;

@@ -41,7 +41,7 @@ pub(crate) struct Findings {
 
 #[derive(Debug)]
 enum Step {
-    Choosing(TimestampChoice),
+    Choosing(Box<TimestampChoice>),
     Paging(Paging),
 }
 
@@ -78,7 +78,9 @@ impl Reading {
             Consistency::Snapshot if scans.iter().all(Scan::is_done) || cx.io.planted(Bug::TrustOneRound) => {
                 Step::Paging(Paging::new(cx.io.timestamp(), ReadMode::Latest, routing, Some(cx.io.now)))
             }
-            Consistency::Snapshot => Step::Choosing(TimestampChoice::new(cx.io.now, routing, is_shared)),
+            Consistency::Snapshot => {
+                Step::Choosing(Box::new(TimestampChoice::new(cx.io.now, routing, is_shared)))
+            }
         };
         Self { consistency, scans, routing, began: cx.io.now, is_popular: false, step }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::scan::Scan;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
-use crate::types::{Direction, Peer, Refusal, Sender, Timestamp};
+use crate::types::{Peer, Refusal, Sender, Timestamp};
 use crate::wire::{Member, Query, ReadMode, Reply, Request, Slice, View};
 
 /// How long a reader waits for one view, or for a node that reads on its behalf, before it tries another way.
@@ -33,24 +33,20 @@ pub(super) struct SlicePosition {
     pub rank: usize,
 }
 
-/// How much of each unfinished scan a round covers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Extent {
-    /// The segments whose rows come next.
-    NextPages,
-    /// Those, and every other segment of the range as well, which is asked for no rows.
-    WholeRanges,
-}
-
 /// The slices that a round will ask for, each with the view that holds it.
 pub(super) struct Slices(Vec<(Arc<View>, (Slice, SlicePosition))>);
 
 impl Slices {
-    /// Ready once every view is known.
-    pub fn locate(cx: &mut Context, scans: &[Scan], extent: Extent) -> Poll<Self> {
+    /// Ready once every view is known. `tiles_of` gives first the tiles whose rows come next, in the scan's order. Any
+    /// others are asked for no rows.
+    pub fn locate<'a>(
+        cx: &mut Context,
+        scans: &'a [Scan],
+        mut tiles_of: impl FnMut(&mut Context, &'a Scan) -> Poll<Vec<Tile>>,
+    ) -> Poll<Self> {
         // All the lookups are begun before any is waited for.
         let unfinished = scans.iter().enumerate().filter(|(_, scan)| !scan.is_done());
-        let tilings: Vec<_> = unfinished.map(|(index, scan)| (index, tiles_of(cx, scan, extent))).collect();
+        let tilings: Vec<_> = unfinished.map(|(index, scan)| (index, tiles_of(cx, scan))).collect();
         let mut slices = Vec::new();
         for (index, tiling) in tilings {
             let scan = &scans[index];
@@ -80,18 +76,6 @@ impl Slices {
         };
         View::group(self.0).map(query_for).collect()
     }
-}
-
-/// The tiles that a round asks about one scan, in the order in which it reads them.
-fn tiles_of(cx: &mut Context, scan: &Scan, extent: Extent) -> Poll<Vec<Tile>> {
-    if extent == Extent::NextPages {
-        return cx.tile_ahead(&scan.unread, scan.need.direction, scan.width);
-    }
-    let mut tiles = ready!(cx.tile(&scan.unread));
-    if scan.need.direction == Direction::Descending {
-        tiles.reverse();
-    }
-    Poll::Ready(tiles)
 }
 
 /// What a round asks of one view.

@@ -5,6 +5,7 @@
 
 mod ceiling;
 mod cold_rows;
+mod covers;
 mod gc;
 mod locks;
 mod mvcc;

@@ -4,6 +4,8 @@
 //! or committing at a timestamp *marks* it, which is to move the clock past it, so whatever is prepared afterwards
 //! proposes a later one.
 
+use std::collections::BTreeMap;
+
 use super::replicas::Replicas;
 use super::state::{Contents, Replica};
 use crate::io::{Io, SyncTicket};
@@ -18,7 +20,7 @@ use crate::replica::reads::parked::ParkedRead;
 use crate::replica::reads::recent_writes::RecentWrites;
 use crate::replica::reads::sleepers::Sleepers;
 use crate::replica::reads::stamp_queries::StampQueries;
-use crate::types::{Instant, KeyRange, Source, Timestamp};
+use crate::types::{Instant, Key, KeyRange, Source, Timestamp};
 use crate::wire::{Caller, Intent, Reply, Row};
 
 #[derive(Debug)]
@@ -31,6 +33,7 @@ pub(crate) struct Participant {
     pub(super) sleepers: Sleepers,
     pub stamp_queries: StampQueries,
     pub waiters: Waiters,
+    pub(super) distant_writers: BTreeMap<Key, u32>,
     /// A logged bound on every timestamp that has been marked.
     pub ceiling: Timestamp,
     /// The ceiling before the last raise, and the write that raised it.
@@ -54,6 +57,7 @@ impl Participant {
             sleepers: Sleepers::default(),
             stamp_queries: StampQueries::default(),
             waiters: Waiters::default(),
+            distant_writers: BTreeMap::new(),
             ceiling,
             former_ceiling: (Timestamp::ZERO, io.disk.unsynced().unwrap_or_default()),
             ceiling_at_start: ceiling,

@@ -36,6 +36,14 @@ impl Participant {
         if replica.lacks_room && part.writes.iter().any(Write::needs_room) {
             return io.reply(caller, Reply::NoRoom);
         }
+        // The coordinator may have divided the transaction by an earlier view, which did not list the cover.
+        if prepare.lacks_a_root_in(&replica.view)
+            && !io.planted(Bug::PrepareWithoutRoot)
+            && !io.planted(Bug::NoRootAtHome)
+        {
+            io.count(Event::PrepareLackedRoot);
+            return io.reply(caller, Reply::Conflict);
+        }
         let obstacle = self.intents.most_senior_in_the_way(*id, part);
         if let Some((_, holder)) = obstacle {
             self.intents.note_blocking(holder);
@@ -64,7 +72,7 @@ impl Participant {
 
     /// Takes the locks and proposes a timestamp. The answer leaves once the intent is on disk.
     fn grant(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Prepare) {
-        let Prepare { id, first_tried, anchor, part, is_blind, stamper } = prepare;
+        let Prepare { id, first_tried, anchor, part, is_blind, stamper, .. } = prepare;
         let is_anchor = stamper.is_some() && replica.range.contains(&anchor);
         let found =
             if is_blind { part.blind_keys().map(|key| newest(io, key)).collect() } else { Vec::new() };
@@ -75,6 +83,9 @@ impl Participant {
         }
         if is_anchor && let Some(write) = part.writes.first() {
             replica.stats.traffic.note_stamp(&write.key);
+        }
+        if part.writes.is_empty() {
+            self.note_distant_writer(&part.roots);
         }
         replica.last_activity_ts = replica.last_activity_ts.max(at);
         let intent = Intent {
@@ -125,8 +136,8 @@ impl Participant {
         if *decision != Decision::Abort {
             for Intent { part, stamper, .. } in &intents {
                 let clock = io.timestamp();
-                for write in &part.writes {
-                    self.recent_writes.note_write(io.now, &write.key, stamper, clock);
+                for key in part.written_keys() {
+                    self.recent_writes.note_write(io.now, key, stamper, clock);
                 }
             }
         }

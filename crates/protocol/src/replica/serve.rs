@@ -169,6 +169,12 @@ impl Admitted<'_> {
                 io.reply_synced(caller, Reply::Retained);
             }
 
+            // Covers.
+            Request::Survey(range) => {
+                let activity = participant.survey(io, &range);
+                io.reply(caller, Reply::Surveyed(activity));
+            }
+
             // Views and catching up.
             Request::PromiseView { ballot } => on_view_ballot(io, replica, caller, ballot, None),
             Request::AcceptView { ballot, next } => on_view_ballot(io, replica, caller, ballot, Some(next)),

@@ -36,6 +36,9 @@ impl Server {
     /// Moves on to `view`, if it is news. Returns the range of all the replicas that changed.
     pub fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
         let touched = self.replicas.adopt(io, view)?;
+        if view.covers.clock_floor > Timestamp::ZERO {
+            self.participant.mark(io, view.covers.clock_floor);
+        }
         self.measure(io, &touched);
         // A reader trusts that some member of its majority has noted each write. An evicted member may have been that
         // one, and a thin one cannot take its place, so the others now stand in for it.

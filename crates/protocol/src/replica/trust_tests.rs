@@ -40,7 +40,8 @@ impl Node {
         let peer = self.io.me.peer;
         let members =
             vec![Member { peer, location: Location::default(), incarnation, replica_id, origin, thin: None }];
-        let view = View { range, epoch: Epoch(epoch), members, merging: Merging::No };
+        let view =
+            View { range, epoch: Epoch(epoch), members, merging: Merging::No, covers: Default::default() };
         self.server.adopt(&mut self.io, &Arc::new(view));
     }
 

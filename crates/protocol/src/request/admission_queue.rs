@@ -141,7 +141,7 @@ impl Admitted {
         is_alone: bool,
     ) -> Result<(), RefusalReason> {
         let Arrival { request, transaction, deadline, .. } = arrival;
-        if cx.waits_for_stalled_segment(transaction.ranges()) {
+        if cx.waits_for_stalled_segment(&transaction) {
             return Err(RefusalReason::StalledSegment);
         }
         match Fetch::of(cx.io.now, request, &transaction, deadline, queued) {
@@ -149,7 +149,7 @@ impl Admitted {
                 let admitted = ClientRequest::admit(cx, request, transaction, deadline, queued, is_alone)?;
                 self.client_requests.push(Box::new(admitted));
             }
-            Some(_) if !is_alone && cx.sheds(transaction.ranges()) => {
+            Some(_) if !is_alone && cx.sheds(&transaction) => {
                 return Err(RefusalReason::LoadShedding);
             }
             Some(fetch) => self.fetches.push(fetch),

@@ -126,7 +126,7 @@ impl Transaction {
             .map(|range| Observation { range: range.clone(), rows: Vec::new() })
             .collect();
         let is_plain = !writes.is_empty() && writes.is_sorted_by(|a, b| a.key < b.key);
-        is_plain.then_some(TxnPart { scope: KeyRange::ALL, reads, writes })
+        is_plain.then_some(TxnPart::whole(reads, writes))
     }
 }
 

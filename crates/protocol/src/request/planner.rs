@@ -10,7 +10,7 @@ use super::evaluate::{Evaluation, evaluate, fact_about};
 use crate::io::Io;
 use crate::read::{Consistency, Facts, Findings, Need};
 use crate::txn::Locked;
-use crate::types::{Answer, Instant, KeyRange, Outcome, Refusal, Timestamp, Transaction};
+use crate::types::{Answer, Instant, Outcome, Refusal, Timestamp, Transaction};
 use crate::wire::{KeyMeta, TxnPart};
 
 /// A timestamp further ahead than this cannot have been handed out.
@@ -82,7 +82,7 @@ impl Planner {
         let result = match result {
             Ok(outcome) if !writes.is_empty() => {
                 let reads = present().map(|(_, seen)| seen.observation()).collect();
-                let part = TxnPart { scope: KeyRange::ALL, reads, writes };
+                let part = TxnPart::whole(reads, writes);
                 return Plan::Commit(part, Effects { outcome, key_metas });
             }
             result => result,

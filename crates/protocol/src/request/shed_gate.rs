@@ -30,7 +30,7 @@ impl ShedGate {
             if let Some(retries_at) = self.retries_at {
                 ready!(cx.io.sleep_until(retries_at));
             }
-            if !cx.sheds(transaction.ranges()) {
+            if !cx.sheds(transaction) {
                 return Poll::Ready(Ok(()));
             }
             if !self.may_wait {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use super::roots::with_roots;
 use crate::io::Io;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
@@ -61,13 +62,14 @@ impl Locking {
         sequencer: Option<Sender>,
         first_tried: &mut Option<Timestamp>,
     ) -> Poll<Self> {
+        let whole = &*ready!(with_roots(cx, whole));
         let tiles = ready!(touched_tiles(cx, whole));
         let id = TxnId { at: cx.io.timestamp(), nonce: cx.io.rng.u64(..) };
         let first_tried = *first_tried.get_or_insert(id.at);
         let parts: Vec<TxnPart> = tiles.iter().map(|tile| whole.within(&tile.range)).collect();
         // The hottest written segment becomes the anchor, so that the sequencer's proposals go to few nodes and share
         // their packets. If none is hot, a random choice spreads the work.
-        let written = parts.iter().enumerate().filter(|(_, part)| !part.writes.is_empty());
+        let written = parts.iter().enumerate().filter(|(_, part)| part.written_keys().next().is_some());
         let heats = written
             .filter_map(|(index, part)| Some((cx.peers.views.heat_at(cx.io.now, &part.scope.start)?, index)));
         let hottest = heats.max();
@@ -79,7 +81,8 @@ impl Locking {
         let anchor_tile = &tiles[anchor];
         let begin = |(tile, part): (&Tile, TxnPart)| {
             let anchor = anchor_tile.range.start.clone();
-            let prepare = Prepare { id, first_tried, anchor, part, is_blind, stamper };
+            let roots = whole.roots.clone();
+            let prepare = Prepare { id, first_tried, anchor, part, roots, is_blind, stamper };
             ask(cx, tile, prepare, timeout)
         };
         let parts = tiles.iter().zip(parts).map(begin).collect();
@@ -147,7 +150,8 @@ impl Locking {
             let Poll::Ready(tiles) = touched_tiles(cx, &prepare.part) else { return true };
             for tile in tiles {
                 let anchor = prepare.anchor.clone();
-                let piece = Prepare { part: prepare.part.within(&tile.range), anchor, ..**prepare };
+                let roots = prepare.roots.clone();
+                let piece = Prepare { part: prepare.part.within(&tile.range), roots, anchor, ..**prepare };
                 let (piece, mut call) = ask(cx, &tile, piece, self.timeout);
                 _ = call.poll(cx);
                 let place =
@@ -238,7 +242,7 @@ fn unlock(io: &mut Io, Prepare { id, part, .. }: &Prepare, view: &Arc<View>) {
 
 /// One tile for each view that the transaction touches, just wide enough for all that it does there.
 fn touched_tiles(cx: &mut Context, whole: &TxnPart) -> Poll<Vec<Tile>> {
-    let written = whole.writes.iter().map(|write| KeyRange::single(&write.key));
+    let written = whole.written_keys().map(|key| KeyRange::single(key));
     let ranges =
         whole.reads.iter().map(|read| read.range.clone()).filter(|range| !range.is_empty()).chain(written);
     let mut pieces = Vec::new();

@@ -13,6 +13,7 @@ mod finisher;
 mod locking;
 mod proposing;
 mod recovery;
+mod roots;
 mod sequencing;
 mod succession;
 mod watchdog;

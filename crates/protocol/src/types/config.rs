@@ -67,6 +67,14 @@ pub struct Tuning {
     pub max_requests: usize,
     /// A node that gets this many packets a second, from many peers, has neighbours bundle them.
     pub crowded_packets: u64,
+    /// A listing may get a cover if its first pages have to ask this many segments.
+    pub cover_segments: usize,
+    /// It must have had this many such pages lately.
+    pub cover_pages: u32,
+    /// The time over which a listing's pages and writers are counted. An unused cover is closed after a few of these.
+    pub cover_memory: Duration,
+    /// What a writer's visit to a distant root costs, in messages.
+    pub cover_write_cost: u32,
     /// The answer to a request that has taken this long comes with a trace of where the time went.
     pub trace_after: Duration,
     #[cfg(feature = "planted-bugs")]
@@ -99,6 +107,10 @@ impl Default for Tuning {
             light_work: 200,
             max_requests: 8192,
             crowded_packets: 9000,
+            cover_segments: 4,
+            cover_pages: 16,
+            cover_memory: Duration::from_secs(60),
+            cover_write_cost: 20,
             trace_after: Duration::from_millis(45),
             #[cfg(feature = "planted-bugs")]
             planted_bug: None,
@@ -215,6 +227,25 @@ pub enum Bug {
     TrustWallClock,
     /// A node's clock follows a jump of its monotonic clock.
     CountUnseenTime,
+    /// A replica grants a write under a cover although the transaction does not lock the root.
+    PrepareWithoutRoot,
+    /// A writer in the root's own segment takes no intention lock.
+    NoRootAtHome,
+    /// A cover opens without waiting for the writers that came before it.
+    OpenWithoutDraining,
+    /// A cover opens without raising the root's clocks above the earlier writes.
+    OpenWithoutFloor,
+    /// A cover opens once each segment has chosen a view that lists it, although the old views may still serve.
+    OpenOnChosenViews,
+    /// Only the half with the root lists a cover after a split.
+    SplitForgetsCover,
+    /// A merged view lists only the covers of its left half.
+    MergeForgetsCover,
+    /// A segment stops listing a cover without raising its clocks above the revisions that the cover gave out.
+    UnlistWithoutFloor,
+    /// A segment stops listing a cover once the root has chosen a view without it, although the old view may still
+    /// serve.
+    UnlistOnChosenView,
     /// A transaction record stays open until every segment has confirmed the commit.
     NeverRetain,
     /// One member's word is enough for a thin member's base.

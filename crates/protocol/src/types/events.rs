@@ -33,6 +33,22 @@ pub enum Event {
     SnapshotStamped,
     SnapshotFenced,
     FenceDropped,
+    /// An attempt at a snapshot asked a cover's root in place of the whole range.
+    SnapshotCovered,
+    /// A root was fenced in place of the whole range.
+    RootFenced,
+    /// An attempt to commit took an intention lock on a cover's root.
+    WriteCovered,
+    /// A prepare was refused, since its coordinator had not known of a cover.
+    PrepareLackedRoot,
+    CoverOpened,
+    CoverClosed,
+    /// A segment stopped listing a cover that had been closed.
+    CoverUnlisted,
+    /// A segment that lists a cover was split.
+    CoverSplit,
+    /// Two segments were merged, of which at least one listed a cover.
+    CoverMerged,
     /// A prepare waited behind a fence.
     PrepareDeferred,
     /// A prepare waited for the locks of a junior transaction.

@@ -32,7 +32,7 @@ pub(crate) use keys::{Direction, End, Key, KeyRange, Value};
 pub(crate) use range_map::{RangeMap, Ranged};
 pub(crate) use refusals::RefusalReason;
 pub(crate) use report::{
-    Ailment, ContactReport, CopyReport, FormerCopy, Purpose, Report, SeatReport, Vitals,
+    Ailment, ContactReport, CopyReport, CoverReport, FormerCopy, Purpose, Report, SeatReport, Vitals,
 };
 pub(crate) use store::{Change, Source, Store, Table, Tidied, decode, encoded_size};
 pub(crate) use time::{Instant, Timestamp};

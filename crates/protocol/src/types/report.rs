@@ -200,8 +200,21 @@ pub struct SeatReport {
     /// seats.
     #[serde(default)]
     pub outdated: bool,
+    /// The covers that have their roots here.
+    #[serde(default)]
+    pub covers: Vec<CoverReport>,
     pub bytes: u64,
     pub ops_per_second: u64,
+}
+
+/// A range whose first pages ask one segment in place of all, and whose writers all depend on that segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoverReport {
+    pub range: KeyRange,
+    /// The epoch in which it began, which tells it from other covers of the same range.
+    pub since: u64,
+    /// If not, it is still being opened.
+    pub is_open: bool,
 }
 
 impl SeatReport {

@@ -182,6 +182,14 @@ pub enum ViewCause {
     #[strum(to_string = "a merge that was called off")]
     MergeAbandoned,
     Merge,
+    #[strum(to_string = "a step towards opening a cover")]
+    CoverListed,
+    #[strum(to_string = "the opening of a cover")]
+    CoverOpened,
+    #[strum(to_string = "the closing of a cover")]
+    CoverClosed,
+    #[strum(to_string = "a cover that has been closed")]
+    CoverUnlisted,
     #[strum(to_string = "an operator's recovery")]
     OperatorRecovery,
     /// Paxos obliges a proposer to finish what some member has already accepted, in place of its own proposal.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::epoch::Epoch;
 use super::load::{BalanceHints, Load};
-use super::view::Epoch;
 use crate::types::{Incarnation, Instant, Key, Location, NodeId, Peer, Timestamp};
 
 /// A place on the ring: `arc` whole copies of the key space, and then `key`.

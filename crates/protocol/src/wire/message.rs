@@ -11,6 +11,7 @@ use strum::EnumDiscriminants;
 use super::alert::Alert;
 use super::call::{Ballot, CallId};
 use super::changes::{ChangePage, ChangeQuery};
+use super::cover::{PageCounts, RangeActivity};
 use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply, Pulse};
 use super::heartbeat::Heartbeat;
 use super::holds::Holds;
@@ -176,6 +177,12 @@ pub(crate) enum Message {
         after: Timestamp,
     },
 
+    /// Tells those who decide on a listing's cover how much use it has had, or would have had.
+    WidePages {
+        listing: KeyRange,
+        pages: PageCounts,
+    },
+
     /// Asks for a `Report`, on behalf of an operator.
     Enquiry,
     Report(Box<Report>),
@@ -258,6 +265,9 @@ pub(crate) enum Request {
     PromiseVotes { id: TxnId, ballot: Ballot },
     /// Paxos phase 2 of the choice of a transaction's outcome.
     AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
+
+    /// Asks one member how this range is being written, before a cover is put over it.
+    Survey(KeyRange),
 
     /// Paxos phase 1 of the choice of the next view.
     PromiseView { ballot: Ballot },
@@ -397,6 +407,9 @@ pub(crate) enum Reply {
     Closed(Decision),
     /// The transaction is below the transaction GC timestamp. That never means that it aborted.
     Forgotten,
+
+    /// Answers a `Survey`.
+    Surveyed(RangeActivity),
 
     PromisedView(ViewPromise),
     /// The proposal is accepted. Unless the member is continuous, that counts only in a roll call.

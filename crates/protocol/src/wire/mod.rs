@@ -3,6 +3,8 @@
 mod alert;
 mod call;
 mod changes;
+mod cover;
+mod epoch;
 mod gossip;
 mod heartbeat;
 mod holds;
@@ -20,6 +22,8 @@ mod view;
 pub(crate) use alert::{Alert, Reach};
 pub(crate) use call::{Ballot, CallId, Caller, TaskId};
 pub(crate) use changes::{ChangePage, ChangeQuery};
+pub(crate) use cover::{Cover, Covers, PageCounts, RangeActivity};
+pub(crate) use epoch::Epoch;
 pub(crate) use gossip::{
     Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, Pulse, RingPlace, Shed, Symptoms,
 };
@@ -41,4 +45,4 @@ pub(crate) use txn::{
     Write,
 };
 pub(crate) use txn_state::{AcceptorState, Intent, IntentKey, Retained, TxnRecord, TxnRecordRow};
-pub(crate) use view::{Epoch, Member, Merging, Origin, Predecessor, View, ViewRef};
+pub(crate) use view::{Member, Merging, Origin, Predecessor, View, ViewRef};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::call::Ballot;
 use super::row::{Row, Version, size_of_row};
+use super::view::View;
 use crate::types::reserved::RENEWALS;
 use crate::types::{Key, KeyRange, LeaseId, Sender, Timestamp, Value};
 
@@ -56,9 +57,22 @@ pub(crate) struct TxnPart {
     pub scope: KeyRange,
     pub reads: Vec<Observation>,
     pub writes: Vec<Write>,
+    /// The roots of the covers that the transaction writes under. It takes an intention lock on each, which conflicts
+    /// with no writer, but counts as a write for a reader who is choosing a snapshot.
+    pub roots: Vec<Key>,
 }
 
 impl TxnPart {
+    /// The whole of a transaction, before it is divided among its segments.
+    pub fn whole(reads: Vec<Observation>, writes: Vec<Write>) -> Self {
+        Self { scope: KeyRange::ALL, reads, writes, roots: Vec::new() }
+    }
+
+    /// The keys at which a snapshot must notice it.
+    pub fn written_keys(&self) -> impl Iterator<Item = &Key> {
+        self.writes.iter().map(|write| &write.key).chain(&self.roots)
+    }
+
     pub fn weight(&self) -> usize {
         let read = |read: &Observation| 2 * read.range.start.len() + Row::weigh(&read.rows);
         Write::weigh(&self.writes) + self.reads.iter().map(read).sum::<usize>()
@@ -73,6 +87,7 @@ impl TxnPart {
             scope: self.scope.intersect(range),
             reads: self.reads.iter().filter(|read| read.range.overlaps(range)).map(clip).collect(),
             writes: self.writes.iter().filter(|write| range.contains(&write.key)).cloned().collect(),
+            roots: self.roots.iter().filter(|root| range.contains(root)).cloned().collect(),
         }
     }
 
@@ -93,9 +108,9 @@ impl TxnPart {
     }
 
     pub fn writes_in(&self, ranges: &[KeyRange]) -> bool {
-        ranges.iter().any(|range| {
-            range.overlaps(&self.scope) && self.writes.iter().any(|row| range.contains(&row.key))
-        })
+        ranges
+            .iter()
+            .any(|range| range.overlaps(&self.scope) && self.written_keys().any(|key| range.contains(key)))
     }
 }
 
@@ -115,6 +130,8 @@ pub(crate) struct Prepare {
     /// The replicas of this key are the transaction's managers.
     pub anchor: Key,
     pub part: TxnPart,
+    /// The roots that the transaction locks, in this part or in others.
+    pub roots: Vec<Key>,
     /// Nothing was read beforehand, so the reply must say which versions are there.
     pub is_blind: bool,
     /// A promise to commit only with a stamp from this run, taken once every lock is held.
@@ -125,6 +142,12 @@ impl Prepare {
     /// The lower, the more senior.
     pub fn seniority(&self) -> (Timestamp, TxnId) {
         (self.first_tried, self.id)
+    }
+
+    /// Whether it writes under one of the view's covers without locking the root.
+    pub fn lacks_a_root_in(&self, view: &View) -> bool {
+        let mut needed = self.part.writes.iter().flat_map(|write| view.covers.roots_over(&write.key));
+        needed.any(|root| !self.roots.contains(root))
     }
 }
 

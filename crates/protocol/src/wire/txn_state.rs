@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::call::Ballot;
+use super::epoch::Epoch;
 use super::txn::{Decision, Proposal, Stamper, TxnId, TxnPart};
-use super::view::Epoch;
 use crate::types::{Instant, Key, KeyRange, Peer, Timestamp};
 
 /// A prepared transaction's reads and writes in one segment. The replica holds their locks until it is decided.

@@ -4,17 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::cover::{Cover, Covers};
+use super::epoch::Epoch;
 use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Timestamp};
-
-/// Of two views that share a key, the later has the higher epoch. The first view's is 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Epoch(pub u64);
-
-impl Epoch {
-    pub fn next(self) -> Self {
-        Epoch(self.0.saturating_add(1))
-    }
-}
 
 /// Names a view: the one that held `key` in `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +24,7 @@ pub(crate) struct View {
     pub members: Vec<Member>,
     /// Whether the segment is being merged with a neighbour.
     pub merging: Merging,
+    pub covers: Covers,
 }
 
 /// Two neighbours with the same members are merged in three views: the left one offers, the right one pledges itself,
@@ -251,6 +244,11 @@ impl View {
     /// Whether `node` is a member, a predecessor of one, or the holder of a thin seat.
     pub fn mentions(&self, node: NodeId) -> bool {
         self.arc_of(node).is_some() || self.relievers_of(node).next().is_some() || self.is_holder(node)
+    }
+
+    /// Whether this view, which must hold the cover's root, shows that it has been closed.
+    pub fn has_closed(&self, cover: &Cover) -> bool {
+        self.epoch >= cover.since && !self.covers.listed.contains(cover)
     }
 
     /// Gathers the items that belong to the same view, keeping their order.

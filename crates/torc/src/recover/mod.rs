@@ -3,6 +3,7 @@
 //!
 //! It says first what is at stake, and changes nothing without confirmation.
 
+mod covers;
 mod explanation;
 
 use std::collections::BTreeSet;
@@ -69,6 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if !losses.is_empty() {
         confirm(args.yes)?;
+        covers::close_over(&caller, &args, stuck.iter().map(|segment| &segment.range).collect()).await?;
         declare_until_served(&caller, &args, &topology, &stuck, &losses).await?;
         println!("These segments serve again.");
     } else if stuck.is_empty() && topology.uncovered.is_empty() {
@@ -84,6 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
         println!("No node that does not answer now may ever run with its data again.");
         confirm(args.yes)?;
+        covers::close_over(&caller, &args, topology.uncovered.iter().collect()).await?;
         found_anew(&caller, &args, &topology.uncovered).await?;
         println!("These ranges serve again, empty.");
     }

@@ -1,6 +1,7 @@
 //! The invariants that span nodes and restarts. After every turn a node checks its own state and reports
 //! what it has done, and this compares those facts with all that any node has reported before.
 
+mod covers;
 mod resolved;
 mod views;
 
@@ -12,6 +13,7 @@ use torc_protocol::identity::RingId;
 use torc_protocol::invariants::{Ballot, Digest, Fact, Memory, Transaction};
 use torc_protocol::time::Timestamp;
 
+use covers::{NewestViews, ViewCovers};
 use resolved::ResolvedTimestamps;
 use views::{Views, Vouched};
 
@@ -38,6 +40,7 @@ impl Invariants {
 #[derive(Default)]
 struct RingRecord {
     views: Views,
+    newest_views: NewestViews,
     resolved: ResolvedTimestamps,
     proposed_views: BTreeMap<Ballot, Digest>,
     proposed_votes: BTreeMap<(Transaction, Ballot), Digest>,
@@ -47,7 +50,10 @@ struct RingRecord {
 impl RingRecord {
     fn check(&mut self, node: &Node, run: &mut RunRecord, fact: Fact) -> Result<(), String> {
         match fact {
-            Fact::AdoptedView { range, epoch, members, view } => self.views.add(range, epoch, members, view),
+            Fact::AdoptedView { range, epoch, members, view, listed_covers: listed, open_covers: open } => {
+                self.views.add(range.clone(), epoch, members, view)?;
+                self.newest_views.add(ViewCovers { range, epoch, listed, open })
+            }
             Fact::AcceptedViews { ballot, views } => {
                 agree(&mut self.proposed_views, ballot, views, "a ballot has two views")
             }

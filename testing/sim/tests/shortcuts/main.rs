@@ -77,6 +77,15 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::ChangesFromOneReplica
         | Bug::ChangesEndWithFirstPage
         | Bug::WatchFromOwnClock
+        | Bug::PrepareWithoutRoot
+        | Bug::NoRootAtHome
+        | Bug::OpenWithoutDraining
+        | Bug::OpenWithoutFloor
+        | Bug::OpenOnChosenViews
+        | Bug::SplitForgetsCover
+        | Bug::MergeForgetsCover
+        | Bug::UnlistWithoutFloor
+        | Bug::UnlistOnChosenView
         | Bug::NeverRetain => return None,
         Bug::BaseWithoutMajority => thin::only_one_survivor_has_the_write,
         Bug::ThinClaimsCursor | Bug::ThinCollectsToBase => thin::an_old_key_is_read_and_created_again,

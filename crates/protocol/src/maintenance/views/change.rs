@@ -15,7 +15,7 @@ use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::replica::Replicas;
 use crate::types::transitions::{Transition, ViewCause};
-use crate::types::{Event, Instant, Key};
+use crate::types::{Bug, Event, Instant, Key};
 use crate::wire::{Ballot, Merging, Message, Reason, Reply, Request, View, ViewPromise};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -71,15 +71,34 @@ impl ViewChange {
         {
             return None;
         }
-        let ballot = cx.io.ballot_above(rival.max(replica.promised()));
-        Some(Self {
-            key: replica.range.start.clone(),
+        Some(Self::ask(cx, view, &replica.range.start, rival.max(replica.promised()), proposal))
+    }
+
+    /// Any node may propose, whether it is a member or not. An outsider cannot tell that a pledge has lapsed, so this
+    /// returns nothing for any view that has one.
+    pub fn begin_as_outsider(
+        cx: &mut Context,
+        view: &Arc<View>,
+        key: &Key,
+        rival: Ballot,
+        proposal: ViewProposal,
+    ) -> Option<Self> {
+        if let Merging::Pledged(_) = view.merging {
+            return None;
+        }
+        Some(Self::ask(cx, view, key, rival, proposal))
+    }
+
+    fn ask(cx: &mut Context, view: &Arc<View>, key: &Key, rival: Ballot, proposal: ViewProposal) -> Self {
+        let ballot = cx.io.ballot_above(rival);
+        Self {
+            key: key.clone(),
             proposal,
             ballot,
             call: Call::everyone(cx, view, key, Request::PromiseView { ballot }),
             phase: Phase::Promising,
             deadline: cx.io.now + TIMEOUT,
-        })
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<ViewChangeEnd> {
@@ -126,10 +145,13 @@ impl ViewChange {
             io.count(Event::RivalClaim);
             return Some((next.clone(), ViewCause::EarlierProposal));
         }
-        let next = next_views(self.call.view(), &promises, &self.proposal)?;
+        let mut next = next_views(self.call.view(), &promises, &self.proposal)?;
         let cause = cause_of(&self.proposal)?;
         if let Some(event) = event_of(cause) {
             io.count(event);
+        }
+        if next.iter().any(|view| !view.covers.listed.is_empty()) {
+            note_reshaped_covers(io, self.call.view(), &mut next, cause);
         }
         Some((next.into_iter().map(Arc::new).collect(), cause))
     }
@@ -140,6 +162,23 @@ impl ViewChange {
             _ => None,
         });
         promises.collect()
+    }
+}
+
+/// Counts a split or a merge under a cover, and spoils it if such a bug is planted.
+fn note_reshaped_covers(io: &mut Io, old: &View, next: &mut [View], cause: ViewCause) {
+    match cause {
+        ViewCause::Split => io.count(Event::CoverSplit),
+        ViewCause::Merge => io.count(Event::CoverMerged),
+        _ => return,
+    }
+    for View { range, covers, .. } in next {
+        if cause == ViewCause::Split && io.planted(Bug::SplitForgetsCover) {
+            covers.retain(|cover| range.contains(&cover.root));
+        }
+        if cause == ViewCause::Merge && io.planted(Bug::MergeForgetsCover) {
+            covers.retain(|cover| old.covers.listed.contains(cover));
+        }
     }
 }
 
@@ -172,6 +211,7 @@ fn cause_of(proposal: &ViewProposal) -> Option<ViewCause> {
         ViewProposal::SetMerging(Merging::No) => ViewCause::MergeAbandoned,
         ViewProposal::SetMerging(_) => ViewCause::MergePrepared,
         ViewProposal::Merge(_) => ViewCause::Merge,
+        ViewProposal::Cover(step) => step.cause(),
         ViewProposal::Recover { .. } => ViewCause::OperatorRecovery,
     })
 }
@@ -183,6 +223,9 @@ fn event_of(cause: ViewCause) -> Option<Event> {
         ViewCause::Leave | ViewCause::Placement | ViewCause::Balance => Some(Event::SeatMoved),
         ViewCause::Split => Some(Event::SegmentSplit),
         ViewCause::Merge => Some(Event::SegmentsMerged),
+        ViewCause::CoverOpened => Some(Event::CoverOpened),
+        ViewCause::CoverClosed => Some(Event::CoverClosed),
+        ViewCause::CoverUnlisted => Some(Event::CoverUnlisted),
         ViewCause::OperatorRecovery => Some(Event::RecoveredByOperator),
         _ => None,
     }

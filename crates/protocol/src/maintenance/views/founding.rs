@@ -17,7 +17,13 @@ use crate::wire::{Epoch, Member, Merging, NodeDescriptor, Origin, View};
 /// Returns nothing until enough nodes have been heard from first-hand.
 pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Option<View> {
     let members = choose_members(cx, ring, replicas, Origin::Founder, |_| true)?;
-    Some(View { range: KeyRange::ALL, epoch: Epoch::default().next(), members, merging: Merging::No })
+    Some(View {
+        range: KeyRange::ALL,
+        epoch: Epoch::default().next(),
+        members,
+        merging: Merging::No,
+        covers: Default::default(),
+    })
 }
 
 /// Returns nothing until enough of the `survivors` have been heard from first-hand.
@@ -36,7 +42,13 @@ pub(crate) fn view_anew(
     let origin = Origin::Refounder { since: whole_buckets(now) };
     // The lost nodes may have been heard from only a moment ago, so being heard from is not enough.
     let members = choose_members(cx, ring, replicas, origin, |node| survivors.contains(&node))?;
-    Some(View { range, epoch: Epoch(now.0 / 1000), members, merging: Merging::No })
+    Some(View {
+        range,
+        epoch: Epoch(now.0 / 1000),
+        members,
+        merging: Merging::No,
+        covers: Default::default(),
+    })
 }
 
 fn choose_members(

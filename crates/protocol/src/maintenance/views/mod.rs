@@ -1,6 +1,7 @@
 //! The proposer's side of a change of view. The acceptor's side is in `replica/view_acceptor.rs`.
 
 pub(super) mod change;
+pub(super) mod cover_steps;
 pub(super) mod founding;
 pub(super) mod newcomer;
 mod next_view;

@@ -6,7 +6,7 @@
 use super::proposal::ViewProposal;
 use super::quorum::is_roll_call;
 use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender, Timestamp};
-use crate::wire::{Member, Merging, Origin, Reason, View, ViewPromise};
+use crate::wire::{Covers, Member, Merging, Origin, Reason, View, ViewPromise};
 
 /// A promise, and the run of the member that made it.
 pub(super) type Promise<'a> = (Sender, &'a ViewPromise);
@@ -43,6 +43,8 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             for thin in next.members.iter_mut().filter_map(|member| member.thin.as_mut()) {
                 thin.base = thin.base.min(kept_to.unwrap_or(Timestamp::MAX));
             }
+            // A later view, which only the lost members knew, may have closed the covers that have their roots here.
+            next.covers.retain(|cover| !view.range.contains(&cover.root));
         }
         // Without a majority of voters nothing else may change, because that could leave the only copies behind.
         _ if voters(promises).count() < view.majority() => return None,
@@ -67,6 +69,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
         ViewProposal::Split(border) => return Some(split(next, border)),
         ViewProposal::SetMerging(merging) => next.merging = *merging,
         ViewProposal::Merge(right) => merge(&mut next, right),
+        ViewProposal::Cover(step) => next.covers = step.applied_to(view)?,
     }
     Some(vec![next])
 }
@@ -136,11 +139,13 @@ fn give_up(next: &mut View, promises: &[Promise], stand_ins: &[(usize, Member)],
 fn split(whole: View, border: &Key) -> Vec<View> {
     let lower = KeyRange::new(whole.range.start.clone(), border.clone());
     let upper = KeyRange { start: border.clone(), end: whole.range.end.clone() };
-    vec![View { range: lower, ..whole.clone() }, View { range: upper, ..whole }]
+    let half = |range| View { covers: whole.covers.within(&range), range, ..whole.clone() };
+    vec![half(lower), half(upper)]
 }
 
 /// A merge is proposed only when every member votes in both halves, so all of them are established.
 fn merge(next: &mut View, right: &View) {
+    next.covers = Covers::of_both(next, right);
     next.range.end = right.range.end.clone();
     next.epoch = next.epoch.max(right.epoch.next());
     for (member, theirs) in next.members.iter_mut().zip(&right.members) {

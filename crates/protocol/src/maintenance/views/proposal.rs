@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::cover_steps::CoverStep;
 use crate::types::{Key, KeyRange, NodeId, Sender, Timestamp};
 use crate::wire::{Member, Merging, Reason, View};
 
@@ -23,6 +24,8 @@ pub(in crate::maintenance) enum ViewProposal {
     SetMerging(Merging),
     /// Merges the segment with its right neighbour, which has pledged itself in this view.
     Merge(Arc<View>),
+    /// Takes a step in the life of a cover.
+    Cover(CoverStep),
     /// Goes on without the nodes that an operator has given up.
     Recover {
         lost: BTreeSet<NodeId>,

@@ -30,7 +30,13 @@ fn member(node: u64) -> Member {
 fn view(origin: Origin) -> View {
     let mut members: Vec<Member> = (0..5).map(member).collect();
     members[0].origin = origin;
-    View { range: KeyRange::new("a", "m"), epoch: Epoch(7), members, merging: Merging::No }
+    View {
+        range: KeyRange::new("a", "m"),
+        epoch: Epoch(7),
+        members,
+        merging: Merging::No,
+        covers: Default::default(),
+    }
 }
 
 fn relieves(nodes: &[u64], evicted: bool, has_gap: bool, is_excused: bool) -> Origin {

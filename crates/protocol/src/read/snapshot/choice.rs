@@ -16,9 +16,10 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use super::fence_request::FenceRequest;
+use super::reach::Reach;
 use crate::io::Io;
 use crate::quorum::{Context, SequencerCall};
-use crate::read::round::{Extent, Round, RoundStatus, Routing, Slices, ViewQuery, refusal_for};
+use crate::read::round::{Round, RoundStatus, Routing, ViewQuery, refusal_for};
 use crate::read::scan::Scan;
 use crate::types::{Event, Instant, Refusal, Sender, Timestamp, trace};
 use crate::wire::{Message, Query, ReadMode, Reply};
@@ -70,6 +71,7 @@ pub(in crate::read) struct TimestampChoice {
     began: Instant,
     failed_attempts: u32,
     failed_fences: u32,
+    reach: Reach,
     stage: Stage,
 }
 
@@ -82,12 +84,28 @@ impl TimestampChoice {
             began: now,
             failed_attempts: 0,
             failed_fences: 0,
+            reach: Reach::default(),
             stage: Stage::Starting,
         }
     }
 
     /// At least one of `scans` must have something to read.
     pub fn advance(&mut self, cx: &mut Context, scans: &[Scan]) -> Poll<Result<Chosen, Refusal>> {
+        let polled = self.poll_stages(cx, scans);
+        if polled.is_pending() && self.should_ask_others(cx, scans) {
+            self.stage = Stage::Starting;
+            return self.advance(cx, scans);
+        }
+        polled
+    }
+
+    /// Whether the attempt is waiting for segments that another attempt could do without.
+    fn should_ask_others(&mut self, cx: &mut Context, scans: &[Scan]) -> bool {
+        let is_checking = matches!(self.stage, Stage::Checking(_));
+        self.reach.come_home_if_late(cx) || is_checking && self.reach.has_missed_a_cover(cx, scans)
+    }
+
+    fn poll_stages(&mut self, cx: &mut Context, scans: &[Scan]) -> Poll<Result<Chosen, Refusal>> {
         loop {
             self.stage = match &mut self.stage {
                 Stage::Starting => ready!(self.begin_attempt(cx, scans)),
@@ -123,6 +141,8 @@ impl TimestampChoice {
                     }
                     _ => self.try_again(&cx.io),
                 },
+                // A root outside the ranges would hold up writers that the reader has nothing to do with.
+                Stage::NeedingFence if self.reach.come_home() => Stage::Starting,
                 Stage::NeedingFence => {
                     Stage::Fencing(ready!(FenceRequest::send(cx, scans, self.failed_fences)))
                 }
@@ -152,7 +172,7 @@ impl TimestampChoice {
     }
 
     fn begin_attempt(&mut self, cx: &mut Context, scans: &[Scan]) -> Poll<Stage> {
-        let slices = ready!(Slices::locate(cx, scans, Extent::WholeRanges));
+        let slices = ready!(self.reach.locate(cx, scans));
         let at = cx.io.timestamp();
         let queries = slices.into_queries(cx, self.routing, &ReadMode::Quiet { but_for: None }, at);
         if take(&mut self.expects_stamps)

@@ -6,7 +6,7 @@ use std::task::{Poll, ready};
 
 use crate::quorum::{Call, Context};
 use crate::read::scan::Scan;
-use crate::types::{Instant, KeyRange, Timestamp};
+use crate::types::{Direction, Instant, KeyRange, Timestamp};
 use crate::wire::{Reply, Request};
 
 /// After so many failures the reader turns to the next member.
@@ -24,7 +24,10 @@ impl FenceRequest {
         let ranges: Vec<KeyRange> =
             scans.iter().filter(|scan| !scan.is_done()).map(|scan| scan.unread.clone()).collect();
         let Some(last) = ranges.iter().max_by_key(|range| &range.end) else { return Poll::Pending };
-        let Some(tile) = ready!(cx.tile(last)).pop() else { return Poll::Pending };
+        let tile = match cx.peers.views.root_in(last) {
+            Some(root) => root,
+            None => ready!(cx.tile_ahead(last, Direction::Descending, 1)).swap_remove(0),
+        };
         let mut members: Vec<_> = tile.view.peers().collect();
         members.sort_by_key(|peer| cx.avoids(peer.id));
         let member = members[failures as usize / FAILURES_PER_MEMBER % members.len()];

@@ -115,6 +115,15 @@ impl Attempt {
             .cloned()
             .collect();
         ranges.sort();
+        ranges.dedup();
+        // A root is fenced in the very view in which its cover is open, so the fence fails if that has been closed.
+        let mut pieces = Vec::new();
+        ranges.retain(|range| {
+            let Some(root) = cx.peers.views.root_in(range) else { return true };
+            pieces.push((root.view, root.range));
+            false
+        });
+        let roots = pieces.len();
         ranges.dedup_by(|next, range| {
             let touches = range.overlaps(next);
             if touches {
@@ -122,10 +131,10 @@ impl Attempt {
             }
             touches
         });
-        let mut pieces = Vec::new();
         for tiling in ranges.iter().map(|range| cx.tile(range)).collect::<Vec<_>>() {
             pieces.extend(ready!(tiling).into_iter().map(|tile| (tile.view, tile.range)));
         }
+        cx.io.events.add(Event::RootFenced, roots as u64);
         let fence = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
             let id = FenceId(cx.io.rng.u64(..));
             let key = ranges[0].start.clone();

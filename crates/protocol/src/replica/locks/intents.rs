@@ -22,6 +22,7 @@ fn of(id: TxnId) -> Range<IntentKey> {
 pub(crate) struct Intents {
     intents: BTreeMap<IntentKey, Intent>,
     write_locks: Locks,
+    intention_locks: Locks,
     key_read_locks: Locks,
     range_read_locks: Vec<(KeyRange, TxnId)>,
     last_stamper: Option<Arc<Sender>>,
@@ -74,10 +75,20 @@ impl Intents {
             for write in &intent.part.writes {
                 self.write_locks.take(&write.key, &lock);
             }
+            for root in &intent.part.roots {
+                self.intention_locks.take(root, &lock);
+            }
         }
     }
 
+    /// The writers that a snapshot of `range` has to reckon with. They include all who write under a cover whose root
+    /// lies there.
     pub fn writers_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
+        self.write_locks.within(range).chain(self.intention_locks.within(range))
+    }
+
+    /// Only the writers that change keys in `range`.
+    pub fn write_locks_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
         self.write_locks.within(range)
     }
 
@@ -93,7 +104,7 @@ impl Intents {
             let ranges = self.range_read_locks.iter().filter(|(range, _)| range.contains(key));
             locks.map(|lock| lock.id).chain(ranges.map(|&(_, reader)| reader))
         });
-        let writers = part.reads.iter().flat_map(|read| self.writers_in(&read.range)).map(|lock| lock.id);
+        let writers = part.reads.iter().flat_map(|read| self.write_locks_in(&read.range)).map(|lock| lock.id);
         let others = writers.chain(against_writes).filter(|&holder| holder != id);
         others
             .map(|holder| {
@@ -142,6 +153,7 @@ impl Intents {
         let id = intent.id;
         let lock = intent.lock(&mut self.last_stamper);
         intent.part.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
+        intent.part.roots.iter().for_each(|root| self.intention_locks.take(root, &lock));
         for Observation { range, .. } in &intent.part.reads {
             match range.only_key() {
                 Some(key) if self.write_locks.on(key).iter().any(|holder| holder.id == id) => {}
@@ -156,6 +168,9 @@ impl Intents {
         let Intent { id, part, .. } = intent;
         for row in &part.writes {
             self.write_locks.release(&row.key, *id);
+        }
+        for root in &part.roots {
+            self.intention_locks.release(root, *id);
         }
         for key in part.reads.iter().filter_map(|read| read.range.only_key()) {
             self.key_read_locks.release(key, *id);
@@ -175,7 +190,7 @@ impl Intent {
 
     /// Its writes, and where their values lie in its record.
     pub fn logged_writes(&self) -> impl Iterator<Item = (&Write, Option<Source>)> {
-        let Intent { id, anchor, epoch, part: TxnPart { scope, reads, writes }, .. } = self;
+        let Intent { id, anchor, epoch, part: TxnPart { scope, reads, writes, .. }, .. } = self;
         let table_key = self.table_key();
         let mut end = encoded_size(&(id, anchor, epoch, scope, reads, writes.len()));
         writes.iter().map(move |write| {
@@ -198,7 +213,7 @@ impl Intent {
     fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {
         let rests = self.part.scope.without(range).map(|rest| self.within(&rest));
         rests
-            .filter(|rest| !rest.part.reads.is_empty() || !rest.part.writes.is_empty())
+            .filter(|rest| !rest.part.reads.is_empty() || rest.part.written_keys().next().is_some())
             .collect::<Vec<_>>()
             .into_iter()
     }
@@ -230,7 +245,7 @@ mod tests {
             anchor: "anchor".into(),
             coordinator: None,
             epoch: Epoch::default(),
-            part: TxnPart { scope: KeyRange::ALL, reads, writes },
+            part: TxnPart::whole(reads, writes),
             stamper: None,
             earliest: Timestamp::ZERO,
             first_tried: Default::default(),

@@ -31,7 +31,7 @@ impl Participant {
             self.mark(io, query.until);
         }
         let mut until = query.until;
-        if let Some(writer) = self.intents.writers_in(&query.range).min_by_key(|writer| writer.earliest)
+        if let Some(writer) = self.intents.write_locks_in(&query.range).min_by_key(|writer| writer.earliest)
             && writer.earliest <= until
             && !io.planted(Bug::ChangesIgnoreIntents)
         {

@@ -22,14 +22,17 @@ struct Generation {
 }
 
 impl Generation {
+    fn keys_in(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &Timestamp> {
+        let (start, end) = range.bounds();
+        let bounds = (start.map(|key| &key[..]), end.map(|key| &key[..]));
+        self.keys.range::<[u8], _>(bounds).map(|(_, at)| at)
+    }
+
     fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
         let has_key = || match range.only_key() {
             Some(key) => self.keys.get(&key[..]).is_some_and(|&at| at > since),
             None => {
-                let (start, end) = range.bounds();
-                let bounds = (start.map(|key| &key[..]), end.map(|key| &key[..]));
-                let mut keys = self.keys.range::<[u8], _>(bounds).rev().enumerate();
-                keys.any(|(read, (_, &at))| at > since || read >= MAX_KEYS_READ)
+                self.keys_in(range).rev().enumerate().any(|(read, &at)| at > since || read >= MAX_KEYS_READ)
             }
         };
         self.top > since
@@ -65,6 +68,12 @@ impl LastWrites {
     /// Whether anything in `range` may have been written after `since`.
     pub fn is_after(&self, range: &KeyRange, since: Timestamp) -> bool {
         self.floor > since || self.young.is_after(range, since) || self.old.is_after(range, since)
+    }
+
+    /// When the keys in `range` were last written, as far as that is still known for each.
+    pub fn times_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = Timestamp> {
+        let keys = self.young.keys_in(range).chain(self.old.keys_in(range));
+        keys.copied()
     }
 
     /// `to` never falls from one call to the next.

@@ -181,9 +181,9 @@ impl Participant {
         let slices = query.slices.iter().filter(|slice| slice.limit > 0 && query.mode != ReadMode::Latest);
         let writers = slices.zip(&readout.pages).flat_map(|(slice, answer)| match answer {
             SliceAnswer::Page(PackedPage { last_key: Some(last_key), .. }) => {
-                self.intents.writers_in(&slice.range.split_after(last_key, slice.direction).0)
+                self.intents.write_locks_in(&slice.range.split_after(last_key, slice.direction).0)
             }
-            _ => self.intents.writers_in(&slice.range),
+            _ => self.intents.write_locks_in(&slice.range),
         });
         ids(writers.filter(|writer| writer.earliest <= query.at))
     }

@@ -51,6 +51,14 @@ impl RecentWrites {
         self.unknown > since || self.by_hash.get(slot_of(key)).is_some_and(|&written| written > since)
     }
 
+    /// Roughly how many transactions have written in `range` after `since`.
+    pub fn count_writers(&self, range: &KeyRange, since: Timestamp) -> usize {
+        let all = self.stamped.iter().map(|(_, written)| written).chain([&self.unstamped]);
+        // The writes of one transaction are noted with one reading of the clock.
+        let times = all.flat_map(|written| written.times_in(range)).filter(|&at| at > since);
+        times.collect::<std::collections::BTreeSet<_>>().len()
+    }
+
     /// The stampers of all that may have been written in `range` after `since`.
     pub fn stampers_after<'a>(
         &'a self,

@@ -65,8 +65,13 @@ impl Node {
         let border = start_of(1);
         for range in [KeyRange::new(Key::new(), border.clone()), KeyRange { start: border, ..KeyRange::ALL }]
         {
-            let view =
-                View { range, epoch: Epoch::default().next(), members: Vec::new(), merging: Merging::No };
+            let view = View {
+                range,
+                epoch: Epoch::default().next(),
+                members: Vec::new(),
+                merging: Merging::No,
+                covers: Default::default(),
+            };
             server.replicas.adopt(&mut io, &Arc::new(view));
         }
         Self { io, server, copies: Default::default() }

@@ -84,7 +84,13 @@ fn choose(replicas: u64, origins: &[(usize, Origin)], answers: &[(u64, Answer)])
     for (arc, origin) in origins {
         members[*arc].origin = origin.clone();
     }
-    let view = View { range: KeyRange::ALL, epoch: Epoch(2), members, merging: Merging::No };
+    let view = View {
+        range: KeyRange::ALL,
+        epoch: Epoch(2),
+        members,
+        merging: Merging::No,
+        covers: Default::default(),
+    };
     let statuses = answers.iter().map(|&(node, answer)| status(node, answer)).collect();
     match choose_sources(&view, statuses, view.majority(), false) {
         SourceChoice::Found(sources) if sources.is_roll_call() => {

@@ -35,6 +35,8 @@ pub struct Ending {
     pub recovery: Result<()>,
     /// How many keys the final read found.
     pub final_read: Result<usize>,
+    /// How many events the watchers got, if they all came to the end.
+    pub watched: Result<usize>,
 }
 
 pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Option<Firewall>) -> Result<Record> {
@@ -64,7 +66,11 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Option<Firewal
 
 impl Ending {
     fn unread(reason: anyhow::Error) -> Self {
-        Self { recovery: Err(reason), final_read: Err(anyhow!("not tried")) }
+        Self {
+            recovery: Err(reason),
+            final_read: Err(anyhow!("not tried")),
+            watched: Err(anyhow!("not tried")),
+        }
     }
 }
 
@@ -74,11 +80,14 @@ impl Drill<'_> {
             return Ending::unread(error.context("at the start"));
         }
         self.clients = self.load.start(self.args);
+        let mut watchers = self.load.start_watchers();
         let recovery = self.strike_until_the_end().await;
         self.clients.shutdown().await;
         self.note("reading every key".to_owned());
         let final_read = self.load.read_everything(self.args.patience).await;
-        Ending { recovery: recovery.and_then(|()| self.ring.ensure_none_crashed()), final_read }
+        let watched = self.load.await_watchers(self.args.patience).await;
+        watchers.shutdown().await;
+        Ending { recovery: recovery.and_then(|()| self.ring.ensure_none_crashed()), final_read, watched }
     }
 
     async fn found(&mut self) -> Result<()> {

@@ -27,7 +27,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use torc_checker::Operation;
+use serde::Serialize;
 
 pub use args::Args;
 pub use fault::Fault;
@@ -61,7 +61,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     fs::write(folder.join("report.txt"), format!("{}\n\n{report}", record.timeline.join("\n")))?;
-    save_history(&record.load.history, &folder.join("history.jsonl"))?;
+    save_lines(&record.load.history, &folder.join("history.jsonl"))?;
+    save_lines(&record.load.watches, &folder.join("watches.jsonl"))?;
     println!(
         "The history, and the logs and disks of any nodes that the drill ran, are in {}",
         folder.display()
@@ -69,10 +70,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::FAILURE)
 }
 
-fn save_history(history: &[Operation], path: &Path) -> anyhow::Result<()> {
+fn save_lines(items: &[impl Serialize], path: &Path) -> anyhow::Result<()> {
     let mut file = BufWriter::new(File::create(path)?);
-    for operation in history {
-        serde_json::to_writer(&mut file, operation)?;
+    for item in items {
+        serde_json::to_writer(&mut file, item)?;
         writeln!(file)?;
     }
     Ok(file.flush()?)

@@ -24,9 +24,9 @@ pub struct Report<'a> {
 
 impl<'a> Report<'a> {
     pub fn judge(args: &Args, record: &'a Record) -> Self {
-        let violation = torc_checker::check(&record.load.history).err();
+        let violation = torc_checker::check_with_watches(&record.load.history, &record.load.watches).err();
         let mut report = Self { record, violation, verdicts: Vec::new() };
-        let verdicts = report.promises().into_iter().chain(report.progress(args));
+        let verdicts = report.promises().into_iter().chain(report.progress(args)).chain([report.watches()]);
         report.verdicts = verdicts.map(|(name, verdict)| (name.to_owned(), verdict)).collect();
         for (event, required) in args.requirements() {
             let count = record.events.get(event).copied().unwrap_or(0);
@@ -102,6 +102,19 @@ impl<'a> Report<'a> {
                 verdict(ending.final_read.as_ref().map(|keys| format!("{keys} keys"))),
             ),
         ]
+    }
+
+    fn watches(&self) -> (&'static str, Verdict) {
+        let load = &self.record.load;
+        let verdict = match (&self.record.ending.watched, load.early_cancellations.first()) {
+            (Err(error), _) => Verdict::Broken(format!("{error:#}")),
+            (_, Some(reason)) => Verdict::Broken(format!("a watch that kept up was cancelled: {reason}")),
+            // Events are judged as reads too, so any anomaly may be theirs.
+            (Ok(events), None) => {
+                self.by_history(*events, &format!("events in {} watches", load.watches.len()), |_| true)
+            }
+        };
+        ("A watch gets every change once, in order and with whole transactions", verdict)
     }
 
     fn by_history(&self, cases: usize, what: &str, is_broken_by: impl Fn(&Violation) -> bool) -> Verdict {

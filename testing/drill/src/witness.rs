@@ -19,7 +19,7 @@ const SILENCE: Duration = Duration::from_secs(1);
 
 pub async fn run(args: &Args, seed: u64) -> Result<Record> {
     let prefix = format!("torc-drill-{:08x}/", rand::random::<u32>());
-    println!("Writing under {prefix}; Ctrl-C ends the watch early");
+    println!("Writing under {prefix}; Ctrl-C ends the recording early");
     let load = Load::new(
         args,
         seed,
@@ -28,11 +28,14 @@ pub async fn run(args: &Args, seed: u64) -> Result<Record> {
         prefix,
     );
     let mut clients = load.start(args);
+    let mut watchers = load.start_watchers();
     load.await_every_kind(args.patience).await.context("at the start")?;
     timeout(args.duration, ctrl_c()).await.unwrap_or(Ok(()))?;
     let recovery = load.await_every_kind(args.patience).await.context("at the end");
     clients.shutdown().await;
-    let ending = Ending { recovery, final_read: load.read_everything(args.patience).await };
+    let final_read = load.read_everything(args.patience).await;
+    let ending = Ending { recovery, final_read, watched: load.await_watchers(args.patience).await };
+    watchers.shutdown().await;
 
     let load = load.take_record();
     let timeline = silences(&load.history);

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 use torc_checker::{Operation, Outcome, Request, Response};
 use torc_etcd_api::pb::PutRequest;
 use torc_etcd_api::pb::kv_client::KvClient;
@@ -16,7 +16,6 @@ use torc_etcd_api::pb::kv_client::KvClient;
 use super::{Load, wire};
 use crate::retry::retry;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A client stays with a node for about this many calls, so that a paused one does not soon hold them all.
 const STAY: u32 = 50;
@@ -37,11 +36,7 @@ impl Client {
     }
 
     pub async fn connect_to(&mut self, node: SocketAddr) {
-        let connect = async {
-            let endpoint = Endpoint::new(format!("http://{node}"))?.connect_timeout(CONNECT_TIMEOUT);
-            self.load.connector.connect(&endpoint).await
-        };
-        self.connection = connect.await.ok().map(KvClient::new);
+        self.connection = self.load.connect(node).await.ok().map(KvClient::new);
     }
 
     /// Roams now and then, and whenever it has no connection.

@@ -3,9 +3,11 @@
 mod aim;
 mod client;
 mod extras;
+mod watchers;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,7 +16,8 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
-use torc_checker::{Answer, Key, Kind, Operation, Read, Request, Step, Time, Workload};
+use tonic::transport::{Channel, Endpoint};
+use torc_checker::{Answer, Key, Kind, Operation, Read, Request, Step, Time, Watch, Workload};
 use torc_tls::Connector;
 
 use crate::args::Args;
@@ -23,6 +26,7 @@ pub use client::Client;
 use wire::Wire;
 
 const FINAL_PAGE: usize = 500;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Record {
@@ -30,6 +34,11 @@ pub struct Record {
     pub history: Vec<Operation>,
     pub errors: BTreeMap<String, usize>,
     pub successes: BTreeMap<Kind, Successes>,
+    pub watches: Vec<Watch>,
+    /// Those that their watchers have not given up.
+    live_watches: BTreeSet<usize>,
+    /// Why watches were cancelled that were not far behind.
+    pub early_cancellations: Vec<String>,
 }
 
 #[derive(Default)]
@@ -130,6 +139,11 @@ impl Load {
     /// Only once no client is left.
     pub fn take_record(&self) -> Record {
         std::mem::take(&mut self.record.lock())
+    }
+
+    async fn connect(&self, node: SocketAddr) -> Result<Channel> {
+        let endpoint = Endpoint::new(format!("http://{node}"))?.connect_timeout(CONNECT_TIMEOUT);
+        Ok(self.connector.connect(&endpoint).await?)
     }
 
     fn fresh_value(&self) -> String {

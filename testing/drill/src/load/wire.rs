@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 use torc_checker::{
-    Answer, Compare, Entry, Key, Operand, Page, Read, Relation, Request, Response, Span, Step,
+    Answer, Compare, Entry, Event, Key, Operand, Page, Read, Relation, Request, Response, Span, Step,
 };
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::compare::{CompareResult, CompareTarget, TargetUnion};
@@ -138,7 +138,7 @@ impl Wire {
         }
     }
 
-    fn span(&self, span: &Span) -> (Bytes, Bytes) {
+    pub fn span(&self, span: &Span) -> (Bytes, Bytes) {
         (self.key(&span.start), if span.single_key().is_some() { Bytes::new() } else { self.key(&span.end) })
     }
 
@@ -173,6 +173,17 @@ impl Wire {
                 previous: entries(delete.prev_kvs),
             }),
             Told::ResponseTxn(_) => None,
+        }
+    }
+
+    pub fn event(&self, event: pb::Event) -> Event {
+        let is_put = event.r#type() == pb::event::EventType::Put;
+        let entry = self.entry(event.kv.unwrap_or_default());
+        Event {
+            key: entry.key.clone(),
+            revision: entry.mod_revision,
+            entry: is_put.then_some(entry),
+            previous: event.prev_kv.map(|kv| self.entry(kv)),
         }
     }
 

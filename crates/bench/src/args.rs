@@ -54,6 +54,12 @@ pub struct Args {
     /// Requests in flight while loading and auditing [default: two for each endpoint, from 32 to 96]
     #[arg(long)]
     pub bulk_requests: Option<NonZero<usize>>,
+    /// Watchers of recent changes, by all shares together. Each has a connection to a random node
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
+    pub watch_recent: u32,
+    /// Watchers of the whole site, likewise
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
+    pub watch_everything: u32,
     #[command(flatten, next_help_heading = "Data")]
     pub shape: Shape,
     #[command(flatten, next_help_heading = "Traffic")]

@@ -67,13 +67,18 @@ fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> 
 
     let mut traffic = None;
     if args.has(Phase::Traffic) {
-        let (tally, cpu) = phases::traffic(args, &oracle, &mix, rng)?;
+        let (tally, cpu, watchers) = phases::traffic(args, &oracle, &mix, rng)?;
         csv.map(|file| tally.write_csv(file)).transpose().context("cannot write the CSV file")?;
         misses.map(|file| tally.write_misses(file)).transpose().context("cannot write the misses")?;
         // No file means that no node was disturbed.
         let set_apart =
             args.output.set_apart.as_deref().filter(|path| path.exists()).map(client::read_addresses);
-        traffic = Some(tally.traffic(&set_apart.transpose()?.unwrap_or_default(), cpu));
+        let mut figures = tally.traffic(&set_apart.transpose()?.unwrap_or_default(), cpu);
+        let mut measured = oracle.known_commits();
+        measured
+            .retain(|commit| oracle.owns(commit.stamp) && (tally.start..tally.end).contains(&commit.known));
+        figures.add_watchers(watchers, measured);
+        traffic = Some(figures);
     }
     let mut report = Report {
         seed,

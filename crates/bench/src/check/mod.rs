@@ -17,6 +17,7 @@ mod versions;
 use std::time::Instant;
 
 pub use oracle::Oracle;
+pub use versions::Commit;
 
 /// What is known of the one instant that a read shows.
 #[derive(Clone, Copy, Debug)]

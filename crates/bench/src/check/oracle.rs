@@ -74,6 +74,10 @@ impl Oracle {
         self.versions(stamp.article).lost(stamp).map_err(|flaw| self.at_article(stamp.article, flaw))
     }
 
+    pub fn known_commits(&self) -> Vec<Commit> {
+        self.commits.read().values().copied().collect()
+    }
+
     /// Whether an edit of the article may have committed unseen, or may yet.
     pub fn is_in_doubt(&self, article: u32) -> bool {
         self.versions(article).is_in_doubt()

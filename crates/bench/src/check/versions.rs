@@ -15,7 +15,7 @@ pub struct Commit {
     /// Unknown if another process sent it.
     sent: Option<Instant>,
     /// When it was first acknowledged or read.
-    known: Instant,
+    pub known: Instant,
 }
 
 impl Commit {

@@ -1,11 +1,12 @@
-//! Unary gRPC calls on one HTTP/2 connection. All that is asked at one time leaves in one write.
+//! gRPC calls on one HTTP/2 connection. All that is asked at one time leaves in one write.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use h2::RecvStream;
 use h2::client::{Builder, SendRequest};
 use http::header::{CONTENT_TYPE, TE};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, Uri};
 use prost::Message;
 use tonic::{Code, Status};
 use torc_etcd_api::grpc::{Cork, MEDIA_TYPE, message};
@@ -19,6 +20,7 @@ const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 64 << 20;
 /// A store may keep a large answer in one frame, which spares joining the pieces.
 const MAX_FRAME_BYTES: u32 = 1 << 20;
+const TIMEOUT_HEADER: &str = "grpc-timeout";
 const METHODS: [&str; 3] = ["Range", "Put", "Txn"];
 
 /// Why a request got no answer. A write that fails has an unknown outcome.
@@ -99,23 +101,40 @@ impl Connection {
         let headers = HeaderMap::from_iter([
             (CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE)),
             (TE, HeaderValue::from_static("trailers")),
-            (HeaderName::from_static("grpc-timeout"), time_limit.parse().expect("digits and a unit")),
+            (HeaderName::from_static(TIMEOUT_HEADER), time_limit.parse().expect("digits and a unit")),
         ]);
         Ok(Self { sender, uris: METHODS.map(|method| uri(method).expect("a checked address")), headers })
     }
 
-    /// A torc node sends its timing with the answer to a slow call.
-    pub async fn call<C: Call>(&self, call: &C) -> Result<(C::Answer, Option<ServerTiming>), Failure> {
+    /// Sends one request to a method that streams its responses, for as long as it likes.
+    pub async fn stream(&self, uri: Uri, call: &impl Message) -> Result<RecvStream, Failure> {
+        let mut headers = self.headers.clone();
+        headers.remove(TIMEOUT_HEADER);
+        Ok(self.send(uri, headers, call).await?.into_body())
+    }
+
+    async fn send(
+        &self,
+        uri: Uri,
+        headers: HeaderMap,
+        call: &impl Message,
+    ) -> Result<Response<RecvStream>, Failure> {
         let mut request = Request::new(());
         *request.method_mut() = Method::POST;
-        *request.uri_mut() = self.uris[C::METHOD].clone();
-        *request.headers_mut() = self.headers.clone();
+        *request.uri_mut() = uri;
+        *request.headers_mut() = headers;
         let (response, mut stream) =
             self.sender.clone().send_request(request, false).map_err(Failure::connection)?;
         stream.send_data(message::encode(call), true).map_err(Failure::connection)?;
+        let response = response.await.map_err(Failure::connection)?;
+        check_status(response.headers())?;
+        Ok(response)
+    }
 
-        let (head, mut body) = response.await.map_err(Failure::connection)?.into_parts();
-        check_status(&head.headers)?;
+    /// A torc node sends its timing with the answer to a slow call.
+    pub async fn call<C: Call>(&self, call: &C) -> Result<(C::Answer, Option<ServerTiming>), Failure> {
+        let (head, mut body) =
+            self.send(self.uris[C::METHOD].clone(), self.headers.clone(), call).await?.into_parts();
         let answer = message::receive(&mut body, MAX_ANSWER_BYTES).await;
         let trailers = body.trailers().await.map_err(Failure::connection)?.unwrap_or_default();
         if !check_status(&trailers)? {

@@ -5,12 +5,14 @@ mod cpu;
 mod endpoints;
 mod node;
 mod pool;
+mod watch;
 
 pub use connection::{Call, Failure};
 pub use cpu::{CpuMeter, own_cpu_time};
 pub use endpoints::{Address, Endpoints, read_addresses};
 pub use node::Node;
 pub use pool::Pool;
+pub use watch::{Skimmed, WatchStream};
 
 /// Allows a connection from every thread to each of a thousand nodes, if the system does.
 pub fn raise_open_file_limit() {

@@ -8,6 +8,7 @@ mod progress;
 mod recall;
 mod traffic;
 mod visitor;
+mod watchers;
 
 use std::num::NonZero;
 use std::ops::Range;

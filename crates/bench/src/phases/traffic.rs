@@ -11,17 +11,18 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use rand::prelude::*;
 use rand_distr::Exp1;
-use tokio::sync::{Barrier, oneshot};
+use tokio::sync::{Barrier, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 use super::observer::observe;
 use super::visitor::{Bookmark, Visitor};
+use super::watchers::watch_site;
 use super::{block_on, connect, on_threads};
 use crate::Args;
 use crate::check::Oracle;
 use crate::client::{Node, Pool};
-use crate::report::{Answer, Attempt, Cpu, Miss, Tally};
+use crate::report::{Answer, Attempt, Cpu, Miss, Tally, WatcherLog};
 use crate::site::{Mix, Operation, Page};
 
 const BOOKMARKS_PER_THREAD: usize = 64;
@@ -35,7 +36,7 @@ pub fn traffic(
     oracle: &Arc<Oracle>,
     mix: &Mix,
     rng: &mut impl Rng,
-) -> Result<(Arc<Tally>, Cpu)> {
+) -> Result<(Arc<Tally>, Cpu, Vec<WatcherLog>)> {
     let seeds: Vec<u64> = (0..args.threads()).map(|_| rng.random()).collect();
     let connected = Barrier::new(seeds.len());
     let appointed = args.sharing.start_at.map(instant_of).transpose()?;
@@ -45,9 +46,11 @@ pub fn traffic(
         tally.get_or_init(|| Arc::new(Tally::new(start(), args.duration)))
     };
     let (finished, on_finished) = oneshot::channel::<()>();
+    let (end_watching, has_ended) = watch::channel(false);
 
     thread::scope(|scope| {
         let observer = scope.spawn(|| block_on(observe(args, tally.wait(), on_finished)));
+        let watchers = scope.spawn(|| watch_site(args, oracle, &has_ended));
         let offered = on_threads(seeds.len(), async |thread| {
             let pool = connect(args, thread, seeds.len()).await;
             connected.wait().await;
@@ -64,8 +67,10 @@ pub fn traffic(
         // Releases the observer even if no thread got as far as starting the clock.
         let tally = start_clock().clone();
         drop(finished);
+        end_watching.send_replace(true);
         let cpu = observer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        offered.map(|()| (tally, cpu))
+        let logs = watchers.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        offered.map(|()| (tally, cpu, logs))
     })
 }
 

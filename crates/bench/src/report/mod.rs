@@ -4,6 +4,7 @@ mod causes;
 mod table;
 mod tally;
 mod traffic;
+mod watchers;
 
 use std::collections::BTreeMap;
 use std::iter::Sum;
@@ -16,6 +17,7 @@ use crate::check::Anomaly;
 pub use tally::{Answer, Attempt, Miss, Tally};
 pub use traffic::Cpu;
 use traffic::Traffic;
+pub use watchers::{Watched, WatcherLog};
 
 const EXAMPLES: usize = 10;
 
@@ -182,6 +184,15 @@ impl Absorb for Audit {
         self.anomalies.absorb(other.anomalies);
         self.error = self.error.take().or(other.error);
     }
+}
+
+/// `latencies` are sorted microseconds with their counts. Those of `total` that they lack are slower than any.
+fn percentile_ms(latencies: &[(u64, u64)], total: u64, quantile: f64) -> Option<f64> {
+    let (rank, mut faster) = (quantile * total as f64, 0);
+    latencies.iter().find_map(|&(us, count)| {
+        faster += count;
+        (faster as f64 >= rank).then_some(us as f64 / 1e3)
+    })
 }
 
 fn ratio(amount: f64, count: u64) -> Option<f64> {

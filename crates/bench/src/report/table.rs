@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Anomalies, Audit, Counts, Report, Traffic};
+use super::{Anomalies, Audit, Counts, Report, Traffic, Watched};
 
 /// The JSON report has them all.
 const CAUSES_SHOWN: usize = 12;
@@ -21,6 +21,7 @@ impl Display for Report {
             traffic.write_operations(f)?;
             writeln!(f)?;
             traffic.write_causes(f)?;
+            traffic.write_watchers(f)?;
             traffic.write_summary(f)?;
         }
         match &self.audit {
@@ -65,6 +66,30 @@ impl Traffic {
         let others: u64 = rows.iter().skip(CAUSES_SHOWN).map(|&(_, count, _)| count).sum();
         if others > 0 {
             writeln!(f, "{:<6} {others:>9}  other causes", "")?;
+        }
+        writeln!(f)
+    }
+
+    fn write_watchers(&self, f: &mut Formatter<'_>) -> Result {
+        if self.watchers.is_empty() {
+            return Ok(());
+        }
+        write_row(
+            f,
+            "watch",
+            ["watchers", "on time", "within ms", "resumed", "cancelled", "p50 ms", "p99 ms", "p99.9 ms"],
+        )?;
+        for (watched, report) in &self.watchers {
+            let counts = [
+                report.watchers.to_string(),
+                percent(report.on_time_share),
+                watched.on_time_within().as_millis().to_string(),
+                report.reconnections.to_string(),
+                report.cancellations.values().sum::<u64>().to_string(),
+            ];
+            let times = [report.p50_ms, report.p99_ms, report.p999_ms].map(|time| figure(time, 1, ""));
+            let name = if *watched == Watched::Recent { "recent" } else { "all" };
+            write_row(f, name, counts.into_iter().chain(times))?;
         }
         writeln!(f)
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Absorb, Anomalies, Counts, ratio};
+use super::watchers::{WatchReport, Watched};
+use super::{Absorb, Anomalies, Counts, percentile_ms, ratio};
 use crate::site::Kind;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub struct Traffic {
     pub operations: BTreeMap<Kind, OperationReport>,
     pub errors: BTreeMap<String, Errors>,
     pub wrong_answers: Anomalies,
+    #[serde(default)]
+    pub watchers: BTreeMap<Watched, WatchReport>,
     /// How far behind its schedule the generator sent. It is part of every latency.
     pub send_lag_p99_ms: f64,
     pub cpu: Cpu,
@@ -84,6 +87,7 @@ pub struct Cpu {
 impl Traffic {
     pub(super) fn concluded(mut self) -> Self {
         self.operations.iter_mut().for_each(|(&kind, operation)| operation.conclude(kind));
+        self.watchers.iter_mut().for_each(|(&watched, report)| report.conclude(watched));
         self.total = self.operations.values().map(|operation| operation.counts).sum();
         self.on_time_share = self.total.on_time_share();
         let edits = self.operations.get(&Kind::Edit).map_or(0, |edits| edits.counts.offered);
@@ -107,16 +111,7 @@ impl OperationReport {
         self.on_time_within_ms = kind.on_time_within().as_millis() as u64;
         self.on_time_share = self.counts.on_time_share();
         [self.p50_ms, self.p99_ms, self.p999_ms] =
-            [0.5, 0.99, 0.999].map(|quantile| self.latency_ms(quantile));
-    }
-
-    /// An operation that was never served is slower than any that was.
-    fn latency_ms(&self, quantile: f64) -> Option<f64> {
-        let (rank, mut faster) = (quantile * self.counts.judged() as f64, 0);
-        self.latencies.iter().find_map(|&(us, count)| {
-            faster += count;
-            (faster as f64 >= rank).then_some(us as f64 / 1e3)
-        })
+            [0.5, 0.99, 0.999].map(|quantile| percentile_ms(&self.latencies, self.counts.judged(), quantile));
     }
 }
 
@@ -133,6 +128,7 @@ impl Absorb for Traffic {
     fn absorb(&mut self, other: Self) {
         self.operations.absorb(other.operations);
         self.errors.absorb(other.errors);
+        self.watchers.absorb(other.watchers);
         self.wrong_answers.absorb(other.wrong_answers);
         self.send_lag_p99_ms = self.send_lag_p99_ms.max(other.send_lag_p99_ms);
         self.cpu.client_seconds += other.cpu.client_seconds;

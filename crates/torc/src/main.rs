@@ -46,7 +46,7 @@ enum Command {
     Recover(recover::Args),
     /// Invite machines, certify clients, and revoke either
     Authority(authority::Args),
-    /// Write the keys of a running ring to a file or a pipe, as of one instant
+    /// Write the keys of a running ring to a file or a pipe, or follow its changes into a folder
     Backup(copy::backup::Args),
     /// Check a backup, and load it into a ring
     Restore(copy::restore::Args),

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, BufReader, IsTerminal, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +13,7 @@ use futures_util::{Stream, stream};
 use tokio::sync::mpsc;
 use torc_protocol::keys::KeyRange;
 
+use super::series::Overlay;
 use super::{Page, archive};
 
 const PAGES_AHEAD: usize = 2;
@@ -62,17 +64,34 @@ impl Input {
 }
 
 /// Reads on a thread of its own, so that a slow pipe does not hold up the calls that are under way.
-pub fn pages(mut reader: Reader, wanted: &KeyRange) -> impl Stream<Item = Result<Page>> + use<> {
+pub fn pages(
+    mut reader: Reader,
+    changes: Option<Arc<Overlay>>,
+    wanted: &KeyRange,
+) -> impl Stream<Item = Result<Page>> + use<> {
     let (sender, mut receiver) = mpsc::channel(PAGES_AHEAD);
     let wanted = wanted.clone();
-    thread::spawn(move || {
-        loop {
-            let next = reader.next_page(&wanted).context("cannot read the backup");
-            let is_last = !matches!(next, Ok(Some(_)));
-            if sender.blocking_send(next).is_err() || is_last {
-                break;
-            }
+    let mut unchanged = None;
+    let mut next_page = move || {
+        let Some(changes) = &changes else { return reader.next_page(&wanted) };
+        if unchanged.is_none() {
+            unchanged = reader.next_page(&wanted)?;
         }
+        let Some(page) = unchanged.take() else { return Ok(None) };
+        let (changed, rest) = changes.apply(page)?;
+        unchanged = rest;
+        Ok(Some(changed))
+    };
+    thread::spawn(move || {
+        let last = loop {
+            match next_page().context("cannot read the backup") {
+                Ok(Some(page)) if !sender.is_closed() => _ = sender.blocking_send(Ok(Some(page))),
+                last => break last,
+            }
+        };
+        // The changes are let go first, so that their folder is removed before the process ends.
+        drop(next_page);
+        _ = sender.blocking_send(last);
     });
     // The end is a message too, so that a thread which dies does not pass for a backup that has ended.
     stream::poll_fn(move |context| {

@@ -6,6 +6,7 @@ mod archive;
 pub mod backup;
 mod changes;
 pub mod delete_range;
+mod full;
 pub mod import;
 mod input;
 mod loader;
@@ -15,6 +16,7 @@ mod pager;
 mod report;
 pub mod restore;
 mod selection;
+mod series;
 mod store;
 
 use std::fmt;

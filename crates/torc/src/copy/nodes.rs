@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 use tonic::transport::{Channel, Endpoint};
 use torc_etcd_api::pb::cluster_client::ClusterClient;
 use torc_etcd_api::pb::kv_client::KvClient;
+use torc_etcd_api::pb::watch_client::WatchClient;
 use torc_etcd_api::pb::{MemberListRequest, MemberListResponse};
 use torc_tls::Connector;
 use torc_topology::Topology;
@@ -44,6 +45,11 @@ impl Node {
 
     pub fn kv(&self) -> KvClient<Channel> {
         KvClient::new(self.channel.clone()).max_decoding_message_size(MAX_PAGE_BYTES)
+    }
+
+    /// One response has all of a transaction, however large.
+    pub fn watch(&self) -> WatchClient<Channel> {
+        WatchClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }
 
     /// The id of its ring, and the client addresses that it knows of.
@@ -97,6 +103,13 @@ impl Nodes {
     fn new(known: Vec<Rc<Node>>, connector: Option<Connector>) -> Self {
         let next_search = Cell::new(Instant::now());
         Self { known: RefCell::new(known), connector, wants_search: Cell::new(false), next_search }
+    }
+
+    /// Those that have not failed come first.
+    pub fn addresses(&self) -> Vec<String> {
+        let mut known = self.known.borrow().clone();
+        known.sort_by_key(|node| node.has_failed.get());
+        known.iter().map(|node| node.address.clone()).collect()
     }
 
     pub fn choose(&self) -> Rc<Node> {

@@ -8,13 +8,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tempfile::NamedTempFile;
+use tokio::signal::unix::{SignalKind, signal};
 
 pub enum Output {
-    /// Dropping it deletes the draft.
-    File {
-        draft: NamedTempFile,
-        path: PathBuf,
-    },
+    File { draft: Draft, path: PathBuf },
     Pipe(File),
 }
 
@@ -31,30 +28,70 @@ impl Output {
             let pipe = File::options().write(true).open(path).with_context(|| format!("cannot open {name}"));
             return Ok(Self::Pipe(pipe?));
         }
-        let draft = NamedTempFile::with_prefix_in("unfinished-backup-", folder_of(path));
+        let draft = Draft::in_folder(folder_of(path));
         Ok(Self::File { draft: draft.with_context(|| format!("cannot make {name}"))?, path: path.into() })
     }
 
     pub fn file(&self) -> io::Result<File> {
         match self {
-            Self::File { draft, .. } => draft.as_file().try_clone(),
+            Self::File { draft, .. } => draft.file(),
             Self::Pipe(pipe) => pipe.try_clone(),
         }
     }
 
     pub fn finish(self) -> Result<()> {
         match self {
-            Self::File { draft, path } => {
-                draft.as_file().sync_all()?;
-                draft.persist_noclobber(&path)?;
-                File::open(folder_of(&path))?.sync_all()?;
-            }
+            Self::File { draft, path } => draft.keep_as(&path)?,
             // The shell may have sent the standard output to a file.
             Self::Pipe(file) if file.metadata()?.is_file() => file.sync_all()?,
             Self::Pipe(_) => {}
         }
         Ok(())
     }
+}
+
+/// A file that is not whole yet. Dropping it deletes it.
+pub struct Draft(NamedTempFile);
+
+impl Draft {
+    const PREFIX: &str = "unfinished-backup-";
+
+    pub fn in_folder(folder: &Path) -> io::Result<Self> {
+        NamedTempFile::with_prefix_in(Self::PREFIX, folder).map(Self)
+    }
+
+    pub fn file(&self) -> io::Result<File> {
+        self.0.as_file().try_clone()
+    }
+
+    pub fn keep_as(self, path: &Path) -> Result<()> {
+        self.0.as_file().sync_all()?;
+        self.0.persist_noclobber(path)?;
+        Ok(File::open(folder_of(path))?.sync_all()?)
+    }
+
+    /// Removes those that a killed command has left.
+    pub fn remove_all_in(folder: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(Self::PREFIX.as_bytes()) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Catches SIGINT and SIGTERM from now on, so that drafts are not left behind. The future says which has come.
+pub fn stop_signal() -> io::Result<impl Future<Output = &'static str>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => "interrupted",
+            _ = terminate.recv() => "terminated",
+        }
+    })
 }
 
 fn folder_of(path: &Path) -> &Path {

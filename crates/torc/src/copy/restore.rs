@@ -1,6 +1,7 @@
 //! `torc restore`: checks a whole backup, and only then loads it.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +12,7 @@ use super::archive::Summary;
 use super::input::{Input, Reader, pages};
 use super::loader::{self, Loader, Mode};
 use super::selection::{Selection, describe};
+use super::series::{Moment, Overlay, Past};
 use crate::confirm::confirm;
 
 const ADVICE: &str =
@@ -20,13 +22,15 @@ const STOPPED: &str = "stopped, perhaps with a part of the keys restored; \
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file made by `torc backup`, or - for the standard input
+    /// A file made by `torc backup`, a folder made by `torc backup --follow`, or - for the standard input
     file: PathBuf,
     /// Only check the file; this needs no ring
     #[arg(long, conflicts_with_all = ["missing_only", "overwrite", "dry_run", "streaming"])]
     check: bool,
     #[command(flatten)]
     keys: Selection,
+    #[command(flatten)]
+    moment: Moment,
     /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
     #[arg(long)]
     missing_only: bool,
@@ -72,7 +76,13 @@ pub async fn run(args: Args) -> Result<()> {
         !args.must_ask() || !(args.streaming || args.file.as_os_str() == "-"),
         "with --streaming or the standard input, --overwrite cannot ask; use --dry-run first, and then --yes"
     );
-    let mut input = Input::open(&args.file, !args.check && !args.streaming)?;
+    ensure!(
+        args.file.is_dir() || !args.moment.is_given(),
+        "a single backup has only one moment; to choose one, restore a folder made by `torc backup --follow`"
+    );
+    let past = args.file.is_dir().then(|| Past::find(&args.file, &args.moment)).transpose()?;
+    let file = past.as_ref().map_or_else(|| args.file.clone(), Past::full_backup);
+    let mut input = Input::open(&file, !args.check && !args.streaming)?;
     let refused = format!("{} is refused, and nothing was written", input.name);
     let mut reader = input.reader().context(refused.clone())?;
     let wanted = selected.unwrap_or_else(|| reader.range.clone());
@@ -84,7 +94,12 @@ pub async fn run(args: Args) -> Result<()> {
         describe(&wanted)
     );
     if args.check {
-        return check(&input, reader, &wanted).context(refused).map(drop);
+        check(&input, reader, &wanted).context(refused)?;
+        if let Some(past) = past {
+            past.read_changes(&wanted, None)?;
+            println!("{}", past.describe_folder()?);
+        }
+        return Ok(());
     }
 
     let loader = Loader::connect(&args.target, args.mode()).await?;
@@ -95,6 +110,13 @@ pub async fn run(args: Args) -> Result<()> {
         keys = Some(check(&input, reader, &wanted).context(refused)?);
         reader = input.reader()?;
     }
+    let mut changes = None;
+    if let Some(past) = past {
+        let overlay = changes.insert(Arc::new(Overlay::new()?));
+        past.read_changes(&wanted, Some(overlay))
+            .context("the changes are refused, and nothing was written")?;
+        keys = None;
+    }
     if args.overwrite && origin.is_some_and(|origin| origin.ring != glance.ring) {
         println!("The backup was taken from another ring than this one.");
     }
@@ -103,7 +125,8 @@ pub async fn run(args: Args) -> Result<()> {
 
     if args.dry_run || args.must_ask() {
         println!("Comparing {} with the ring.", describe(&wanted));
-        let plan = loader.dry_run(pages(reader, &wanted), progress("compare"), args.list).await?;
+        let plan =
+            loader.dry_run(pages(reader, changes.clone(), &wanted), progress("compare"), args.list).await?;
         print!("{plan}");
         if args.dry_run || plan.writes() == 0 {
             println!("Nothing was changed.");
@@ -113,7 +136,7 @@ pub async fn run(args: Args) -> Result<()> {
         reader = input.reader()?;
     }
     println!("Restoring {}.", describe(&wanted));
-    let report = loader.load(pages(reader, &wanted), progress("restore")).await;
+    let report = loader.load(pages(reader, changes.clone(), &wanted), progress("restore")).await;
     print!("{}", report.context(STOPPED)?);
     Ok(())
 }

@@ -5,13 +5,16 @@
 use std::cell::{Cell, OnceCell};
 use std::error::Error;
 use std::iter;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::stream;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
-use tonic::{Code, Request, Status};
+use tonic::{Code, Request, Status, Streaming};
 use torc_etcd_api::pb;
+use torc_etcd_api::pb::watch_request::RequestUnion;
 use torc_protocol::api::HOLD_LASTS;
 use torc_tls::Forbidden;
 use torc_topology::Topology;
@@ -68,6 +71,33 @@ impl Store {
         .await
     }
 
+    /// Gives the responses that follow the watch's creation, and the node that sends them.
+    pub async fn watch(
+        &self,
+        create: &pb::WatchCreateRequest,
+    ) -> Result<(Rc<Node>, Streaming<pb::WatchResponse>), Status> {
+        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create.clone())) };
+        self.persist(async |node| {
+            let mut responses = node.watch().watch(stream::iter([request.clone()])).await?.into_inner();
+            let created =
+                responses.message().await?.ok_or_else(|| Status::unavailable("the call has ended"))?;
+            self.check_ring(created.header)?;
+            if created.canceled {
+                return Err(Status::invalid_argument(created.cancel_reason));
+            }
+            Ok((node.clone(), responses))
+        })
+        .await
+    }
+
+    pub fn has_failed(&self, node: &Node) {
+        self.nodes.has_failed(node);
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.nodes.addresses()
+    }
+
     /// For calls outside etcd's API; `call` is given a node's address.
     pub async fn at_any_node(&self, call: impl AsyncFn(&str) -> Result<(), Status>) -> Result<(), Status> {
         self.persist(async |node| call(&node.address).await).await
@@ -82,7 +112,7 @@ impl Store {
         Ok(())
     }
 
-    async fn persist<T>(&self, call: impl AsyncFn(&Node) -> Result<T, Status>) -> Result<T, Status> {
+    async fn persist<T>(&self, call: impl AsyncFn(&Rc<Node>) -> Result<T, Status>) -> Result<T, Status> {
         let began = Instant::now();
         let mut pause = FIRST_PAUSE;
         loop {

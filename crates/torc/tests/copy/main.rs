@@ -3,6 +3,7 @@
 mod backup;
 mod bank;
 mod delete_range;
+mod follow;
 mod import;
 mod model;
 mod restore;

@@ -46,6 +46,14 @@ impl Model {
         contents
     }
 
+    pub fn last_revision(&self) -> i64 {
+        self.0.lock().unwrap().iter().map(|&(revision, _)| revision).max().unwrap()
+    }
+
+    pub fn first_revision_after(&self, after: i64) -> i64 {
+        self.0.lock().unwrap().iter().map(|&(revision, _)| revision).filter(|&it| it > after).min().unwrap()
+    }
+
     pub async fn await_more_commits(&self, more: usize) {
         let commits = || self.0.lock().unwrap().len();
         let goal = commits() + more;

@@ -8,6 +8,7 @@
 use std::io::{BufRead, ErrorKind, Write};
 
 use anyhow::{Result, anyhow, ensure};
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::copy::nodes::MAX_PAGE_BYTES;
@@ -29,6 +30,10 @@ impl<F> Frames<F> {
 }
 
 impl<W: Write> Frames<W> {
+    pub fn write_record(&mut self, record: &impl Serialize) -> Result<()> {
+        self.write(&postcard::to_stdvec(record)?)
+    }
+
     pub fn write(&mut self, body: &[u8]) -> Result<()> {
         self.checksum = xxh3_64_with_seed(body, self.checksum);
         let length = u32::try_from(body.len())?;

@@ -11,17 +11,21 @@
 //! The ranges of the pages cover the backup's range exactly once. So each page also says which keys did *not* exist,
 //! and can be restored without the others. Each record is in postcard, inside one of the [`frames`].
 //!
-//! New kinds of records go at the end of [`Record`]. A file of changes, for instance, would have a first record that
-//! names the ring and the revision from which it goes on. A reader refuses a record that it does not know.
+//! New kinds of records go at the end of [`Record`], as those of the files of [`edits`] did. A reader refuses a record
+//! that it does not know.
 
 mod coverage;
+mod edits;
 mod frames;
+mod packed;
 mod reader;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 use bytes::Bytes;
+pub use edits::{ClockReading, Edit, EditReader, EditWriter, EditsSummary};
+use packed::Packed;
 pub use reader::Reader;
 use serde::{Deserialize, Serialize};
 use torc_protocol::keys::{End, KeyRange};
@@ -60,7 +64,16 @@ enum Record {
     Page {
         range: Bounds,
         tally: Tally,
-        pairs: Packed,
+        pairs: Packed<Pair>,
+    },
+    EditsBegin {
+        origin: Origin,
+        range: Bounds,
+    },
+    Edits(Packed<Edit>),
+    Clock(Vec<ClockReading>),
+    EditsEnd {
+        until: i64,
     },
 }
 
@@ -81,15 +94,4 @@ impl From<Bounds> for KeyRange {
     fn from(bounds: Bounds) -> Self {
         Self { start: bounds.start, end: bounds.end.map_or(End::Open, End::Before) }
     }
-}
-
-/// Each page is compressed by itself, so the restore of one prefix unpacks only the pages that it needs.
-#[derive(Serialize, Deserialize)]
-enum Packed {
-    Plain(Vec<Pair>),
-    /// The pairs in postcard, which makes `length` bytes, and then in zstd.
-    Zstd {
-        length: u32,
-        bytes: Bytes,
-    },
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use torc_protocol::keys::{KeyRange, successor};
 
 use super::coverage::Gaps;
-use super::frames::{Frames, MAX_FRAME_BYTES};
+use super::frames::Frames;
 use super::{MAGIC, Origin, Packed, Record, Summary, VERSION};
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::{Page, Pair, Tally};
@@ -24,20 +24,15 @@ pub struct Reader<R> {
 }
 
 impl<R: BufRead> Reader<R> {
-    pub fn begin(mut file: R) -> Result<Self> {
-        let mut line = Vec::new();
-        let position = file.by_ref().take(32).read_until(b'\n', &mut line)? as u64;
-        ensure!(position > 0, "it is empty");
-        let mut frames = Frames::new(file, position);
-        let number = str::from_utf8(&line).ok().and_then(|line| line.strip_prefix(MAGIC)?.strip_suffix('\n'));
-        let (origin, range) = match number.and_then(|number| number.parse().ok()) {
-            Some(1) => (None, EVERY_KEY),
-            Some(VERSION) => match decode(&frames.read()?)? {
+    pub fn begin(file: R) -> Result<Self> {
+        let (format, mut frames) = read_first_line(file)?;
+        let (origin, range) = match format {
+            1 => (None, EVERY_KEY),
+            _ => match decode(&frames.read()?)? {
                 Record::Begin { origin, range } => (Some(origin), range.into()),
+                Record::EditsBegin { .. } => bail!("it has only changes; restore the folder that it is in"),
                 _ => bail!("it does not begin as a backup does"),
             },
-            Some(other) => bail!("it is in format {other}, and this release reads formats up to {VERSION}"),
-            None => bail!("it is not a backup made by torc"),
         };
         Ok(Self { frames, origin, gaps: Gaps::new(&range), range, tally: Tally::default(), summary: None })
     }
@@ -53,7 +48,7 @@ impl<R: BufRead> Reader<R> {
             if !range.overlaps(wanted) {
                 continue;
             }
-            let mut pairs = unpack(packed)?;
+            let mut pairs = packed.unpack()?;
             let is_in_order = pairs.is_sorted_by(|pair, next| pair.key < next.key);
             let is_inside = pairs.iter().all(|pair| range.contains(&pair.key));
             ensure!(is_in_order && is_inside, "the page of the keys {range:?} has a key out of place");
@@ -63,7 +58,7 @@ impl<R: BufRead> Reader<R> {
         Ok(None)
     }
 
-    fn next_packed_page(&mut self) -> Result<Option<(KeyRange, Packed)>> {
+    fn next_packed_page(&mut self) -> Result<Option<(KeyRange, Packed<Pair>)>> {
         while self.summary.is_none() {
             let (range, tally, packed) = match decode(&self.frames.read()?)? {
                 Record::Page { range, tally, pairs } if self.origin.is_some() => (range.into(), tally, pairs),
@@ -97,17 +92,20 @@ impl<R: BufRead> Reader<R> {
     }
 }
 
-/// The checksum was right, so a record that makes no sense was written that way.
-fn decode(body: &[u8]) -> Result<Record> {
-    postcard::from_bytes(body).ok().context("it has a kind of record that only a later release can read")
+/// Gives the file's format, and the frames that follow.
+pub(super) fn read_first_line<R: BufRead>(mut file: R) -> Result<(u32, Frames<R>)> {
+    let mut line = Vec::new();
+    let position = file.by_ref().take(32).read_until(b'\n', &mut line)? as u64;
+    ensure!(position > 0, "it is empty");
+    let number = str::from_utf8(&line).ok().and_then(|line| line.strip_prefix(MAGIC)?.strip_suffix('\n'));
+    match number.and_then(|number| number.parse().ok()) {
+        Some(format @ 1..=VERSION) => Ok((format, Frames::new(file, position))),
+        Some(other) => bail!("it is in format {other}, and this release reads formats up to {VERSION}"),
+        None => bail!("it is not a backup made by torc"),
+    }
 }
 
-fn unpack(packed: Packed) -> Result<Vec<Pair>> {
-    match packed {
-        Packed::Plain(pairs) => Ok(pairs),
-        Packed::Zstd { length, bytes } => {
-            let plain = zstd::bulk::decompress(&bytes, MAX_FRAME_BYTES.min(length as usize));
-            Ok(postcard::from_bytes(&plain.context("a page cannot be unpacked")?)?)
-        }
-    }
+/// The checksum was right, so a record that makes no sense was written that way.
+pub(super) fn decode(body: &[u8]) -> Result<Record> {
+    postcard::from_bytes(body).ok().context("it has a kind of record that only a later release can read")
 }

@@ -8,7 +8,7 @@ use torc_protocol::keys::KeyRange;
 use super::coverage::Gaps;
 use super::frames::Frames;
 use super::{MAGIC, Origin, Packed, Record, Summary, VERSION};
-use crate::copy::{Page, Pair, Tally};
+use crate::copy::{Page, Tally};
 
 pub struct Writer<W> {
     frames: Frames<W>,
@@ -23,7 +23,7 @@ impl<W: Write> Writer<W> {
         writeln!(file, "{MAGIC}{VERSION}")?;
         let summary = Summary { revision: origin.revision, tally: Tally::default() };
         let mut writer = Self { frames: Frames::new(file, 0), compression, gaps: Gaps::new(range), summary };
-        writer.write(&Record::Begin { origin, range: range.into() })?;
+        writer.frames.write_record(&Record::Begin { origin, range: range.into() })?;
         Ok(writer)
     }
 
@@ -31,28 +31,15 @@ impl<W: Write> Writer<W> {
         self.gaps.cover(&range)?;
         let tally = Tally::of(&pairs);
         self.summary.tally += tally;
-        let pairs = self.pack(pairs)?;
-        self.write(&Record::Page { range: (&range).into(), tally, pairs })
+        let pairs = Packed::new(pairs, self.compression)?;
+        self.frames.write_record(&Record::Page { range: (&range).into(), tally, pairs })
     }
 
     /// Fails unless the pages have covered the whole range.
     pub fn end(mut self) -> Result<Summary> {
         self.gaps.expect_none()?;
-        self.write(&Record::End(self.summary))?;
+        self.frames.write_record(&Record::End(self.summary))?;
         self.frames.file.flush()?;
         Ok(self.summary)
-    }
-
-    fn pack(&self, pairs: Vec<Pair>) -> Result<Packed> {
-        if self.compression == 0 {
-            return Ok(Packed::Plain(pairs));
-        }
-        let plain = postcard::to_stdvec(&pairs)?;
-        let bytes = zstd::bulk::compress(&plain, self.compression.into())?;
-        Ok(Packed::Zstd { length: plain.len().try_into()?, bytes: bytes.into() })
-    }
-
-    fn write(&mut self, record: &Record) -> Result<()> {
-        self.frames.write(&postcard::to_stdvec(record)?)
     }
 }

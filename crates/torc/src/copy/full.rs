@@ -1,0 +1,179 @@
+//! A full backup reads a range at one revision, which it keeps asking the ring to hold.
+//!
+//! The hold only makes it likely that the reads succeed. A read at a revision is right or refused, and the backup gets
+//! its last record only when every page has been written.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::iter;
+use std::pin::pin;
+use std::thread;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Error, Result, anyhow};
+use clap::value_parser;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+use torc_bench::Progress;
+use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::keys::{End, KeyRange};
+use torc_topology::{Segment, Topology};
+
+use super::Page;
+use super::archive::{Origin, Summary, Writer};
+use super::pager::{Glance, glance, pages_at};
+use super::selection::describe;
+use super::store::Store;
+use crate::caller::Caller;
+use crate::flags::Entrance;
+
+const RENEWALS_PER_HOLD: u32 = 100;
+const INSTANT_TIMEOUT: Duration = Duration::from_secs(5);
+const GLANCES_AT_ONCE: usize = 64;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The level of zstd's compression, from 1 (fastest) to 19 (smallest), or 0 for none
+    #[arg(long, value_name = "LEVEL", default_value_t = 3, value_parser = value_parser!(u8).range(..=19))]
+    pub compression: u8,
+    /// How many segments to read at once
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..))]
+    parallel: u8,
+    /// Read no faster than this, to spare the ring or a link [default: no limit]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    mib_per_second: Option<u32>,
+    #[command(flatten)]
+    pub entrance: Entrance,
+}
+
+/// A revision at which to read a range, and how to divide the work.
+pub struct Snapshot {
+    pub origin: Origin,
+    range: KeyRange,
+    tiles: Vec<KeyRange>,
+    estimated_bytes: u64,
+}
+
+impl Snapshot {
+    pub async fn take(ring: &Store, topology: Option<Topology>, range: &KeyRange) -> Result<Self> {
+        let segments = topology.iter().flat_map(|topology| &topology.segments);
+        let segments = Vec::from_iter(segments.filter(|segment| segment.range.overlaps(range)));
+        let tiles = tiles(range, &segments);
+        let chosen = choose_revision(ring, range, &tiles).await;
+        let chosen = chosen.with_context(|| format!("cannot establish a snapshot of {}", describe(range)))?;
+        let origin = Origin {
+            ring: chosen.ring,
+            revision: chosen.revision,
+            unix_seconds: UNIX_EPOCH.elapsed()?.as_secs(),
+        };
+        let estimated_bytes = segments.iter().map(|segment| segment.bytes).sum();
+        Ok(Self { origin, range: range.clone(), tiles, estimated_bytes })
+    }
+
+    pub async fn copy(self, ring: &Store, args: &Args, file: File) -> Result<Summary> {
+        let Self { origin, range, tiles, estimated_bytes } = self;
+        let revision = origin.revision;
+        let writer = Writer::begin(file, origin, &range, args.compression).context("cannot write")?;
+        let progress = match estimated_bytes {
+            0 => Progress::without_end("backup"),
+            estimate => Progress::new("backup", estimate),
+        };
+        // Writing has a thread of its own, so that the hold is renewed however long a pipe or a disk stalls.
+        let (pages, arrivals) = mpsc::channel(1);
+        let (done, written) = oneshot::channel();
+        let pace = args.mib_per_second;
+        thread::spawn(move || done.send(write_out(writer, arrivals, progress, pace)));
+
+        let read_and_write = async {
+            let read = read_tiles(ring, tiles, revision, args.parallel, &pages).await;
+            // If the writer has gone, it knows why. If it has not, it is told of the end only when all was read.
+            if !pages.is_closed() {
+                read?;
+                _ = pages.send(None).await;
+            }
+            written.await?.context("cannot write")
+        };
+        let caller = Caller::new(&args.entrance.certificates)?;
+        let held = Cell::new(revision);
+        tokio::select! {
+            summary = read_and_write => summary,
+            error = keep_holding(&caller, ring, &held) => Err(error),
+        }
+    }
+}
+
+/// A snapshot of all of a large and busy ring may never succeed, since all of its segments must hold still together.
+/// The latest of their own snapshots' timestamps is consistent too, and covers every write acknowledged so far.
+async fn choose_revision(ring: &Store, range: &KeyRange, tiles: &[KeyRange]) -> Result<Glance> {
+    if let Ok(whole) = timeout(INSTANT_TIMEOUT, glance(ring, range)).await {
+        return whole;
+    }
+    eprintln!("The ring does not hold still, so the snapshot is a consistent cut rather than one instant.");
+    let glances = stream::iter(tiles).map(|tile| glance(ring, tile)).buffer_unordered(GLANCES_AT_ONCE);
+    let glances: Vec<Glance> = glances.try_collect().await?;
+    Ok(glances.into_iter().max_by_key(|glance| glance.revision).expect("there is a tile"))
+}
+
+/// Returns only if no node can be asked for a long time.
+pub async fn keep_holding(caller: &Caller, ring: &Store, revision: &Cell<i64>) -> Error {
+    let hold = async |node: &str| {
+        caller.hold(node, revision.get()).await.map_err(|it| Status::from_error(it.into()))
+    };
+    loop {
+        if let Err(failure) = ring.at_any_node(hold).await {
+            return anyhow!("cannot hold the snapshot: {}", failure.message());
+        }
+        sleep(HOLD_LASTS / RENEWALS_PER_HOLD).await;
+    }
+}
+
+async fn read_tiles(
+    ring: &Store,
+    tiles: Vec<KeyRange>,
+    revision: i64,
+    parallel: u8,
+    writer: &mpsc::Sender<Option<Page>>,
+) -> Result<()> {
+    let read_tile = async |tile| {
+        let mut pages = pin!(pages_at(ring, tile, revision));
+        while let Some(page) = pages.try_next().await? {
+            writer.send(Some(page.into())).await?;
+        }
+        Ok(())
+    };
+    stream::iter(tiles).map(Ok).try_for_each_concurrent(usize::from(parallel), read_tile).await
+}
+
+/// `None` stands for the end of the pages.
+fn write_out(
+    mut writer: Writer<File>,
+    mut pages: mpsc::Receiver<Option<Page>>,
+    progress: Progress,
+    mib_per_second: Option<u32>,
+) -> Result<Summary> {
+    let began = Instant::now();
+    while let Some(page) = pages.blocking_recv().context("the reading has stopped")? {
+        writer.add(page)?;
+        let tally = writer.summary.tally;
+        progress.show(tally.bytes, tally.to_string());
+        if let Some(limit) = mib_per_second {
+            let due = Duration::from_secs(tally.bytes) / limit / (1 << 20);
+            thread::sleep(due.saturating_sub(began.elapsed()));
+        }
+    }
+    progress.finish(writer.summary.tally.to_string());
+    writer.end()
+}
+
+/// Covers every key of `range` once, however out of date the segments are.
+fn tiles(range: &KeyRange, segments: &[&Segment]) -> Vec<KeyRange> {
+    let borders = segments.iter().map(|segment| segment.range.start.clone());
+    let borders = BTreeSet::from_iter(borders.filter(|border| range.is_divided_by(border)));
+    let starts = iter::once(range.start.clone()).chain(borders.clone());
+    let ends = borders.into_iter().map(End::Before).chain([range.end.clone()]);
+    starts.zip(ends).map(|(start, end)| KeyRange { start, end }).collect()
+}

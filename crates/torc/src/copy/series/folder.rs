@@ -1,0 +1,100 @@
+//! The files of a folder of backups. Each gets its name only when it is whole, and never changes afterwards.
+//!
+//! ```text
+//! full-REVISION.torc
+//! changes-AFTER-UNTIL.torc
+//! ```
+
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use torc_protocol::keys::KeyRange;
+
+use crate::copy::archive::{EditReader, Origin, Reader};
+
+pub struct Full {
+    pub path: PathBuf,
+    pub origin: Origin,
+    pub range: KeyRange,
+}
+
+pub struct Changes {
+    pub path: PathBuf,
+    pub after: i64,
+    pub until: i64,
+}
+
+/// Both lists are in the order of their revisions.
+pub struct Folder {
+    pub fulls: Vec<Full>,
+    pub changes: Vec<Changes>,
+}
+
+pub fn full_path(folder: &Path, revision: i64) -> PathBuf {
+    folder.join(format!("full-{revision:019}.torc"))
+}
+
+pub fn changes_path(folder: &Path, after: i64, until: i64) -> PathBuf {
+    folder.join(format!("changes-{after:019}-{until:019}.torc"))
+}
+
+impl Folder {
+    /// Ignores files with other names.
+    pub fn list(folder: &Path) -> Result<Self> {
+        let mut fulls = Vec::new();
+        let mut changes = Vec::new();
+        for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
+            let path = entry?.path();
+            let Some(name) = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".torc")) else {
+                continue;
+            };
+            if name.starts_with("full-") {
+                fulls.push(Full::open(&path).with_context(|| format!("cannot read {}", path.display()))?);
+            } else if let Some((after, until)) =
+                name.strip_prefix("changes-").and_then(|it| it.split_once('-'))
+                && let (Ok(after), Ok(until)) = (after.parse(), until.parse())
+            {
+                changes.push(Changes { path, after, until });
+            }
+        }
+        fulls.sort_by_key(|full| full.origin.revision);
+        changes.sort_by_key(|file| file.after);
+        Ok(Self { fulls, changes })
+    }
+
+    /// The files that go on from `revision` without a gap. The first may begin before it.
+    pub fn chain_from(&self, revision: i64) -> Vec<&Changes> {
+        let mut reach = revision;
+        let mut chain = Vec::new();
+        for file in &self.changes {
+            if file.after <= reach && reach < file.until {
+                reach = file.until;
+                chain.push(file);
+            }
+        }
+        chain
+    }
+
+    /// The last revision that can be restored from `full`.
+    pub fn reach_of(&self, full: &Full) -> i64 {
+        self.chain_from(full.origin.revision).last().map_or(full.origin.revision, |file| file.until)
+    }
+}
+
+impl Full {
+    fn open(path: &Path) -> Result<Self> {
+        let reader = Reader::begin(BufReader::new(File::open(path)?))?;
+        let origin = reader.origin.context("it is too old to say which ring it is of")?;
+        Ok(Self { path: path.into(), origin, range: reader.range })
+    }
+}
+
+impl Changes {
+    pub fn open(&self) -> Result<EditReader<BufReader<File>>> {
+        let reader = EditReader::begin(BufReader::new(File::open(&self.path)?))?;
+        ensure!(reader.origin.revision == self.after, "it does not begin where its name says");
+        Ok(reader)
+    }
+}

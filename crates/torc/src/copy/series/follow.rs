@@ -1,0 +1,185 @@
+//! `torc backup --follow`: records a ring's changes into a folder until it is stopped, and takes full backups beside.
+//!
+//! It goes on from the folder's last change if the ring still has what came next. Otherwise there is a gap, and it begins
+//! again with a full backup.
+
+use std::cell::{Cell, RefCell};
+use std::fs::{self, File};
+use std::future::pending;
+use std::path::Path;
+use std::pin::pin;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::time::sleep;
+use torc_protocol::keys::KeyRange;
+
+use super::folder::{Folder, full_path};
+use super::recorder::{Compacted, Recorder, Settings, read_clocks};
+use crate::caller::Caller;
+use crate::copy::full::{self, Snapshot, keep_holding};
+use crate::copy::output::{Draft, stop_signal};
+use crate::copy::pager::glance;
+use crate::copy::selection::describe;
+use crate::copy::store::Store;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Keep running, and fill a folder with a full backup and then with every change, so that any moment can be restored
+    #[arg(long)]
+    pub follow: bool,
+    /// With --follow, how often the changes are saved as a file
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration, requires = "follow")]
+    save_every: Duration,
+    /// With --follow, how often another full backup is taken, so that a restore has fewer changes to go through
+    #[arg(long, value_name = "TIME", default_value = "1d", value_parser = humantime::parse_duration, requires = "follow")]
+    full_every: Duration,
+}
+
+struct Follower<'a> {
+    args: &'a Args,
+    full: &'a full::Args,
+    path: &'a Path,
+    range: &'a KeyRange,
+    ring: Store,
+}
+
+pub async fn run(args: &Args, full: &full::Args, path: &Path, range: &KeyRange) -> Result<()> {
+    ensure!(path != Path::new("-") && !path.is_file(), "--follow needs a folder, and not a file or a pipe");
+    let (ring, _) = Store::of_ring(&full.entrance).await?;
+    let first_key = KeyRange::single(&range.start);
+    let ring_id =
+        glance(&ring, &first_key).await.with_context(|| format!("cannot read {}", describe(range)))?.ring;
+    let _lock = claim(path)?;
+    let folder = Folder::list(path)?;
+    check_origin(&folder, ring_id, range).with_context(|| format!("cannot go on in {}", path.display()))?;
+
+    let follower = Follower { args, full, path, range, ring };
+    let mut start = Start::of(&folder);
+    loop {
+        let Some(Compacted) = follower.follow(ring_id, start).await? else { return Ok(()) };
+        eprintln!(
+            "warning: the ring no longer has the next changes, so there is a gap; taking a full backup"
+        );
+        start = None;
+    }
+}
+
+/// Where an earlier run has left off.
+struct Start {
+    revision: i64,
+    /// When the last full backup was taken, if there is one from which the changes lead up to `revision`.
+    full_unix_seconds: Option<u64>,
+}
+
+impl Start {
+    fn of(folder: &Folder) -> Option<Self> {
+        let last_full = folder.fulls.last();
+        let last_change = folder.changes.iter().map(|file| file.until).max();
+        let revision = last_change.or(last_full.map(|full| full.origin.revision))?;
+        let usable = last_full.filter(|full| folder.reach_of(full) >= revision);
+        Some(Self { revision, full_unix_seconds: usable.map(|full| full.origin.unix_seconds) })
+    }
+}
+
+impl Follower<'_> {
+    /// Returns nothing if it was told to stop.
+    async fn follow(&self, ring_id: u64, start: Option<Start>) -> Result<Option<Compacted>> {
+        let Self { args, full, path, range, ring } = self;
+        let mut stopped = pin!(stop_signal()?);
+        let mut first_snapshot = None;
+        let start = match start {
+            Some(start) => start,
+            None => {
+                let snapshot = tokio::select! {
+                    snapshot = self.take_snapshot() => first_snapshot.insert(snapshot?),
+                    _ = &mut stopped => return Ok(None),
+                };
+                Start { revision: snapshot.origin.revision, full_unix_seconds: None }
+            }
+        };
+        println!("Following {} after revision {}.", describe(range), start.revision);
+        let saved = Cell::new(start.revision);
+        let readings = RefCell::default();
+        let settings = Settings {
+            folder: path,
+            ring: ring_id,
+            range,
+            compression: full.compression,
+            every: args.save_every,
+        };
+        let mut recorder = Recorder::new(settings, &saved, &readings);
+        let caller = Caller::new(&full.entrance.certificates)?;
+        let ending = tokio::select! {
+            compacted = recorder.run(ring) => compacted.map(Some),
+            _ = stopped => Ok(None),
+            Err(error) = self.take_full_backups(first_snapshot, start.full_unix_seconds) => Err(error),
+            Err(error) = read_clocks(ring, range, &readings) => Err(error),
+            error = keep_holding(&caller, ring, &saved) => Err(error),
+        };
+        recorder.close_file().context("cannot write")?;
+        println!("The changes are saved up to revision {}.", saved.get());
+        ending
+    }
+
+    /// The nodes with which the command began may all be gone by now. The topology only divides the work, so it can be
+    /// done without.
+    async fn take_snapshot(&self) -> Result<Snapshot> {
+        let caller = Caller::new(&self.full.entrance.certificates)?;
+        let topology = caller.topology(&self.ring.addresses()).await.ok();
+        Snapshot::take(&self.ring, topology, self.range).await
+    }
+
+    async fn take_full_backups(
+        &self,
+        mut first: Option<Snapshot>,
+        mut last_taken: Option<u64>,
+    ) -> Result<()> {
+        let Self { args, full, path, ring, .. } = self;
+        loop {
+            if let Some(unix_seconds) = last_taken {
+                let Some(due) = Duration::from_secs(unix_seconds).checked_add(args.full_every) else {
+                    return pending().await;
+                };
+                sleep(due.saturating_sub(UNIX_EPOCH.elapsed()?)).await;
+            }
+            let snapshot = match first.take() {
+                Some(snapshot) => snapshot,
+                None => self.take_snapshot().await?,
+            };
+            last_taken = Some(snapshot.origin.unix_seconds);
+            let draft = Draft::in_folder(path)?;
+            let summary =
+                snapshot.copy(ring, full, draft.file()?).await.context("no full backup was made")?;
+            let path = full_path(path, summary.revision);
+            draft.keep_as(&path)?;
+            println!("{} has {} as of revision {}.", path.display(), summary.tally, summary.revision);
+        }
+    }
+}
+
+/// Makes the folder if need be, locks it, and removes what a killed run has left unfinished.
+fn claim(path: &Path) -> Result<File> {
+    let name = path.display();
+    fs::create_dir_all(path).with_context(|| format!("cannot make {name}"))?;
+    let lock = File::open(path)?;
+    if lock.try_lock().is_err() {
+        bail!("another `torc backup --follow` is writing to {name}");
+    }
+    Draft::remove_all_in(path)?;
+    Ok(lock)
+}
+
+fn check_origin(folder: &Folder, ring: u64, range: &KeyRange) -> Result<()> {
+    let mut origins = Vec::from_iter(folder.fulls.iter().map(|full| (full.origin, full.range.clone())));
+    if let Some(file) = folder.changes.last() {
+        let reader = file.open().with_context(|| format!("cannot read {}", file.path.display()))?;
+        origins.push((reader.origin, reader.range));
+    }
+    for (origin, its_range) in origins {
+        ensure!(origin.ring == ring, "it has backups of another ring");
+        ensure!(its_range == *range, "it has backups of {}", describe(&its_range));
+    }
+    Ok(())
+}

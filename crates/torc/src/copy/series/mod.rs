@@ -1,0 +1,12 @@
+//! A backup that goes on: a folder of full backups, and of the changes between and after them.
+//!
+//! `follow` writes such a folder, `folder` says what it has, and `past` puts together the keys of one moment from it.
+
+mod folder;
+pub mod follow;
+mod overlay;
+mod past;
+mod recorder;
+
+pub use overlay::Overlay;
+pub use past::{Moment, Past};

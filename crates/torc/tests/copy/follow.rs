@@ -1,0 +1,197 @@
+//! `torc backup --follow` and restores to a moment, checked against a model while keys are written and nodes fail.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::process::Child;
+use tokio::time::sleep;
+
+use crate::model::Model;
+use crate::support::Ring;
+use crate::support::client::{Client, Transport, put, revision_of};
+use crate::support::fleet::{Fleet, eventually};
+use crate::{Contents, command, contents, run};
+
+fn follow(node: SocketAddr, folder: &str, options: &[&str]) -> Child {
+    let mut command =
+        command(node, &[&["backup", folder, "--follow", "--save-every=300ms"], options].concat());
+    command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Gives what it has complained of.
+async fn stop(follower: Child) -> String {
+    kill(Pid::from_raw(follower.id().unwrap().cast_signed()), Signal::SIGTERM).unwrap();
+    let output = follower.wait_with_output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// The names that begin with `kind`, in order.
+fn files(folder: &str, kind: &str) -> Vec<String> {
+    let names =
+        fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let mut names = Vec::from_iter(names.filter(|name| name.starts_with(kind)));
+    names.sort();
+    names
+}
+
+/// The last revision in the name of the last such file, or zero.
+fn last_revision(folder: &str, kind: &str) -> i64 {
+    let Some(name) = files(folder, kind).pop() else { return 0 };
+    name.trim_end_matches(".torc").rsplit('-').next().unwrap().parse().unwrap()
+}
+
+async fn await_file(folder: &str, kind: &str, revision: i64) {
+    let lacking = || format!("no {kind} file reaches {revision}");
+    eventually(async || (last_revision(folder, kind) >= revision).then_some(()).ok_or_else(lacking)).await;
+}
+
+async fn write(node: SocketAddr, key: &'static str, value: &'static str) -> i64 {
+    revision_of(&Client::new(node).call(Transport::Grpc, &put(key, value)).await.unwrap())
+}
+
+async fn restored(target: SocketAddr, folder: &str, options: &[&str]) -> Result<Contents, String> {
+    run(target, &[&["restore", folder, "--overwrite", "--yes"], options].concat()).await?;
+    Ok(contents(target, 0).await)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_moment_comes_back_although_nodes_and_the_follower_have_failed() {
+    let mut fleet = Fleet::found_with(8, &["--segment-kib=2048"]).await;
+    let nodes = Vec::from_iter(fleet.running().map(|node| node.client));
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let model = Model::default();
+    let writers = model.start_writers(&nodes, &["a/", "b/"]);
+    model.await_more_commits(100).await;
+
+    // The follower loses its own node, and meets a paused one.
+    let mut follower = follow(nodes[0], folder, &[]);
+    await_file(folder, "full", 1).await;
+    let first_full = last_revision(folder, "full");
+    let complaint = run(nodes[1], &["backup", folder, "--follow"]).await.unwrap_err();
+    assert!(complaint.contains("is writing to"), "{complaint}");
+    model.await_more_commits(100).await;
+    fleet.kill([0]).await;
+    fleet[1].signal(Signal::SIGSTOP);
+    model.await_more_commits(50).await;
+    fleet[1].signal(Signal::SIGCONT);
+    await_file(folder, "changes", model.last_revision()).await;
+
+    // It is killed itself, and the next one also takes a second full backup, while a node leaves and another joins.
+    follower.kill().await.unwrap();
+    model.await_more_commits(100).await;
+    let follower = follow(nodes[2], folder, &["--full-every=1s"]);
+    await_file(folder, "full", first_full + 1).await;
+    stop(follower).await;
+    let follower = follow(nodes[2], folder, &[]);
+    fleet.add();
+    assert!(fleet[3].stop(Signal::SIGTERM).await.success());
+    model.await_more_commits(100).await;
+    writers.stop().await;
+    await_file(folder, "changes", model.last_revision()).await;
+    assert!(!stop(follower).await.contains("gap"));
+    assert_eq!(files(folder, "unfinished"), [""; 0]);
+    let last_full = last_revision(folder, "full");
+    fleet.kill([1, 2, 4, 5, 6, 7, 8]).await;
+
+    // Some of the moments are the very revisions of transactions, and some lie just below.
+    let fresh = Ring::start(5);
+    let target = fresh.endpoints[0];
+    run(target, &["restore", folder]).await.unwrap();
+    assert!(contents(target, 0).await == model.at(i64::MAX));
+    let [early, late] =
+        [first_full.midpoint(last_full), last_full].map(|after| model.first_revision_after(after));
+    for revision in [early, first_full, late - 1, late] {
+        let contents = restored(target, folder, &[&format!("--until-revision={revision}")]).await.unwrap();
+        assert!(contents == model.at(revision), "at {revision}");
+    }
+
+    let mut expected = model.at(late);
+    expected.retain(|key, _| !key.starts_with(b"a/"));
+    expected.extend(model.at(early).into_iter().filter(|(key, _)| key.starts_with(b"a/")));
+    let one_prefix = restored(target, folder, &["--prefix=a/", &format!("--until-revision={early}")]).await;
+    assert!(one_prefix.unwrap() == expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_time_of_day_can_be_restored_and_a_gap_or_damage_is_never_passed_over() {
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = &temporary.path().join("backups").display().to_string();
+    let follower = follow(node, folder, &["--prefix=page"]);
+    await_file(folder, "full", 1).await;
+
+    // A moment errs towards the past by as long as a read of the ring takes, which on a busy machine may be long.
+    let good = write(node, "page", "good").await;
+    sleep(Duration::from_secs(3)).await;
+    let before_the_bot = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+    await_file(folder, "changes", good).await;
+    sleep(Duration::from_millis(200)).await;
+    let bad = write(node, "page", "bad").await;
+    await_file(folder, "changes", bad).await;
+    await_file(folder, "changes", write(node, "page", "worse").await).await;
+    stop(follower).await;
+    assert_eq!(restored(node, folder, &["--until", &before_the_bot]).await.unwrap()[&b"page"[..]], "good");
+
+    for (arguments, complaint) in [
+        (&["restore", folder, "--check", "--until=2001-01-01 00:00:00"][..], "can be restored to any moment"),
+        (&["restore", folder, "--check", "--until=2201-01-01 00:00:00"], "does not reach that moment"),
+        (&["restore", "/dev/null", "--until-revision=5"], "only one moment"),
+        (&["backup", folder, "--follow"], "it has backups of the keys that begin with \"page\""),
+        (&["backup", "-", "--follow"], "needs a folder"),
+    ] {
+        let said = run(node, arguments).await.unwrap_err();
+        assert!(said.contains(complaint), "{arguments:?}: {said}");
+    }
+
+    let at_bad = [&format!("--until-revision={bad}")[..]];
+    let first = Path::new(folder).join(&files(folder, "changes")[0]);
+    let mut bytes = fs::read(&first).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&first, bytes).unwrap();
+    assert!(restored(node, folder, &at_bad).await.unwrap_err().contains("damaged"));
+    fs::remove_file(&first).unwrap();
+    assert!(restored(node, folder, &at_bad).await.unwrap_err().contains("does not reach"));
+    assert_eq!(contents(node, 0).await[&b"page"[..]], "good");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_comes_back_too_late_says_so_and_begins_again() {
+    let mut fleet = Fleet::found_with(5, &["--history-secs=2"]).await;
+    let node = fleet.endpoint();
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let follower = follow(node, folder, &[]);
+    await_file(folder, "full", 1).await;
+    let saved = write(node, "page", "saved").await;
+    await_file(folder, "changes", saved).await;
+    stop(follower).await;
+
+    // A restart of the whole ring ends the follower's hold, which would otherwise last for minutes.
+    fleet.kill(0..5).await;
+    (0..5).for_each(|number| fleet.start(number));
+    fleet.await_whole().await;
+    let unsaved = write(node, "page", "unsaved").await;
+    eventually(async || {
+        let present = write(node, "other", "").await;
+        (present > unsaved + 8_000_000).then_some(()).ok_or("history has yet to expire".into())
+    })
+    .await;
+
+    let follower = follow(node, folder, &[]);
+    await_file(folder, "full", unsaved).await;
+    await_file(folder, "changes", write(node, "page", "latest").await).await;
+    assert!(stop(follower).await.contains("there is a gap"));
+    let in_the_gap = restored(node, folder, &[&format!("--until-revision={unsaved}")]).await.unwrap_err();
+    assert_eq!(in_the_gap.matches("\n  from ").count(), 2, "{in_the_gap}");
+    assert_eq!(
+        restored(node, folder, &[&format!("--until-revision={saved}")]).await.unwrap()[&b"page"[..]],
+        "saved"
+    );
+    assert_eq!(restored(node, folder, &[]).await.unwrap()[&b"page"[..]], "latest");
+}

@@ -209,7 +209,7 @@ impl Io {
 
     /// An address for replies to the running task.
     pub fn new_call_id(&mut self) -> CallId {
-        CallId { task: self.running.task, serial: self.next_serial() as u32 }
+        CallId { task: self.running.task, serial: self.next_serial() as u32, epochs_later: 0 }
     }
 
     pub fn take_reply(&mut self, call: CallId) -> Option<(Sender, Reply)> {

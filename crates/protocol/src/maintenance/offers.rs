@@ -31,7 +31,7 @@ use crate::wire::{Invitation, Merging, Message, NodeDescriptor, Reason};
 const UNWILLING_FOR: u32 = 4;
 /// In probe intervals: how long a silent candidate is waited for, beyond the time that its copy should take.
 const OFFER_TIMEOUT: u32 = 20;
-/// In probe intervals: how long a candidate gets to take a seat as a thin member.
+/// In probe intervals: how long a silent candidate for a thin seat is waited for.
 const THIN_OFFER_TIMEOUT: u32 = 3;
 
 impl Maintenance {
@@ -230,11 +230,16 @@ impl Maintenance {
     /// How long a copy takes cannot be told from the segment's size, which leaves out old versions. So an offer
     /// stands for as long as its copy advances.
     pub fn extend_offer(&mut self, io: &Io, key: &Key, node: NodeId) {
-        if let Some(reconciler) = self.reconcilers.get_mut(key)
-            && let Some(offer) = &mut reconciler.offer
+        let Some(reconciler) = self.reconcilers.get_mut(key) else { return };
+        if let Some(offer) = &mut reconciler.offer
             && offer.candidate.id == node
         {
             offer.since = io.now;
+        }
+        if let Some((offer, since)) = &mut reconciler.thin_offer
+            && offer.to.id == node
+        {
+            *since = io.now;
         }
     }
 

@@ -62,7 +62,7 @@ pub(super) struct Reconciler {
     pub offer: Option<Offer>,
     /// Since when the group has had a thin seat, in this epoch and the ones before.
     pub thin_since: Option<Instant>,
-    /// The last offer that needed no bulk copy, and when it was first made.
+    /// The last offer that needed no bulk copy, and when it was made or its candidate last said that it is at work.
     pub thin_offer: Option<(ThinOffer, Instant)>,
     pub collector: GarbageCollector,
     pub disk_verdict: DiskVerdict,

@@ -91,6 +91,18 @@ impl Call {
         Self::each(cx, view, key, view.peers().map(|peer| (peer, request.clone())))
     }
 
+    /// Carries a superseded point read on in the later `view`, and asks all of its members. Those that were asked before may
+    /// have answered in that epoch already, in which case their replies are on the way and count for this call.
+    pub fn carry_on(&self, cx: &mut Context, view: &Arc<View>, request: Request) -> Self {
+        let targets = view.peers().map(|peer| (peer, request.clone()));
+        let mut call = Self::unsent(&mut cx.io, view, &self.key, targets);
+        if let Some(id) = self.id.moved(self.view.epoch, view.epoch) {
+            call.id = id;
+        }
+        while call.ask_reserve(cx) {}
+        call
+    }
+
     /// Sends `request` to every member once. Nothing is repeated, and the replies are ignored.
     pub fn broadcast(io: &mut Io, view: &Arc<View>, key: &Key, request: Request) {
         let call = io.new_call_id();

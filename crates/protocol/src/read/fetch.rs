@@ -111,7 +111,13 @@ impl Fetch {
                 continue;
             };
             if ready!(call.poll_majority(cx)).is_err() {
-                self.call = None;
+                match cx.peers.views.view_at(&self.key).filter(|view| view.epoch > call.view().epoch).cloned()
+                {
+                    Some(view) => {
+                        *call = call.carry_on(cx, &view, Request::Fetch { at: *at, with_value: true })
+                    }
+                    None => self.call = None,
+                }
                 continue;
             }
             let told = call.replies().filter_map(|reply| match reply {

@@ -73,6 +73,9 @@ impl Server {
             Ok(replica) => replica,
             Err(reply) => {
                 io.reply(caller, reply);
+                if let Request::Fetch { at, with_value } = request {
+                    participant.fetch_in_later_epoch(io, replicas, caller, segment, at, with_value);
+                }
                 return None;
             }
         };

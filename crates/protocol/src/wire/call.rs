@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::view::Epoch;
 use crate::types::{Incarnation, Peer};
 
 /// Counts up from a random start, so that a reply meant for an earlier run matches no task.
@@ -13,6 +14,17 @@ pub(crate) struct TaskId(pub u64);
 pub(crate) struct CallId {
     pub task: TaskId,
     pub serial: u32,
+    /// How many epochs after the one that the call first named it is being answered in. Only a point read goes on in a
+    /// later one.
+    pub epochs_later: u8,
+}
+
+impl CallId {
+    /// The id of this call of epoch `from` once it has moved on to epoch `to`, unless that is too far ahead.
+    pub fn moved(self, from: Epoch, to: Epoch) -> Option<Self> {
+        let step = u8::try_from(to.0.checked_sub(from.0)?).ok()?;
+        Some(Self { epochs_later: self.epochs_later.checked_add(step)?, ..self })
+    }
 }
 
 /// Where a reply goes.

@@ -54,7 +54,8 @@ impl<'a> Group<'a, '_> {
             None if self.restarts_too_often(arc) => (Absence::Restarting, self.cx.io.now),
             None => return None,
         };
-        if self.waits_for_site(&self.member(arc).location.site, since) {
+        let is_turning_thin = !self.is_being_copied(arc) && self.seating(arc).is_some();
+        if is_turning_thin || self.waits_for_site(&self.member(arc).location.site, since) {
             return None;
         }
         let candidate = self.candidate_for(arc)?;

@@ -33,7 +33,7 @@ impl<'a, 'b> Group<'a, 'b> {
             .or_else(|| self.arcs().find_map(|arc| self.seating(arc)))
     }
 
-    fn seating(&self, arc: usize) -> Option<ThinOffer> {
+    pub(super) fn seating(&self, arc: usize) -> Option<ThinOffer> {
         let absence = self.silence(arc)?;
         let view = &self.replica.view;
         let base = self.reconciler.base_for(&self.cx.io, view, arc)?;
@@ -42,7 +42,11 @@ impl<'a, 'b> Group<'a, 'b> {
         let is_eligible = |node| {
             !view.mentions(node) && Some(node) != copier && !detector.is_doubtful(self.cx.io.now, node)
         };
-        let candidate = self.best_for(arc, is_eligible)?;
+        // Candidates that propose at the same time outbid each other, so one keeps the offer for as long as it responds.
+        let invited = self.reconciler.thin_offer.map(|(offer, _)| offer.to.id);
+        let candidate = self
+            .best_for(arc, |node| Some(node) == invited && !view.mentions(node))
+            .or_else(|| self.best_for(arc, is_eligible))?;
         let is_one_of_many = detector.is_site_away(&self.member(arc).location.site);
         let member = self.member(arc).peer;
         let cause = OfferCause::Thin(absence);

@@ -48,7 +48,7 @@ impl Handoff {
     }
 
     pub fn has_advanced_since_renewal(&self) -> bool {
-        self.pull.last_chunk_at >= self.renewed
+        self.invitation.base.is_some() || self.pull.last_chunk_at >= self.renewed
     }
 
     pub fn renew(&mut self, now: Instant, reason: Reason) {

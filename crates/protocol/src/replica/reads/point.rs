@@ -6,9 +6,10 @@ use crate::replica::locks::table::ids;
 use crate::replica::mvcc::layout::parse;
 use crate::replica::mvcc::versions::newest;
 use crate::replica::participant::Participant;
+use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
 use crate::types::{Key, Table, Timestamp, Value};
-use crate::wire::{Caller, Newest, Reply, Version};
+use crate::wire::{Caller, Newest, Reply, Version, ViewRef};
 
 impl Participant {
     pub(in crate::replica) fn on_fetch(
@@ -23,6 +24,29 @@ impl Participant {
         self.mark(io, at);
         let awaited = ids(self.intents.writers_of(&key).iter());
         self.answer_when_decided(io, replica, caller, PendingReply::Fetch { key, at, with_value }, awaited);
+    }
+
+    /// For a fetch that has been turned away. If that is because its epoch has ended, it is served as if it had named the
+    /// present one, which saves the reader a round. The reply's call id says which epoch that is.
+    pub(in crate::replica) fn fetch_in_later_epoch(
+        &mut self,
+        io: &mut Io,
+        replicas: &mut Replicas,
+        caller: Caller,
+        named: &ViewRef,
+        at: Timestamp,
+        with_value: bool,
+    ) {
+        let present = ViewRef { key: named.key.clone(), epoch: replicas.epoch_at(&named.key) };
+        if present.epoch > named.epoch
+            && let Some(call) = caller.call.moved(named.epoch, present.epoch)
+        {
+            let caller = Caller { call, ..caller };
+            match replicas.admit(io, &present, true) {
+                Ok(replica) => self.on_fetch(io, replica, caller, present.key, at, with_value),
+                Err(reply) => io.reply(caller, reply),
+            }
+        }
     }
 
     pub(in crate::replica) fn on_refetch(

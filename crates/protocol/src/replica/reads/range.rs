@@ -11,6 +11,7 @@ use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
 use crate::types::{RefusalReason, Timestamp};
+use crate::wire::ViewRef;
 use crate::wire::{Caller, Intent, PackedPage, Query, ReadMode, Readout, Reply, SliceAnswer, TxnId};
 
 const MAX_PARKED: usize = 4096;
@@ -126,7 +127,13 @@ impl Participant {
         for parked in due {
             match replicas.admit(io, &parked.segment, true) {
                 Ok(replica) => self.answer(io, replica, parked.caller, parked.pending),
-                Err(reply) => io.reply(parked.caller, reply),
+                Err(reply) => {
+                    io.reply(parked.caller, reply);
+                    if let PendingReply::Fetch { key, at, with_value } = parked.pending {
+                        let segment = ViewRef { key, epoch: parked.segment.epoch };
+                        self.fetch_in_later_epoch(io, replicas, parked.caller, &segment, at, with_value);
+                    }
+                }
             }
         }
     }

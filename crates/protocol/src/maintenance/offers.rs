@@ -11,9 +11,9 @@ use super::invitations::MAX_HANDOFFS;
 use super::job::Job;
 use super::placement::candidates::Candidates;
 use super::placement::group::Group;
-use super::placement::seat_offer::SeatOffer;
+use super::placement::seat_offer::{SeatOffer, ThinOffer};
 use super::placement::steward::is_steward;
-use super::placement::thin_seats::ThinOffer;
+
 use super::reconciler::Offer;
 use super::state::Maintenance;
 use super::views::change::ViewChange;
@@ -135,8 +135,11 @@ impl Maintenance {
                 offers.extend(alignment(cx, replica, reconciler, candidates, ring));
             }
         }
-        // When a site is lost, nearly every group wants a thin member. All at once would disturb the clients.
+        // When a site is lost, nearly every group wants a thin member. All at once would disturb the clients, so
+        // those with the fewest voters go first.
         cx.io.rng.shuffle(&mut thin_offers);
+        thin_offers
+            .sort_by_cached_key(|(replica, ..)| self.reconcilers[&replica.range.start].healthy(cx).len());
         let mut is_first = true;
         for (replica, offer, reason) in thin_offers {
             if !offer.is_one_of_many || std::mem::take(&mut is_first) {

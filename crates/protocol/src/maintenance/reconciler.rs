@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::job::Job;
-use super::placement::thin_seats::ThinOffer;
+use super::placement::seat_offer::ThinOffer;
 use super::transfer::catch_up::DiskVerdict;
 use super::transfer::handoff::{Handoff, is_still_on_offer};
 use super::views::summary::view_name;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::view::Epoch;
+use super::epoch::Epoch;
 use crate::types::{Incarnation, Peer};
 
 /// Counts up from a random start, so that a reply meant for an earlier run matches no task.

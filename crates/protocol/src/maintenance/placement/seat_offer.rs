@@ -1,8 +1,8 @@
 //! What placement and balance both decide on: a seat that should go to another node.
 
 use crate::replica::Replica;
-use crate::types::Peer;
 use crate::types::transitions::OfferCause;
+use crate::types::{Peer, Timestamp};
 use crate::wire::{Load, Reason};
 
 pub(in crate::maintenance) struct SeatOffer<'a> {
@@ -15,4 +15,17 @@ pub(in crate::maintenance) struct SeatOffer<'a> {
     pub cause: OfferCause,
     /// The candidate is to decline if the seat would bring its load above this.
     pub ceiling: Option<Load>,
+}
+
+/// An offer that needs no bulk copy, and so is made beside any other.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::maintenance) struct ThinOffer {
+    pub arc: usize,
+    pub member: Peer,
+    pub to: Peer,
+    pub cause: OfferCause,
+    /// The base of a new thin member, or nothing for a holder that returns.
+    pub base: Option<Timestamp>,
+    /// Whether it comes from the loss of a whole site, so that most groups have one too.
+    pub is_one_of_many: bool,
 }

@@ -8,23 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::group::Group;
-use super::seat_offer::SeatOffer;
+use super::seat_offer::{SeatOffer, ThinOffer};
 use crate::types::transitions::{Absence, OfferCause};
-use crate::types::{Instant, Peer, Timestamp};
+use crate::types::{Instant, Peer};
 use crate::wire::NodeDescriptor;
-
-/// An offer that needs no bulk copy, and so is made beside any other.
-#[derive(Clone, Copy, Debug)]
-pub(in crate::maintenance) struct ThinOffer {
-    pub arc: usize,
-    pub member: Peer,
-    pub to: Peer,
-    pub cause: OfferCause,
-    /// The base of a new thin member, or nothing for a holder that returns.
-    pub base: Option<Timestamp>,
-    /// Whether it comes from the loss of a whole site, so that most groups have one too.
-    pub is_one_of_many: bool,
-}
 
 impl<'a, 'b> Group<'a, 'b> {
     pub fn thin_offer(&self) -> Option<ThinOffer> {

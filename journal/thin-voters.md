@@ -202,3 +202,7 @@ replaced. One of them had a planted bug that it no longer found, which is how we
 **A wrong guess.** The steward preferred a better placed outsider to the thin member, even when the group had no voter to spare.
 The rules for views refused that for ever, and the offer kept a dead seat's repair waiting. Random seeds found it.
 
+**Another.** We made the thin offer stateless, and let a bulk offer for the same seat run beside it. Both went to the best candidate, which
+declined the second and was then passed over. So every tick invited a new proposer, and on a slow link none finished before the next outbid it.
+That failed 6 of 6,000 seeds. A candidate now keeps the offer for as long as it responds, and no bulk offer is made meanwhile.
+

@@ -8,7 +8,7 @@ use std::time::Duration;
 use torc_checker::Request;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::script::{SECOND, put};
+use torc_sim::script::{SECOND, get, put};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 const STEP: Duration = Duration::from_millis(20);
@@ -131,4 +131,31 @@ fn a_site_is_away_from_soon_after_a_cut_until_most_of_it_is_back() {
     reachable.set(lost.len());
     let took = time_until(&mut ring, |ring| count_away(ring) == 0);
     assert!(took <= 15 * SECOND, "{took:?}");
+}
+
+/// The reader's site had one replica, which is the one that has died. So nobody near can tell it of the new view.
+#[test]
+fn a_read_with_a_stale_view_takes_one_round() {
+    let mut ring = Scenario::calm(1, Layout::even(15, 5), Tuning::default());
+    let members = ring.settle().groups[0].machines();
+    let is_alone = |&&member: &&MachineId| {
+        members.iter().filter(|&&other| ring.site(other) == ring.site(member)).count() == 1
+    };
+    let dead = *members.iter().find(is_alone).unwrap();
+    let outsiders = ring.running().into_iter().filter(|node| !members.contains(node));
+    let neighbours: Vec<_> = outsiders.filter(|&node| ring.site(node) == ring.site(dead)).collect();
+    let time_of_read = |ring: &mut Scenario, via| {
+        let began = ring.now();
+        ring.call(via, Request::of([get("k")]), SECOND);
+        ring.now() - began
+    };
+    for &via in &neighbours {
+        time_of_read(&mut ring, via);
+    }
+    ring.destroy(dead);
+    ring.run_for(3 * SECOND);
+    for via in neighbours {
+        let took = time_of_read(&mut ring, via);
+        assert!(took < Duration::from_millis(90), "{via:?} took {took:?}");
+    }
 }

@@ -9,6 +9,7 @@ mod founding;
 mod moves;
 mod packets;
 mod recovery;
+mod rival_candidates;
 mod stranded;
 mod survivors;
 mod thin_recovery;

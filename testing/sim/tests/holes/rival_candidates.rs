@@ -1,0 +1,24 @@
+//! A change of view may take longer than a steward's tick.
+
+use torc_protocol::RequestKind;
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Envelope, Fate, Layout, Scenario, Topology};
+
+/// If the steward invited another candidate meanwhile, each would outbid the one before it for ever.
+#[test]
+fn a_slow_change_of_view_is_not_outbid_by_the_next_candidate() {
+    let mut ring = Scenario::calm(1, Layout::even(15, 5), Tuning::default());
+    let dead = ring.settle().groups[0].machines()[4];
+    let is_ballot =
+        |packet: &Envelope| carries_any(packet, &[RequestKind::PromiseView, RequestKind::AcceptView]);
+    ring.intercept(move |packet| if is_ballot(packet) { Fate::Hold } else { Fate::Deliver });
+    ring.destroy(dead);
+    // At first no change of view gets through at all, so that a bulk copy falls due as well.
+    ring.run_for(PROMISE);
+    for _ in 0..10 {
+        ring.release(is_ballot);
+        ring.run_for(SECOND * 6 / 5);
+    }
+    assert!(!Topology::of(&ring).groups[0].machines().contains(&dead));
+}

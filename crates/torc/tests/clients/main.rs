@@ -8,6 +8,7 @@ mod late_writes;
 mod rust;
 #[path = "../support/mod.rs"]
 mod support;
+mod watches;
 
 use std::path::Path;
 use std::process::Command;

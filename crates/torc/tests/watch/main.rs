@@ -1,5 +1,6 @@
 //! etcd's Watch service on real nodes. The simulator and the drill judge it under faults.
 
+mod cache;
 mod like_etcd;
 mod limits;
 #[path = "../support/mod.rs"]

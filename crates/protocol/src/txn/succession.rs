@@ -102,7 +102,7 @@ impl Succession {
 fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {
     let distances = cx.peers.detector.distances_of_sites();
     let sites = u8::try_from(distances.len()).unwrap_or(u8::MAX);
-    let may_stop = ring.descriptor.leaving || ring.descriptor.keeps_restarting;
+    let may_stop = ring.descriptor.leaving || ring.descriptor.keeps_restarting || ring.descriptor.is_sick;
     if may_stop || sites == 0 || cx.health() != Health::default() {
         return Remoteness::UNFIT;
     }

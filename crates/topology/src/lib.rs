@@ -54,6 +54,7 @@ impl Topology {
     where
         Asking: Future<Output = Option<Report>> + Send + 'static,
     {
+        let first = second_look::await_contacts(first, &ask).await;
         Self::glance(first, &ask).await.look_again(ask).await
     }
 

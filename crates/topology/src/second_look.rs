@@ -24,6 +24,28 @@ const PAUSES: [Duration; 4] = [
     Duration::from_millis(500),
 ];
 
+/// A member that has only just started knows no other node yet, and from there the rest of the ring would seem lost.
+pub(crate) async fn await_contacts<Asking>(
+    mut entrance: Report,
+    ask: impl Fn(&ContactReport) -> Asking,
+) -> Report
+where
+    Asking: Future<Output = Option<Report>>,
+{
+    for pause in PAUSES {
+        let is_member = !entrance.seats.is_empty() || !entrance.former_copies.is_empty();
+        if !is_member || !entrance.contacts.is_empty() {
+            break;
+        }
+        sleep(pause).await;
+        if let Some(report) = ask(&entrance.as_contact()).await.filter(|report| report.peer == entrance.peer)
+        {
+            entrance = report;
+        }
+    }
+    entrance
+}
+
 impl Topology {
     pub(crate) async fn look_again<Asking>(mut self, ask: impl Fn(&ContactReport) -> Asking) -> Self
     where
@@ -70,6 +92,7 @@ async fn refresh(node: &mut Report, ranges: &[KeyRange], asking: impl Future<Out
     let is_in_doubt = |seat: &SeatReport| ranges.iter().any(|range| range.overlaps(&seat.range));
     node.seats.retain(|seat| !is_in_doubt(seat));
     node.seats.extend(report.seats.into_iter().filter(is_in_doubt));
+    node.former_copies = report.former_copies;
 }
 
 #[cfg(test)]
@@ -95,6 +118,15 @@ mod tests {
     #[tokio::test]
     async fn a_change_that_was_caught_half_way_is_no_flaw_and_nor_is_the_next_one_elsewhere() {
         assert_eq!(voters([[1, 1], [1, 1], [2, 1]], [[2, 1], [2, 1], [2, 2]]).await, [3, 3]);
+    }
+
+    #[tokio::test]
+    async fn a_member_that_has_only_just_started_gets_time_to_meet_the_others() {
+        let contacts = Vec::from([1, 2, 3].map(|number| node(number, []).as_contact()));
+        let ask = |contact: &ContactReport| {
+            ready(Some(Report { contacts: contacts.clone(), ..member(contact.peer.address.port(), [1, 1]) }))
+        };
+        assert_eq!(Topology::take(member(1, [1, 1]), ask).await.nodes.len(), 3);
     }
 
     #[tokio::test]

@@ -45,9 +45,12 @@ struct Args {
     /// In seconds.
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=86400))]
     repair_after: Vec<u32>,
-    /// Adds thin voters, which are not built yet: the seconds from a member's stop until one votes in its place.
-    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..=86400))]
+    /// The seconds from a member's stop until a thin one votes in its place, or 0 for no thin voters.
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=86400))]
     seat_delay: Vec<u32>,
+    /// The most seconds that a thin seat waits for its holder before it is filled.
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=86400))]
+    reboot_grace: Vec<u32>,
 }
 
 fn replicas(text: &str) -> Result<usize, &'static str> {
@@ -113,7 +116,10 @@ fn main() {
         .vary("segment, MiB", &args.max_segment_mib, |scenario, value| scenario.max_segment_mib = value)
         .vary("chunk, KiB", &args.chunk_kib, |scenario, value| scenario.chunk_kib = Some(value))
         .vary("repair after, s", &args.repair_after, |scenario, value| scenario.repair_after = value)
-        .vary("seat delay, s", &args.seat_delay, |scenario, value| scenario.seat_delay = Some(value));
+        .vary("seat delay, s", &args.seat_delay, |scenario, value| {
+            scenario.seat_delay = (value > 0).then_some(value)
+        })
+        .vary("reboot grace, s", &args.reboot_grace, |scenario, value| scenario.reboot_grace = value);
 
     let headings = [table.headings, MEASURES.map(String::from).to_vec()].concat();
     println!("| {} |\n|{}", headings.join(" | "), "---|".repeat(headings.len()));

@@ -15,6 +15,8 @@ const ROW_BYTES: usize = 750;
 const DETECTION: Seconds = 2;
 /// The offer, the view change and the catch-up, all counted before the copy.
 const HANDOVER: Seconds = 1;
+/// What `scripts/three-deaths` measures, rounded up.
+const SEAT_DELAY: Seconds = 3;
 
 /// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +33,10 @@ pub struct Scenario {
     /// What one copy fetches in a round trip, if not as the protocol scales it.
     pub chunk_kib: Option<u32>,
     pub repair_after: Seconds,
-    /// Switches thin voters on, which the protocol does not have: how long after a member stops one votes in its place.
+    /// How long after a member stops a thin one votes in its place. Without it there are no thin voters.
     pub seat_delay: Option<Seconds>,
+    /// The longest that a thin seat waits for its holder before it is filled.
+    pub reboot_grace: Seconds,
 }
 
 /// How machines depart, in percent. Written `graceful/restart/loss`.
@@ -79,7 +83,8 @@ impl Default for Scenario {
             mix: Mix { graceful: 0, restart: 50, loss: 50 },
             max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,
             chunk_kib: None,
-            seat_delay: None,
+            seat_delay: Some(SEAT_DELAY),
+            reboot_grace: tuning.reboot_grace.as_secs() as Seconds,
             repair_after: tuning.repair_after.as_secs() as Seconds,
         }
     }
@@ -119,6 +124,12 @@ impl Scenario {
     /// How long after a machine stops others begin to copy for its seats.
     pub(crate) fn repair_delay(&self) -> Seconds {
         DETECTION + self.repair_after + HANDOVER
+    }
+
+    /// How long a thin seat waits for its holder: as long as it would take to send a machine's data again, within limits.
+    pub(crate) fn patience(&self) -> Seconds {
+        let load = self.data_gb * 1e9 * self.replicas as f64 / self.machines as f64;
+        ((load / self.link()) as Seconds).min(self.reboot_grace).max(self.repair_after)
     }
 
     /// For one machine, a second.

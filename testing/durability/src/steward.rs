@@ -58,7 +58,7 @@ impl Fleet {
             }
         }
         if let Some((arc, reason)) = vacancy
-            && let Some(candidate) = self.candidate(id, arc)
+            && let Some(candidate) = self.filler(id, arc).or_else(|| self.candidate(id, arc))
         {
             self.offer(id, arc, candidate, reason);
         }
@@ -72,7 +72,7 @@ impl Fleet {
         let can_wait = |arc: usize| {
             segment.member(arc).is_voting() && segment.offer.is_none_or(|offer| offer.arc != arc)
         };
-        let overdue = absences.filter(|(since, _)| self.now - since >= self.scenario.repair_delay());
+        let overdue = absences.filter(|&(since, arc)| self.now - since >= self.copy_delay(id, arc));
         let empty = overdue.min_by_key(|&(since, arc)| (can_wait(arc), since, arc));
         let is_leaving =
             |seat: &Seat| !seat.is_lost() && self.machines[seat.machine].status == Status::Leaving;
@@ -82,7 +82,7 @@ impl Fleet {
     }
 
     /// If nobody is found, the segment is looked at again later.
-    fn candidate(&mut self, id: SegmentId, arc: usize) -> Option<MachineId> {
+    pub fn candidate(&mut self, id: SegmentId, arc: usize) -> Option<MachineId> {
         for step in 0..self.machines.len() {
             let candidate = self.rng.random_range(0..self.machines.len());
             let is_spared = step < CONTACTS && self.fullness(candidate) > BUSY;

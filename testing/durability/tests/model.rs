@@ -13,6 +13,7 @@ fn slow_to_notice(mix: &str) -> Scenario {
         link_mbit: 1_000_000,
         chunk_kib: Some(1 << 20),
         repair_after: 1200,
+        seat_delay: None,
         mix: mix.parse().unwrap(),
         ..Scenario::default()
     }

@@ -10,5 +10,6 @@ mod signals;
 mod slow_requests;
 #[path = "../support/mod.rs"]
 mod support;
+mod thin;
 mod transitions;
 mod upgrade;

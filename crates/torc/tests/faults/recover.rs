@@ -22,7 +22,7 @@ fn recover(fleet: &Fleet, answer: &str) -> (bool, String) {
     recover_with(fleet, &[], answer)
 }
 
-fn recover_with(fleet: &Fleet, flags: &[&str], answer: &str) -> (bool, String) {
+pub fn recover_with(fleet: &Fleet, flags: &[&str], answer: &str) -> (bool, String) {
     let mut stdin = tempfile::tempfile().unwrap();
     writeln!(stdin, "{answer}").and_then(|()| stdin.rewind()).unwrap();
     let output = torc()
@@ -34,7 +34,7 @@ fn recover_with(fleet: &Fleet, flags: &[&str], answer: &str) -> (bool, String) {
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
-async fn assert_refuses(fleet: &Fleet) {
+pub async fn assert_refuses(fleet: &Fleet) {
     fn with_deadline<T>(message: T) -> tonic::Request<T> {
         let mut request = tonic::Request::new(message);
         request.set_timeout(REFUSAL_DEADLINE);

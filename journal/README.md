@@ -18,6 +18,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Two runs of one disk](two-runs-of-one-disk.md) | How a copied folder lost a write, and which of the two runs stops |
 | [A member that keeps restarting](crash-loops.md) | Copies that outlast views, and who counts the restarts |
 | [The boot token](boot-token.md) | How a node that was only killed shows that its disk is not old |
+| [Recovering from thin members](thin-recovery.md) | What `torc recover` does when no survivor has the older data |
 | [The ring's time](ring-time.md) | Why no wall clock is let in after the founder's |
 | [Commits that a segment cannot confirm](retained-commits.md) | Keeping commit records bounded, and the write that the first version lost |
 | [Twins, crash loops and wrong clocks in the drill](drill-twins-and-crash-loops.md) | Seeing each fault fail first, and three flaws that remained after the fixes |

@@ -135,7 +135,7 @@ been tried on real nodes, where a larger chunk holds clients up for longer.
 A row of 12 months takes about a minute of CPU. The last table is:
 
 ```sh
-cargo run --release -p torc-durability -- --months 3 --link-mbit 100,1000 --replicas 5,7 \
+cargo run --release -p torc-durability -- --months 3 --seat-delay 0 --link-mbit 100,1000 --replicas 5,7 \
     --mix 0/0/100,0/50/50,0/90/10,80/15/5
 ```
 

@@ -206,3 +206,13 @@ The rules for views refused that for ever, and the offer kept a dead seat's repa
 declined the second and was then passed over. So every tick invited a new proposer, and on a slow link none finished before the next outbid it.
 That failed 6 of 6,000 seeds. A candidate now keeps the offer for as long as it responds, and no bulk offer is made meanwhile.
 
+
+**What an attack on the policy found.** None of these gave a wrong answer, so the random seeds passed. Each is now a test in
+`thin_voters.rs`, on a segment of 600 KB that takes a minute to copy.
+
+| what happened | why | the change |
+|---|---|---|
+| With 0.5% of probes wrong, two minutes without a site cost 1.1 MB of copies, and a reboot 213 KB. | The wait counted healthy members. One wrong suspicion ended it, and a copy that has begun goes on. | Only a silent member or a thin seat counts as a missing copy. |
+| A dead member's seat did not vote while the holder of another seat fetched its backlog. | A group had one offer without bulk at a time, and a return came first. | Both offers are made. |
+| A member that was paused on and off kept its seat for 25 minutes, and cost 13 MB. | It was sick, but each return cancelled the copy that was to replace it. | A sick holder has no claim to its seat. |
+| A ring of six had a thin member only once. | The view still named the spare as a predecessor. | A predecessor that has deleted its copy may be thin. |

@@ -100,7 +100,10 @@ fn a_thin_member_votes_all_through_its_bulk_copy() {
     ring.run_for(3 * SECOND);
     let thin = group(&ring).thin_machines();
     let before = ring.events().get(Event::BytesCopied);
+    // The holder is waited for for a minute, and the copy takes another.
+    let deadline = ring.now() + 140 * SECOND;
     while !group(&ring).thin_machines().is_empty() {
+        assert!(ring.now() < deadline, "the seat is still thin");
         assert_eq!(group(&ring).thin_machines(), thin);
         assert!(ring.report(thin[0]).unwrap().seats[0].voting);
         assert!(ring.events().get(Event::BytesCopied) - before < BULK * 3 / 2, "it copies more than once");
@@ -199,5 +202,96 @@ fn a_small_site_that_is_restarted_again_and_again_keeps_its_seats() {
         }
         ring.run_for(3 * SECOND);
         assert_eq!(Spread::best(&ring).demand_of(&group(&ring), &ring), Ok(()), "round {round}");
+    }
+}
+
+/// The failure detector is wrong as often as on an ordinary day.
+fn suspicious_ring() -> Scenario {
+    ring_with(Layout::even(15, 5), Tuning { suspect_rate: 0.005, ..Tuning::default() })
+}
+
+#[test]
+fn a_wrong_suspicion_does_not_end_the_wait_for_a_lost_site() {
+    for site in 0..3 {
+        let mut ring = suspicious_ring();
+        let members = group(&ring).machines();
+        let away: Vec<_> = ring.running().into_iter().filter(|&node| ring.site(node) == site).collect();
+        let via = *members.iter().find(|member| !away.contains(member)).unwrap();
+        let before = ring.events().get(Event::BytesCopied);
+        lose(&mut ring, move |packet| away.contains(&packet.from) != away.contains(&packet.to));
+        keep_writing(&mut ring, via, 120 * SECOND);
+        let copied = ring.events().get(Event::BytesCopied) - before;
+        assert!(copied < BULK / 4, "{copied} bytes were copied while site {site} was away");
+    }
+}
+
+#[test]
+fn a_wrong_suspicion_does_not_end_the_wait_for_a_reboot() {
+    for arc in 0..5 {
+        let mut ring = suspicious_ring();
+        let members = group(&ring).machines();
+        let before = ring.events().get(Event::BytesCopied);
+        ring.crash(members[arc]);
+        keep_writing(&mut ring, members[(arc + 1) % 5], 45 * SECOND);
+        let copied = ring.events().get(Event::BytesCopied) - before;
+        assert!(copied < BULK / 10, "{copied} bytes were copied while arc {arc} rebooted");
+    }
+}
+
+#[test]
+fn a_seat_votes_again_at_once_while_the_holder_of_another_is_fetching_what_it_missed() {
+    let mut ring = ring();
+    let members = group(&ring).machines();
+    ring.pause(members[1]);
+    ring.run_for(3 * SECOND);
+    // Twenty seconds' worth.
+    for batch in 0..4 {
+        let row =
+            |attempt, n| put(&format!("n{batch}/{n}"), format!("new {attempt} {batch} {n:0VALUE_BYTES$}"));
+        write(&mut ring, members[0], |attempt| Request::of((0..50).map(|n| row(attempt, n))));
+    }
+    ring.run_for(3 * SECOND);
+    ring.resume(members[1]);
+    ring.run_for(3 * SECOND);
+    ring.destroy(members[4]);
+    ring.run_for(3 * SECOND);
+    assert_eq!(voters(&ring), 5);
+    ring.settle();
+    check_data(&mut ring);
+}
+
+/// The view still names the spare as the predecessor of the holder that has returned.
+#[test]
+fn the_only_spare_is_a_thin_member_again_and_again() {
+    let mut ring = ring_with(Layout::even(6, 5), Tuning::default());
+    let members = group(&ring).machines();
+    for arc in [1, 1, 3] {
+        ring.pause(members[arc]);
+        ring.run_for(3 * SECOND);
+        assert_eq!(group(&ring).thin_machines().len(), 1, "arc {arc}");
+        assert_eq!(voters(&ring), 5, "arc {arc}");
+        ring.resume(members[arc]);
+        ring.settle();
+    }
+    check_data(&mut ring);
+}
+
+/// It counts as sick after two minutes, and its seat then takes one more to copy.
+#[test]
+fn a_member_that_is_paused_again_and_again_is_replaced_by_one_bulk_copy() {
+    for (away, back) in [(3, 3), (20, 1), (50, 2)] {
+        let mut ring = ring();
+        let member = group(&ring).machines()[1];
+        let before = ring.events().get(Event::BytesCopied);
+        let deadline = ring.now() + 400 * SECOND;
+        while group(&ring).holding_machines().contains(&member) {
+            assert!(ring.now() < deadline, "it keeps its seat, although it is away for {away} s at a time");
+            ring.pause(member);
+            ring.run_for(away * SECOND);
+            ring.resume(member);
+            ring.run_for(back * SECOND);
+        }
+        assert!(ring.events().get(Event::BytesCopied) - before < BULK * 3 / 2);
+        check_data(&mut ring);
     }
 }

@@ -67,7 +67,8 @@ fn is_possible(io: &Io, replica: &Replica, invitation: &Invitation) -> bool {
     let Some(seat) = replica.view.members.get(usize::from(invitation.arc)) else { return false };
     if invitation.base.is_some() {
         // A thin member begins by clearing the range, so nobody may be counting on what is there.
-        !replica.view.mentions(me)
+        let is_counted_on = replica.view.mentions(me) && replica.has_replica_id();
+        replica.view.arc_of(me).is_none() && !is_counted_on
     } else if seat.peer.id == me {
         seat.thin.is_some() && replica.is_voter(io.me)
     } else {

@@ -111,7 +111,7 @@ impl Maintenance {
             let mut vacancy = None;
             if let Some(group) = Group::of(cx, replica, reconciler, candidates) {
                 vacancy = group.vacancy(load);
-                if let Some(offer) = group.thin_offer() {
+                for offer in group.thin_offers() {
                     thin_offers.push((replica, offer, group.urgency()));
                 }
             }
@@ -153,7 +153,8 @@ impl Maintenance {
     fn invite_without_bulk(&mut self, cx: &mut Context, replica: &Replica, offer: ThinOffer, reason: Reason) {
         let ThinOffer { arc, member, to: candidate, cause, base, .. } = offer;
         let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { return };
-        match reconciler.thin_offer.filter(|(earlier, _)| earlier.to == candidate && earlier.arc == arc) {
+        let last = if base.is_some() { &mut reconciler.thin_offer } else { &mut reconciler.return_offer };
+        match last.filter(|(earlier, _)| earlier.to == candidate && earlier.arc == arc) {
             None => {
                 cx.io.log(Transition::SeatOffered {
                     view: view_name(&replica.view),
@@ -161,12 +162,12 @@ impl Maintenance {
                     candidate,
                     cause,
                 });
-                reconciler.thin_offer = Some((offer, cx.io.now));
+                *last = Some((offer, cx.io.now));
             }
             Some((_, since))
                 if base.is_some() && cx.io.now - since > cx.io.tuning.probe_interval * THIN_OFFER_TIMEOUT =>
             {
-                reconciler.thin_offer = None;
+                *last = None;
                 return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
             }
             Some(_) => {}

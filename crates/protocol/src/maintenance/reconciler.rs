@@ -62,8 +62,10 @@ pub(super) struct Reconciler {
     pub offer: Option<Offer>,
     /// Since when the group has had a thin seat, in this epoch and the ones before.
     pub thin_since: Option<Instant>,
-    /// The last offer that needed no bulk copy, and when it was made or its candidate last said that it is at work.
+    /// The last offer to a new thin member, and when it was made or its candidate last said that it is at work.
     pub thin_offer: Option<(ThinOffer, Instant)>,
+    /// The same for a holder that returns.
+    pub return_offer: Option<(ThinOffer, Instant)>,
     pub collector: GarbageCollector,
     pub disk_verdict: DiskVerdict,
     /// Set if an operator has agreed to go on although no full copy reaches beyond this.

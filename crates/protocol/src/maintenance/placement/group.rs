@@ -92,10 +92,26 @@ impl<'a, 'b> Group<'a, 'b> {
             && self.replica.view.peers().all(|peer| peer == suspect || self.reconciler.has_voted(peer.id))
     }
 
+    /// How a member has failed, if that has lasted long enough for a thin member to take its seat.
+    pub(super) fn silence(&self, arc: usize) -> Option<Absence> {
+        let io = &self.cx.io;
+        let silence = self.cx.peers.detector.silent_for(io.now, self.member(arc).peer.id);
+        match self.failure(arc) {
+            Some((absence, _)) => Some(absence),
+            None => (silence >= Some(io.tuning.repair_after / 4)).then_some(Absence::Suspected),
+        }
+    }
+
+    /// How many seats have a full member that has not failed. A bulk copy goes on once it has begun, so a passing
+    /// suspicion, or a heartbeat that has yet to come in a new view, must not count as a missing copy.
+    pub(super) fn copies(&self) -> usize {
+        self.arcs().filter(|&arc| self.member(arc).thin.is_none() && self.silence(arc).is_none()).count()
+    }
+
     /// A whole site that is away usually comes back. So its copies are not made again for a while, provided that a
     /// majority of the seats still has one.
     pub(super) fn waits_for_site(&self, site: &str, absent_since: Instant) -> bool {
-        self.full >= self.replica.view.majority()
+        self.copies() >= self.replica.view.majority()
             && self.cx.io.now - absent_since < self.cx.io.tuning.site_grace
             && self.cx.peers.detector.is_site_away(site)
     }

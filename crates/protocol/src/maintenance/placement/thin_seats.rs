@@ -14,41 +14,45 @@ use crate::types::{Instant, Peer};
 use crate::wire::NodeDescriptor;
 
 impl<'a, 'b> Group<'a, 'b> {
-    pub fn thin_offer(&self) -> Option<ThinOffer> {
-        self.arcs()
-            .find_map(|arc| self.homecoming(arc))
-            .or_else(|| self.arcs().find_map(|arc| self.seating(arc)))
+    /// A holder may have much to fetch before it returns, and a silent member's seat must not wait for that.
+    pub fn thin_offers(&self) -> impl Iterator<Item = ThinOffer> + use<> {
+        let seating = self.arcs().find_map(|arc| self.seating(arc));
+        let homecoming = self.arcs().find_map(|arc| self.homecoming(arc));
+        seating.into_iter().chain(homecoming)
     }
 
     pub(super) fn seating(&self, arc: usize) -> Option<ThinOffer> {
-        let absence = self.silence(arc)?;
+        // An operator may have given up more than the vouchers had.
+        let absence = self.silence(arc).filter(|absence| *absence != Absence::Lost)?;
         let view = &self.replica.view;
         let base = self.reconciler.base_for(&self.cx.io, view, arc)?;
-        let copier = self.reconciler.offer.map(|offer| offer.candidate.id);
-        let detector = &self.cx.peers.detector;
-        let is_eligible = |node| {
-            !view.mentions(node) && Some(node) != copier && !detector.is_doubtful(self.cx.io.now, node)
-        };
-        // Candidates that propose at the same time outbid each other, so one keeps the offer for as long as it responds.
-        let invited = self.reconciler.thin_offer.map(|(offer, _)| offer.to.id);
-        let candidate = self
-            .best_for(arc, |node| Some(node) == invited && !view.mentions(node))
-            .or_else(|| self.best_for(arc, is_eligible))?;
-        let is_one_of_many = detector.is_site_away(&self.member(arc).location.site);
+        let candidate = self.thin_candidate(arc)?;
+        let is_one_of_many = self.cx.peers.detector.is_site_away(&self.member(arc).location.site);
         let member = self.member(arc).peer;
         let cause = OfferCause::Thin(absence);
         Some(ThinOffer { arc, member, to: candidate.peer, cause, base: Some(base), is_one_of_many })
     }
 
-    fn silence(&self, arc: usize) -> Option<Absence> {
-        let io = &self.cx.io;
-        let silence = self.cx.peers.detector.silent_for(io.now, self.member(arc).peer.id);
-        match self.failure(arc) {
-            // An operator may have given up more than the vouchers had.
-            Some((Absence::Lost, _)) => None,
-            Some((absence, _)) => Some(absence),
-            None => (silence >= Some(io.tuning.repair_after / 4)).then_some(Absence::Suspected),
+    /// A view goes on naming a predecessor that has long deleted its copy, and in a small ring nobody else may be free.
+    /// One that still has its copy declines, so it is asked only until it may be wanted for a bulk copy.
+    fn thin_candidate(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let view = &self.replica.view;
+        let copier = self.reconciler.offer.map(|offer| offer.candidate.id);
+        let is_free = |node| {
+            view.arc_of(node).is_none()
+                && !view.is_holder(node)
+                && Some(node) != copier
+                && !self.cx.peers.detector.is_doubtful(self.cx.io.now, node)
+        };
+        // Candidates that propose at the same time outbid each other, so one keeps the offer for as long as it responds.
+        let invited = self.reconciler.thin_offer.map(|(offer, _)| offer.to.id);
+        let stranger = self
+            .best_for(arc, |node| Some(node) == invited && !view.mentions(node))
+            .or_else(|| self.best_for(arc, |node| is_free(node) && !view.mentions(node)));
+        if stranger.is_some() || self.failure(arc).is_some() {
+            return stranger;
         }
+        self.best_for(arc, |node| is_free(node) && !self.is_needed_elsewhere(node, arc))
     }
 
     fn homecoming(&self, arc: usize) -> Option<ThinOffer> {
@@ -80,8 +84,11 @@ impl<'a, 'b> Group<'a, 'b> {
     /// A holder has first claim, unless it would only have to be replaced again.
     fn is_welcome(&self, arc: usize, holder: &NodeDescriptor) -> bool {
         let drawbacks = self.drawbacks_of(arc, holder);
-        let is_unreliable = drawbacks.restarts && self.drawbacks_of_member(arc) < drawbacks;
-        !holder.leaving && !is_unreliable && self.replica.view.arc_of(holder.peer.id).is_none()
+        let present = self.drawbacks_of_member(arc);
+        let is_unreliable = drawbacks.restarts && present < drawbacks;
+        let is_sicker = holder.is_sick && !self.candidates.sick.contains(&self.member(arc).peer.id);
+        let is_unfit = is_unreliable || is_sicker && present <= drawbacks;
+        !holder.leaving && !is_unfit && self.replica.view.arc_of(holder.peer.id).is_none()
     }
 
     /// The offer of a bulk copy for a thin seat whose holder is not worth waiting for, and since when that is away.
@@ -109,8 +116,7 @@ impl<'a, 'b> Group<'a, 'b> {
     /// data again, so the wait never costs more than it may save.
     fn patience(&self, load: u64) -> Duration {
         let tuning = &self.cx.io.tuning;
-
-        if self.full + 1 < self.replica.view.members.len() {
+        if self.copies() + 1 < self.replica.view.members.len() {
             return tuning.repair_after;
         }
         Duration::from_secs(load / tuning.copy_bandwidth.max(1))

@@ -56,7 +56,7 @@ fn ring_with_many_successors() -> Scenario {
     ring
 }
 
-/// The bytes that are copied in `span`, and who fetches them, while only `sources` can be asked.
+/// The bytes that are copied in `span`, and how many nodes fetch them, while only `sources` can be asked.
 fn watch_copies(ring: &mut Scenario, sources: Vec<MachineId>, span: Duration) -> (u64, usize) {
     let successors = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = successors.clone();
@@ -71,8 +71,18 @@ fn watch_copies(ring: &mut Scenario, sources: Vec<MachineId>, span: Duration) ->
         }
     });
     let before = ring.events().get(Event::BytesCopied);
-    ring.run_for(span);
-    (ring.events().get(Event::BytesCopied) - before, successors.take().len())
+    // A thin member gets chunks in its catch-up too, but those have none of the bulk.
+    let mut copiers = BTreeSet::new();
+    let end = ring.now() + span;
+    while ring.now() < end {
+        ring.run_for(SECOND / 10);
+        for node in successors.take() {
+            if ring.report(node).is_some_and(|report| !report.copies.is_empty()) {
+                copiers.insert(node);
+            }
+        }
+    }
+    (ring.events().get(Event::BytesCopied) - before, copiers.len())
 }
 
 #[test]

@@ -108,7 +108,7 @@ fn two_runs_that_cannot_talk_do_not_stop_repairs() {
     lose(&mut ring, move |it| [it.from, it.to].iter().all(|end| [original, copy].contains(end)));
     ring.destroy(dead);
     ring.run_for(90 * SECOND);
-    assert!(!Topology::of(&ring).group_of("m").machines().contains(&dead));
+    assert!(!Topology::of(&ring).group_of("m").holding_machines().contains(&dead));
 }
 
 /// No view names either of them, so they can only hear of each other from their peers.

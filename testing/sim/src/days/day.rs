@@ -43,6 +43,8 @@ pub enum Day {
     PowerLossTail,
     /// The same, for the sequencer
     PowerLossSequencer,
+    /// Every machine has lost power and started again. The day begins once every key can be read
+    PowerCut,
     /// Ten times the churn
     BadHour,
     /// The site that is 20 and 40 ms from the others is cut off, and comes back

@@ -77,8 +77,13 @@ impl<'a> Play<'a> {
         let load = Job::load(&self.traffic.site, self.day, self.setup, &mut self.dice);
         self.complete(load, "the load")?;
         self.traffic.run_for(&mut self.ring, REST)?;
+        if self.day == Day::PowerCut {
+            trouble::cut_power(&mut self.ring)?;
+        }
         self.traffic.open(&self.ring, self.setup.scale());
-        self.traffic.run_for(&mut self.ring, self.setup.warm_up * SECOND)?;
+        if self.day != Day::PowerCut {
+            self.traffic.run_for(&mut self.ring, self.setup.warm_up * SECOND)?;
+        }
 
         let began = self.ring.now();
         let struck = self.live_the_day()?;

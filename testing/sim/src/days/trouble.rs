@@ -40,6 +40,19 @@ pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineI
     Ok(sick)
 }
 
+/// Restarts every machine at once, and waits until every segment has a majority of voters again.
+pub fn cut_power(world: &mut World) -> Result<(), String> {
+    let machines = world.running();
+    machines.iter().for_each(|&id| world.crash(id));
+    world.close_connections();
+    revive(world, &machines);
+    world.await_that(Duration::from_secs(60), |world| {
+        let topology = Topology::of(world);
+        let serves = |group| 2 * topology.voters(group).len() > usize::from(world.spec.replicas);
+        if topology.groups.iter().all(serves) { Ok(()) } else { Err("the ring does not serve again".into()) }
+    })
+}
+
 /// Ends a pause or a loss of power. It does nothing to nodes that are running.
 pub fn revive(world: &mut World, struck: &[MachineId]) {
     for &id in struck {

@@ -130,6 +130,10 @@ impl World {
         self.tcp().losses.insert(id, share);
     }
 
+    pub(crate) fn close_connections(&mut self) {
+        self.tcp().connections.clear();
+    }
+
     /// For `span`, these machines and the others cannot reach each other.
     pub(crate) fn cut_off(&mut self, machines: &[MachineId], span: Duration) {
         self.note(format_args!("{machines:?} are cut off for {span:?}"));

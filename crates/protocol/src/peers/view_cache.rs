@@ -14,7 +14,8 @@ use crate::wire::{Cover, Epoch, Heat, TaskId, View};
 const CAPACITY: usize = 1 << 15;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
 
-/// How long a report that a segment is hot is believed.
+/// How long a report that a segment is hot is sure of its place. It is believed until it is corrected or crowded out:
+/// a needless stamp costs little, whereas the unstamped writers of a site that has been away would disturb all readers.
 const HEAT_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_HOT_SPOTS: usize = 64;
 
@@ -90,7 +91,10 @@ impl ViewCache {
     }
 
     pub fn note_heat(&mut self, now: Instant, range: &KeyRange, heat: Option<Heat>) {
-        self.hot_spots.retain(|spot| !spot.range.overlaps(range) && now - spot.heard_at < HEAT_LIFETIME);
+        self.hot_spots.retain(|spot| !spot.range.overlaps(range));
+        if self.hot_spots.len() == MAX_HOT_SPOTS {
+            self.hot_spots.retain(|spot| now - spot.heard_at < HEAT_LIFETIME);
+        }
         if let Some(heat) = heat {
             let place = self.hot_spots.partition_point(|spot| spot.heat > heat);
             self.hot_spots.insert(place, HotSpot { range: range.clone(), heat, heard_at: now });
@@ -98,9 +102,8 @@ impl ViewCache {
         }
     }
 
-    pub fn heat_at(&self, now: Instant, key: &Key) -> Option<Heat> {
-        let is_there = |spot: &&HotSpot| spot.range.contains(key) && now - spot.heard_at < HEAT_LIFETIME;
-        self.hot_spots.iter().find(is_there).map(|spot| spot.heat)
+    pub fn heat_at(&self, key: &Key) -> Option<Heat> {
+        self.hot_spots.iter().find(|spot| spot.range.contains(key)).map(|spot| spot.heat)
     }
 
     /// Asks the ring for a newer view of `key` than the cached one, unless it was asked just now.

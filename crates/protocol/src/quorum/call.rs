@@ -72,6 +72,8 @@ pub(crate) struct Call {
     /// Whether it has started a lookup, because the members may all have been replaced.
     doubts_view: bool,
     is_superseded: bool,
+    /// Whether it has asked reserves before the hedge was due.
+    has_hedged_early: bool,
 }
 
 impl Call {
@@ -150,6 +152,7 @@ impl Call {
             {
                 self.ask_reserve(cx);
                 self.targets[index].state = State::Tried;
+                self.has_hedged_early |= self.last_resend.is_none();
                 if cx.io.now > self.began {
                     self.last_resend = Some((Resend::Hedged, cx.io.now));
                 }
@@ -169,6 +172,7 @@ impl Call {
             if matches!(state, State::InReserve) && cx.peers.detector.take_try(cx.io.now, peer.id) {
                 self.ask(cx, index);
                 self.targets[index].state = State::Tried;
+                self.has_hedged_early = true;
             }
         }
     }
@@ -259,6 +263,7 @@ impl Call {
             measures_queues: false,
             doubts_view: false,
             is_superseded: false,
+            has_hedged_early: false,
         }
     }
 
@@ -423,8 +428,7 @@ impl Call {
                 || matches!(target.state, State::InReserve)
         });
         // If the reserves were asked early, it is too soon to repeat.
-        let has_hedged_early = cx.io.now < self.began + FIRST_REPEAT
-            && self.targets.iter().any(|target| matches!(target.state, State::Tried));
+        let has_hedged_early = std::mem::take(&mut self.has_hedged_early);
         let is_hedge = self.ask_reserve(cx) || has_hedged_early;
         self.last_resend = Some((if is_hedge { Resend::Hedged } else { Resend::Repeated }, cx.io.now));
         self.report_missing(cx);

@@ -70,8 +70,8 @@ impl Locking {
         // The hottest written segment becomes the anchor, so that the sequencer's proposals go to few nodes and share
         // their packets. If none is hot, a random choice spreads the work.
         let written = parts.iter().enumerate().filter(|(_, part)| part.written_keys().next().is_some());
-        let heats = written
-            .filter_map(|(index, part)| Some((cx.peers.views.heat_at(cx.io.now, &part.scope.start)?, index)));
+        let heats =
+            written.filter_map(|(index, part)| Some((cx.peers.views.heat_at(&part.scope.start)?, index)));
         let hottest = heats.max();
         let stamper = hottest.and(sequencer);
         let anchor = hottest.map_or_else(|| cx.io.rng.usize(..tiles.len()), |(_, index)| index);

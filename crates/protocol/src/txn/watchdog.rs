@@ -72,11 +72,11 @@ impl Watchdog {
 
         let intents = waiting_intents(server, now, silence)
             .filter(|intent| {
-                let rank = manager_rank(&cx.io, server, &intent.anchor).unwrap_or(replica_count);
+                let rank = manager_rank(cx, server, &intent.anchor).unwrap_or(replica_count);
                 now >= self.recovery_due(&cx.io, intent, silence) + silence / 2 * rank
             })
             .map(|intent| (intent.id, &intent.anchor));
-        let overdue = intents.chain(overdue_txn_records(&cx.io, server));
+        let overdue = intents.chain(overdue_txn_records(cx, server));
         let unattended = overdue.filter(|(id, _)| !finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
         let by_id: BTreeMap<_, _> = unattended.map(|(id, anchor)| (id, anchor.clone())).collect();
         by_id
@@ -113,7 +113,9 @@ impl Watchdog {
                 && !self.silent.contains_key(&coordinator)
                 && is_urgent(&cx.io, server, intent)
             {
-                self.silent.insert(coordinator, now);
+                // If some node has probed it in vain already, there is no need to wait for this probe.
+                let is_doubtful = cx.peers.detector.is_doubtful(now, coordinator.id);
+                self.silent.insert(coordinator, if is_doubtful { intent.arrived } else { now });
                 ring.ping(cx, coordinator);
             }
         }
@@ -185,18 +187,21 @@ fn is_urgent(io: &Io, server: &Server, intent: &Intent) -> bool {
 
 /// This node's place among the managers at `anchor`, if it is one. They start their recoveries one after another, and
 /// before any other replica, because rival recoveries only slow each other.
-fn manager_rank(io: &Io, server: &Server, anchor: &Key) -> Option<u32> {
+fn manager_rank(cx: &Context, server: &Server, anchor: &Key) -> Option<u32> {
+    let io = &cx.io;
     let replica = server.replicas.get(anchor).filter(|replica| replica.is_serving(io.me))?;
-    replica.view.arc_of(io.me.peer.id).map(|arc| arc as u32)
+    let earlier = replica.view.peers().take(replica.view.arc_of(io.me.peer.id)?);
+    Some(earlier.filter(|peer| !cx.peers.detector.is_doubtful(io.now, peer.id)).count() as u32)
 }
 
 /// The open transaction records that this manager should now recover. A record blocks nobody, so there is no hurry.
-fn overdue_txn_records<'a>(io: &Io, server: &'a Server) -> impl Iterator<Item = (TxnId, &'a Key)> {
+fn overdue_txn_records<'a>(cx: &Context, server: &'a Server) -> impl Iterator<Item = (TxnId, &'a Key)> {
+    let io = &cx.io;
     let timeout = io.tuning.commit_timeout;
     let overdue = server.manager.open_txn_records().filter(move |(_, record)| {
         let due = record.opened + timeout * TIMEOUTS_WHILE_HEARD;
         io.now >= due
-            && manager_rank(io, server, &record.anchor).is_some_and(|rank| io.now >= due + timeout / 2 * rank)
+            && manager_rank(cx, server, &record.anchor).is_some_and(|rank| io.now >= due + timeout / 2 * rank)
     });
     overdue.map(|(id, record)| (id, &record.anchor))
 }

@@ -1,4 +1,4 @@
-//! How soon an idle ring knows that a node or a site has vanished, and that it does not imagine it.
+//! How soon a ring knows that a node or a site has vanished, that it does not imagine it, and what readers notice.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -15,7 +15,13 @@ const STEP: Duration = Duration::from_millis(20);
 
 /// Large enough for its segments to be quiescent.
 fn idle_ring(suspect_rate: f64) -> Scenario {
-    let tuning = Tuning { sample_bytes: 16, min_segment_bytes: 256, suspect_rate, ..Tuning::default() };
+    let tuning = Tuning {
+        sample_bytes: 16,
+        min_segment_bytes: 256,
+        suspect_rate,
+        trace_after: Duration::from_millis(90),
+        ..Tuning::default()
+    };
     let mut ring = Scenario::calm(1, Layout::even(60, 5), tuning);
     for first in (0..2000).step_by(40) {
         let deadline = ring.now() + 10 * SECOND;
@@ -158,4 +164,33 @@ fn a_read_with_a_stale_view_takes_one_round() {
         let took = time_of_read(&mut ring, via);
         assert!(took < Duration::from_millis(90), "{via:?} took {took:?}");
     }
+}
+
+/// Has the nodes other than `victim` read 2,000 keys a second between them. Returns how many reads took over 90 ms.
+fn late_reads(ring: &mut Scenario, victim: MachineId, span: Duration) -> usize {
+    let mut readers = ring.running();
+    readers.retain(|&id| id != victim);
+    let mut calls = Vec::new();
+    for number in 0..span.as_millis() as usize * 2 {
+        let key = format!("k{:04}", number * 787 % 2000);
+        calls.push(ring.submit(readers[number % readers.len()], 0, Request::of([get(&key)]), SECOND));
+        ring.run_for(SECOND / 2000);
+    }
+    ring.run_for(SECOND / 5);
+    calls.into_iter().filter(|&call| ring.outcome(call).is_none() || ring.trace_of(call).is_some()).count()
+}
+
+/// A hedge comes too late for the 20 nodes at the far site, so each that found out for itself would have a late read.
+#[test]
+fn readers_do_not_each_find_out_that_a_node_has_gone_or_come_back() {
+    let mut ring = idle_ring(0.0);
+    let central = ring.running().into_iter().filter(|&id| ring.site(id) == 0);
+    let victim = central.max_by_key(|&id| ring.report(id).unwrap().bytes).unwrap();
+    late_reads(&mut ring, victim, 10 * SECOND);
+    ring.crash(victim);
+    let while_gone = late_reads(&mut ring, victim, 5 * SECOND);
+    ring.start(victim);
+    let once_back = late_reads(&mut ring, victim, 5 * SECOND);
+    println!("{while_gone} reads were late while it was gone, and {once_back} once it was back");
+    assert!(while_gone + once_back < 20);
 }

@@ -1,6 +1,7 @@
 //! Every way in which a call fails. Clients recognise etcd's errors by their exact text, so where etcd
 //! has the same error, the code and the text are etcd's.
 
+use axum::http::HeaderMap;
 use tonic::Status;
 use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Refusal};
 
@@ -106,6 +107,12 @@ impl From<TooSlow> for Status {
     fn from(too_slow: TooSlow) -> Self {
         Status::aborted(format!("torc: {too_slow}"))
     }
+}
+
+/// Whether the client has asked for [`no_leader`].
+pub fn requires_leader(headers: &HeaderMap) -> bool {
+    let is_set = |name| headers.get(name).is_some_and(|value| value == "true");
+    is_set("hasleader") || is_set("grpc-metadata-hasleader")
 }
 
 /// Clients that have asked for this error take it to mean that they should try another node.

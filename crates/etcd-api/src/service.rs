@@ -14,7 +14,9 @@ use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed};
 use crate::deadline;
-use crate::error::{Invalid, lease_failure, name_expired, permission_denied, refused};
+use crate::error::{
+    Invalid, lease_failure, name_expired, no_leader, permission_denied, refused, requires_leader,
+};
 use crate::host::OnRuntime;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
@@ -54,7 +56,10 @@ impl<B: Backend> Service<'_, B> {
             _ => {
                 let Executed { result, trace } = self.0.execute(transaction, timeout).await;
                 *timing = trace.as_deref().map(ServerTiming::of);
-                result.map_err(refused)?
+                result.map_err(|refusal| match refusal {
+                    Refusal::Unavailable if requires_leader(headers) => no_leader(),
+                    refusal => refused(refusal),
+                })?
             }
         };
         Ok(call.answer(self.header(timestamp), outcome))
@@ -135,7 +140,8 @@ impl<B: Backend> Service<'_, B> {
     pub async fn status(self, _: pb::StatusRequest, timeout: Duration) -> Reply<pb::StatusResponse> {
         let probed = self.probe(None, timeout.min(STATUS_TIMEOUT)).await;
         let header = self.header(probed.unwrap_or_default());
-        let stored_bytes = self.0.overview().await.stored_bytes.cast_signed();
+        // An etcd is never quite empty, and tools divide by this.
+        let stored_bytes = self.0.overview().await.stored_bytes.max(1).cast_signed();
         Ok(pb::StatusResponse {
             header: Some(header),
             version: ETCD_VERSION.to_owned(),

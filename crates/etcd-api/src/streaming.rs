@@ -7,6 +7,7 @@ use axum::http::HeaderMap;
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use tonic::Status;
 
+use crate::error::requires_leader;
 use crate::memory::Account;
 use crate::service::Reply;
 
@@ -27,9 +28,7 @@ impl<B, In> Streaming<B, In> {
         headers: &HeaderMap,
         requests: BoxStream<'static, Reply<In>>,
     ) -> Self {
-        let is_set = |name| headers.get(name).is_some_and(|value| value == "true");
-        let requires_leader = is_set("hasleader") || is_set("grpc-metadata-hasleader");
-        Self { backend, account, requires_leader, requests }
+        Self { backend, account, requires_leader: requires_leader(headers), requests }
     }
 
     /// The request of a call that has only one.

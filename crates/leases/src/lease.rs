@@ -88,8 +88,11 @@ impl<H: Host> Call<'_, H> {
         })
     }
 
+    /// In the order in which they would have expired without renewals, much as etcd lists them.
     pub async fn list(&self) -> Result<(Vec<Lease>, Timestamp), Error> {
         let (page, revision) = self.read(Read::of(prefix_range(LEASES))).await?;
-        Ok((page.entries.iter().map(Lease::from_entry).collect(), revision))
+        let mut leases = Vec::from_iter(page.entries.iter().map(Lease::from_entry));
+        leases.sort_by_key(|lease| lease.granted + lease.ttl);
+        Ok((leases, revision))
     }
 }

@@ -106,7 +106,7 @@ async fn send_malformed_grpc(client: &Client) {
     for (path, code) in [
         ("/etcdserverpb.KV/Put", Code::Internal),
         ("/etcdserverpb.KV/Unheard", Code::Unimplemented),
-        ("/etcdserverpb.Lease/LeaseGrant", Code::Unimplemented),
+        ("/etcdserverpb.Maintenance/Defragment", Code::Unimplemented),
         ("/etcdserverpb.Auth/UserList", Code::Unimplemented),
     ] {
         let mut grpc = tonic::client::Grpc::new(client.channel.clone());

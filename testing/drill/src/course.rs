@@ -37,6 +37,8 @@ pub struct Ending {
     pub final_read: Result<usize>,
     /// How many events the watchers got, if they all came to the end.
     pub watched: Result<usize>,
+    /// Whether every lease ended once it was no longer renewed.
+    pub leases_ended: Result<()>,
 }
 
 pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Option<Firewall>) -> Result<Record> {
@@ -70,6 +72,7 @@ impl Ending {
             recovery: Err(reason),
             final_read: Err(anyhow!("not tried")),
             watched: Err(anyhow!("not tried")),
+            leases_ended: Err(anyhow!("not tried")),
         }
     }
 }
@@ -81,13 +84,21 @@ impl Drill<'_> {
         }
         self.clients = self.load.start(self.args);
         let mut watchers = self.load.start_watchers();
+        let mut lease_clients = self.load.start_lease_clients();
         let recovery = self.strike_until_the_end().await;
+        lease_clients.shutdown().await;
         self.clients.shutdown().await;
         self.note("reading every key".to_owned());
         let final_read = self.load.read_everything(self.args.patience).await;
         let watched = self.load.await_watchers(self.args.patience).await;
         watchers.shutdown().await;
-        Ending { recovery: recovery.and_then(|()| self.ring.ensure_none_crashed()), final_read, watched }
+        let leases_ended = self.load.await_end_of_leases(self.args.patience).await;
+        Ending {
+            recovery: recovery.and_then(|()| self.ring.ensure_none_crashed()),
+            final_read,
+            watched,
+            leases_ended,
+        }
     }
 
     async fn found(&mut self) -> Result<()> {

@@ -63,6 +63,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     fs::write(folder.join("report.txt"), format!("{}\n\n{report}", record.timeline.join("\n")))?;
     save_lines(&record.load.history, &folder.join("history.jsonl"))?;
     save_lines(&record.load.watches, &folder.join("watches.jsonl"))?;
+    for (number, round) in record.load.lease_rounds.iter().enumerate() {
+        save_lines(&round.lock().calls, &folder.join(format!("leases-{number}.jsonl")))?;
+    }
     println!(
         "The history, and the logs and disks of any nodes that the drill ran, are in {}",
         folder.display()

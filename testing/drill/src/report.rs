@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use torc_checker::leases;
 use torc_checker::{Anomaly, Operation, Outcome, Step, Violation};
 
 use crate::args::Args;
@@ -26,7 +27,11 @@ impl<'a> Report<'a> {
     pub fn judge(args: &Args, record: &'a Record) -> Self {
         let violation = torc_checker::check_with_watches(&record.load.history, &record.load.watches).err();
         let mut report = Self { record, violation, verdicts: Vec::new() };
-        let verdicts = report.promises().into_iter().chain(report.progress(args)).chain([report.watches()]);
+        let verdicts = report
+            .promises()
+            .into_iter()
+            .chain(report.progress(args))
+            .chain([report.watches(), report.leases()]);
         report.verdicts = verdicts.map(|(name, verdict)| (name.to_owned(), verdict)).collect();
         for (event, required) in args.requirements() {
             let count = record.events.get(event).copied().unwrap_or(0);
@@ -115,6 +120,31 @@ impl<'a> Report<'a> {
             }
         };
         ("A watch gets every change once, in order and with whole transactions", verdict)
+    }
+
+    fn leases(&self) -> (&'static str, Verdict) {
+        let name = "A lease ends in the end but never early, and a named request runs once";
+        let mut replies = Vec::new();
+        for round in &self.record.load.lease_rounds {
+            let calls = &round.lock().calls;
+            if let Err(violation) = leases::check(calls, leases::Allowance::default()) {
+                return (name, Verdict::Broken(violation.to_string()));
+            }
+            replies.extend(calls.iter().map(|call| <&str>::from(&call.reply)));
+        }
+        let count = |kind| replies.iter().filter(|&&reply| reply == kind).count();
+        let verdict = match &self.record.ending.leases_ended {
+            Err(error) => Verdict::Broken(format!("{error:#}")),
+            Ok(()) if count("done") == 0 => Verdict::Untested("no lease was granted"),
+            Ok(()) => Verdict::Kept(format!(
+                "{} calls, of which {} found a lease gone, {} got a named request's outcome and {} got no answer",
+                replies.len(),
+                count("no_lease"),
+                count("ran"),
+                count("unknown")
+            )),
+        };
+        (name, verdict)
     }
 
     fn by_history(&self, cases: usize, what: &str, is_broken_by: impl Fn(&Violation) -> bool) -> Verdict {

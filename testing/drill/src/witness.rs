@@ -29,13 +29,17 @@ pub async fn run(args: &Args, seed: u64) -> Result<Record> {
     );
     let mut clients = load.start(args);
     let mut watchers = load.start_watchers();
+    let mut lease_clients = load.start_lease_clients();
     load.await_every_kind(args.patience).await.context("at the start")?;
     timeout(args.duration, ctrl_c()).await.unwrap_or(Ok(()))?;
     let recovery = load.await_every_kind(args.patience).await.context("at the end");
     clients.shutdown().await;
+    lease_clients.shutdown().await;
     let final_read = load.read_everything(args.patience).await;
-    let ending = Ending { recovery, final_read, watched: load.await_watchers(args.patience).await };
+    let watched = load.await_watchers(args.patience).await;
     watchers.shutdown().await;
+    let ending =
+        Ending { recovery, final_read, watched, leases_ended: load.await_end_of_leases(args.patience).await };
 
     let load = load.take_record();
     let timeline = silences(&load.history);

@@ -3,6 +3,7 @@
 //! Most calls are one message in and one out, and `streams.rs` serves the rest. No call needs a task
 //! of its own. `journal/front-end.md` gives the cost of the usual layers, which this leaves out.
 
+mod authority;
 mod cork;
 pub mod message;
 mod streams;
@@ -29,6 +30,7 @@ use crate::service::Service;
 use crate::timing::ServerTiming;
 use crate::unserved::unimplemented;
 use crate::watch::watch;
+pub use authority::AnyAuthority;
 pub use cork::{Cork, Corked};
 use message::Unreadable;
 pub use streams::send_as_read;

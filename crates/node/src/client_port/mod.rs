@@ -33,6 +33,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
+use torc_etcd_api::grpc::AnyAuthority;
 use torc_etcd_api::{Account, Backend, json};
 use torc_tls::Stream;
 
@@ -112,7 +113,7 @@ impl<B: Backend> Client<B> {
         let mut opening = [0; HTTP2_OPENING.len()];
         timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
         let (reader, writer) = tokio::io::split(stream);
-        let stream = tokio::io::join(Cursor::new(opening).chain(reader), writer);
+        let reader = Cursor::new(opening).chain(reader);
         if opening == HTTP2_OPENING {
             let mut falling_sick = pin!(falling_sick);
             // A gRPC client would take a finished handshake for a sign that it may send its calls here.
@@ -120,6 +121,7 @@ impl<B: Backend> Client<B> {
                 return Ok(());
             }
             let parting = pin!(parting);
+            let stream = tokio::io::join(AnyAuthority::new(reader), writer);
             return http2::serve(stream, self, select(parting, falling_sick).map(drop)).await;
         }
         let service = service_fn(|request: Request<_>| {
@@ -127,7 +129,8 @@ impl<B: Backend> Client<B> {
         });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).max_buf_size(HTTP1_BUFFER_BYTES);
-        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        let mut connection =
+            pin!(http.serve_connection(TokioIo::new(tokio::io::join(reader, writer)), service));
         tokio::select! {
             outcome = &mut connection => return Ok(outcome?),
             () = parting => connection.as_mut().graceful_shutdown(),

@@ -32,7 +32,7 @@ pub struct Change {
     pub seen_at: i64,
 }
 
-/// One change for each key that is `wanted` or `present`, in key order.
+/// One change for each key that is `wanted` or `present`, in key order. An unwanted key with a lease gets none.
 pub fn compare(wanted: Vec<Pair>, present: Vec<pb::KeyValue>) -> Vec<Change> {
     let mut changes = BTreeMap::new();
     for Pair { key, value } in wanted {
@@ -41,6 +41,8 @@ pub fn compare(wanted: Vec<Pair>, present: Vec<pb::KeyValue>) -> Vec<Change> {
     for entry in present {
         let value = changes.remove(&entry.key).and_then(|change| change.value);
         let kind = match &value {
+            // Backups leave such keys out, and it may stand for a lock that is held.
+            None if entry.lease != 0 => continue,
             None => Kind::Delete,
             Some(value) if *value == entry.value => Kind::Same,
             Some(_) => Kind::Replace,

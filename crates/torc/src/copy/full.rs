@@ -20,13 +20,14 @@ use tonic::Status;
 use torc_bench::Progress;
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
 use torc_topology::{Segment, Topology};
 
-use super::Page;
 use super::archive::{Origin, Summary, Writer};
 use super::pager::{Glance, glance, pages_at};
 use super::selection::describe;
 use super::store::Store;
+use super::{Page, count_keys};
 use crate::caller::Caller;
 use crate::flags::Entrance;
 
@@ -40,6 +41,9 @@ pub struct Args {
     /// The level of zstd's compression, from 1 (fastest) to 19 (smallest), or 0 for none
     #[arg(long, value_name = "LEVEL", default_value_t = 3, value_parser = value_parser!(u8).range(..=19))]
     pub compression: u8,
+    /// Include the keys that have a lease. They are restored without one, and so never expire
+    #[arg(long)]
+    pub keep_leased: bool,
     /// How many segments to read at once
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..))]
     parallel: u8,
@@ -61,7 +65,8 @@ pub struct Snapshot {
 impl Snapshot {
     pub async fn take(ring: &Store, topology: Option<Topology>, range: &KeyRange) -> Result<Self> {
         let segments = topology.iter().flat_map(|topology| &topology.segments);
-        let segments = Vec::from_iter(segments.filter(|segment| segment.range.overlaps(range)));
+        let segments =
+            Vec::from_iter(segments.filter(|segment| segment.range.overlaps(&escape_range(range))));
         let tiles = tiles(range, &segments);
         let chosen = choose_revision(ring, range, &tiles).await;
         let chosen = chosen.with_context(|| format!("cannot establish a snapshot of {}", describe(range)))?;
@@ -89,7 +94,7 @@ impl Snapshot {
         thread::spawn(move || done.send(write_out(writer, arrivals, progress, pace)));
 
         let read_and_write = async {
-            let read = read_tiles(ring, tiles, revision, args.parallel, &pages).await;
+            let read = read_tiles(ring, tiles, revision, args, &pages).await;
             // If the writer has gone, it knows why. If it has not, it is told of the end only when all was read.
             if !pages.is_closed() {
                 read?;
@@ -135,17 +140,26 @@ async fn read_tiles(
     ring: &Store,
     tiles: Vec<KeyRange>,
     revision: i64,
-    parallel: u8,
+    args: &Args,
     writer: &mpsc::Sender<Option<Page>>,
 ) -> Result<()> {
+    let left_out = Cell::new(0);
     let read_tile = async |tile| {
         let mut pages = pin!(pages_at(ring, tile, revision));
-        while let Some(page) = pages.try_next().await? {
+        while let Some(mut page) = pages.try_next().await? {
+            if !args.keep_leased {
+                left_out
+                    .set(left_out.get() + page.pairs.extract_if(.., |entry| entry.lease != 0).count() as u64);
+            }
             writer.send(Some(page.into())).await?;
         }
-        Ok(())
+        anyhow::Ok(())
     };
-    stream::iter(tiles).map(Ok).try_for_each_concurrent(usize::from(parallel), read_tile).await
+    stream::iter(tiles).map(Ok).try_for_each_concurrent(usize::from(args.parallel), read_tile).await?;
+    if left_out.get() > 0 {
+        eprintln!("Left out {} with a lease; --keep-leased includes such keys.", count_keys(left_out.get()));
+    }
+    Ok(())
 }
 
 /// `None` stands for the end of the pages.
@@ -172,6 +186,7 @@ fn write_out(
 /// Covers every key of `range` once, however out of date the segments are.
 fn tiles(range: &KeyRange, segments: &[&Segment]) -> Vec<KeyRange> {
     let borders = segments.iter().map(|segment| segment.range.start.clone());
+    let borders = borders.filter(|border| CLIENT_KEYS.contains(border)).map(unescape);
     let borders = BTreeSet::from_iter(borders.filter(|border| range.is_divided_by(border)));
     let starts = iter::once(range.start.clone()).chain(borders.clone());
     let ends = borders.into_iter().map(End::Before).chain([range.end.clone()]);

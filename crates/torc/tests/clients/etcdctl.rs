@@ -32,6 +32,8 @@ fn etcdctl_works_through_any_node() {
 
     assert!(run("endpoint health", "").contains("is healthy"));
     assert!(run("endpoint status", "").contains("3.4."));
+    // These are asked by their URLs, which this client sends in place of a host.
+    assert!(run("endpoint status --cluster", "").contains("http://"));
     assert!(run("member list", "").contains("started"));
     assert_eq!(run("alarm list", ""), "");
 }

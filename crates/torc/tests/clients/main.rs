@@ -5,6 +5,8 @@
 mod etcdctl;
 mod example;
 mod late_writes;
+mod leases;
+mod patroni;
 mod rust;
 #[path = "../support/mod.rs"]
 mod support;

@@ -5,6 +5,7 @@ mod bank;
 mod delete_range;
 mod follow;
 mod import;
+mod leases;
 mod model;
 mod restore;
 #[path = "../support/mod.rs"]

@@ -2,6 +2,7 @@
 
 mod caller;
 mod floods;
+mod leases;
 mod lifecycle;
 mod prefixes;
 mod refusals;

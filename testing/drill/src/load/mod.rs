@@ -3,6 +3,8 @@
 mod aim;
 mod client;
 mod extras;
+mod lease_wire;
+mod leases;
 mod watchers;
 mod wire;
 
@@ -23,6 +25,7 @@ use torc_tls::Connector;
 use crate::args::Args;
 use crate::ring::Endpoints;
 pub use client::Client;
+use leases::SharedRound;
 use wire::Wire;
 
 const FINAL_PAGE: usize = 500;
@@ -34,6 +37,7 @@ pub struct Record {
     pub history: Vec<Operation>,
     pub errors: BTreeMap<String, usize>,
     pub successes: BTreeMap<Kind, Successes>,
+    pub lease_rounds: Vec<SharedRound>,
     pub watches: Vec<Watch>,
     /// Those that their watchers have not given up.
     live_watches: BTreeSet<usize>,

@@ -17,7 +17,7 @@ use torc_etcd_api::pb::request_op::Request as Asked;
 use torc_etcd_api::pb::response_op::Response as Told;
 
 /// How long a client waits for an answer.
-const DEADLINE: Duration = Duration::from_secs(3);
+pub const DEADLINE: Duration = Duration::from_secs(3);
 const CELL_BYTES: usize = 2048;
 
 /// Whether an error says that the request had no effect. Any other leaves its outcome unknown.

@@ -46,6 +46,29 @@ async function racingIncrements(client, name) {
   assert.equal(await client.get(name).number(), 8);
 }
 
+async function leases(client) {
+  const lease = client.lease(600);
+  await lease.put("session").value("alice");
+  assert.equal((await lease.keepaliveOnce()).TTL, "600");
+  await lease.revoke();
+  assert.equal(await client.get("session"), null);
+
+  await client.lock("job").do(() => assert.rejects(client.lock("job").acquire(), /Failed to acquire/));
+
+  const leader = async () => {
+    const { kvs } = await client.getAll().prefix("election/editor/").sort("Create", "Ascend").exec();
+    return String(kvs[0].value);
+  };
+  const first = await client.election("editor").campaign("alice").wait();
+  const second = client.election("editor").campaign("bob");
+  const isElected = second.wait();
+  assert.equal(await leader(), "alice");
+  await first.resign();
+  await isElected;
+  assert.equal(await leader(), "bob");
+  await second.resign();
+}
+
 async function main() {
   const client = new Etcd3({ hosts: `${process.argv[2]}:${process.argv[3]}` });
   await singleCalls(client);
@@ -53,6 +76,7 @@ async function main() {
   for (const isolation of Object.keys(Isolation)) {
     await racingIncrements(client, isolation);
   }
+  await leases(client);
   assert.match((await client.maintenance.status()).version, /^3\./);
   assert.ok((await client.cluster.memberList({})).members.length > 0);
   client.close();

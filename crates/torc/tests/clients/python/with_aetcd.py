@@ -45,6 +45,21 @@ async def racing_transactions(client):
     assert (await client.get(b"count")).value == b"10"
 
 
+async def leases(client):
+    lease = await client.lease(600)
+    await client.put(b"session", b"alice", lease=lease)
+    assert (await client.get(b"session")).lease == lease.id
+    assert (await lease.refresh()).TTL == await lease.granted_ttl() == 600
+    assert 0 < await lease.remaining_ttl() <= 600 and await lease.keys() == [b"session"]
+    await lease.revoke()
+    assert await client.get(b"session") is None and await lease.remaining_ttl() == -1
+
+    # The first holder never lets go, so the second has to wait for its lease to expire.
+    first, second = client.lock(b"job", ttl=2), client.lock(b"job", ttl=600)
+    assert await first.acquire() and await second.acquire(timeout=60)
+    assert not await first.is_acquired() and await second.release()
+
+
 async def errors_and_status(client):
     try:
         await client.put(b"", b"no key")
@@ -61,6 +76,7 @@ async def main():
     async with aetcd.Client(sys.argv[1], int(sys.argv[2]), timeout=60) as client:
         await single_calls(client)
         await racing_transactions(client)
+        await leases(client)
         await errors_and_status(client)
 
 

@@ -31,6 +31,14 @@ assert "succeeded" not in answer and answer["responses"][0]["response_range"]["c
 assert client.delete("grass/big") and not client.delete("grass/big")
 assert client.delete_prefix("grass/") and client.get_all() == []
 
+lease = client.lease(600)
+assert client.put("session", "alice", lease=lease)
+assert lease.refresh() == 600 and 0 < lease.ttl() <= 600 and lease.keys() == [b"session"]
+assert lease.revoke() and client.get("session") == [] and lease.refresh() == -1
+with client.lock("job", ttl=600) as lock:
+    assert lock.is_acquired() and not client.lock("job").acquire()
+assert client.lock("job").acquire()
+
 try:
     client.put("", "no key")
     raise AssertionError("an empty key was taken")

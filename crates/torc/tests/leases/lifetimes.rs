@@ -1,0 +1,109 @@
+//! When a lease ends, and what goes with it.
+
+use std::time::{Duration, Instant};
+
+use etcd_client::{
+    Compare, CompareOp, DeleteOptions, Error, EventType, GetOptions, LeaseGrantOptions,
+    LeaseTimeToLiveOptions, PutOptions, Txn, WatchOptions,
+};
+use nix::sys::signal::Signal;
+
+use crate::connect;
+use crate::support::Ring;
+use crate::support::fleet::{Fleet, eventually};
+
+fn with_lease(lease: i64) -> Option<PutOptions> {
+    Some(PutOptions::new().with_lease(lease))
+}
+
+#[tokio::test]
+async fn watchers_see_an_expiry_as_one_transaction_and_nothing_of_the_stores_own_rows() -> Result<(), Error> {
+    let ring = Ring::start(5);
+    let mut client = connect(ring.endpoints[0]).await;
+    let lease = client.lease_grant(600, None).await?.id();
+    let mut watch =
+        connect(ring.endpoints[1]).await.watch("", Some(WatchOptions::new().with_all_keys())).await?;
+    assert!(watch.message().await?.unwrap().created());
+    // These keys look like the store's own.
+    let keys = ["\0", "\0\0lease/", "a", "moved", "plain"];
+    for key in keys {
+        client.put(key, "", with_lease(lease)).await?;
+    }
+    client.put("plain", "", None).await?;
+    client.put("moved", "", Some(PutOptions::new().with_ignore_lease())).await?;
+    let has_lease = Txn::new().when([Compare::lease("moved", CompareOp::Equal, lease)]);
+    assert!(client.txn(has_lease).await?.succeeded());
+
+    let granted = Instant::now();
+    let short = client.lease_grant(5, None).await?.id();
+    let moves = ["\0\0lease/", "moved"].map(|key| etcd_client::TxnOp::put(key, "", with_lease(short)));
+    client.txn(Txn::new().and_then(moves)).await?;
+    let standing = client.lease_time_to_live(lease, Some(LeaseTimeToLiveOptions::new().with_keys())).await?;
+    assert_eq!(standing.keys(), [&b"\0"[..], b"a"]);
+
+    let mut leases_of_puts = Vec::new();
+    let deletions = loop {
+        let events = watch.message().await?.unwrap().events().to_vec();
+        let (deletions, puts): (Vec<_>, Vec<_>) =
+            events.into_iter().partition(|event| event.event_type() == EventType::Delete);
+        leases_of_puts.extend(puts.iter().map(|put| put.kv().unwrap().lease()));
+        if !deletions.is_empty() {
+            break Vec::from_iter(deletions.iter().map(|event| event.kv().unwrap().clone()));
+        }
+    };
+    assert!(granted.elapsed() >= Duration::from_secs(5));
+    assert_eq!(leases_of_puts, [lease, lease, lease, lease, lease, 0, lease, short, short]);
+    assert_eq!(Vec::from_iter(deletions.iter().map(|entry| entry.key())), [&b"\0\0lease/"[..], b"moved"]);
+    assert_eq!(deletions[0].mod_revision(), deletions[1].mod_revision());
+
+    let left = client.get("", Some(GetOptions::new().with_all_keys())).await?;
+    assert_eq!(Vec::from_iter(left.kvs().iter().map(|entry| entry.key())), [&b"\0"[..], b"a", b"plain"]);
+    assert_eq!(client.delete("", Some(DeleteOptions::new().with_all_keys())).await?.deleted(), 3);
+    let standing = client.lease_time_to_live(lease, Some(LeaseTimeToLiveOptions::new().with_keys())).await?;
+    assert!(standing.ttl() > 0 && standing.keys().is_empty());
+
+    let complaint = |error: Error| error.to_string();
+    assert!(
+        client
+            .put("b", "", with_lease(short))
+            .await
+            .map_err(complaint)
+            .unwrap_err()
+            .contains("lease not found")
+    );
+    let same_id = |id| Some(LeaseGrantOptions::new().with_id(id));
+    assert!(
+        client
+            .lease_grant(9, same_id(lease))
+            .await
+            .map_err(complaint)
+            .unwrap_err()
+            .contains("already exists")
+    );
+    assert!(client.lease_grant(i64::MAX, None).await.map_err(complaint).unwrap_err().contains("too large"));
+    assert_eq!(client.lease_grant(-1, same_id(short)).await?.ttl(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lease_outlasts_an_outage_of_the_whole_ring_and_then_expires() {
+    let mut fleet = Fleet::found(5).await;
+    let mut client = connect(fleet.endpoint()).await;
+    let lease = client.lease_grant(10, None).await.unwrap().id();
+    client.put("session", "", with_lease(lease)).await.unwrap();
+
+    for number in 0..5 {
+        fleet[number].stop(Signal::SIGKILL).await;
+    }
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    let restarted = Instant::now();
+    (0..5).for_each(|number| fleet.start(number));
+    eventually(async || {
+        match client.get("session", None).await.map_err(|error| error.to_string())?.count() {
+            0 => Ok(()),
+            _ => Err("the key is still there".to_owned()),
+        }
+    })
+    .await;
+    assert!(restarted.elapsed() >= Duration::from_secs(10));
+}

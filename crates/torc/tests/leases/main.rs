@@ -1,0 +1,16 @@
+//! Leases, locks, named requests and compaction on rings of real processes.
+
+mod compaction;
+mod lifetimes;
+mod locks;
+mod named;
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::net::SocketAddr;
+
+use etcd_client::Client;
+
+async fn connect(node: SocketAddr) -> Client {
+    Client::connect([node.to_string()], None).await.unwrap()
+}

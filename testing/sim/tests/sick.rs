@@ -131,6 +131,19 @@ fn one_long_pause_costs_no_more_than_a_spell_of_being_asked_last() {
 }
 
 #[test]
+fn a_paused_machine_does_not_make_its_peers_look_slow() {
+    for number in 0..15 {
+        let mut ring = Ring::new(Layout::even(15, 5));
+        let victim = MachineId(number);
+        ring.run(10, &[], Trouble::None);
+        ring.world.pause(victim);
+        ring.run(3, &[], Trouble::None);
+        ring.run(10, &[victim], Trouble::None);
+        assert_eq!(ring.world.events().get(Event::BecameSlow), 1, "{victim:?}");
+    }
+}
+
+#[test]
 fn the_only_machine_of_a_site_keeps_its_seats() {
     let mut ring = Ring::new(Layout { sites: &[0, 1, 0, 1, 2, 0, 1, 0, 1], ..Layout::even(9, 5) });
     let victim = MachineId(4);

@@ -24,14 +24,21 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 const MOST_PACKETS: u32 = 20;
 const MOST_LATE: u32 = 4;
 /// So many timely packets are always assumed, so that two or three late ones mean nothing on an idle node.
-const ASSUMED_PACKETS: f32 = 100.0;
-/// Sums are kept in fractions of a packet.
+const ASSUMED_PACKETS: u32 = 100;
+const PEERS_FOR_EACH_LEFT_OUT: usize = 24;
 const PARTS: u32 = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Count {
     packets: u32,
     late: u32,
+}
+
+#[derive(Debug, Default)]
+struct Direction {
+    this_tick: Count,
+    /// A sum in which earlier ticks fade. It is kept in `PARTS` of a packet.
+    faded: Count,
 }
 
 #[derive(Debug, Default)]
@@ -44,40 +51,32 @@ struct Link {
     window_began: Instant,
     /// Late packets from the peer that it has yet to be told of.
     unreported: u8,
-    /// These two are since the last tick.
-    inbound: Count,
-    outbound: Count,
-}
-
-/// Sums in which the past fades.
-#[derive(Debug, Default)]
-struct Share {
-    packets: f32,
-    late: f32,
+    inbound: Direction,
+    outbound: Direction,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Lateness {
     links: FxHashMap<NodeId, Link>,
-    inbound: Share,
-    outbound: Share,
 }
 
-impl Count {
-    fn add_capped(&mut self, one_peer: Count) {
-        let Count { packets, late } = one_peer;
+impl Direction {
+    fn end_tick(&mut self, kept: f32) {
+        let Count { packets, late } = std::mem::take(&mut self.this_tick);
         let late = late.saturating_mul(PARTS * MOST_PACKETS) / packets.max(MOST_PACKETS);
-        self.packets += PARTS * packets.min(MOST_PACKETS);
-        self.late += late.min(PARTS * MOST_LATE);
+        self.faded.packets = (self.faded.packets as f32 * kept) as u32 + PARTS * packets.min(MOST_PACKETS);
+        self.faded.late = (self.faded.late as f32 * kept) as u32 + late.min(PARTS * MOST_LATE);
     }
 }
 
-impl Share {
-    fn add(&mut self, kept: f32, parts: Count) -> f32 {
-        self.packets = self.packets * kept + parts.packets as f32 / PARTS as f32;
-        self.late = self.late * kept + parts.late as f32 / PARTS as f32;
-        self.late / (self.packets + ASSUMED_PACKETS)
-    }
+/// The worst few peers are left out, since the fault is more likely theirs.
+fn late_share(mut peers: Vec<Count>) -> f32 {
+    let left_out = peers.len().div_ceil(PEERS_FOR_EACH_LEFT_OUT);
+    let packets: u32 = peers.iter().map(|peer| peer.packets).sum();
+    peers.retain(|peer| peer.late > 0);
+    peers.sort_unstable_by_key(|peer| peer.late);
+    let late: u32 = peers.iter().rev().skip(left_out).map(|peer| peer.late).sum();
+    late as f32 / (packets + ASSUMED_PACKETS * PARTS) as f32
 }
 
 impl Lateness {
@@ -93,11 +92,11 @@ impl Lateness {
         }
         link.fastest[0] = link.fastest[0].min(transit);
         if transit.abs_diff(link.fastest[0].min(link.fastest[1])) > LATE.as_micros() as u64 {
-            link.inbound.late += 1;
+            link.inbound.this_tick.late += 1;
             link.unreported = link.unreported.saturating_add(1);
         }
-        link.inbound.packets += 1;
-        link.outbound.late += u32::from(pulse.late_packets);
+        link.inbound.this_tick.packets += 1;
+        link.outbound.this_tick.late += u32::from(pulse.late_packets);
         link.heard_at = now;
         link.symptoms = pulse.symptoms;
     }
@@ -105,7 +104,7 @@ impl Lateness {
     /// Returns how many late packets the one that is leaving should report.
     pub fn note_departure(&mut self, to: NodeId) -> u8 {
         let Some(link) = self.links.get_mut(&to) else { return 0 };
-        link.outbound.packets += 1;
+        link.outbound.this_tick.packets += 1;
         std::mem::take(&mut link.unreported)
     }
 
@@ -113,18 +112,21 @@ impl Lateness {
     /// to be slow do not count at all.
     #[expect(clippy::disallowed_methods, reason = "sums of integers are the same in any order")]
     pub(super) fn end_tick(&mut self, now: Instant, kept: f32, is_slow: impl Fn(NodeId) -> bool) -> f32 {
-        let mut inbound = Count::default();
-        let mut outbound = Count::default();
+        let mut inbound = Vec::with_capacity(self.links.len());
+        let mut outbound = Vec::with_capacity(self.links.len());
         self.links.retain(|&node, link| {
-            if !is_slow(node) {
-                inbound.add_capped(link.inbound);
-                outbound.add_capped(link.outbound);
+            if is_slow(node) {
+                link.inbound = Direction::default();
+                link.outbound = Direction::default();
+            } else {
+                link.inbound.end_tick(kept);
+                link.outbound.end_tick(kept);
+                inbound.push(link.inbound.faded);
+                outbound.push(link.outbound.faded);
             }
-            link.inbound = Count::default();
-            link.outbound = Count::default();
             now - link.heard_at < FORGET_AFTER
         });
-        self.inbound.add(kept, inbound).max(self.outbound.add(kept, outbound))
+        late_share(inbound).max(late_share(outbound))
     }
 
     /// What each peer that was heard within `span` has said of itself, in no particular order.

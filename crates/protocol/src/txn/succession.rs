@@ -86,13 +86,15 @@ impl Succession {
         self.check.map_or(Instant::NEVER, |check| check.ends_at)
     }
 
-    /// Takes over if the check has run out without a word from the sequencer.
+    /// Takes over if the check has run out without a word from the sequencer. A slow node does not, since it may
+    /// well have missed the answer.
     pub fn conclude_check(&mut self, cx: &mut Context, ring: &Ring) {
         let Some(check) = self.check.take_if(|check| check.ends_at <= cx.io.now) else { return };
         let appointments = &cx.io.appointments;
         if let Some(best) = appointments.best
             && best.sequencer == check.sequencer
             && appointments.heard_at <= check.began
+            && !cx.health().is_slow
         {
             take_over(cx, best, remoteness(cx, ring), SuccessionCause::Silent);
         }

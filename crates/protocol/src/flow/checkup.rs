@@ -20,6 +20,10 @@ const LONGEST_DISK_WAIT: Duration = Duration::from_millis(120);
 const TIMES_THE_USUAL: u16 = 3;
 /// The margin covers chance, as when many connections are opened at once, and differences too small to matter.
 const MARGIN: Symptoms = Symptoms { late_permille: 12, disk_millis: 15 };
+/// One burst of late packets says nothing about the next second, so the trouble has to go on.
+const FINDINGS_NEEDED: u8 = 3;
+/// A pause of a third of a second does, since the node then has a backlog, and is often paused again.
+const TELLING_STALL: f32 = 0.04;
 const FEWEST_PEERS: usize = 2;
 /// Older symptoms of a peer may be from before a trouble that it shares.
 const COMPARED_FOR: Duration = Duration::from_secs(3);
@@ -38,7 +42,10 @@ pub(crate) struct Checkup {
     stalled_share: f32,
     disk_millis: f32,
     symptoms: Symptoms,
-    has_stood_out: bool,
+    /// Whether the last tick added to the symptoms, or they still reflect a long pause.
+    is_trouble_fresh: bool,
+    /// At how many ticks fresh trouble has made this node stand out, since it last did not.
+    findings: u8,
     ailment: Option<Ailment>,
     /// When each last said that it is slow.
     slow_peers: BTreeMap<NodeId, Instant>,
@@ -76,11 +83,14 @@ impl Checkup {
     pub fn tick(&mut self, now: Instant, overdue: Duration, disk_wait: Option<Duration>) {
         let Some(last_tick) = self.last_tick.replace(now) else { return };
         self.slow_peers.retain(|_, said_at| now - *said_at < BELIEVED_FOR);
-        // Peers with the same trouble need time to report it. So it is the last tick's symptoms that are judged, and a
-        // finding has to be confirmed at the next.
+        // It is the last tick's symptoms that are judged, so that peers with the same trouble have had time to report it.
         let finding = self.diagnose(now);
-        self.ailment = finding.filter(|_| self.has_stood_out);
-        self.has_stood_out = finding.is_some();
+        if finding.is_none() {
+            self.findings = 0;
+        } else if self.is_trouble_fresh {
+            self.findings = self.findings.saturating_add(1);
+        }
+        self.ailment = finding.filter(|_| self.findings >= FINDINGS_NEEDED);
 
         let weight = (now - last_tick).min(LONGEST_TICK).div_duration_f32(MEMORY);
         let stalled = overdue.saturating_sub(LATE).min(LONGEST_TICK).div_duration_f32(MEMORY);
@@ -94,10 +104,14 @@ impl Checkup {
             let millis = wait.min(LONGEST_DISK_WAIT).as_secs_f32() * 1000.0;
             self.disk_millis += (millis - self.disk_millis) * weight;
         }
+        let before = self.symptoms;
         self.symptoms = Symptoms {
             late_permille: (late_share.max(self.stalled_share) * 1000.0) as u16,
             disk_millis: self.disk_millis as u16,
         };
+        self.is_trouble_fresh = self.stalled_share > TELLING_STALL
+            || self.symptoms.late_permille > before.late_permille
+            || disk_wait.is_some_and(|wait| wait.as_millis() > MARGIN.disk_millis.into());
     }
 
     fn diagnose(&self, now: Instant) -> Option<Ailment> {

@@ -93,8 +93,15 @@ fn a_write_survives_a_seat_that_passes_from_successor_to_successor() {
     check(&flaws, |flaw| exhaust(Handover { spares: 2, restarts: 1, flaw, ..HANDOVER }));
 }
 
-const PLAIN: Commit =
-    Commit { recoveries: 1, stamped: false, handoff: false, forgetting: false, retention: false, flaw: None };
+const PLAIN: Commit = Commit {
+    recoveries: 1,
+    stamped: false,
+    direct: false,
+    handoff: false,
+    forgetting: false,
+    retention: false,
+    flaw: None,
+};
 
 #[test]
 fn rival_recoveries_agree() {
@@ -131,6 +138,17 @@ fn stamped_votes_have_one_timestamp_whoever_proposes_them() {
     check(&[ProposeTwice, GiveUpAfterRelaying], |flaw| exhaust(Commit { recoveries: 2, flaw, ..STAMPED }));
     check(&[InheritFromOne], |flaw| exhaust(Commit { handoff: true, flaw, ..STAMPED }));
     check(&[ForgetWithoutFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..STAMPED }));
+}
+
+#[test]
+fn direct_votes_have_one_outcome_whoever_learns_it() {
+    use commit::Flaw::*;
+    const DIRECT: Commit = Commit { direct: true, ..PLAIN };
+    let flaws =
+        [VoteTwice, VoteAfterRefusing, BundleOfSomeVotes, RelayWithoutVoteAgainst, GiveUpWithoutVoteAgainst];
+    check(&flaws, |flaw| exhaust(Commit { recoveries: 2, flaw, ..DIRECT }));
+    check(&[InheritFromOne], |flaw| exhaust(Commit { handoff: true, flaw, ..DIRECT }));
+    check(&[ForgetWithoutFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..DIRECT }));
 }
 
 #[test]

@@ -70,6 +70,9 @@ impl Profile {
         if !options.default_tuning && dice.chance(0.6) {
             cover_eagerly(&mut profile.spec.tuning, dice);
         }
+        if !options.default_tuning && dice.chance(0.2) {
+            profile.spec.tuning.max_direct_writes = 0;
+        }
         profile
     }
 }

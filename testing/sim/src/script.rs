@@ -37,6 +37,11 @@ pub fn small_and_forgetful() -> Tuning {
     }
 }
 
+/// Every commit's votes pass through its coordinator, even those of a plain put.
+pub fn always_relaying() -> Tuning {
+    Tuning { max_direct_writes: 0, ..Tuning::default() }
+}
+
 /// More than one segment may hold, between the keys `a` and `z`.
 pub fn filler(attempt: usize) -> Request {
     Request::of((0..32).map(|n| put(&format!("m{n:02}"), format!("{attempt} {n:050}"))))

@@ -165,6 +165,25 @@ fn candidates_of_an_election_never_share_a_revision_although_other_keys_do() {
     println!("{ties} of 900 keys shared a revision");
 }
 
+/// Returns whether a lease still lists a key after a plain put has overwritten that.
+fn stays_listed(bug: Option<Bug>) -> bool {
+    let mut ring = ring_with(1, bug);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 3600 });
+    done(&mut ring, attach("key", 1));
+    ring.run_for(SECOND);
+    write(&mut ring, MachineId(1), |attempt| torc_checker::Request::of([put("key", attempt.to_string())]));
+    match call(&mut ring, Request::Inspect { lease: 1 }) {
+        Reply::Keys(keys) => !keys.is_empty(),
+        other => panic!("the lease is gone: {other:?}"),
+    }
+}
+
+#[test]
+fn a_plain_put_takes_its_key_from_a_lease_although_it_has_not_read_it() {
+    assert!(!stays_listed(None));
+    assert!(stays_listed(Some(Bug::DirectPutKeepsAttachment)));
+}
+
 #[test]
 fn random_seeds_find_every_planted_bug() {
     let hunts = [

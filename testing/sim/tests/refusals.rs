@@ -16,7 +16,7 @@ fn ring(tuning: Tuning) -> Scenario {
 
 #[test]
 fn a_node_that_is_cut_off_counts_each_request_once() {
-    let mut ring = ring(Tuning { max_requests: 3, ..Tuning::default() });
+    let mut ring = ring(Tuning { max_requests: 3, ..always_relaying() });
     let before = ring.events();
     lose(&mut ring, |_| true);
     let steps = [get("k"), range("a", "z"), put("k", "v"), get("k"), get("k")];
@@ -34,7 +34,7 @@ fn a_node_that_is_cut_off_counts_each_request_once() {
 
 #[test]
 fn a_replica_counts_the_reads_that_it_drops_behind_an_undecided_write() {
-    let mut ring = ring(Tuning::default());
+    let mut ring = ring(always_relaying());
     lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
     ring.submit(MachineId(0), 0, Request::of([put("k", "v")]), SECOND);
     ring.run_for(SECOND / 10);

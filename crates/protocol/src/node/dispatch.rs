@@ -26,6 +26,7 @@ impl Node {
             Message::Request { call, segment, request } => {
                 self.take_request(Incoming { caller: Caller { peer: from.peer, call }, segment, request })
             }
+            Message::Forwarded { caller, segment, request } => self.serve(caller, &segment, request),
             Message::Reply { call, reply } => {
                 if let Reply::Moved(view) = &reply {
                     cx.peers.views.look_up_beside(cx.io.now, view);
@@ -212,8 +213,8 @@ impl Node {
         let mut is_admitted = false;
         open_shared_pages.retain(|&task| {
             let Some(Task::SharedPage(page)) = tasks.get_mut(task) else { return false };
-            is_admitted = is_admitted || page.admit(cx.io.now, &read, caller);
-            page.is_gathering(cx.io.now)
+            is_admitted = is_admitted || page.admit(&read, caller);
+            page.is_gathering()
         });
         if is_admitted {
             return;

@@ -9,12 +9,14 @@ const POPULAR_FOR: Duration = Duration::from_secs(10);
 
 const MAX_POPULAR: usize = 8;
 
-/// The pages that this node has lately read from the segment that stamps their writers.
+/// The pages that this node has lately been told are popular.
 #[derive(Debug, Default)]
 pub(crate) struct PopularPages {
     pages: Vec<(Read, Instant)>,
     /// A high estimate of how long a replica takes to answer a call for such a page.
     pub usual_wait: Option<Duration>,
+    /// When this node, as a replica, last began a read for others, or is going to.
+    pub last_shared_at: Instant,
 }
 
 impl PopularPages {

@@ -321,6 +321,12 @@ impl Call {
         }
     }
 
+    /// Does the same, and asks a reserve.
+    pub fn ask_another(&mut self, cx: &mut Context, is_unusable: impl Fn(&Reply) -> bool) {
+        self.ask_later(is_unusable);
+        self.ask_reserve(cx);
+    }
+
     pub fn poll_majority(&mut self, cx: &mut Context) -> Poll<Result<(), Superseded>> {
         self.poll_count(cx, self.view.majority())
     }

@@ -134,6 +134,10 @@ impl Fetch {
             if let Some(best) = best
                 && !call.replies().any(knows_more)
             {
+                // The reader may be about to edit the key.
+                if best.heat.is_some() {
+                    cx.peers.views.note_heat(cx.io.now, &call.view().range, best.heat);
+                }
                 return Poll::Ready(answer_from(best, &self.key, *at));
             }
             cx.io.count(Event::ValueRefetched);

@@ -46,9 +46,10 @@ impl Paging {
             };
             match round.poll(cx) {
                 // A round that must be repeated is waited for too, so that one round finds every superseded view.
-                RoundStatus::Waiting | RoundStatus::WaitingToRepeat => return Poll::Pending,
+                RoundStatus::Waiting => return Poll::Pending,
                 RoundStatus::Superseded => {}
                 RoundStatus::Complete => {
+                    round.note_heat(cx);
                     let round = std::mem::take(round);
                     self.take_pages(&mut cx.io, scans, round)?;
                 }

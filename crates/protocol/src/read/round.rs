@@ -34,7 +34,7 @@ pub(super) struct SlicePosition {
 }
 
 /// The slices that a round will ask for, each with the view that holds it.
-pub(super) struct Slices(Vec<(Arc<View>, (Slice, SlicePosition))>);
+pub(super) struct Slices(pub Vec<(Arc<View>, (Slice, SlicePosition))>);
 
 impl Slices {
     /// Ready once every view is known. `tiles_of` gives first the tiles whose rows come next, in the scan's order. Any
@@ -72,7 +72,13 @@ impl Slices {
                 if member.peer.id == cx.io.me.peer.id { at } else { cx.peers.detector.clock_of(member) }
             };
             let members = members.into_iter().map(|member| (member.peer, since(member))).collect();
-            ViewQuery { view, query: Arc::new(Query { mode: mode.clone(), at, slices }), positions, members }
+            ViewQuery {
+                view,
+                query: Arc::new(Query { mode: mode.clone(), at, slices }),
+                positions,
+                members,
+                has_passed_over: false,
+            }
         };
         View::group(self.0).map(query_for).collect()
     }
@@ -86,7 +92,9 @@ pub(super) struct ViewQuery {
     /// One for each of the query's slices.
     pub positions: Vec<SlicePosition>,
     /// Nearest first, each with its clock as it was last heard before the attempt.
-    members: Vec<(Peer, Timestamp)>,
+    pub members: Vec<(Peer, Timestamp)>,
+    /// Whether one member's answer has been set aside already.
+    pub has_passed_over: bool,
 }
 
 impl ViewQuery {
@@ -126,8 +134,6 @@ impl ViewQuery {
 pub(super) enum RoundStatus {
     /// Some view has yet to give a majority.
     Waiting,
-    /// Some view has yet to give a majority, and another has been superseded, so the round will have to be repeated.
-    WaitingToRepeat,
     /// Every call has ended, some of them because their views have been superseded.
     Superseded,
     /// A majority of every view has replied.
@@ -158,11 +164,22 @@ impl Round {
                 Poll::Ready(Ok(())) => {}
             }
         }
-        match (is_waiting, is_superseded) {
-            (true, false) => RoundStatus::Waiting,
-            (true, true) => RoundStatus::WaitingToRepeat,
-            (false, true) => RoundStatus::Superseded,
-            (false, false) => RoundStatus::Complete,
+        if is_waiting {
+            RoundStatus::Waiting
+        } else if is_superseded {
+            RoundStatus::Superseded
+        } else {
+            RoundStatus::Complete
+        }
+    }
+
+    /// Notes which of its segments are hot. This node's own writers there would otherwise go unstamped once, and disturb
+    /// the other readers.
+    pub fn note_heat(&self, cx: &mut Context) {
+        for (query, call) in &self.calls {
+            if let Some(heat) = call.replies().find_map(Reply::heat) {
+                cx.peers.views.note_heat(cx.io.now, &query.view.range, Some(heat));
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Shares one read among all who want the same page of a range that is being written all the time.
 //!
-//! Such a page takes three rounds of its replicas, which are the ring's busiest nodes already. So a node that has
+//! Such a page takes a trip to the sequencer and a round of its replicas, which are the ring's busiest nodes already. So a node that has
 //! read one asks a replica at its own site the next time. That replica collects callers for a moment and then reads
 //! once. It begins after the last caller has come, which makes the answer right for each.
 //!
@@ -14,7 +14,7 @@ use crate::quorum::{Call, Context};
 use crate::types::{Answer, Effect, Instant, NodeId, Outcome, Page, Read, Transaction};
 use crate::wire::{Reply, Request};
 
-/// A replica collects callers for a third of a round trip, within these bounds. A longer read can afford a longer
+/// A replica begins one read in a third of a round trip at most, within these bounds. A longer read can afford a longer
 /// wait.
 pub(crate) const SHORTEST_GATHERING: Duration = Duration::from_millis(8);
 pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(14);
@@ -48,8 +48,12 @@ impl SharedPageCall {
         let nearest = cx.nearest_first(&tile.view, 0);
         let local = tile.view.members.iter().filter(|member| member.location.site == cx.io.location.site);
         let replica = local.chain(nearest).find(|member| !cx.avoids(member.peer.id))?.peer;
-        let call =
-            Call::each(cx, &tile.view, &tile.range.start, [(replica, Request::SharePage(read.clone()))]);
+        let call = Call::each(
+            cx,
+            &tile.view,
+            &tile.range.front(read.direction),
+            [(replica, Request::SharePage(read.clone()))],
+        );
         Some(Self {
             read,
             replica: replica.id,
@@ -61,8 +65,11 @@ impl SharedPageCall {
 
     /// Returns nothing if the caller has to read for itself after all.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Answer>> {
-        if cx.io.sleep_until(self.gives_up_at).is_ready() || self.call.poll(cx).is_err() {
+        if cx.io.sleep_until(self.gives_up_at).is_ready() {
             return Poll::Ready(None);
+        }
+        if self.call.poll(cx).is_err() {
+            return self.ask_anew(cx);
         }
         if let Some(&Reply::SharedPage { at, ref page, was_shared }) = self.call.replies().next() {
             cx.peers.popular_pages.note_wait(cx.io.now - self.began);
@@ -79,6 +86,10 @@ impl SharedPageCall {
             return Poll::Pending;
         }
         self.call.report_missing(cx);
+        self.ask_anew(cx)
+    }
+
+    fn ask_anew(&mut self, cx: &mut Context) -> Poll<Option<Answer>> {
         match Self::ask(cx, self.read.clone(), self.gives_up_at) {
             Some(call) => *self = call,
             None => return Poll::Ready(None),

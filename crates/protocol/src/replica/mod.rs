@@ -6,6 +6,7 @@
 mod ceiling;
 mod cold_rows;
 mod covers;
+mod direct;
 mod gc;
 mod locks;
 mod mvcc;

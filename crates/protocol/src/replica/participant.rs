@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use super::direct::DirectVotes;
 use super::replicas::Replicas;
 use super::state::{Contents, Replica};
 use crate::io::{Io, SyncTicket};
@@ -32,6 +33,7 @@ pub(crate) struct Participant {
     pub(super) parked: Vec<ParkedRead>,
     pub(super) sleepers: Sleepers,
     pub stamp_queries: StampQueries,
+    pub direct_votes: DirectVotes,
     pub waiters: Waiters,
     pub(super) distant_writers: BTreeMap<Key, u32>,
     /// A logged bound on every timestamp that has been marked.
@@ -56,6 +58,7 @@ impl Participant {
             parked: Vec::new(),
             sleepers: Sleepers::default(),
             stamp_queries: StampQueries::default(),
+            direct_votes: DirectVotes::default(),
             waiters: Waiters::default(),
             distant_writers: BTreeMap::new(),
             ceiling,

@@ -59,7 +59,7 @@ impl Participant {
             return io.reply(caller, Reply::Conflict);
         }
         let Some((_, junior)) = obstacle else {
-            return self.grant(io, replica, caller, Arc::unwrap_or_clone(prepare));
+            return self.grant(io, replica, caller, prepare);
         };
         let request = WaitingPrepare { caller, segment: replica.segment(), prepare };
         if self.waiters.add(io.now, request, junior) {
@@ -71,8 +71,9 @@ impl Participant {
     }
 
     /// Takes the locks and proposes a timestamp. The answer leaves once the intent is on disk.
-    fn grant(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Prepare) {
-        let Prepare { id, first_tried, anchor, part, is_blind, stamper, .. } = prepare;
+    fn grant(&mut self, io: &mut Io, replica: &mut Replica, caller: Caller, prepare: Arc<Prepare>) {
+        let direct = prepare.voting.is_some().then(|| prepare.clone());
+        let Prepare { id, first_tried, anchor, part, is_blind, stamper, .. } = Arc::unwrap_or_clone(prepare);
         let is_anchor = stamper.is_some() && replica.range.contains(&anchor);
         let found =
             if is_blind { part.blind_keys().map(|key| newest(io, key)).collect() } else { Vec::new() };
@@ -104,7 +105,11 @@ impl Participant {
         self.intents.insert(io, intent);
         let tombstone_gc_ts = replica.watermarks.tombstone_gc_ts;
         let heat = replica.stats.contention.note_writer(io.now, is_anchor);
-        io.reply_synced(caller, Reply::Prepared(Prepared { at, found, tombstone_gc_ts, heat }));
+        let prepared = Prepared { at, found, tombstone_gc_ts, heat };
+        if let Some(prepare) = direct {
+            self.direct_votes.vote_for(io, caller.peer, &prepare, &prepared);
+        }
+        io.reply_synced(caller, Reply::Prepared(prepared));
     }
 
     /// Carries out a decision within `scope`, in any epoch and whether or not this node votes.

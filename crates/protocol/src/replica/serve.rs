@@ -14,7 +14,7 @@ use crate::io::{Io, Urgency};
 use crate::replica::transfer::txn_state::txn_state_page;
 use crate::replica::transfer::vote::source_status;
 use crate::types::{Key, KeyRange, Read, RefusalReason};
-use crate::wire::{Caller, Decision, Message, PullCursor, Reply, Request, TxnId, ViewRef};
+use crate::wire::{Ballot, Caller, Decision, Message, PullCursor, Reply, Request, TxnId, ViewRef};
 
 /// A request that has passed the epoch check, but that a higher layer must answer.
 pub(crate) enum PassedOn {
@@ -39,6 +39,26 @@ impl Server {
     /// Checks the request's epoch and answers it, or returns it for a higher layer. An overloaded node leaves new work to
     /// the rest of its group.
     pub fn serve(
+        &mut self,
+        io: &mut Io,
+        caller: Caller,
+        segment: &ViewRef,
+        request: Request,
+        is_overloaded: bool,
+    ) -> Option<PassedOn> {
+        let direct = match &request {
+            Request::Prepare(prepare) if prepare.voting.is_some() => Some(prepare.clone()),
+            _ => None,
+        };
+        let passed_on = self.admit_and_answer(io, caller, segment, request, is_overloaded);
+        // Unless it has just voted for it, it votes against. The coordinator then need not wait for whatever is in the way.
+        if let Some(prepare) = direct {
+            self.participant.direct_votes.vote_against(io, caller.peer, &prepare);
+        }
+        passed_on
+    }
+
+    fn admit_and_answer(
         &mut self,
         io: &mut Io,
         caller: Caller,
@@ -157,6 +177,15 @@ impl Admitted<'_> {
 
             // Commits.
             Request::Prepare(prepare) => participant.on_prepare(io, replica, caller, prepare),
+            Request::Vote(vote) => {
+                let id = vote.id;
+                let votes = Arc::new(participant.direct_votes.receive(*vote)?);
+                participant.mark(io, votes.timestamp().unwrap_or_default());
+                let reply = manager.on_ballot(io, replica, id, key, Ballot::default(), Some(votes.clone()));
+                if matches!(reply, Reply::AcceptedVotes) {
+                    io.reply_synced(caller, Reply::AcceptedBundle(votes.decision()));
+                }
+            }
             Request::PromiseVotes { id, ballot } => {
                 let reply = manager.on_ballot(io, replica, id, key, ballot, None);
                 io.reply_synced(caller, reply);

@@ -13,7 +13,7 @@ use super::shed_gate::ShedGate;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Audience, Consistency, Findings, Reading, SharedPageCall, only_page};
-use crate::txn::{Commit, Failure, Finisher, LockFailure, Locked, Locking};
+use crate::txn::{Attempt, Commit, DirectCommit, DirectEnd, Failure, Finisher, LockFailure, Locked, Locking};
 use crate::types::{Answer, Event, Instant, Outcome, Refusal, RefusalReason, Timestamp, Transaction, trace};
 use crate::wire::{Stamper, TxnId, TxnPart};
 
@@ -28,6 +28,8 @@ enum Stage {
     Reading(Reading),
     /// The effects of a blind attempt are not known yet.
     Locking(Locking, Option<Effects>),
+    /// Takes the place of both `Locking` and `Committing`, unless a replica votes against.
+    Direct(Box<DirectCommit>, Option<Effects>),
     Committing(Commit, Outcome),
     BackingOff(Instant),
 }
@@ -129,6 +131,7 @@ impl ClientRequest {
     pub fn attempt(&self) -> Option<TxnId> {
         match &self.stage {
             Stage::Locking(locking, _) => Some(locking.id),
+            Stage::Direct(direct, _) => Some(direct.id()),
             Stage::Committing(commit, _) => Some(commit.id),
             _ => None,
         }
@@ -170,6 +173,7 @@ impl ClientRequest {
             Stage::SyncingClock(_) => trace::Stage::Clock,
             Stage::Reading(reading) => reading.waits_in(),
             Stage::Locking(..) => trace::Stage::Lock,
+            Stage::Direct(direct, _) => direct.waits_in(),
             Stage::Committing(commit, _) => commit.waits_in(),
             Stage::BackingOff(_) => trace::Stage::Backoff,
         }
@@ -221,22 +225,29 @@ impl ClientRequest {
                     self.after_abort(cx, failure)
                 }
             },
+            Stage::Direct(direct, effects) => {
+                let end = ready!(direct.advance(cx));
+                let effects = effects.take();
+                match end {
+                    DirectEnd::Decided(result, finisher) => {
+                        finishers.extend(finisher);
+                        let outcome = effects
+                            .map_or_else(|| self.transaction.outcome_of_puts(), |effects| effects.outcome);
+                        self.after_commit(cx, result, outcome, LockFailure::Interrupted)
+                    }
+                    DirectEnd::Relayed(Ok(locked)) => self.after_locking(cx, locked, effects),
+                    DirectEnd::Relayed(Err(failure)) => self.after_abort(cx, failure),
+                }
+            }
             Stage::Committing(commit, outcome) => {
                 let (result, finisher) = ready!(commit.advance(cx));
                 finishers.extend(finisher);
-                match result {
-                    Ok(timestamp) => {
-                        cx.io.count(Event::Committed);
-                        let outcome = outcome.take_committed_at(timestamp);
-                        Next::End(Ending::Answer(Answer { timestamp, outcome }))
-                    }
-                    Err(Failure::Forgotten) => Next::End(Ending::Refuse(RefusalReason::OutcomeUnknown)),
-                    Err(Failure::Aborted) if commit.stamper().is_some() => {
-                        self.failed_sequencer = commit.stamper();
-                        self.after_abort(cx, LockFailure::SequencerLost)
-                    }
-                    Err(Failure::Aborted) => self.after_abort(cx, LockFailure::Conflict),
-                }
+                let stamper = commit.stamper();
+                self.failed_sequencer = stamper.or(self.failed_sequencer);
+                let failure =
+                    if stamper.is_some() { LockFailure::Interrupted } else { LockFailure::Conflict };
+                let outcome = Outcome { effects: std::mem::take(&mut outcome.effects), ..*outcome };
+                self.after_commit(cx, result, outcome, failure)
             }
             Stage::BackingOff(until) => {
                 ready!(cx.io.sleep_until(*until));
@@ -280,8 +291,34 @@ impl ClientRequest {
             .appointments
             .usable_sequencer(cx.io.now)
             .filter(|&sequencer| Some(sequencer) != self.failed_sequencer);
-        let locking = ready!(Locking::begin(cx, part, is_blind, sequencer, &mut self.first_tried));
-        Poll::Ready(Next::To(Stage::Locking(locking, effects)))
+        let is_first = self.first_tried.is_none();
+        let attempt = ready!(Attempt::plan(cx, part, is_blind, sequencer, &mut self.first_tried));
+        // The managers can tell the outcome only if it does not depend on what the locks find.
+        let is_certain = !is_blind || self.transaction.only_puts();
+        if is_first && is_certain && self.permit.is_none() && DirectCommit::suits(cx, &attempt) {
+            let key_metas = effects.as_ref().map_or(&[][..], |effects| &effects.key_metas);
+            let direct = DirectCommit::begin(cx, attempt, key_metas);
+            return Poll::Ready(Next::To(Stage::Direct(Box::new(direct), effects)));
+        }
+        Poll::Ready(Next::To(Stage::Locking(Locking::begin(cx, attempt), effects)))
+    }
+
+    /// `failure` is what an abort counts as.
+    fn after_commit(
+        &mut self,
+        cx: &mut Context,
+        result: Result<Timestamp, Failure>,
+        mut outcome: Outcome,
+        failure: LockFailure,
+    ) -> Next {
+        match result {
+            Ok(timestamp) => {
+                cx.io.count(Event::Committed);
+                Next::End(Ending::Answer(Answer { timestamp, outcome: outcome.take_committed_at(timestamp) }))
+            }
+            Err(Failure::Forgotten) => Next::End(Ending::Refuse(RefusalReason::OutcomeUnknown)),
+            Err(Failure::Aborted) => self.after_abort(cx, failure),
+        }
     }
 
     fn after_reading(
@@ -311,7 +348,7 @@ impl ClientRequest {
         // The former sequencer may be dead, and to start again now is quicker than a recovery would be.
         if locked.stamper().is_some_and(|stamper| Some(stamper) != cx.io.appointments.sequencer()) {
             locked.abort(&mut cx.io);
-            return self.after_abort(cx, LockFailure::SequencerLost);
+            return self.after_abort(cx, LockFailure::Interrupted);
         }
         let effects =
             effects.or_else(|| blind_effects(&self.transaction, self.blind_part.as_ref()?, &locked));
@@ -332,7 +369,7 @@ impl ClientRequest {
         cx.io.count(Event::Aborted);
         self.tracer.note_abort(cx.io.now);
         self.planner.forget_present();
-        if failure == LockFailure::SequencerLost {
+        if failure == LockFailure::Interrupted {
             return Next::To(Stage::Evaluating);
         }
         // Reading first finds a lost race, or waits for an absent segment, without holding anyone up.
@@ -356,6 +393,13 @@ impl ClientRequest {
                 locking.abort(cx);
                 RefusalReason::Deadline
             }
+            Stage::Direct(direct, _) => match direct.abandon(cx) {
+                Some(finisher) => {
+                    finishers.push(finisher);
+                    RefusalReason::OutcomeUnknown
+                }
+                None => RefusalReason::Deadline,
+            },
             Stage::Committing(commit, _) => {
                 finishers.push(commit.abandon());
                 RefusalReason::OutcomeUnknown

@@ -98,6 +98,16 @@ impl Outcome {
 }
 
 impl Transaction {
+    /// Whether it puts keys without a lease, whatever is there, and does nothing else.
+    pub(super) fn only_puts(&self) -> bool {
+        self.conditions.is_empty()
+            && self.then.iter().all(|operation| matches!(operation, Operation::Put { .. }))
+    }
+
+    pub(super) fn outcome_of_puts(&self) -> Outcome {
+        Outcome { conditions_held: true, effects: self.then.iter().map(|_| Effect::Written).collect() }
+    }
+
     /// What to lock, if the success branch only writes single keys, each once, and the conditions
     /// need no values. Locking then tells all that there is to know.
     pub(super) fn blind_part(&self) -> Option<TxnPart> {

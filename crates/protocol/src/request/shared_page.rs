@@ -1,4 +1,4 @@
-//! A replica's side of sharing a popular page: it collects callers for a moment, and then reads once for them all.
+//! A replica's side of sharing a popular page: it reads once for all who have come since its last read.
 //!
 //! The read begins after the last of them has come, which makes its answer right for each.
 
@@ -16,25 +16,30 @@ use crate::wire::{Caller, Reply};
 pub(crate) struct SharedPage {
     callers: Vec<Caller>,
     begins_at: Instant,
+    has_begun: bool,
     request: ClientRequest,
 }
 
 impl SharedPage {
-    pub fn new(cx: &Context, read: Read, caller: Caller) -> Self {
+    pub fn new(cx: &mut Context, read: Read, caller: Caller) -> Self {
         let request =
             ClientRequest::for_peers(cx.io.now, api::Operation::Read(read).into(), cx.io.now + timeout(cx));
         let gathering =
             (cx.peers.detector.slow_round_trip() / 3).clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
-        Self { callers: vec![caller], begins_at: cx.io.now + gathering, request }
+        // A caller waits only if another read has just begun. A lone reader does not wait for company.
+        let last = &mut cx.peers.popular_pages.last_shared_at;
+        let begins_at = (*last + gathering).clamp(cx.io.now, cx.io.now + gathering);
+        *last = begins_at;
+        Self { callers: vec![caller], begins_at, has_begun: false, request }
     }
 
-    pub fn is_gathering(&self, now: Instant) -> bool {
-        now < self.begins_at
+    pub fn is_gathering(&self) -> bool {
+        !self.has_begun
     }
 
     /// Returns whether the caller will be answered from this reading.
-    pub fn admit(&mut self, now: Instant, read: &Read, caller: Caller) -> bool {
-        let is_welcome = self.is_gathering(now) && only_page(&self.request.transaction) == Some(read);
+    pub fn admit(&mut self, read: &Read, caller: Caller) -> bool {
+        let is_welcome = self.is_gathering() && only_page(&self.request.transaction) == Some(read);
         if is_welcome {
             self.callers.push(caller);
         }
@@ -43,6 +48,7 @@ impl SharedPage {
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         ready!(cx.io.sleep_until(self.begins_at));
+        self.has_begun = true;
         let answer = match ready!(self.request.run(cx, &mut Vec::new())) {
             Ending::Answer(answer) => Some(answer),
             Ending::Reject(_) | Ending::Refuse(_) => None,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::locking::LockedPart;
 use crate::quorum::{Call, Context};
 use crate::replica::TxnManager;
 use crate::types::{Key, KeyRange};
@@ -24,12 +23,8 @@ impl Unconfirmed {
         Self { scope: scope.clone(), prepare: None, call: None }
     }
 
-    pub(super) fn of(locked: &LockedPart) -> Self {
-        Self {
-            scope: locked.prepare.part.scope.clone(),
-            prepare: Some((locked.prepare.clone(), locked.view.clone())),
-            call: None,
-        }
+    pub(super) fn prepared_in(prepare: &Arc<Prepare>, view: &Arc<View>) -> Self {
+        Self { scope: prepare.part.scope.clone(), prepare: Some((prepare.clone(), view.clone())), call: None }
     }
 
     /// Whether a seat has passed to another node since the part was locked. Splits, merges and restarts do not

@@ -11,7 +11,7 @@ use super::announcement::Unconfirmed;
 use super::finisher::{Finisher, log_recovery};
 use super::locking::{Locked, LockedPart};
 use super::proposing::Proposing;
-use super::recovery::{Recovered, Recovery};
+use super::recovery::Recovery;
 use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
@@ -92,7 +92,7 @@ impl Commit {
             }
         };
         let parts = if outcome.is_ok() {
-            self.locked.parts.iter().map(Unconfirmed::of).collect()
+            self.locked.parts.iter().map(|part| Unconfirmed::prepared_in(&part.prepare, &part.view)).collect()
         } else {
             Vec::new()
         };
@@ -141,11 +141,7 @@ impl Commit {
                 Stage::Recovering(recovery) => {
                     let recovered = ready!(recovery.advance(cx));
                     log_recovery(&mut cx.io, self.id, &self.anchor, &recovered, RecoveryCause::Interrupted);
-                    return Poll::Ready(match recovered {
-                        Recovered::Decided(votes) => Some(votes.decision()),
-                        Recovered::Closed(decision) => Some(decision),
-                        Recovered::Forgotten => None,
-                    });
+                    return Poll::Ready(recovered.decision());
                 }
             }
             self.stage = Stage::Recovering(Box::new(Recovery::new(self.id, self.anchor.clone())));

@@ -166,13 +166,9 @@ fn name_of(id: TxnId, anchor: &Key) -> TxnName {
 }
 
 fn outcome_of(recovered: &Recovered) -> TxnOutcome {
-    let decision = match recovered {
-        Recovered::Decided(votes) => &votes.decision(),
-        Recovered::Closed(decision) => decision,
-        Recovered::Forgotten => return TxnOutcome::Forgotten,
-    };
-    match *decision {
-        Decision::Commit { at, .. } => TxnOutcome::Committed(at),
-        Decision::Abort => TxnOutcome::Aborted,
+    match recovered.decision() {
+        Some(Decision::Commit { at, .. }) => TxnOutcome::Committed(at),
+        Some(Decision::Abort) => TxnOutcome::Aborted,
+        None => TxnOutcome::Forgotten,
     }
 }

@@ -1,6 +1,6 @@
 //! The first half of a commit: a majority of every touched segment locks and logs its part of the transaction.
 //!
-//! Until the coordinator proposes their votes, it may still abort without asking anyone.
+//! Unless the votes are direct, the coordinator may abort without asking anyone until it proposes them.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -11,7 +11,9 @@ use crate::io::Io;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
 use crate::types::{Instant, Key, KeyRange, Peer, Sender, Timestamp};
-use crate::wire::{Decision, Prepare, Prepared, Reply, Request, Stamper, TxnId, TxnPart, Version, View};
+use crate::wire::{
+    Decision, Prepare, Prepared, Reply, Request, Stamper, TxnId, TxnPart, Version, View, newest_found,
+};
 
 /// A large transaction gets a longer timeout, as if it travelled at this many bytes a second.
 const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 20;
@@ -21,10 +23,19 @@ pub(crate) enum LockFailure {
     /// What it read has changed, or an older transaction holds a lock.
     Conflict,
     NoRoom,
-    /// The sequencer that it names has failed or been replaced.
-    SequencerLost,
+    /// Its sequencer or one of its voters has failed it. Another attempt can begin at once.
+    Interrupted,
     /// A segment has no majority within reach.
     NoMajority,
+}
+
+/// One attempt to commit, divided among the views that it touches.
+#[derive(Debug)]
+pub(crate) struct Attempt {
+    pub(super) parts: Vec<(Tile, Prepare)>,
+    /// The index of the anchor's part.
+    pub(super) anchor: usize,
+    timeout: Duration,
 }
 
 #[derive(Debug)]
@@ -52,10 +63,10 @@ pub(crate) struct Locked {
     pub(super) parts: Vec<LockedPart>,
 }
 
-impl Locking {
-    /// Sends the prepares, once every view is known. `whole` must write something. It takes a stamp from `sequencer`
+impl Attempt {
+    /// Ready once every view is known. `whole` must write something. It takes a stamp from `sequencer`
     /// if it writes in a hot segment.
-    pub fn begin(
+    pub fn plan(
         cx: &mut Context,
         whole: &TxnPart,
         is_blind: bool,
@@ -79,22 +90,34 @@ impl Locking {
             + Duration::from_secs(whole.weight() as u64) / SLOWEST_BYTES_PER_SECOND;
 
         let anchor_tile = &tiles[anchor];
-        let begin = |(tile, part): (&Tile, TxnPart)| {
+        let prepare_for = |(tile, part): (&Tile, TxnPart)| {
             let anchor = anchor_tile.range.start.clone();
             let roots = whole.roots.clone();
-            let prepare = Prepare { id, first_tried, anchor, part, roots, is_blind, stamper };
-            ask(cx, tile, prepare, timeout)
+            let prepare = Prepare { id, first_tried, anchor, part, roots, is_blind, stamper, voting: None };
+            (tile.clone(), prepare)
         };
-        let parts = tiles.iter().zip(parts).map(begin).collect();
+        Poll::Ready(Self { parts: tiles.iter().zip(parts).map(prepare_for).collect(), anchor, timeout })
+    }
+}
+
+impl Locking {
+    /// Sends the prepares.
+    pub fn begin(cx: &mut Context, Attempt { parts, timeout, .. }: Attempt) -> Self {
+        let id = parts[0].1.id;
+        let parts = parts.into_iter().map(|(tile, prepare)| ask(cx, &tile, prepare, timeout)).collect();
         let contested_timeout = timeout / 8 + 2 * cx.peers.detector.slow_round_trip();
-        Poll::Ready(Self {
+        Self {
             id,
             parts,
             displaced: Vec::new(),
             timeout,
             gives_up_at: cx.io.now + timeout * 4,
             gives_up_contested_at: cx.io.now + contested_timeout,
-        })
+        }
+    }
+
+    pub(super) fn prepares(&self) -> impl Iterator<Item = (&Arc<Prepare>, &Arc<View>)> {
+        self.parts.iter().map(|(prepare, call)| (prepare, call.view()))
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Locked, LockFailure>> {
@@ -151,7 +174,13 @@ impl Locking {
             for tile in tiles {
                 let anchor = prepare.anchor.clone();
                 let roots = prepare.roots.clone();
-                let piece = Prepare { part: prepare.part.within(&tile.range), roots, anchor, ..**prepare };
+                let piece = Prepare {
+                    part: prepare.part.within(&tile.range),
+                    roots,
+                    anchor,
+                    voting: None,
+                    ..**prepare
+                };
                 let (piece, mut call) = ask(cx, &tile, piece, self.timeout);
                 _ = call.poll(cx);
                 let place =
@@ -181,17 +210,6 @@ impl Locking {
 }
 
 impl LockedPart {
-    /// The newest version that the holders found of the key at `index` among those that were locked without a read.
-    fn newest_version(&self, index: usize) -> Option<Version> {
-        let version_in = |prepared: &Prepared| prepared.found.get(index).copied().flatten();
-        let versions = self.holders.iter().filter_map(|(_, prepared)| version_in(prepared));
-        let newest = versions.max_by_key(|version| version.at)?;
-        // A replica that lacks the key, and has collected tombstones past that version, knows that it was deleted.
-        let knows_of_deletion =
-            |prepared: &Prepared| version_in(prepared).is_none() && newest.at <= prepared.tombstone_gc_ts;
-        if self.holders.iter().any(|(_, prepared)| knows_of_deletion(prepared)) { None } else { Some(newest) }
-    }
-
     /// The lowest timestamp at which this part can commit.
     pub fn proposal(&self) -> Timestamp {
         self.holders.iter().map(|(_, prepared)| prepared.at).max().unwrap_or_default()
@@ -207,7 +225,9 @@ impl Locked {
     pub fn found(&self) -> impl Iterator<Item = (&Key, Option<Version>)> {
         self.parts.iter().flat_map(|locked| {
             let keys = locked.prepare.part.blind_keys().enumerate();
-            keys.map(|(index, key)| (key, locked.newest_version(index)))
+            keys.map(|(index, key)| {
+                (key, newest_found(locked.holders.iter().map(|(_, prepared)| prepared), index))
+            })
         })
     }
 

@@ -18,6 +18,16 @@ pub(super) enum Recovered {
     Forgotten,
 }
 
+impl Recovered {
+    pub fn decision(&self) -> Option<Decision> {
+        match self {
+            Self::Decided(votes) => Some(votes.decision()),
+            Self::Closed(decision) => Some(decision.clone()),
+            Self::Forgotten => None,
+        }
+    }
+}
+
 #[derive(Debug)]
 enum Phase {
     Idle { until: Instant },

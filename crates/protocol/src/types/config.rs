@@ -39,6 +39,8 @@ pub struct Tuning {
     pub commit_timeout: Duration,
     /// How long a commit may take to reach its managers. Decisions are remembered at least this long.
     pub max_lateness: Duration,
+    /// A transaction with more writes than this never has its votes sent straight to the managers.
+    pub max_direct_writes: usize,
     /// How long a reader may hold writers back.
     pub fence_timeout: Duration,
     /// How long old versions stay readable.
@@ -93,6 +95,7 @@ impl Default for Tuning {
             sick_after: Duration::from_secs(120),
             commit_timeout: Duration::from_millis(400),
             max_lateness: Duration::from_secs(5),
+            max_direct_writes: 16,
             fence_timeout: Duration::from_millis(150),
             history: Duration::from_secs(300),
             copy_bandwidth: 100 << 20,
@@ -155,6 +158,14 @@ pub enum Bug {
     PassByTimestamp,
     /// A writer that a reader has passed may get a stamp below that reader's timestamp.
     StampBelowPassedReader,
+    /// A listed replica votes each time that the prepare of a direct commit arrives.
+    VoteAgainOnDuplicate,
+    /// A direct put takes a key from its lease, and leaves it in the lease's list.
+    DirectPutKeepsAttachment,
+    /// A coordinator aborts a direct commit by itself when the managers do not answer.
+    AbortAfterDirectPrepares,
+    /// A snapshot that follows a change of view sends the members clocks that it has heard since its instant.
+    MovedSnapshotTakesFreshClocks,
     /// A fence lets writers through again when it is asked to settle again.
     FenceReopens,
     /// A fence counts as having held without asking the replicas that set it.

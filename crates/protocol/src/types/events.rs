@@ -20,6 +20,12 @@ pub enum Event {
     CommitRecovered,
     /// An intent outlived its transaction's record.
     IntentExpired,
+    /// A transaction committed by votes that went straight from its replicas to its managers.
+    CommitDirect,
+    /// A replica voted against a direct commit, so the coordinator went on by relaying.
+    DirectVoteAgainst,
+    /// The coordinator of a direct commit heard neither the managers nor a vote against, and had to recover it.
+    DirectVotesMissed,
     CommitStamped,
     /// This node stamped a transaction as its sequencer.
     StampGiven,
@@ -31,6 +37,8 @@ pub enum Event {
     WriterPassed,
     SnapshotQuiet,
     SnapshotStamped,
+    /// A snapshot asked a later view in the place of a superseded one, and kept its timestamp.
+    SnapshotMoved,
     SnapshotFenced,
     FenceDropped,
     /// An attempt at a snapshot asked a cover's root in place of the whole range.

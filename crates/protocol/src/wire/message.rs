@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
 use super::alert::Alert;
-use super::call::{Ballot, CallId};
+use super::call::{Ballot, CallId, Caller};
 use super::changes::{ChangePage, ChangeQuery};
 use super::cover::{PageCounts, RangeActivity};
+use super::direct::DirectVote;
 use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply, Pulse};
 use super::heartbeat::Heartbeat;
 use super::holds::Holds;
@@ -76,7 +77,9 @@ impl Packet {
     /// The kinds of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = Kind> {
         self.messages.iter().map(|message| match message {
-            Message::Request { request, .. } => Kind::Request(request.into()),
+            Message::Request { request, .. } | Message::Forwarded { request, .. } => {
+                Kind::Request(request.into())
+            }
             Message::Reply { reply, .. } => Kind::Reply(reply.into()),
             other => Kind::Message(other.into()),
         })
@@ -116,6 +119,12 @@ pub(crate) enum Message {
     /// Asks a member of the view that `segment` names. The reply repeats `call`.
     Request {
         call: CallId,
+        segment: ViewRef,
+        request: Request,
+    },
+    /// A request from one replica to another, whose reply goes to a third node.
+    Forwarded {
+        caller: Caller,
         segment: ViewRef,
         request: Request,
     },
@@ -253,6 +262,8 @@ pub(crate) enum Request {
 
     /// Locks and logs a transaction's part in this segment.
     Prepare(Arc<Prepare>),
+    /// Brings a manager one vote of a direct commit. It replies only to the last.
+    Vote(Box<DirectVote>),
     /// Announces the outcome of a transaction for its keys in `scope`.
     Decide {
         id: TxnId,
@@ -346,6 +357,8 @@ pub(crate) enum Reply {
     Disturbed {
         /// Whether writers without a stamp hold locks there even now.
         busy: bool,
+        /// Whether the replica has caught up since the clock that the reader sent, and so has to assume writers.
+        is_new: bool,
         heat: Option<Heat>,
     },
     /// The range has been written, but only by transactions that the present sequencer stamps, so the reader can take
@@ -403,6 +416,10 @@ pub(crate) enum Reply {
     /// Answers `PromiseVotes` with the last proposal that was accepted.
     Promised(Option<(Ballot, Arc<Votes>)>),
     AcceptedVotes,
+    /// A manager has every vote of a direct commit, and has accepted them at ballot 0. This is what they decide.
+    AcceptedBundle(Decision),
+    /// A listed replica will never vote for the direct commit. It may still grant the locks.
+    VotedAgainst,
     /// The transaction was finished with this outcome.
     Closed(Decision),
     /// The transaction is below the transaction GC timestamp. That never means that it aborted.
@@ -438,6 +455,19 @@ pub(crate) enum Reply {
     Synced,
     /// Answers `Retain`.
     Retained,
+}
+
+impl Reply {
+    /// What an answer to a read says of the segment's heat.
+    pub fn heat(&self) -> Option<Heat> {
+        match self {
+            Reply::Newest(Newest { heat, .. })
+            | Reply::Readout(Readout { heat, .. })
+            | Reply::Disturbed { heat, .. }
+            | Reply::StampedWriters { heat, .. } => *heat,
+            _ => None,
+        }
+    }
 }
 
 impl Message {

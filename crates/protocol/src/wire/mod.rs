@@ -4,6 +4,7 @@ mod alert;
 mod call;
 mod changes;
 mod cover;
+mod direct;
 mod epoch;
 mod gossip;
 mod heartbeat;
@@ -23,6 +24,7 @@ pub(crate) use alert::{Alert, Reach};
 pub(crate) use call::{Ballot, CallId, Caller, TaskId};
 pub(crate) use changes::{ChangePage, ChangeQuery};
 pub(crate) use cover::{Cover, Covers, PageCounts, RangeActivity};
+pub(crate) use direct::DirectVote;
 pub(crate) use epoch::Epoch;
 pub(crate) use gossip::{
     Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, Pulse, RingPlace, Shed, Symptoms,
@@ -42,7 +44,7 @@ pub(crate) use transfer::{
 };
 pub(crate) use txn::{
     Decision, Heat, KeyMeta, Observation, Prepare, Prepared, Proposal, Stamper, TxnId, TxnPart, Vote, Votes,
-    Write,
+    Voting, Write, newest_found,
 };
 pub(crate) use txn_state::{AcceptorState, Intent, IntentKey, Retained, TxnRecord, TxnRecordRow};
 pub(crate) use view::{Member, Merging, Origin, Predecessor, View, ViewRef};

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::page::PackedPage;
 use super::row::Version;
-use super::txn::Stamper;
+use super::txn::{Heat, Stamper};
 use crate::types::{Direction, KeyRange, Timestamp, Value};
 
 /// One round of a read, as far as it concerns one segment.
@@ -51,6 +51,7 @@ pub(crate) struct Readout {
     pub tombstone_gc_ts: Timestamp,
     /// The replica has every write up to this.
     pub resolved_ts: Timestamp,
+    pub heat: Option<Heat>,
 }
 
 /// What one replica says about one slice.
@@ -69,6 +70,7 @@ pub(crate) struct Newest {
     pub value: Value,
     pub tombstone_gc_ts: Timestamp,
     pub resolved_ts: Timestamp,
+    pub heat: Option<Heat>,
 }
 
 impl Newest {

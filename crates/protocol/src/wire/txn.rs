@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::call::Ballot;
+use super::call::{Ballot, CallId};
+use super::epoch::Epoch;
 use super::row::{Row, Version, size_of_row};
 use super::view::View;
 use crate::types::reserved::RENEWALS;
-use crate::types::{Key, KeyRange, LeaseId, Sender, Timestamp, Value};
+use crate::types::{Incarnation, Key, KeyRange, LeaseId, Peer, Sender, Timestamp, Value};
 
 /// Names one attempt to commit; a retry takes a new id. If it commits, it does so above `at`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -136,6 +137,8 @@ pub(crate) struct Prepare {
     pub is_blind: bool,
     /// A promise to commit only with a stamp from this run, taken once every lock is held.
     pub stamper: Stamper,
+    /// Present if the votes go straight to the managers.
+    pub voting: Option<Box<Voting>>,
 }
 
 impl Prepare {
@@ -151,6 +154,21 @@ impl Prepare {
     }
 }
 
+/// Goes with a prepare, and tells the listed replicas where to send their votes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Voting {
+    /// The runs that vote for this part, which are a majority of its view. The other members only lock.
+    pub voters: Vec<Incarnation>,
+    /// How many voters all the parts have together.
+    pub total: u8,
+    pub managers: Vec<Peer>,
+    pub managers_epoch: Epoch,
+    /// Where the coordinator expects the managers' acceptances, and any vote against.
+    pub call: CallId,
+    /// What the part's keys inherit, if the coordinator has read them.
+    pub key_metas: Vec<KeyMeta>,
+}
+
 /// A replica has granted the locks, and the intent is on its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepared {
@@ -162,6 +180,19 @@ pub(crate) struct Prepared {
     pub tombstone_gc_ts: Timestamp,
     /// Present if the segment would like its writers to take stamps.
     pub heat: Option<Heat>,
+}
+
+/// The newest version that a majority has found of the key at `index` among those of a blind part.
+pub(crate) fn newest_found<'a>(
+    mut replies: impl Iterator<Item = &'a Prepared> + Clone,
+    index: usize,
+) -> Option<Version> {
+    let version_in = |prepared: &Prepared| prepared.found.get(index).copied().flatten();
+    let newest = replies.clone().filter_map(version_in).max_by_key(|version| version.at)?;
+    // A replica that lacks the key, and has collected tombstones past that version, knows that it was deleted.
+    let knows_of_deletion =
+        |prepared: &Prepared| version_in(prepared).is_none() && newest.at <= prepared.tombstone_gc_ts;
+    if replies.any(knows_of_deletion) { None } else { Some(newest) }
 }
 
 /// What a written key inherits from its previous version. A key without one is being created.

@@ -2,8 +2,10 @@
 //!
 //! The anchor segment has three replicas, which are the managers. One intent stands for the other segment's
 //! majority. The coordinator relays the votes in either view, or gives up before it has begun to.
+//! Direct votes come from two listed replicas, and each manager bundles them by itself.
 //! Stamped votes are proposed by the sequencer instead, and their timestamp is new each time that it is asked.
 
+mod direct;
 mod retention;
 mod steps;
 mod txn_record;
@@ -26,6 +28,9 @@ pub struct Commit {
     /// Whether the votes take a stamp.
     #[arg(long)]
     pub stamped: bool,
+    /// Whether two listed replicas vote straight to the managers.
+    #[arg(long)]
+    pub direct: bool,
     /// Whether a manager may be replaced.
     #[arg(long)]
     pub handoff: bool,
@@ -50,6 +55,11 @@ pub enum Flaw {
     ForgetWithoutFloor,
     ForgottenMeansAborted,
     ProposeTwice,
+    VoteTwice,
+    VoteAfterRefusing,
+    BundleOfSomeVotes,
+    RelayWithoutVoteAgainst,
+    GiveUpWithoutVoteAgainst,
     CloseWhenOneRetains,
     ForgottenFromOne,
 }
@@ -74,6 +84,13 @@ struct Manager {
     retains: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Voter {
+    /// Each vote in favour has another timestamp.
+    votes_for: u8,
+    is_against: bool,
+}
+
 /// Recovery `r` has ballot `r + 1`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Recovery {
@@ -91,6 +108,9 @@ pub struct State {
     relayed: [Set; 2],
     /// How often the sequencer has stamped the votes.
     proposals: u8,
+    voters: [Voter; 2],
+    /// The managers that have accepted the bundle of the present votes.
+    bundled: Set,
     has_given_up: bool,
     /// What the other segment has done with its intent. To let it expire is to abort it.
     remote: Option<Decision>,
@@ -105,6 +125,9 @@ pub struct State {
 pub enum Action {
     Relay { manager: u8, epoch: u8 },
     Propose,
+    VoteFor { voter: u8 },
+    VoteAgainst { voter: u8 },
+    Bundle { manager: u8 },
     GiveUp,
     Ask { recovery: u8, manager: u8 },
     Advance { recovery: u8 },
@@ -132,6 +155,8 @@ impl Model for Commit {
             recoveries: vec![Recovery::Idle; self.recoveries.into()],
             relayed: Default::default(),
             proposals: 0,
+            voters: Default::default(),
+            bundled: Set::default(),
             has_given_up: false,
             remote: None,
             inherited_from: Set::default(),
@@ -145,6 +170,11 @@ impl Model for Commit {
         actions.push(Action::GiveUp);
         if self.stamped {
             actions.push(Action::Propose);
+        }
+        if self.direct {
+            actions
+                .extend((0..2).flat_map(|voter| [Action::VoteFor { voter }, Action::VoteAgainst { voter }]));
+            actions.extend((0..MANAGERS).map(|manager| Action::Bundle { manager }));
         }
         actions.extend(recoveries().map(|recovery| Action::Advance { recovery }));
         for manager in 0..MANAGERS + u8::from(self.handoff) {
@@ -165,7 +195,7 @@ impl Model for Commit {
                 ]);
             }
         }
-        if self.forgetting || self.stamped {
+        if self.forgetting || self.stamped || self.direct {
             actions.extend(self.verdicts(state).map(Action::TellRemote));
             actions.push(Action::Expire);
         }

@@ -45,7 +45,12 @@ impl Commit {
         };
         let learned = (accepts >= MAJORITY).then_some(Decision::Commit { at: state.proposals });
         let own = state.has_given_up.then_some(Decision::Abort);
-        state.recoveries.iter().filter_map(Recovery::verdict).chain(own.or(learned))
+        state
+            .recoveries
+            .iter()
+            .filter_map(Recovery::verdict)
+            .chain(own.or(learned))
+            .chain(state.chosen_bundle())
     }
 
     /// The decisions that someone has seen through: a commit, once every segment has applied it or it is retained.
@@ -66,7 +71,16 @@ impl Commit {
                 state.proposals += 1;
                 state.relayed = Default::default();
             }
+            Action::VoteFor { voter } => self.vote_for(state, voter)?,
+            Action::VoteAgainst { voter } => state.vote_against(voter)?,
+            Action::Bundle { manager } => {
+                let votes = self.bundle(state)?;
+                demand(self.serves(state, manager, 0))?;
+                state.bundled.add(manager);
+                self.accept_first_ballot(state, manager, votes)?;
+            }
             Action::GiveUp => {
+                demand(self.coordinator_decides(state) || self.has(Flaw::GiveUpWithoutVoteAgainst))?;
                 let has_relayed = state.relayed != [Set::default(); 2] || state.proposals > 0;
                 demand(!has_relayed || self.has(Flaw::GiveUpAfterRelaying))?;
                 state.has_given_up = true;
@@ -129,8 +143,12 @@ impl Commit {
         let ignores_seal = self.has(Flaw::VoteAfterSeal) && epoch == 0 && manager != NEWCOMER;
         demand(!state.has_given_up && (self.serves(state, manager, epoch) || ignores_seal))?;
         demand(!self.stamped || state.proposals > 0)?;
-        let votes = Decision::Commit { at: state.proposals };
+        demand(self.coordinator_decides(state) || self.has(Flaw::RelayWithoutVoteAgainst))?;
         state.relayed[usize::from(epoch)].add(manager);
+        self.accept_first_ballot(state, manager, Decision::Commit { at: state.proposals })
+    }
+
+    fn accept_first_ballot(&self, state: &mut State, manager: u8, votes: Decision) -> Option<()> {
         let manager = state.manager_mut(manager);
         let (promised, accepted) = manager.record.open()?;
         demand(!manager.has_raised_floor && (*promised == 0 || self.has(Flaw::VoteAfterPromise)))?;

@@ -15,7 +15,7 @@ use crate::world::{MachineId, Partition, World};
 
 pub fn strand_a_participant(world: &mut World, clients: &mut Clients, dice: &mut Dice) -> Result<(), String> {
     world.note(format_args!("=== a segment loses its majority"));
-    run_until_votes_are_relayed(world, clients);
+    run_until_votes_are_sent(world, clients);
     let groups = Topology::of(world).groups;
     let group = &groups[dice.among(0..=groups.len() - 1)];
     let members = dice.shuffled(group.machines());
@@ -29,11 +29,13 @@ pub fn strand_a_participant(world: &mut World, clients: &mut Clients, dice: &mut
 }
 
 /// Gives up after a few seconds, since the clients may write nothing for a while.
-fn run_until_votes_are_relayed(world: &mut World, clients: &mut Clients) {
+fn run_until_votes_are_sent(world: &mut World, clients: &mut Clients) {
     let deadline = world.now() + Duration::from_secs(3);
     while world.now() < deadline {
         if let Some(turn) = world.step(clients.next_at().min(deadline))
-            && world.sent_in(&turn).any(|envelope| envelope.carries(RequestKind::AcceptVotes))
+            && world.sent_in(&turn).any(|envelope| {
+                envelope.carries(RequestKind::AcceptVotes) || envelope.carries(RequestKind::Vote)
+            })
         {
             return;
         }

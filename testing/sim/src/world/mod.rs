@@ -188,7 +188,7 @@ impl World {
     }
 
     /// Changes the settings of every node, whether it runs now or starts later.
-    pub(crate) fn retune(&mut self, change: impl Fn(&mut Tuning)) {
+    pub fn retune(&mut self, change: impl Fn(&mut Tuning)) {
         change(&mut self.spec.tuning);
         for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
             change(process.node.tuning_mut());

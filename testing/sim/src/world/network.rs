@@ -35,7 +35,7 @@ impl Envelope {
 fn fault_target(kind: Kind) -> Kind {
     match kind {
         Kind::Request(RequestKind::Fetch | RequestKind::Refetch) => Kind::Request(RequestKind::Read),
-        Kind::Message(MessageKind::Request | MessageKind::Reply) => {
+        Kind::Message(MessageKind::Request | MessageKind::Forwarded | MessageKind::Reply) => {
             panic!("{kind:?} would match no packet: name the request or the reply inside it")
         }
         other => other,

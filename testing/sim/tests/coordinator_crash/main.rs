@@ -1,6 +1,7 @@
 //! A commit across two segments loses its coordinator after each of its steps in turn. Within ten
 //! seconds its keys must be readable and writable through other nodes, and show all of it or none.
 
+mod direct;
 mod sequencer;
 
 use std::collections::BTreeSet;
@@ -47,15 +48,25 @@ impl Delivery {
 #[derive(Clone, Copy, Debug)]
 struct Manner {
     sites: &'static [u8],
-    is_stamped: bool,
+    form: Form,
     is_blind: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Form {
+    Direct,
+    Relayed,
+    Stamped,
 }
 
 impl Manner {
     fn each() -> impl Iterator<Item = Self> {
-        [(THREE_SITES, false), (THREE_SITES, true), (ONE_SITE, true)].into_iter().flat_map(
-            |(sites, is_stamped)| [false, true].map(|is_blind| Self { sites, is_stamped, is_blind }),
-        )
+        use Form::*;
+        let forms =
+            [(THREE_SITES, Direct), (THREE_SITES, Relayed), (THREE_SITES, Stamped), (ONE_SITE, Stamped)];
+        forms
+            .into_iter()
+            .flat_map(|(sites, form)| [false, true].map(|is_blind| Self { sites, form, is_blind }))
     }
 }
 
@@ -116,8 +127,10 @@ struct Commit {
 impl Commit {
     fn begin(coordinator: MachineId, manner: Manner) -> Self {
         let (mut ring, _) = ring_with_keys_apart(manner.sites);
-        if manner.is_stamped {
-            heat_up(&mut ring, coordinator);
+        match manner.form {
+            Form::Direct => {}
+            Form::Relayed => ring.retune(|tuning| tuning.max_direct_writes = 0),
+            Form::Stamped => heat_up(&mut ring, coordinator),
         }
         let mut request = write_both("new");
         request.success.extend((!manner.is_blind).then(|| get("b")));
@@ -182,7 +195,8 @@ fn survive_every_step(coordinator: MachineId, manner: Manner, co_victims: &[Vec<
     let before = undisturbed.ring.events();
     let steps = undisturbed.by_ref().count();
     let was = |event| undisturbed.ring.events().get(event) > before.get(event);
-    assert_eq!(was(Event::CommitStamped), manner.is_stamped, "{manner:?}");
+    assert_eq!(was(Event::CommitStamped), manner.form == Form::Stamped, "{manner:?}");
+    assert_eq!(was(Event::CommitDirect), manner.form == Form::Direct, "{manner:?}");
     assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");
 
     let moments = (0..steps).flat_map(|step| Delivery::EACH.map(|delivery| (step, delivery)));

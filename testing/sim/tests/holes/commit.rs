@@ -7,7 +7,7 @@ use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
-    let tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
+    let tuning = Tuning { min_segment_bytes: 256, max_direct_writes: 0, ..small_and_forgetful() };
     let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
     write(&mut ring, MachineId(0), filler);
     let groups_of = |topology: Topology| ["a", "z"].map(|key| topology.group_of(key).machines());
@@ -78,7 +78,7 @@ fn an_empty_range_in_a_transaction_leaves_no_intent_behind() {
 
 /// The first of its five nodes has just begun to write `a`.
 fn ring_with_a_write_under_way(fate: impl FnMut(&Envelope) -> Fate + 'static) -> Scenario {
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), always_relaying());
     ring.settle();
     ring.intercept(fate);
     ring.submit(MachineId(0), 1, Request::of([put("a", "written")]), PROMISE);

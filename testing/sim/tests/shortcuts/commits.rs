@@ -1,6 +1,7 @@
 //! Shortcuts in validating and in recovering a commit.
 
 use torc_protocol::{ReplyKind, RequestKind};
+use torc_sim::script::carries_any;
 
 use crate::stage::{Casting, Ends, SECOND, Stage, scan};
 
@@ -29,11 +30,15 @@ pub fn a_write_slips_in_below_the_newest(casting: Casting) -> Stage {
 }
 
 pub fn the_coordinator_asks_too_late(casting: Casting) -> Stage {
-    let (mut stage, _, [coordinator, reader, _]) = casting.trio(|_| {});
+    // Half of the tellings have relayed votes, and the others direct ones.
+    let (mut stage, _, [coordinator, reader, _]) =
+        casting.trio(|tuning| tuning.max_direct_writes = casting.seed as usize % 2);
 
     // The managers commit a write without its coordinator, and in time forget all about it.
-    let report =
-        stage.lose(move |packet| packet.carries(ReplyKind::AcceptedVotes) && packet.to == coordinator);
+    let report = stage.lose(move |packet| {
+        carries_any(packet, &[ReplyKind::AcceptedVotes, ReplyKind::AcceptedBundle])
+            && packet.to == coordinator
+    });
     let write = stage.write("k");
     let writing = stage.begin(coordinator, [write]);
     stage.await_catch(&report);

@@ -2,6 +2,7 @@
 //! answer in it when that shortcut is planted, and none when it is not.
 
 mod commits;
+mod direct;
 mod disks;
 mod pages;
 mod passing;
@@ -43,6 +44,9 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         }
         Bug::PassOnEarlierAnswer => passing::an_old_answer_reaches_a_new_reader,
         Bug::StampBelowPassedReader => passing::a_reader_with_a_fast_clock_passes,
+        Bug::VoteAgainOnDuplicate => direct::a_duplicate_gets_a_second_timestamp,
+        Bug::AbortAfterDirectPrepares => direct::the_managers_commit_behind_the_coordinators_back,
+        Bug::MovedSnapshotTakesFreshClocks => snapshots::a_view_changes_in_the_middle_of_a_round,
         Bug::SkipFenceConfirmation => snapshots::the_fence_lapses_unnoticed,
         Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
         Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it,
@@ -54,6 +58,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::TrustOldDisk => disks::a_backup_forgets_its_vote,
         Bug::KeepCollectedKeys => disks::backups_outlive_a_tombstone,
         Bug::VoteAfterAnotherRun
+        | Bug::DirectPutKeepsAttachment
         | Bug::IgnoreOtherRuns
         | Bug::SpeakForAnotherRun
         | Bug::DoubtKilledPredecessor

@@ -32,6 +32,29 @@ pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
     stage
 }
 
+/// The replicas of z1 have answered before it is written. Those of k1, which is written later, answer in a later view.
+pub fn a_view_changes_in_the_middle_of_a_round(casting: Casting) -> Stage {
+    let (mut stage, Ends { k, fast, slow: [p, q, _], .. }) = casting.two_ends(|_| {});
+    stage.ask(fast, Request::of([scan_z()]));
+    let slow = stage.hold(move |packet| {
+        packet.carries(RequestKind::Read) && packet.from == fast && k.contains(&packet.to)
+    });
+    let reading = stage.begin(fast, [scan(), scan_z()]);
+    stage.run_for(SECOND / 5);
+    stage.put(p, "z1");
+    stage.put(q, "k1");
+
+    // The reader hears clocks from after that write.
+    stage.run_for(4 * SECOND);
+    stage.put(fast, "l");
+    stage.crash(k[0]);
+    stage.start(k[0]);
+    stage.run_for(3 * SECOND);
+    stage.lift(slow);
+    stage.finish(reading);
+    stage
+}
+
 /// Begins a read that finds its range busy, and holds it where it asks for a fence.
 fn ask_for_fence<const N: usize>(stage: &mut Stage, via: MachineId, steps: [Step; N]) -> (CallId, Rc<Rule>) {
     stage.put(via, "k0");

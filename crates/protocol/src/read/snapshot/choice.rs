@@ -46,8 +46,7 @@ enum RoundOutcome {
     Disturbed,
     /// A replica sees so many of those that only a fence will help.
     Busy,
-    /// A view that was asked has been superseded.
-    Superseded,
+    CoverClosed,
     Failed(Refusal),
 }
 
@@ -113,25 +112,24 @@ impl TimestampChoice {
                     ready!(cx.io.sleep_until(*until));
                     Stage::Starting
                 }
-                Stage::Checking(round) => match ready!(poll_round(cx, round, &mut self.is_popular)) {
-                    RoundOutcome::Confirmed => {
-                        return Poll::Ready(Ok(confirmed_by(&mut cx.io, take(round), self.is_popular)));
+                Stage::Checking(round) => {
+                    match ready!(poll_round(cx, round, self.routing, &mut self.is_popular)) {
+                        RoundOutcome::Confirmed => {
+                            return Poll::Ready(Ok(confirmed_by(&mut cx.io, take(round), self.is_popular)));
+                        }
+                        RoundOutcome::Stamped if cx.io.appointments.usable_sequencer(cx.io.now).is_none() => {
+                            self.try_again(&cx.io)
+                        }
+                        RoundOutcome::Stamped => {
+                            self.expects_stamps = true;
+                            Stage::Starting
+                        }
+                        RoundOutcome::Disturbed => self.try_again(&cx.io),
+                        RoundOutcome::Busy => Stage::NeedingFence,
+                        RoundOutcome::CoverClosed => Stage::Starting,
+                        RoundOutcome::Failed(refusal) => return Poll::Ready(Err(refusal)),
                     }
-                    RoundOutcome::Stamped if cx.io.appointments.usable_sequencer(cx.io.now).is_none() => {
-                        self.try_again(&cx.io)
-                    }
-                    RoundOutcome::Stamped => {
-                        self.expects_stamps = true;
-                        Stage::Starting
-                    }
-                    RoundOutcome::Disturbed => self.try_again(&cx.io),
-                    RoundOutcome::Busy => Stage::NeedingFence,
-                    RoundOutcome::Superseded => {
-                        self.expects_stamps = stamper_of(round).is_some();
-                        Stage::Starting
-                    }
-                    RoundOutcome::Failed(refusal) => return Poll::Ready(Err(refusal)),
-                },
+                }
                 Stage::Cutting(queries, call) => match ready!(call.poll(cx)) {
                     Some(Reply::Cut(at)) => {
                         cx.peers.detector.note_round_trip(cx.io.now, call.sequencer.peer.id, call.began());
@@ -197,25 +195,26 @@ impl TimestampChoice {
     }
 }
 
-fn poll_round(cx: &mut Context, round: &mut Round, is_popular: &mut bool) -> Poll<RoundOutcome> {
-    let status = round.poll(cx);
-    let outcome = ready!(judge(round, status));
-    for (query, call) in &round.calls {
-        for reply in call.replies() {
-            *is_popular |= matches!(reply, Reply::StampedWriters { is_popular: true, .. });
-            // This node's own writers there would otherwise go unstamped once, and disturb the other readers.
-            if let Reply::StampedWriters { heat, .. } | Reply::Disturbed { heat, .. } = reply
-                && heat.is_some()
-            {
-                cx.peers.views.note_heat(cx.io.now, &query.view.range, *heat);
-            }
-        }
+fn poll_round(
+    cx: &mut Context,
+    round: &mut Round,
+    routing: Routing,
+    is_popular: &mut bool,
+) -> Poll<RoundOutcome> {
+    if round.follow_view_changes(cx, routing).is_err() {
+        return Poll::Ready(RoundOutcome::CoverClosed);
     }
+    round.pass_over_newcomers(cx);
+    let is_complete = round.poll(cx) == RoundStatus::Complete;
+    let outcome = ready!(judge(round, is_complete));
+    *is_popular |=
+        round.replies().any(|reply| matches!(reply, Reply::StampedWriters { is_popular: true, .. }));
+    round.note_heat(cx);
     Poll::Ready(outcome)
 }
 
 /// Decides what a round has shown, as soon as that is clear.
-fn judge(round: &Round, status: RoundStatus) -> Poll<RoundOutcome> {
+fn judge(round: &Round, is_complete: bool) -> Poll<RoundOutcome> {
     // One replica's word is enough, whatever has become of the other calls.
     if round.replies().any(|reply| matches!(reply, Reply::Disturbed { busy: true, .. })) {
         return Poll::Ready(RoundOutcome::Busy);
@@ -225,17 +224,16 @@ fn judge(round: &Round, status: RoundStatus) -> Poll<RoundOutcome> {
     let is_failure = |reply: &&Reply| {
         !matches!(reply, Reply::Readout(_) | Reply::Disturbed { .. } | Reply::StampedWriters { .. })
     };
-    Poll::Ready(match status {
-        RoundStatus::Waiting | RoundStatus::Complete if is_stamped && !is_disturbed => RoundOutcome::Stamped,
-        RoundStatus::Waiting => return Poll::Pending,
-        // A first round is waited for, so that it finds every view that has moved on. A second may wait for writers.
-        RoundStatus::WaitingToRepeat if stamper_of(round).is_none() => return Poll::Pending,
-        RoundStatus::WaitingToRepeat | RoundStatus::Superseded => RoundOutcome::Superseded,
-        RoundStatus::Complete => match round.replies().find(is_failure) {
-            Some(reply) => RoundOutcome::Failed(refusal_for(reply)),
-            None if is_disturbed => RoundOutcome::Disturbed,
-            None => RoundOutcome::Confirmed,
-        },
+    if is_stamped && !is_disturbed {
+        return Poll::Ready(RoundOutcome::Stamped);
+    }
+    if !is_complete {
+        return Poll::Pending;
+    }
+    Poll::Ready(match round.replies().find(is_failure) {
+        Some(reply) => RoundOutcome::Failed(refusal_for(reply)),
+        None if is_disturbed => RoundOutcome::Disturbed,
+        None => RoundOutcome::Confirmed,
     })
 }
 

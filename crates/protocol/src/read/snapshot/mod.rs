@@ -3,6 +3,7 @@
 mod choice;
 mod fence_request;
 mod fencing;
+mod moves;
 mod reach;
 
 pub(super) use choice::TimestampChoice;

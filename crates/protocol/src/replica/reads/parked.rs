@@ -13,7 +13,7 @@ const COMMITS_BEFORE_RETRY: usize = 16;
 pub(super) enum PendingReply {
     Fetch { key: Key, at: Timestamp, with_value: bool },
     Read { query: Arc<Query>, with_values: bool },
-    Disturbed { query: Arc<Query> },
+    Disturbed { query: Arc<Query>, is_new: bool },
     Settled,
 }
 

@@ -22,7 +22,12 @@ impl Participant {
         with_value: bool,
     ) {
         self.mark(io, at);
-        let awaited = ids(self.intents.writers_of(&key).iter());
+        let writers = self.intents.writers_of(&key);
+        // Such a wait is short, but would be long if the segment cooled and its writers took no stamps.
+        if writers.iter().any(|writer| writer.stamper.is_some()) {
+            replica.stats.contention.note_waiting_fetch(io.now);
+        }
+        let awaited = ids(writers.iter());
         self.answer_when_decided(io, replica, caller, PendingReply::Fetch { key, at, with_value }, awaited);
     }
 
@@ -86,6 +91,12 @@ impl Participant {
         let record = io.disk.store().get(Table::Current, key);
         let version = record.as_deref().map(|record| parse(record).0);
         let value = record.map_or_else(Value::new, Version::strip);
-        Reply::Newest(Newest { version, value, tombstone_gc_ts, resolved_ts: replica.watermarks.resolved_ts })
+        Reply::Newest(Newest {
+            version,
+            value,
+            tombstone_gc_ts,
+            resolved_ts: replica.watermarks.resolved_ts,
+            heat: replica.stats.contention.heat(io.now),
+        })
     }
 }

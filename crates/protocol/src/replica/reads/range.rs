@@ -17,6 +17,8 @@ use crate::wire::{Caller, Intent, PackedPage, Query, ReadMode, Readout, Reply, S
 const MAX_PARKED: usize = 4096;
 /// By then the reader has asked again or given up.
 const MAX_PARKED_FOR: Duration = Duration::from_secs(5);
+/// A read of one key that waits this long would have been better off if the writer had taken a stamp.
+const LONG_WAIT: Duration = Duration::from_millis(45);
 
 impl Participant {
     /// `since` is a reading of this node's clock from before the read began. What was applied after it counts as
@@ -43,7 +45,7 @@ impl Participant {
                 if query.mode == (ReadMode::Quiet { but_for: None }) {
                     let listing = replica.stats.traffic.listing.range();
                     let is_popular = query.slices.iter().any(|slice| Some(&slice.range) == listing);
-                    let heat = replica.stats.contention.heat();
+                    let heat = replica.stats.contention.heat(io.now);
                     return io.reply(caller, Reply::StampedWriters { heat, is_popular });
                 }
                 (PendingReply::Read { query, with_values }, Vec::new())
@@ -51,7 +53,8 @@ impl Participant {
             ConcurrentWriters::Mixed => {
                 note_read_conflict(io, replica, &query, false);
                 let writers = self.in_the_way_of_a_retry(io, &query);
-                (PendingReply::Disturbed { query }, writers)
+                let is_new = self.recent_writes.has_unknown_writes_after(since);
+                (PendingReply::Disturbed { query, is_new }, writers)
             }
         };
         self.answer_when_decided(io, replica, caller, pending, awaited);
@@ -126,7 +129,14 @@ impl Participant {
     fn answer_each(&mut self, io: &mut Io, replicas: &mut Replicas, due: Vec<ParkedRead>) {
         for parked in due {
             match replicas.admit(io, &parked.segment, true) {
-                Ok(replica) => self.answer(io, replica, parked.caller, parked.pending),
+                Ok(replica) => {
+                    if matches!(parked.pending, PendingReply::Fetch { .. })
+                        && io.now - parked.since >= LONG_WAIT
+                    {
+                        replica.stats.contention.note_waiting_fetch(io.now);
+                    }
+                    self.answer(io, replica, parked.caller, parked.pending)
+                }
                 Err(reply) => {
                     io.reply(parked.caller, reply);
                     if let PendingReply::Fetch { key, at, with_value } = parked.pending {
@@ -160,9 +170,12 @@ impl Participant {
                 let clock = io.timestamp();
                 io.reply(caller, Reply::Settled { clock });
             }
-            PendingReply::Disturbed { query } => {
+            PendingReply::Disturbed { query, is_new } => {
                 let busy = self.writers_in(&query).any(|writer| writer.stamper.is_none());
-                io.reply(caller, Reply::Disturbed { busy, heat: replica.stats.contention.heat() });
+                io.reply(
+                    caller,
+                    Reply::Disturbed { busy, is_new, heat: replica.stats.contention.heat(io.now) },
+                );
             }
             PendingReply::Read { query, .. }
                 if query.mode != ReadMode::Latest && query.at < replica.watermarks.history_gc_ts =>

@@ -54,6 +54,7 @@ impl Participant {
             with_values,
             tombstone_gc_ts: replica.watermarks.tombstone_gc_ts,
             resolved_ts: replica.watermarks.resolved_ts,
+            heat: replica.stats.contention.heat(io.now),
         }
     }
 }

@@ -47,6 +47,10 @@ impl RecentWrites {
         self.unknown = clock;
     }
 
+    pub fn has_unknown_writes_after(&self, since: Timestamp) -> bool {
+        self.unknown > since
+    }
+
     pub fn may_have_written(&self, key: &Key, since: Timestamp) -> bool {
         self.unknown > since || self.by_hash.get(slot_of(key)).is_some_and(|&written| written > since)
     }

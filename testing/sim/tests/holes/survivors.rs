@@ -217,7 +217,8 @@ fn a_survivor_is_trusted_after_a_split_and_after_a_merge() {
 /// Only the ceiling on its disk tells the other two how far the clock had got at the last read.
 #[test]
 fn a_survivor_passes_on_the_clock_of_its_last_run() {
-    for tenths in 1..10 {
+    // A right wall clock takes a new run most of the way to its ceiling, and so would hide a mistake.
+    for (tenths, wall_offset_secs) in (1..10).flat_map(|tenths| [(tenths, 0), (tenths, -60)]) {
         // The spare is only there for its clock. If it took a seat, its loss would be the third.
         let mut ring = ring_with(Tuning { repair_after: 60 * SECOND, ..Tuning::default() });
         let ahead = GONE[0];
@@ -230,6 +231,7 @@ fn a_survivor_passes_on_the_clock_of_its_last_run() {
         ring.run_for(SECOND / 10 * tenths);
         read(&mut ring, ahead, Span::new("a", "z"));
         ring.destroy(spare);
+        ring.set_wall_clock(THIRD, wall_offset_secs);
         restart_third_without_two(&mut ring);
         heal(&mut ring);
         write(&mut ring, A, |attempt| Request::of([put("later", format!("later {attempt}"))]));

@@ -206,7 +206,6 @@ The rules for views refused that for ever, and the offer kept a dead seat's repa
 declined the second and was then passed over. So every tick invited a new proposer, and on a slow link none finished before the next outbid it.
 That failed 6 of 6,000 seeds. A candidate now keeps the offer for as long as it responds, and no bulk offer is made meanwhile.
 
-
 **What an attack on the policy found.** None of these gave a wrong answer, so the random seeds passed. Each is now a test in
 `thin_voters.rs`, on a segment of 600 KB that takes a minute to copy.
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_checker::{Request, Span};
+use torc_checker::{Request, Span, Step};
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
 use torc_sim::script::*;
@@ -293,5 +293,53 @@ fn a_member_that_is_paused_again_and_again_is_replaced_by_one_bulk_copy() {
         }
         assert!(ring.events().get(Event::BytesCopied) - before < BULK * 3 / 2);
         check_data(&mut ring);
+    }
+}
+
+/// The survivors are one full member and two thin ones, of which the first is filling its copy.
+#[test]
+fn any_of_three_survivors_may_be_killed_in_the_middle_of_a_fill() {
+    for victim in 2..5 {
+        let mut ring = ring();
+        for arcs in [[3, 4], [0, 1]] {
+            let members = group(&ring).machines();
+            arcs.into_iter().for_each(|arc| ring.destroy(members[arc]));
+            ring.run_for(20 * SECOND);
+        }
+        assert_eq!(group(&ring).thin_machines().len(), 2);
+        let victim = group(&ring).machines()[victim];
+        ring.kill(victim);
+        ring.start(victim);
+        check_data(&mut ring);
+        ring.settle();
+        check_data(&mut ring);
+    }
+}
+
+#[test]
+fn a_disk_from_the_middle_of_a_fill_brings_no_deleted_key_back() {
+    for is_blackout in [false, true] {
+        let mut ring = ring_with(Layout::even(6, 5), Tuning { history: 2 * SECOND, ..Tuning::default() });
+        let members = group(&ring).machines();
+        write(&mut ring, members[0], |attempt| Request::of([put("a", format!("old {attempt}"))]));
+        ring.run_for(5 * SECOND);
+        ring.destroy(members[4]);
+        ring.run_for(90 * SECOND);
+        let thin = group(&ring).thin_machines()[0];
+        let old = ring.copy_disk(thin).expect("it has a disk");
+        write(&mut ring, members[0], |_| Request::of([Step::Delete(Span::key("a"))]));
+        ring.settle();
+        keep_writing(&mut ring, members[0], 10 * SECOND);
+        assert!(ring.events().get(Event::TombstonesCollected) > 0);
+
+        if is_blackout {
+            ring.running().into_iter().for_each(|node| ring.crash(node));
+        }
+        ring.roll_back(thin, old);
+        ring.machines().into_iter().for_each(|node| ring.start(node));
+        ring.settle();
+        members[..2].iter().for_each(|&node| ring.crash(node));
+        assert!(read(&mut ring, thin, Span::new("a", "b")).is_empty());
+        ring.judge().unwrap();
     }
 }

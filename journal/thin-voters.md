@@ -213,5 +213,5 @@ That failed 6 of 6,000 seeds. A candidate now keeps the offer for as long as it 
 |---|---|---|
 | With 0.5% of probes wrong, two minutes without a site cost 1.1 MB of copies, and a reboot 213 KB. | The wait counted healthy members. One wrong suspicion ended it, and a copy that has begun goes on. | Only a silent member or a thin seat counts as a missing copy. |
 | A dead member's seat did not vote while the holder of another seat fetched its backlog. | A group had one offer without bulk at a time, and a return came first. | Both offers are made. |
-| A member that was paused on and off kept its seat for 25 minutes, and cost 13 MB. | It was sick, but each return cancelled the copy that was to replace it. | A sick holder has no claim to its seat. |
+| A member that was paused on and off kept its seat for 25 minutes, and cost 13 MB. | It was sick, but each return cancelled the copy that was to replace it. | A sick holder has no claim to its seat. Nor has one that keeps being evicted, since it may not know that it is sick. |
 | A ring of six had a thin member only once. | The view still named the spare as a predecessor. | A predecessor that has deleted its copy may be thin. |

@@ -276,7 +276,7 @@ fn the_only_spare_is_a_thin_member_again_and_again() {
     check_data(&mut ring);
 }
 
-/// It counts as sick after two minutes, and its seat then takes one more to copy.
+/// It loses its claim when it counts as sick or has been evicted five times, and its seat then takes a minute to copy.
 #[test]
 fn a_member_that_is_paused_again_and_again_is_replaced_by_one_bulk_copy() {
     for (away, back) in [(3, 3), (20, 1), (50, 2)] {

@@ -6,6 +6,7 @@
 
 mod balance;
 mod covers;
+mod evictions;
 mod heartbeats;
 mod invitations;
 mod job;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::evictions::Evictions;
 use super::job::Job;
 use super::placement::seat_offer::ThinOffer;
 use super::transfer::catch_up::DiskVerdict;
@@ -66,6 +67,7 @@ pub(super) struct Reconciler {
     pub thin_offer: Option<(ThinOffer, Instant)>,
     /// The same for a holder that returns.
     pub return_offer: Option<(ThinOffer, Instant)>,
+    pub evictions: Evictions,
     pub collector: GarbageCollector,
     pub disk_verdict: DiskVerdict,
     /// Set if an operator has agreed to go on although no full copy reaches beyond this.
@@ -103,6 +105,8 @@ impl Reconciler {
         if view.has_thin_seat() && old.thin_since.is_some() {
             self.thin_since = old.thin_since;
         }
+        self.evictions = old.evictions;
+        self.evictions.note_view(&cx.io, view);
         self.pins = old.pins;
         self.vouched = old.vouched;
         self.vouched.retain(|id, _| view.members.iter().any(|member| member.replica_id == *id));

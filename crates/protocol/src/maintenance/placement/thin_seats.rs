@@ -87,7 +87,8 @@ impl<'a, 'b> Group<'a, 'b> {
         let present = self.drawbacks_of_member(arc);
         let is_unreliable = drawbacks.restarts && present < drawbacks;
         let is_sicker = holder.is_sick && !self.candidates.sick.contains(&self.member(arc).peer.id);
-        let is_unfit = is_unreliable || is_sicker && present <= drawbacks;
+        let keeps_vanishing = self.reconciler.evictions.keeps_vanishing(holder.peer.id);
+        let is_unfit = is_unreliable || (is_sicker || keeps_vanishing) && present <= drawbacks;
         !holder.leaving && !is_unfit && self.replica.view.arc_of(holder.peer.id).is_none()
     }
 

@@ -42,6 +42,7 @@ impl Maintenance {
             && is_possible(io, replica, &invitation);
         let reconciler =
             self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
+        reconciler.rival = reconciler.rival.max(invitation.promised);
         match &mut reconciler.job {
             Some(Job::Handoff(handoff))
                 if handoff.invitation.arc == invitation.arc

@@ -174,8 +174,16 @@ impl Maintenance {
         }
         let view = replica.view.clone();
         let load = replica.load();
-        let invitation =
-            Invitation { view, arc: arc as u8, reason, load, ceiling: None, source: cx.io.me, base };
+        let invitation = Invitation {
+            promised: replica.promised(),
+            view,
+            arc: arc as u8,
+            reason,
+            load,
+            ceiling: None,
+            source: cx.io.me,
+            base,
+        };
         cx.io.send(candidate, Message::Invite(invitation));
     }
 
@@ -226,8 +234,16 @@ impl Maintenance {
             _ => cx.io.me,
         };
         let view = replica.view.clone();
-        let invitation =
-            Invitation { view, arc: arc as u8, reason, load: replica.load(), ceiling, source, base: None };
+        let invitation = Invitation {
+            promised: replica.promised(),
+            view,
+            arc: arc as u8,
+            reason,
+            load: replica.load(),
+            ceiling,
+            source,
+            base: None,
+        };
         cx.io.send(candidate, Message::Invite(invitation));
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Invitation {
     pub source: Sender,
     /// If set, the candidate takes the seat at once, as a thin member with this base.
     pub base: Option<Timestamp>,
+    /// The highest ballot that the sender has promised in this view, which the candidate has to beat.
+    pub promised: Ballot,
 }
 
 /// Why a seat is on offer, most urgent first.

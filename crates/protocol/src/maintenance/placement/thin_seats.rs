@@ -99,7 +99,8 @@ impl<'a, 'b> Group<'a, 'b> {
         let since = self.reconciler.last_heard(thin.holder.id).max(self.reconciler.thin_since?);
         let is_due = match self.returned_holder(arc) {
             Some(holder) => !self.is_welcome(arc, holder) || !self.can_spare(arc),
-            None if self.is_being_copied(arc) => true,
+            // A holder that has taken another seat cannot return to this one.
+            None if self.is_being_copied(arc) || self.replica.view.arc_of(thin.holder.id).is_some() => true,
             None => {
                 io.now - since >= self.patience(load)
                     && !self.waits_for_site(&thin.holder_location.site, since)

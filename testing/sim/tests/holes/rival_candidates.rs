@@ -26,16 +26,18 @@ fn a_slow_change_of_view_is_not_outbid_by_the_next_candidate() {
 /// A candidate has no data, and so keeps no record of the ballots that have beaten it.
 #[test]
 fn the_only_candidate_beats_the_ballots_of_earlier_proposers() {
-    let mut ring = Scenario::calm(1, Layout::even(6, 5), Tuning::default());
-    let members = ring.settle().groups[0].machines();
-    let first = ring.running().into_iter().find(|node| !members.contains(node)).unwrap();
-    lose(&mut ring, |packet| packet.carries(RequestKind::AcceptView));
-    ring.destroy(members[4]);
-    ring.run_for(6 * PROMISE);
-    ring.destroy(first);
-    heal(&mut ring);
-    ring.run_for(PROMISE);
-    ring.add_machine();
-    ring.run_for(3 * SECOND);
-    assert!(!Topology::of(&ring).groups[0].machines().contains(&members[4]));
+    for seed in 0..8 {
+        let mut ring = Scenario::calm(seed, Layout::even(6, 5), Tuning::default());
+        let members = ring.settle().groups[0].machines();
+        let first = ring.running().into_iter().find(|node| !members.contains(node)).unwrap();
+        lose(&mut ring, |packet| packet.carries(RequestKind::AcceptView));
+        ring.destroy(members[4]);
+        ring.run_for(6 * PROMISE);
+        ring.destroy(first);
+        heal(&mut ring);
+        ring.run_for(PROMISE);
+        ring.add_machine();
+        ring.run_for(3 * SECOND);
+        assert!(!Topology::of(&ring).groups[0].machines().contains(&members[4]), "seed {seed}");
+    }
 }

@@ -108,7 +108,7 @@ fn spec(dice: &mut Dice, options: &Options, faults: &[Fault]) -> RingSpec {
     }
 
     let skewed = faults.contains(&Fault::Clock);
-    RingSpec {
+    let mut spec = RingSpec {
         replicas,
         nodes,
         sites: dice.one_of([&[0][..], &[0, 1], &[0, 0, 1], &[0, 1, 2], &[0, 1, 2], &[0, 1, 0, 2, 0, 1]]),
@@ -126,7 +126,17 @@ fn spec(dice: &mut Dice, options: &Options, faults: &[Fault]) -> RingSpec {
         share_of_kills: dice.one_of([0.0, 0.0, 0.5, 1.0]),
         cold_share: dice.one_of([0.0, 0.0, 0.03, 0.3, 1.0]),
         tuning,
+    };
+    if !options.default_tuning && dice.chance(0.3) {
+        slow_down_copies(&mut spec.tuning, dice);
     }
+    spec
+}
+
+/// Makes the copy of a small segment take seconds, so that faults strike in the middle of it and seats stay thin.
+fn slow_down_copies(tuning: &mut Tuning, dice: &mut Dice) {
+    tuning.copy_bandwidth = dice.magnitude(1e3, 10e3) as u64;
+    tuning.reboot_grace = dice.millis(1e3, 10e3);
 }
 
 /// Makes a few hundred small keys split, move and page as if they were millions.

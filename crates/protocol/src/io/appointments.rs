@@ -8,6 +8,10 @@ pub(crate) struct Appointments {
     pub best: Option<Appointment>,
     /// When the present sequencer took the place of another.
     pub changed_at: Instant,
+    /// The former sequencer, if it was replaced for its silence and has not been heard since.
+    pub deposed: Option<Sender>,
+    /// Whether that has happened during the present turn.
+    pub has_just_deposed: bool,
     /// When the last packet came from the present sequencer's run.
     pub heard_at: Instant,
     /// When this node last reported it as silent.
@@ -33,6 +37,12 @@ impl Appointments {
         if self.sequencer() != Some(appointment.sequencer) {
             self.changed_at = now;
             self.avoided_until = now;
+            // Several nodes may take over at once, in one term, and the losers are not silent.
+            let is_later = self.best.is_some_and(|best| best.term < appointment.term);
+            if is_later {
+                self.deposed = self.sequencer().filter(|_| appointment.follows_silence);
+                self.has_just_deposed = self.deposed.is_some();
+            }
         }
         self.best = Some(appointment);
     }
@@ -41,6 +51,7 @@ impl Appointments {
         if let Some(appointment) = appointment {
             self.adopt(now, appointment);
         }
+        self.deposed.take_if(|deposed| *deposed == from);
         if self.sequencer() == Some(from) {
             self.heard_at = now;
         }

@@ -70,6 +70,15 @@ impl Tasks {
         })
     }
 
+    /// Wakes every task that may be waiting for the sequencer.
+    #[expect(clippy::disallowed_methods, reason = "the ids are sorted")]
+    pub fn wake_requests(&mut self) {
+        let is_request = |task: &Task| matches!(task, Task::ClientRequest(_) | Task::SharedPage(_));
+        let requests = self.tasks.iter().filter(|(_, (task, _))| is_request(task));
+        let ids: BTreeSet<TaskId> = requests.map(|(&id, _)| id).collect();
+        self.woken.extend(ids);
+    }
+
     pub fn wake(&mut self, id: TaskId) {
         if self.woken.back() != Some(&id) {
             self.woken.push_back(id);

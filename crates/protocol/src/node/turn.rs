@@ -22,13 +22,18 @@ impl Node {
             self.tick();
         }
         self.server.participant.drop_expired_fences(&mut self.cx.io);
+        self.succession.conclude_check(&mut self.cx, &self.ring);
+        // Readers are waiting for whatever names a deposed sequencer, so that is finished at once.
+        if std::mem::take(&mut self.cx.io.appointments.has_just_deposed) {
+            self.tasks.wake_requests();
+            self.watchdog.next_round = now;
+        }
         self.let_requests_in();
         self.run_until_idle();
         self.ring.inquire(&mut self.cx);
         self.act_on_new_doubts();
         // The watchdog looks only at what is still undecided after all that. The finishers that it starts run at once.
         self.watch_commits();
-        self.succession.conclude_check(&mut self.cx, &self.ring);
         self.server.participant.query_sequencers(&mut self.cx.io);
         self.run_until_idle();
 

@@ -48,7 +48,7 @@ impl SequencerCall {
         self.began
     }
 
-    /// Returns nothing if the sequencer declines, does not answer in time, or is overdue and has been replaced.
+    /// Returns nothing if the sequencer declines, does not answer in time, or has been replaced and is silent.
     pub fn poll(&mut self, cx: &mut Context) -> Poll<Option<Reply>> {
         match cx.io.take_reply(self.id) {
             Some((from, Reply::NotServing)) => {
@@ -64,7 +64,8 @@ impl SequencerCall {
             }
             None => {}
         }
-        if cx.io.sleep_until(self.overdue_at).is_pending() {
+        let is_deposed = cx.io.appointments.deposed == Some(self.sequencer);
+        if !is_deposed && cx.io.sleep_until(self.overdue_at).is_pending() {
             return Poll::Pending;
         }
         let is_replaced = cx.io.appointments.sequencer() != Some(self.sequencer);

@@ -142,8 +142,14 @@ fn apply(
             return None;
         }
     };
+    let mut parts: Vec<_> = votes.0.iter().map(|vote| Unconfirmed::without_writes(&vote.scope)).collect();
+    if decision == Decision::Abort {
+        // An abort does not name its segments. This node's fellow members need not each recover it for themselves.
+        let held = server.participant.intents.of(id);
+        parts.extend(held.map(|intent| Unconfirmed::without_writes(&intent.part.scope)));
+    }
     server.participant.apply_decision(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
-    Some((decision, votes.0.iter().map(|vote| Unconfirmed::without_writes(&vote.scope)).collect()))
+    Some((decision, parts))
 }
 
 pub(super) fn log_recovery(

@@ -35,9 +35,9 @@ impl Succession {
         let own = remoteness(cx, ring);
         let Some(best) = cx.io.appointments.best else {
             if own != Remoteness::UNFIT {
-                cx.io
-                    .appointments
-                    .adopt(cx.io.now, Appointment { term: 0, sequencer: cx.io.me, remoteness: own });
+                let first =
+                    Appointment { term: 0, sequencer: cx.io.me, remoteness: own, follows_silence: false };
+                cx.io.appointments.adopt(cx.io.now, first);
             }
             return;
         };
@@ -115,7 +115,8 @@ fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {
 fn take_over(cx: &mut Context, former: Appointment, remoteness: Remoteness, cause: SuccessionCause) {
     let io = &mut cx.io;
     let term = former.term.saturating_add(1);
-    io.appointments.adopt(io.now, Appointment { term, sequencer: io.me, remoteness });
+    let follows_silence = cause == SuccessionCause::Silent;
+    io.appointments.adopt(io.now, Appointment { term, sequencer: io.me, remoteness, follows_silence });
     io.count(Event::SequencerReplaced);
     io.log(Transition::BecameSequencer { former: former.sequencer.peer, cause });
 }

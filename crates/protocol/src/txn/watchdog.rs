@@ -20,6 +20,8 @@ use crate::wire::{Intent, Message, TxnId};
 const TIMEOUTS_WHILE_HEARD: u32 = 8;
 /// How many commit timeouts pass before the coordinator of an intent that blocks nobody is probed.
 const TIMEOUTS_WHILE_UNNOTICED: u32 = 3;
+/// How long after each other the managers recover what a deposed sequencer has left.
+const RESCUE_STAGGER: Duration = Duration::from_millis(20);
 const MAX_STARTED_AT_ONCE: usize = 128;
 
 #[derive(Debug)]
@@ -70,13 +72,15 @@ impl Watchdog {
         self.orphans.retain(|&id, _| server.participant.intents.of(id).next().is_some());
         self.remind_coordinators(cx, server, silence);
 
+        let (stranded, next_due) = left_by_deposed_sequencer(cx, server, replica_count);
+        self.next_round = self.next_round.min(next_due);
         let intents = waiting_intents(server, now, silence)
             .filter(|intent| {
                 let rank = manager_rank(cx, server, &intent.anchor).unwrap_or(replica_count);
                 now >= self.recovery_due(&cx.io, intent, silence) + silence / 2 * rank
             })
             .map(|intent| (intent.id, &intent.anchor));
-        let overdue = intents.chain(overdue_txn_records(cx, server));
+        let overdue = intents.chain(stranded).chain(overdue_txn_records(cx, server));
         let unattended = overdue.filter(|(id, _)| !finishing.contains(id)).take(MAX_STARTED_AT_ONCE);
         let by_id: BTreeMap<_, _> = unattended.map(|(id, anchor)| (id, anchor.clone())).collect();
         by_id
@@ -165,6 +169,30 @@ impl Watchdog {
             }
         }
     }
+}
+
+/// The transactions that a deposed sequencer was coordinating itself, once it is this node's turn to recover them, and
+/// when that will be for the rest. No reader of their ranges can take a cut until they are decided.
+fn left_by_deposed_sequencer<'a>(
+    cx: &Context,
+    server: &'a Server,
+    replica_count: u32,
+) -> (Vec<(TxnId, &'a Key)>, Instant) {
+    let mut due = Vec::new();
+    let mut next_due = Instant::NEVER;
+    let Some(deposed) = cx.io.appointments.deposed else { return (due, next_due) };
+    for intent in server.participant.intents.iter() {
+        if intent.stamper == Some(deposed) && intent.coordinator == Some(deposed.peer) && !intent.expired {
+            let rank = manager_rank(cx, server, &intent.anchor).unwrap_or(replica_count);
+            let turn = cx.io.appointments.changed_at + RESCUE_STAGGER * rank;
+            if turn <= cx.io.now {
+                due.push((intent.id, &intent.anchor));
+            } else {
+                next_due = next_due.min(turn);
+            }
+        }
+    }
+    (due, next_due)
 }
 
 /// How long a healthy commit may leave a replica without news: two round trips and two syncs, and a margin.

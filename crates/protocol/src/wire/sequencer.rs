@@ -15,6 +15,8 @@ pub(crate) struct Appointment {
     pub term: u64,
     pub sequencer: Sender,
     pub remoteness: Remoteness,
+    /// Whether it took over because the former sequencer had gone silent.
+    pub follows_silence: bool,
 }
 
 impl Appointment {

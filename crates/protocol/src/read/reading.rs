@@ -64,12 +64,7 @@ impl Reading {
     ) -> Self {
         let scans: Vec<Scan> = needs.into_iter().map(Scan::new).collect();
         let is_shared = audience == Audience::Peers;
-        let routing = Routing {
-            rotation: cx.io.rng.usize(..1 << 16),
-            // A slow member should not hold up many callers. Under overload, though, nobody is given extra work.
-            asks_all: is_shared && !cx.knows_of_overload(),
-            values_from_all: false,
-        };
+        let routing = Routing { rotation: cx.io.rng.usize(..1 << 16), values_from_all: false };
         let step = match consistency {
             Consistency::Latest => {
                 Step::Paging(Paging::new(cx.io.timestamp(), ReadMode::Latest, routing, None))

@@ -20,8 +20,6 @@ pub(crate) fn timeout(cx: &Context) -> Duration {
 pub(super) struct Routing {
     /// Chooses among equally near members. It keeps later rounds with the same ones, whose clocks have just been heard.
     pub rotation: usize,
-    /// Whether to ask every member at once, and not only the nearest majority.
-    pub asks_all: bool,
     /// Whether every member is to send values, and not only the nearest.
     pub values_from_all: bool,
 }
@@ -117,9 +115,6 @@ impl ViewQuery {
         // If the view is out of date, the answer brings the one at this key, where the page begins.
         let first = &self.query.slices[0];
         let key = &first.range.front(first.direction);
-        if routing.asks_all {
-            return Call::each(cx, &self.view, key, targets);
-        }
         let call = Call::hedged(cx, &self.view, key, targets, majority);
         // Such replies wait for commits, and say nothing of the network.
         if self.stamper().is_some() && self.query.slices.iter().any(|slice| slice.limit > 0) {

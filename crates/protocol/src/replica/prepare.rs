@@ -150,9 +150,6 @@ impl Participant {
         if !intents.is_empty() || !deferred.is_empty() {
             self.stop_waiting_for(io, replicas, id);
         }
-        if let Decision::Commit { at, .. } = *decision {
-            self.note_commit(io, replicas, at, &intents);
-        }
         intents.iter().map(|intent| &intent.part).chain(&unlocked).any(|part| part.scope.covers(scope))
     }
 

@@ -82,7 +82,6 @@ impl Participant {
                 awaited,
                 since: io.now,
                 arrived_at: io.timestamp(),
-                commits_since: 0,
             });
         }
     }
@@ -104,29 +103,13 @@ impl Participant {
         }
     }
 
-    /// A transaction has committed at `at`, and its `intents` are applied.
-    pub(in crate::replica) fn note_commit(
-        &mut self,
-        io: &mut Io,
-        replicas: &mut Replicas,
-        at: Timestamp,
-        intents: &[Intent],
-    ) {
-        let due = self.parked.extract_if(.., |parked| parked.should_retry_after(at, intents)).collect();
-        self.answer_each(io, replicas, due);
-    }
-
     pub(in crate::replica) fn answer_parked(
         &mut self,
         io: &mut Io,
         replicas: &mut Replicas,
         due: impl Fn(&ParkedRead, &Replicas) -> bool,
     ) {
-        let due = self.parked.extract_if(.., |parked| due(parked, replicas)).collect();
-        self.answer_each(io, replicas, due);
-    }
-
-    fn answer_each(&mut self, io: &mut Io, replicas: &mut Replicas, due: Vec<ParkedRead>) {
+        let due: Vec<_> = self.parked.extract_if(.., |parked| due(parked, replicas)).collect();
         for parked in due {
             match replicas.admit(io, &parked.segment, true) {
                 Ok(replica) => {

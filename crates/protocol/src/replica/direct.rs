@@ -71,7 +71,9 @@ impl DirectVotes {
     fn take_turn<'a>(&mut self, io: &Io, prepare: &'a Prepare) -> Option<&'a Voting> {
         let voting = prepare.voting.as_deref()?;
         let may_vote = voting.voters.contains(&io.me.incarnation) && prepare.id.at >= self.floor;
-        let is_first = may_vote && self.cast.insert((prepare.id, prepare.part.scope.start.clone()));
+        // A copy, since the key may be a slice of a large packet.
+        let is_first =
+            may_vote && self.cast.insert((prepare.id, Key::copy_from_slice(&prepare.part.scope.start)));
         is_first.then_some(voting)
     }
 

@@ -345,8 +345,8 @@ impl ClientRequest {
     }
 
     fn after_locking(&mut self, cx: &mut Context, locked: Locked, effects: Option<Effects>) -> Next {
-        // The former sequencer may be dead, and to start again now is quicker than a recovery would be.
-        if locked.stamper().is_some_and(|stamper| Some(stamper) != cx.io.appointments.sequencer()) {
+        // To start again now is quicker than a recovery would be.
+        if locked.stamper().is_some_and(|stamper| Some(stamper) == cx.io.appointments.deposed) {
             locked.abort(&mut cx.io);
             return self.after_abort(cx, LockFailure::Interrupted);
         }

@@ -207,7 +207,7 @@ impl Intent {
             last_stamper.take_if(|last| **last != *stamper);
             last_stamper.get_or_insert_with(|| Arc::new(*stamper)).clone()
         });
-        Lock { id: self.id, earliest: self.earliest, stamper }
+        Lock { id: self.id, earliest: self.earliest.max(self.id.at), stamper }
     }
 
     fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {

@@ -12,7 +12,8 @@ use crate::wire::TxnId;
 #[derive(Clone, Debug)]
 pub(crate) struct Lock {
     pub id: TxnId,
-    /// A copy of `Intent::earliest`. A reader at a lower timestamp need not wait for this lock.
+    /// A reader at a lower timestamp need not wait for this lock. It is `Intent::earliest`, or the time in the id if
+    /// that is later, as it is for an inherited intent.
     pub earliest: Timestamp,
     /// Neighbouring locks mostly share one allocation, which makes them quick to compare.
     pub stamper: Option<Arc<Sender>>,

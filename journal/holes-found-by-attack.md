@@ -189,3 +189,16 @@ than if it had heard of the join.
 
 With three old disks a roll call can still fall short, and rightly. But status said that the ring was mending, and `torc recover` that it needed no help, for ever.
 Now the members report it, status asks for a person, and `torc recover` gives the missing past up. That story is in `holes/recovery.rs`.
+
+## A holder that returns with a late intent
+
+This was found by reading, in a review of direct votes, the sequencer, covers and thin voters together. A replica lets a
+reader pass an intent if the reader's timestamp is below the one that the replica proposed. That is sound as long as every
+majority has a seat whose proposal counted, or whose member has inherited the intent and so makes every reader wait.
+
+A learner that had the intent already kept its own, with its own proposal. An evicted member can lock a late prepare of its old
+epoch, after the write has committed with the thin member at a lower timestamp. When it took its seat back, it stood in for the
+thin member but let readers pass. A read at the write's own revision then missed the acknowledged write, for as long as the
+decision had not arrived. Later pages and watches follow the same rule.
+
+A learner now forgets its proposal for every intent that it inherits. The story is in `shortcuts/thin.rs`.

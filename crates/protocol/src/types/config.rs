@@ -271,6 +271,8 @@ pub enum Bug {
     FillClearsFirst,
     /// A member goes on telling readers that it has locked nothing new, although a seat has become thin.
     OnlyLockedWritesAreNoted,
+    /// A learner that inherits an intent which it has already goes on letting readers below its own proposal pass.
+    LearnerKeepsOwnProposal,
     /// The holder of a thin seat deletes its copy.
     HolderLetsGo,
 }

@@ -97,6 +97,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::ThinClearsAgain => thin::a_thin_member_is_killed_after_its_vote,
         Bug::FillClearsFirst => thin::a_read_comes_in_the_middle_of_a_fill,
         Bug::OnlyLockedWritesAreNoted => thin::no_member_of_a_majority_has_locked_the_write,
+        Bug::LearnerKeepsOwnProposal => thin::a_holder_returns_with_a_late_intent,
         // It costs a bulk copy and no wrong answer, as `tests/thin_voters.rs` shows.
         Bug::HolderLetsGo => return None,
     })

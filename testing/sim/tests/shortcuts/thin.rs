@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
-use torc_sim::{Layout, MachineId, Topology};
+use torc_sim::{Envelope, Layout, MachineId, Topology};
 
 use crate::stage::{Casting, Rule, SECOND, Stage, scan};
 
@@ -112,5 +112,51 @@ pub fn no_member_of_a_majority_has_locked_the_write(casting: Casting) -> Stage {
     lose(&mut stage, e);
     stage.cut_off([a, d]);
     stage.get(c, "k");
+    stage
+}
+
+/// `c` is evicted while its prepare is on the way, and the write commits with the thin member. The prepare then arrives,
+/// so `c` takes its seat back with an intent whose proposal is above the commit timestamp.
+pub fn a_holder_returns_with_a_late_intent(casting: Casting) -> Stage {
+    let mut stage = casting.ring(Layout { sites: &[0], ..Layout::even(6, 3) }, |tuning| {
+        // Nobody finishes a commit that the story is holding up.
+        tuning.commit_timeout = 30 * SECOND;
+        tuning.repair_after = 12 * SECOND;
+        tuning.max_lateness = 60 * SECOND;
+    });
+    let ([a, b, c], [p, q, _]) = stage.cast::<3, 3>();
+    stage.run_for(5 * SECOND);
+    stage.lose(|packet| packet.carries(RequestKind::Decide));
+    let is_prepare_for_b = move |packet: &Envelope| packet.to == b && packet.carries(RequestKind::Prepare);
+    let first_prepares = stage.hold(is_prepare_for_b);
+    let late_prepares = stage.hold(move |packet| packet.to == c && packet.carries(RequestKind::Prepare));
+    let cut = stage.cut_off([c]);
+    // There are two writes, since either coordinator may become the thin member, and then applies its own.
+    let writes = [(p, "kp"), (q, "kq")].map(|(via, key)| stage.begin_puts(via, [key]));
+    stage.run_for(7 * SECOND);
+    // `b` answers these with the new view, and never locks.
+    stage.lift(first_prepares);
+    stage.lose(is_prepare_for_b);
+    let mut revision = 0;
+    for write in writes {
+        stage.finish(write);
+        let Some(Outcome::Answered(response)) = stage.outcome(write) else {
+            panic!("the story has missed its cue")
+        };
+        revision = revision.max(response.revision);
+    }
+
+    stage.run_for(SECOND / 4);
+    stage.lift(late_prepares);
+    stage.run_for(SECOND / 4);
+    stage.lift(cut);
+    let is_back = |ring: &torc_sim::Scenario| {
+        let topology = Topology::of(ring);
+        let group = topology.group_of("k");
+        group.thin_machines().is_empty() && topology.voters(group).contains(&c)
+    };
+    assert!(stage.step_until(10 * SECOND, is_back), "the story has missed its cue");
+    let read = Read { revision: Some(revision), ..Read::of(Span::new("k", "l")) };
+    stage.without(a, |stage| _ = stage.ask(b, Request::of([Step::Read(read)])));
     stage
 }

@@ -69,7 +69,20 @@ impl Intents {
 
     /// Notes that the transaction cannot commit below `earliest`.
     pub fn raise_earliest(&mut self, id: TxnId, earliest: Timestamp) {
-        for (_, intent) in self.intents.range_mut(of(id)).filter(|(_, intent)| intent.earliest < earliest) {
+        self.change_earliest(id, |known| known.max(earliest));
+    }
+
+    /// Has every reader wait for the transaction, whatever this replica has proposed for it.
+    pub fn forget_earliest(&mut self, id: TxnId) {
+        self.change_earliest(id, |_| Timestamp::ZERO);
+    }
+
+    fn change_earliest(&mut self, id: TxnId, change: impl Fn(Timestamp) -> Timestamp) {
+        for (_, intent) in self.intents.range_mut(of(id)) {
+            let earliest = change(intent.earliest);
+            if earliest == intent.earliest {
+                continue;
+            }
             intent.earliest = earliest;
             let lock = intent.lock(&mut self.last_stamper);
             for write in &intent.part.writes {

@@ -9,7 +9,7 @@ use crate::replica::participant::Participant;
 use crate::replica::server::Server;
 use crate::replica::state::Replica;
 use crate::replica::txn_manager::TxnManager;
-use crate::types::{Event, Key, Table, Timestamp, decode};
+use crate::types::{Bug, Event, Key, Table, Timestamp, decode};
 use crate::wire::{Intent, Reply, TxnStateCursor, TxnStatePage};
 
 impl Server {
@@ -19,6 +19,10 @@ impl Server {
         let replica = self.replicas.get_mut(key).ok_or(Failed)?;
         for intent in page.intents {
             io.count(Event::IntentInherited);
+            // This node may have locked it too, but too late for its proposal to count. It now stands in for one that did.
+            if !io.planted(Bug::LearnerKeepsOwnProposal) {
+                self.participant.intents.forget_earliest(intent.id);
+            }
             // Its decision may have passed by already, so hearing from its coordinator is no reason to wait.
             let intent = Intent {
                 coordinator: None,

@@ -66,6 +66,8 @@ struct Health {
 /// `T` says what a request is for, and is handed back with the reply.
 pub struct Client<T> {
     pub history: History,
+    /// The timestamp of each commit, and when it was acknowledged.
+    pub acknowledged: Vec<(Timestamp, Duration)>,
     endpoints: Vec<MachineId>,
     health: BTreeMap<MachineId, Health>,
     open: BTreeMap<CallId, OpenCall<T>>,
@@ -74,7 +76,13 @@ pub struct Client<T> {
 impl<T> Client<T> {
     pub fn new(endpoints: Vec<MachineId>) -> Self {
         let health = endpoints.iter().map(|&id| (id, Health::default())).collect();
-        Self { history: History::default(), endpoints, health, open: BTreeMap::new() }
+        Self {
+            history: History::default(),
+            acknowledged: Vec::new(),
+            endpoints,
+            health,
+            open: BTreeMap::new(),
+        }
     }
 
     /// It gets requests once it has answered a probe.
@@ -160,7 +168,11 @@ impl<T> Client<T> {
                 health.silent_since = None;
                 health.has_failed &= purpose.is_some();
             }
+            let timestamp = result.as_ref().map(|answer| answer.timestamp).ok();
             let reply = self.record(request, sent, result, world.now())?;
+            if let (Reply::Committed, Some(timestamp)) = (&reply, timestamp) {
+                self.acknowledged.push((timestamp, world.now()));
+            }
             if let Some(purpose) = purpose {
                 return Ok(Some(Completion { purpose, reply: Some(reply), trace }));
             }

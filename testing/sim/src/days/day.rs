@@ -127,6 +127,12 @@ pub struct Setup {
     /// About how many segments recent changes has in an old ring
     #[arg(long, default_value_t = 1000)]
     pub old_segments: u16,
+    /// Watchers of recent changes, each at a random node
+    #[arg(long, default_value_t = 0)]
+    pub watch_recent: usize,
+    /// Watchers of the whole site
+    #[arg(long, default_value_t = 0)]
+    pub watch_everything: usize,
     /// Plants this bug, to show whether the checks notice it
     #[arg(long)]
     pub bug: Option<Bug>,

@@ -15,6 +15,7 @@ mod summary;
 mod traffic;
 mod trouble;
 mod visits;
+mod watchers;
 
 use std::time::Duration;
 
@@ -81,6 +82,7 @@ impl<'a> Play<'a> {
             trouble::cut_power(&mut self.ring)?;
         }
         self.traffic.open(&self.ring, self.setup.scale());
+        self.traffic.add_watchers(&mut self.ring, [self.setup.watch_recent, self.setup.watch_everything]);
         if self.day != Day::PowerCut {
             self.traffic.run_for(&mut self.ring, self.setup.warm_up * SECOND)?;
         }
@@ -88,6 +90,7 @@ impl<'a> Play<'a> {
         let began = self.ring.now();
         let struck = self.live_the_day()?;
         self.traffic.run_for(&mut self.ring, client::TIMEOUT + 2 * SECOND)?;
+        self.notes.extend(self.traffic.dismiss_watchers(began));
         self.complete(Job::audit(), "the final read")?;
         self.traffic.client.history.judge().map_err(|flaw| format!("wrong answer: {flaw}"))?;
 

@@ -12,6 +12,7 @@ use super::keys::SiteKey;
 use super::requests::Query;
 use super::site::Site;
 use super::visits::{Kind, Outcome, Visit};
+use super::watchers::Watchers;
 use crate::dice::Dice;
 use crate::world::{MachineId, Schedule, World};
 
@@ -51,6 +52,7 @@ pub struct Traffic {
     pub site: Site,
     pub job: Job,
     pub visits: Vec<Visit>,
+    watchers: Vec<Watchers>,
     day: Day,
     dice: Dice,
     schedule: Schedule<Due>,
@@ -71,6 +73,7 @@ impl Traffic {
             site,
             job: Job::none(),
             visits: Vec::new(),
+            watchers: vec![Watchers::of_recent_changes(), Watchers::of_everything()],
             day,
             dice,
             schedule,
@@ -96,6 +99,22 @@ impl Traffic {
         }
     }
 
+    /// Takes the numbers of watchers of recent changes and of everything.
+    pub fn add_watchers(&mut self, world: &mut World, counts: [usize; 2]) {
+        for (watchers, count) in self.watchers.iter_mut().zip(counts) {
+            for _ in 0..count {
+                watchers.add(world, self.client.choose(world, &mut self.dice));
+            }
+        }
+    }
+
+    /// Says how soon they saw the commits that were acknowledged from `began` on.
+    pub fn dismiss_watchers(&mut self, began: Duration) -> Vec<String> {
+        let acknowledged = &self.client.acknowledged;
+        let commits = &acknowledged[acknowledged.partition_point(|&(_, at)| at < began)..];
+        self.watchers.drain(..).filter_map(|watchers| watchers.describe(commits)).collect()
+    }
+
     /// Nothing new is begun from now on. Returns the job as it stands.
     pub fn close(&mut self) -> Job {
         self.takes_visits = false;
@@ -117,6 +136,9 @@ impl Traffic {
             world.step(until.min(self.schedule.next_at()));
             while let Some(completion) = self.client.next_reply(world)? {
                 self.on_completion(world, completion);
+            }
+            while let Some((call, until)) = world.next_progress() {
+                self.watchers.iter_mut().for_each(|watchers| watchers.note_progress(world, call, until));
             }
             while let Some((_, due)) = self.schedule.take_due(world.now()) {
                 self.on_due(world, due);
@@ -144,6 +166,9 @@ impl Traffic {
             Due::Probes => {
                 self.schedule.plan(now + PROBE_INTERVAL, due);
                 self.client.probe_avoided(world);
+                for watchers in &mut self.watchers {
+                    watchers.leave_silent_nodes(world, &self.client, &mut self.dice);
+                }
                 while let Some(completion) = self.client.next_timeout(now) {
                     self.on_completion(world, completion);
                 }

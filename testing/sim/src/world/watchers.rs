@@ -1,5 +1,6 @@
 //! Clients that follow ranges through random nodes, for the whole of a run, and the record of what they were told.
 
+use std::collections::VecDeque;
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,8 @@ use crate::dice::Dice;
 
 /// The id of a watcher's call is this plus its number, since it has one call at a time.
 const FIRST_CALL: u64 = 1 << 50;
+/// The ids of the calls that bypass the record begin here.
+const FIRST_UNRECORDED: u64 = 1 << 51;
 
 struct Watcher {
     span: Span,
@@ -32,11 +35,21 @@ pub(super) struct Watchers {
     pub record: Vec<Watch>,
     /// Set at the end of a run, when nobody dawdles or starts anew any more.
     are_diligent: bool,
+    /// How many calls have bypassed the record, and how far those got that have not been collected.
+    unrecorded: u64,
+    progress: VecDeque<(CallId, Timestamp)>,
 }
 
 impl Default for Watchers {
     fn default() -> Self {
-        Self { dice: Dice::new(0), watchers: Vec::new(), record: Vec::new(), are_diligent: false }
+        Self {
+            dice: Dice::new(0),
+            watchers: Vec::new(),
+            record: Vec::new(),
+            are_diligent: false,
+            unrecorded: 0,
+            progress: VecDeque::new(),
+        }
     }
 }
 
@@ -77,7 +90,7 @@ impl World {
 
     pub(super) fn follow(&mut self, number: usize) {
         let running = self.running();
-        let Watchers { dice, watchers, record, are_diligent } = &mut self.watchers;
+        let Watchers { dice, watchers, record, are_diligent, .. } = &mut self.watchers;
         let watcher = &mut watchers[number];
         if watcher.via.is_none_or(|via| !running.contains(&via)) || dice.chance(0.02) {
             watcher.via = dice.pick(&running);
@@ -107,13 +120,29 @@ impl World {
         self.feed(via, Input::Follow { call, follow: Follow { topic, position }, timeout });
     }
 
+    /// For runs with more changes than the checker can judge. A call that fails is never heard of again.
+    pub(crate) fn follow_unrecorded(&mut self, via: MachineId, follow: Follow, timeout: Duration) -> CallId {
+        let call = CallId(FIRST_UNRECORDED + self.watchers.unrecorded);
+        self.watchers.unrecorded += 1;
+        self.feed(via, Input::Follow { call, follow, timeout });
+        call
+    }
+
+    /// An unrecorded call that has been answered, and the end of its batch.
+    pub(crate) fn next_progress(&mut self) -> Option<(CallId, Timestamp)> {
+        self.watchers.progress.pop_front()
+    }
+
     pub(super) fn is_watchers_call(call: CallId) -> bool {
         call.0 >= FIRST_CALL
     }
 
     pub(super) fn end_follow(&mut self, call: CallId, result: Result<Arc<ChangeBatch>, FollowError>) {
+        if call.0 >= FIRST_UNRECORDED {
+            return self.watchers.progress.extend(result.map(|batch| (call, batch.until)));
+        }
         let number = (call.0 - FIRST_CALL) as usize;
-        let Watchers { dice, watchers, record, are_diligent } = &mut self.watchers;
+        let Watchers { dice, watchers, record, are_diligent, .. } = &mut self.watchers;
         let watcher = &mut watchers[number];
         let now = self.now.as_micros() as u64;
         match (&result, watcher.watch) {

@@ -15,7 +15,7 @@ use crate::types::{Event, Instant, Timestamp};
 
 /// A busy range is swept this often, and less often if it has many segments.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(30);
-const INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(500);
+const INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(1500);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
 /// The first wait for an undecided writer. It doubles with each sweep that gets nowhere.
 const FIRST_BACKOFF: Duration = Duration::from_millis(4);

@@ -2,16 +2,17 @@
 //!
 //! Every write has its lock at one replica of any majority. That replica lists the write, or ends its page below the
 //! write's timestamp, or has marked the span's end before it grants the lock. So the union of a majority's pages is
-//! complete as far as all of them reach. The sweep ends where the shortest page of any segment ends.
+//! complete as far as all of them reach. What a full page leaves out is asked for again, and the sweep ends below the
+//! earliest undecided writer of any segment.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use crate::peers::Tile;
 use crate::quorum::{Call, Context};
 use crate::types::changes::{ChangeBatch, FollowError, KeyChange};
-use crate::types::{Bug, Event, Key, KeyRange, Timestamp};
-use crate::wire::{ChangePage, ChangeQuery, Reply, Request, Row};
+use crate::types::{Bug, End, Event, Key, KeyRange, Timestamp};
+use crate::wire::{ChangePage, ChangeQuery, Reply, Request, Row, View};
 
 /// How many segments are asked at once.
 const WIDEST_WAVE: usize = 512;
@@ -36,10 +37,11 @@ pub(super) struct Swept {
     pub calls: usize,
 }
 
-/// Some keys that have yet to be read.
+/// Some keys whose changes have yet to be read, from `after` to the end of the sweep.
 #[derive(Debug)]
 struct Piece {
     range: KeyRange,
+    after: Timestamp,
     /// Whether every replica is to send values, and not only the nearest.
     values_from_all: bool,
 }
@@ -64,7 +66,7 @@ impl Sweep {
             after,
             until: goal,
             limit: Limit::Goal,
-            unread: VecDeque::from([Piece { range, values_from_all }]),
+            unread: VecDeque::from([Piece { range, after, values_from_all }]),
             wave: Vec::new(),
             calls: 0,
             rows: BTreeMap::new(),
@@ -98,49 +100,45 @@ impl Sweep {
     }
 
     fn send_wave(&mut self, cx: &mut Context) -> Poll<()> {
-        let mut tiles = Vec::new();
-        while tiles.len() < WIDEST_WAVE
+        self.unread.retain(|piece| piece.after < self.until || piece.after == self.after);
+        let mut pieces = Vec::new();
+        while pieces.len() < WIDEST_WAVE
             && let Some(piece) = self.unread.pop_front()
         {
-            let Poll::Ready(mut found) = cx.tile(&piece.range) else {
+            let Poll::Ready(mut tiles) = cx.tile(&piece.range) else {
                 self.unread.push_front(piece);
                 break;
             };
-            if let Some(beyond) = found.get(WIDEST_WAVE) {
-                let range = KeyRange { start: beyond.range.start.clone(), end: piece.range.end };
-                self.unread.push_back(Piece { range, values_from_all: piece.values_from_all });
-                found.truncate(WIDEST_WAVE);
+            if let Some(beyond) = tiles.get(WIDEST_WAVE) {
+                let range = KeyRange { start: beyond.range.start.clone(), end: piece.range.end.clone() };
+                self.unread.push_back(Piece { range, ..piece });
+                tiles.truncate(WIDEST_WAVE);
             }
-            tiles.extend(found.into_iter().map(|tile| (tile, piece.values_from_all)));
+            pieces.extend(tiles.into_iter().map(|tile| (Piece { range: tile.range, ..piece }, tile.view)));
         }
-        if tiles.is_empty() {
+        if pieces.is_empty() {
             return if self.unread.is_empty() { Poll::Ready(()) } else { Poll::Pending };
         }
         let chunk = cx.io.tuning.chunk_bytes;
-        let max_bytes = (chunk * CHUNKS_PER_BATCH / tiles.len()).clamp(chunk / 4, 2 * chunk);
-        for (tile, values_from_all) in tiles {
-            let call = self.ask(cx, &tile, max_bytes, values_from_all);
-            self.wave.push((Piece { range: tile.range, values_from_all }, call));
+        let max_bytes = (chunk * CHUNKS_PER_BATCH / pieces.len()).clamp(chunk / 4, 4 * chunk);
+        for (piece, view) in pieces {
+            let call = self.ask(cx, &piece, &view, max_bytes);
+            self.wave.push((piece, call));
             self.calls += 1;
         }
         Poll::Ready(())
     }
 
-    fn ask(&self, cx: &mut Context, tile: &Tile, max_bytes: usize, values_from_all: bool) -> Call {
-        let Tile { range, view } = tile;
+    fn ask(&self, cx: &mut Context, piece: &Piece, view: &Arc<View>, max_bytes: usize) -> Call {
+        let Piece { ref range, after, values_from_all } = *piece;
         let majority = view.majority();
         let rotation = cx.io.rng.usize(..view.members.len());
         let mut targets = Vec::new();
         for (rank, member) in cx.nearest_first(view, rotation).into_iter().enumerate() {
             // A reserve may stand in for the nearest.
             let with_values = rank == 0 || rank >= majority || values_from_all;
-            let query = ChangeQuery {
-                range: range.clone(),
-                after: self.after,
-                until: self.until,
-                max_bytes,
-                with_values,
-            };
+            let query =
+                ChangeQuery { range: range.clone(), after, until: self.until, max_bytes, with_values };
             targets.push((member.peer, Request::Changes(query)));
         }
         // The replies may be large, so their times say nothing of the network.
@@ -157,9 +155,10 @@ impl Sweep {
                 _ => return Err(FollowError::Unavailable),
             }
         }
-        for page in &pages {
-            self.end_at(page.until, if page.is_full { Limit::Size } else { Limit::Writer });
+        for page in pages.iter().filter(|page| !page.is_full) {
+            self.end_at(page.until, Limit::Writer);
         }
+        let reached = pages.iter().map(|page| page.until).fold(self.until, Timestamp::min);
         let stops_before = pages.iter().filter_map(|page| page.stops_before.clone()).min();
         if cx.io.planted(Bug::ChangesFromOneReplica) {
             pages.truncate(1);
@@ -170,17 +169,14 @@ impl Sweep {
             listed.extend(keys);
         }
         let lacks_values = listed.into_iter().any(|(key, at)| {
-            let is_covered = at <= self.until && stops_before.as_ref().is_none_or(|end| key < *end);
+            let is_covered = at <= reached && stops_before.as_ref().is_none_or(|end| key < *end);
             is_covered && !self.rows.contains_key(&(at, key))
         });
         if lacks_values {
             cx.io.count(Event::ValueRefetched);
             self.unread.push_back(Piece { values_from_all: true, ..piece });
-        } else if let Some(start) = stops_before.filter(|start| piece.range.contains(start))
-            && !cx.io.planted(Bug::ChangesEndWithFirstPage)
-        {
-            cx.io.count(Event::ChangePageFull);
-            self.unread.push_back(Piece { range: KeyRange { start, end: piece.range.end }, ..piece });
+        } else if !cx.io.planted(Bug::ChangesEndWithFirstPage) {
+            self.note_rest(cx, piece, reached, stops_before);
         }
         if self.bytes > cx.io.tuning.chunk_bytes * CHUNKS_PER_BATCH
             && let Some(&(middle, _)) = self.rows.keys().nth(self.rows.len() / 2)
@@ -189,6 +185,24 @@ impl Sweep {
             self.end_at(middle.previous().max(first), Limit::Size);
         }
         Ok(())
+    }
+
+    /// The piece has been read up to `reached`, for its keys below `stops_before`.
+    fn note_rest(
+        &mut self,
+        cx: &mut Context,
+        mut piece: Piece,
+        reached: Timestamp,
+        stops_before: Option<Key>,
+    ) {
+        if let Some(border) = stops_before.filter(|border| piece.range.contains(border)) {
+            cx.io.count(Event::ChangePageFull);
+            let end = std::mem::replace(&mut piece.range.end, End::Before(border.clone()));
+            self.unread.push_back(Piece { range: KeyRange { start: border, end }, ..piece });
+        }
+        if reached < self.until {
+            self.unread.push_back(Piece { after: reached, ..piece });
+        }
     }
 
     fn add(&mut self, row: Row) {

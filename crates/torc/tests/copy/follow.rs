@@ -162,6 +162,25 @@ async fn a_time_of_day_can_be_restored_and_a_gap_or_damage_is_never_passed_over(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_gets_a_lease_is_left_out_as_from_a_full_backup() {
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = &temporary.path().join("backups").display().to_string();
+    write(node, "lock", "free").await;
+    let follower = follow(node, folder, &[]);
+    await_file(folder, "full", 1).await;
+
+    let mut client = etcd_client::Client::connect([node.to_string()], None).await.unwrap();
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    client.put("lock", "taken", Some(etcd_client::PutOptions::new().with_lease(lease))).await.unwrap();
+    await_file(folder, "changes", write(node, "page", "").await).await;
+    stop(follower).await;
+    client.lease_revoke(lease).await.unwrap();
+    assert_eq!(Vec::from_iter(restored(node, folder, &[]).await.unwrap().into_keys()), ["page"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_follower_that_comes_back_too_late_says_so_and_begins_again() {
     let mut fleet = Fleet::found_with(5, &["--history-secs=2"]).await;
     let node = fleet.endpoint();

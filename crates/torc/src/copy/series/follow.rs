@@ -107,6 +107,7 @@ impl Follower<'_> {
             ring: ring_id,
             range,
             compression: full.compression,
+            keeps_leased: full.keep_leased,
             every: args.save_every,
         };
         let mut recorder = Recorder::new(settings, &saved, &readings);

@@ -28,6 +28,7 @@ pub struct Settings<'a> {
     pub ring: u64,
     pub range: &'a KeyRange,
     pub compression: u8,
+    pub keeps_leased: bool,
     /// How long a file stays open.
     pub every: Duration,
 }
@@ -94,8 +95,11 @@ impl<'a> Recorder<'a> {
         let mut file = self.file.take().map_or_else(|| self.open_file(), Ok)?;
         for event in response.events {
             let is_put = event.r#type() == EventType::Put;
-            let pb::KeyValue { key, value, mod_revision, .. } = event.kv.context("an event has no key")?;
-            file.writer.add(Edit { revision: mod_revision, key, value: is_put.then_some(value) })?;
+            let pb::KeyValue { key, value, mod_revision, lease, .. } =
+                event.kv.context("an event has no key")?;
+            // A full backup leaves out a key that has got a lease, so here it must vanish too.
+            let is_kept = is_put && (lease == 0 || self.settings.keeps_leased);
+            file.writer.add(Edit { revision: mod_revision, key, value: is_kept.then_some(value) })?;
         }
         let is_due = file.began.elapsed() >= self.settings.every;
         self.file = Some(file);

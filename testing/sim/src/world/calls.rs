@@ -87,6 +87,12 @@ impl World {
         self.calls.place_in_ended.get(&call).map(|&place| &self.calls.ended[place].outcome)
     }
 
+    /// How long a call took, if it has been answered.
+    pub fn time_to_answer(&self, call: CallId) -> Option<Duration> {
+        let operation = &self.calls.ended[*self.calls.place_in_ended.get(&call)?];
+        operation.response().map(|_| Duration::from_micros(operation.ended - operation.began))
+    }
+
     /// Where the time of a recorded call went, if it was slow or refused.
     pub fn trace_of(&self, call: CallId) -> Option<&Trace> {
         self.calls.traces.get(&call).map(|trace| &**trace)

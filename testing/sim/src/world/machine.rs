@@ -341,6 +341,13 @@ impl World {
         }
     }
 
+    pub fn close_covers(&mut self, range: &KeyRange) {
+        self.note(format_args!("an operator closes the covers over {range:?}"));
+        for id in self.running() {
+            self.feed(id, Input::CloseCovers(range.clone()));
+        }
+    }
+
     /// Asks the ring, through one node, to keep a revision readable.
     pub fn hold(&mut self, via: MachineId, revision: Revision) {
         self.feed(via, Input::Hold(Timestamp(revision.cast_unsigned())));

@@ -51,6 +51,7 @@ pub(super) enum Input {
     Leave,
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
+    CloseCovers(KeyRange),
     DeclareOlderDataLost(KeyRange, Timestamp),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold(Timestamp),
@@ -120,6 +121,7 @@ impl Process {
                 Input::DeclareOlderDataLost(range, kept_to) => {
                     self.node.declare_older_data_lost(now, &range, kept_to)
                 }
+                Input::CloseCovers(range) => self.node.close_covers(&range),
                 Input::DeclareOutdated(range) => self.node.declare_outdated(now, &range),
                 Input::FoundAnew(range, survivors) => self.node.found_anew(now, range, &survivors),
                 Input::Hold(at) => self.node.hold(now, at),

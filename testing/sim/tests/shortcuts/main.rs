@@ -2,6 +2,7 @@
 //! answer in it when that shortcut is planted, and none when it is not.
 
 mod commits;
+mod covers;
 mod direct;
 mod disks;
 mod pages;
@@ -54,6 +55,16 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
         Bug::ValidateByHighestTimestamp => commits::a_write_slips_in_below_the_newest,
         Bug::ForgottenMeansAborted => commits::the_coordinator_asks_too_late,
+        Bug::PrepareWithoutRoot => covers::a_prepare_follows_its_segment_under_a_cover,
+        Bug::NoRootAtHome => covers::the_roots_segment_splits_under_a_writer,
+        Bug::OpenWithoutDraining => covers::an_earlier_writer_is_still_pending,
+        Bug::OpenWithoutFloor => covers::an_earlier_write_lies_above_the_roots_clocks,
+        Bug::OpenOnChosenViews => covers::the_old_view_still_serves_a_writer,
+        Bug::SplitForgetsCover => covers::a_segment_splits_under_the_cover,
+        Bug::UnlistWithoutFloor => covers::a_later_write_falls_below_the_first_page,
+        Bug::UnlistOnChosenView => covers::the_old_view_still_serves_a_reader,
+        // Its story, in `covers.rs`, ends in a broken invariant.
+        Bug::MergeForgetsCover => return None,
         Bug::ReplyBeforeSync => disks::the_power_fails_before_the_sync,
         Bug::TrustOldDisk => disks::a_backup_forgets_its_vote,
         Bug::KeepCollectedKeys => disks::backups_outlive_a_tombstone,
@@ -82,15 +93,6 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::ChangesFromOneReplica
         | Bug::ChangesEndWithFirstPage
         | Bug::WatchFromOwnClock
-        | Bug::PrepareWithoutRoot
-        | Bug::NoRootAtHome
-        | Bug::OpenWithoutDraining
-        | Bug::OpenWithoutFloor
-        | Bug::OpenOnChosenViews
-        | Bug::SplitForgetsCover
-        | Bug::MergeForgetsCover
-        | Bug::UnlistWithoutFloor
-        | Bug::UnlistOnChosenView
         | Bug::NeverRetain => return None,
         Bug::BaseWithoutMajority => thin::only_one_survivor_has_the_write,
         Bug::ThinClaimsCursor | Bug::ThinCollectsToBase => thin::an_old_key_is_read_and_created_again,

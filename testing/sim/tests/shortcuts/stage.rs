@@ -70,7 +70,7 @@ impl Casting {
         }
         // Anti-entropy would carry the fast clock from group to group.
         stage.lose(|packet| packet.carries(RequestKind::Pull));
-        stage.set_clock_ahead(fast);
+        stage.set_clock_ahead(fast, FAST_BY);
         stage.put(fast, "z0");
         stage.run_for(3 * FAST_BY);
         assert_eq!(Topology::of(&stage).sequencer(), Some(sequencer));
@@ -183,9 +183,9 @@ impl Stage {
     }
 
     /// Restarts a spare with a clock that runs ahead of the others.
-    fn set_clock_ahead(&mut self, spare: MachineId) {
+    pub fn set_clock_ahead(&mut self, spare: MachineId, by: Duration) {
         self.crash(spare);
-        self.start_ahead(spare, FAST_BY);
+        self.start_ahead(spare, by);
         self.run_for(2 * SECOND);
         self.get(spare, "warm");
     }

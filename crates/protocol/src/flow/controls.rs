@@ -6,6 +6,7 @@ use super::concurrency_limit::ConcurrencyLimit;
 use super::load_shedder::LoadShedder;
 use super::sickness::Sickness;
 use super::stall_breaker::StallBreaker;
+use super::wide_limiter::WideLimiter;
 
 #[derive(Default)]
 pub(crate) struct Flow {
@@ -13,6 +14,7 @@ pub(crate) struct Flow {
     pub concurrency_limit: ConcurrencyLimit,
     pub stall_breaker: StallBreaker,
     pub bulk_limiter: BulkLimiter,
+    pub wide_limiter: WideLimiter,
     pub checkup: Checkup,
     pub sickness: Sickness,
     /// Before a restart, the node takes no new requests and has readers ask other replicas first.

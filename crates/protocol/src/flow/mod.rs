@@ -22,6 +22,8 @@ mod lateness;
 mod load_shedder;
 mod sickness;
 mod stall_breaker;
+mod wide_limiter;
 
 pub(crate) use bulk_limiter::LONGEST_STAY;
 pub(crate) use controls::Flow;
+pub(crate) use wide_limiter::UNLIMITED_SEGMENTS;

@@ -21,6 +21,7 @@ use crate::wire::{Ballot, Reason};
 
 /// In probe intervals: how long a new reconciler listens before it draws conclusions from silence.
 const LISTEN_FOR: u32 = 3;
+const FEW_SEGMENTS: usize = 32;
 
 impl Maintenance {
     /// Moves every job along, and starts those that are due.
@@ -28,11 +29,28 @@ impl Maintenance {
         // The weakest groups get all the bandwidth first.
         let copying = self.handoffs().filter(|handoff| handoff.is_copying());
         let most_urgent = copying.map(|handoff| handoff.invitation.reason).min();
-        for key in self.keys() {
+        for key in self.keys_to_look_after(cx) {
             while let Poll::Ready(end) = self.advance_job(cx, server, ring, &key, most_urgent) {
                 self.end_job(cx, server, ring, &key, end);
             }
         }
+    }
+
+    /// A reply concerns only the job that asked for it. On a node with many segments it would cost too much to
+    /// consider a new job for each of the others, so they wait for the next tick, timer or change of view.
+    fn keys_to_look_after(&self, cx: &mut Context) -> Vec<Key> {
+        if cx.io.running.delivery.is_none() || self.reconcilers.len() <= FEW_SEGMENTS {
+            return self.keys();
+        }
+        let mut keys = Vec::new();
+        for (key, reconciler) in &self.reconcilers {
+            if reconciler.job.is_some() {
+                keys.push(key.clone());
+            } else {
+                cx.io.wake_at(reconciler.not_before);
+            }
+        }
+        keys
     }
 
     fn advance_job(

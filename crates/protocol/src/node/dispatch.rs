@@ -7,12 +7,12 @@ use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::{Output, Prefetch};
 use crate::maintenance::{seat_changes, view_name};
-use crate::read::SharedSnapshots;
+use crate::read::{FEW_SEGMENTS, SharedSnapshots};
 use crate::replica::PassedOn;
 use crate::request::{ClientRequest, SharedPage};
 use crate::txn::Sequencing;
 use crate::types::transitions::Transition;
-use crate::types::{Event, KeyRange, Peer, Read, RefusalReason, Sender};
+use crate::types::{Event, Key, KeyRange, Peer, Read, RefusalReason, Sender};
 use crate::watch::Follower;
 use crate::wire::{Caller, Message, Origin, Reply, Request, View, ViewRef};
 
@@ -231,7 +231,15 @@ impl Node {
         let start_of =
             |key| self.cx.peers.views.view_at(key).map(|view| view.range.start.clone()).unwrap_or_default();
         let first = ranges.iter().map(|range| &range.start).min().unwrap_or(&segment.key);
-        let span = (start_of(first), start_of(&segment.key));
+        let segments = ranges
+            .iter()
+            .flat_map(|range| self.cx.peers.views.views_in(range))
+            .take(FEW_SEGMENTS + 1)
+            .count();
+        // Wide fences get in each other's way, so all wide readers share one. If that fails, some other reader's segment
+        // may be the cause.
+        let is_wide = failures == 0 && segments > FEW_SEGMENTS;
+        let span = (if is_wide { Key::new() } else { start_of(first) }, start_of(&segment.key));
         let spawn = || self.tasks.spawn(Task::Snapshots(span.clone(), SharedSnapshots::default()));
         let task = *self.snapshots.entry(span.clone()).or_insert_with(spawn);
         if let Some(Task::Snapshots(_, snapshots)) = self.tasks.get_mut(task) {

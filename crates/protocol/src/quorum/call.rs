@@ -267,6 +267,10 @@ impl Call {
         }
     }
 
+    pub(super) fn id(&self) -> CallId {
+        self.id
+    }
+
     pub fn view(&self) -> &Arc<View> {
         &self.view
     }

@@ -3,10 +3,12 @@
 mod awaited;
 mod call;
 mod context;
+mod many_calls;
 mod sequencer_call;
 mod tracer;
 
 pub(crate) use call::Call;
 pub(crate) use context::Context;
+pub(crate) use many_calls::{HasCall, take_in_reply};
 pub(crate) use sequencer_call::SequencerCall;
 pub(crate) use tracer::{Ended, Queued, Tracer};

@@ -16,4 +16,4 @@ pub(crate) use fetch::Fetch;
 pub(crate) use reading::{Audience, Consistency, Findings, Reading};
 pub(crate) use round::timeout;
 pub(crate) use sharing::{LONGEST_GATHERING, SHORTEST_GATHERING, SharedPageCall, only_page};
-pub(crate) use snapshot::SharedSnapshots;
+pub(crate) use snapshot::{FEW_SEGMENTS, SharedSnapshots};

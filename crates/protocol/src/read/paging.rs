@@ -45,6 +45,9 @@ impl Paging {
                 continue;
             };
             match round.poll(cx) {
+                RoundStatus::Waiting | RoundStatus::Superseded if scans.len() == 1 => {
+                    ready!(self.take_next_pages(cx, scans))?;
+                }
                 // A round that must be repeated is waited for too, so that one round finds every superseded view.
                 RoundStatus::Waiting => return Poll::Pending,
                 RoundStatus::Superseded => {}
@@ -56,6 +59,20 @@ impl Paging {
             }
             self.round = None;
         }
+    }
+
+    /// Takes the pages of a lone scan as they come into line. A round asks some segments ahead, and those must not hold
+    /// up a page that ends before them. Ready once the rest of the round is of no use.
+    fn take_next_pages(&mut self, cx: &mut Context, scans: &mut [Scan]) -> Poll<Result<(), Refusal>> {
+        while let Some(Round { calls, .. }) = &mut self.round
+            && let Some(next) =
+                calls.iter().position(|(query, _)| scans[0].goes_on_with(&query.query.slices[0]))
+            && ready!(calls[next].1.poll_majority(cx)).is_ok()
+        {
+            let answered = Round::of(vec![calls.swap_remove(next)]);
+            self.take_pages(&mut cx.io, scans, answered)?;
+        }
+        Poll::Ready(Ok(()))
     }
 
     pub fn waits_in(&self) -> Stage {

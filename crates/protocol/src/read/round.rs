@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::scan::Scan;
 use crate::peers::Tile;
-use crate::quorum::{Call, Context};
+use crate::quorum::{Call, Context, HasCall};
 use crate::types::{Peer, Refusal, Sender, Timestamp};
 use crate::wire::{Member, Query, ReadMode, Reply, Request, Slice, View};
 
@@ -138,6 +138,18 @@ pub(super) enum RoundStatus {
 #[derive(Debug, Default)]
 pub(super) struct Round {
     pub calls: Vec<(ViewQuery, Call)>,
+    /// Whether some calls have taken the place of others, whose views were superseded.
+    pub has_moved: bool,
+}
+
+impl HasCall for (ViewQuery, Call) {
+    fn call(&self) -> &Call {
+        &self.1
+    }
+
+    fn call_mut(&mut self) -> &mut Call {
+        &mut self.1
+    }
 }
 
 impl Round {
@@ -146,7 +158,11 @@ impl Round {
             let call = query.send(cx, routing);
             (query, call)
         };
-        Self { calls: queries.into_iter().map(with_call).collect() }
+        Self::of(queries.into_iter().map(with_call).collect())
+    }
+
+    pub fn of(calls: Vec<(ViewQuery, Call)>) -> Self {
+        Self { calls, has_moved: false }
     }
 
     pub fn poll(&mut self, cx: &mut Context) -> RoundStatus {

@@ -38,6 +38,11 @@ impl Scan {
         Slice { range, direction: self.need.direction, limit, values, tombstones }
     }
 
+    /// Whether the slice's rows are the ones that it needs next.
+    pub fn goes_on_with(&self, slice: &Slice) -> bool {
+        !self.is_done() && self.unread.begins_with(&slice.range, slice.direction)
+    }
+
     /// Adds a slice's page to the scan, if that is what comes next. Returns how many bytes that added.
     pub fn extend(
         &mut self,
@@ -45,7 +50,7 @@ impl Scan {
         Rows { mut rows, mut end }: Rows,
         tombstone_gc_ts: Timestamp,
     ) -> usize {
-        if self.is_done() || !self.unread.begins_with(&slice.range, slice.direction) {
+        if !self.goes_on_with(slice) {
             return 0;
         }
         // A popular listing may lie in many small segments, and a short page should not take a round for every few.

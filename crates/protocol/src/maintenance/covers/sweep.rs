@@ -7,7 +7,7 @@ use crate::peers::Tile;
 use crate::quorum::Context;
 use crate::types::{Direction, Instant, KeyRange};
 
-const VISITS_AT_ONCE: usize = 32;
+const VISITS_AT_ONCE: usize = 128;
 
 /// What a sweep does at one segment.
 pub(super) trait Visit {

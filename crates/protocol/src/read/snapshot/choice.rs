@@ -18,7 +18,7 @@ use std::task::{Poll, ready};
 use super::fence_request::FenceRequest;
 use super::reach::Reach;
 use crate::io::Io;
-use crate::quorum::{Context, SequencerCall};
+use crate::quorum::{Context, SequencerCall, take_in_reply};
 use crate::read::round::{Round, RoundStatus, Routing, ViewQuery, refusal_for};
 use crate::read::scan::Scan;
 use crate::types::{Event, Instant, Refusal, Sender, Timestamp, trace};
@@ -93,15 +93,15 @@ impl TimestampChoice {
         let polled = self.poll_stages(cx, scans);
         if polled.is_pending() && self.should_ask_others(cx, scans) {
             self.stage = Stage::Starting;
-            return self.advance(cx, scans);
+            return self.poll_stages(cx, scans);
         }
         polled
     }
 
     /// Whether the attempt is waiting for segments that another attempt could do without.
     fn should_ask_others(&mut self, cx: &mut Context, scans: &[Scan]) -> bool {
-        let is_checking = matches!(self.stage, Stage::Checking(_));
-        self.reach.come_home_if_late(cx) || is_checking && self.reach.has_missed_a_cover(cx, scans)
+        let has_moved = matches!(&self.stage, Stage::Checking(round) if round.has_moved);
+        self.reach.come_home_if_late(cx) || has_moved && self.reach.has_missed_a_cover(cx, scans)
     }
 
     fn poll_stages(&mut self, cx: &mut Context, scans: &[Scan]) -> Poll<Result<Chosen, Refusal>> {
@@ -201,6 +201,7 @@ fn poll_round(
     routing: Routing,
     is_popular: &mut bool,
 ) -> Poll<RoundOutcome> {
+    ready!(take_in_reply(cx, &mut round.calls));
     if round.follow_view_changes(cx, routing).is_err() {
         return Poll::Ready(RoundOutcome::CoverClosed);
     }

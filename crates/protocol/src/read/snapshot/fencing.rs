@@ -6,17 +6,22 @@
 //!    of their clocks after that, so it is above every commit that they know of.
 //! 3. Mark it, release, and learn whether the fences held all along. If so, there was an instant at
 //!    which every write up to the timestamp had taken effect, and no later one could have.
+//!
+//! A wide attempt holds up writers all over the ring, so the next one waits for as long as it took.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use crate::io::Io;
-use crate::quorum::{Call, Context};
+use crate::peers::Tile;
+use crate::quorum::{Call, Context, HasCall, take_in_reply};
 use crate::types::{Bug, Event, Instant, Key, KeyRange, Peer, RefusalReason, Timestamp};
 use crate::wire::{Caller, FenceId, FenceToken, Reply, Request, View};
 
 const MAX_READERS: usize = 1 << 14;
+/// An attempt that fences more segments than this is wide.
+pub(crate) const FEW_SEGMENTS: usize = 8;
 const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
@@ -51,7 +56,12 @@ struct Attempt {
     fences: Vec<SegmentFence>,
     /// First the start of the youngest pending writer, then the snapshot's timestamp.
     at: Timestamp,
+    began: Instant,
     expires: Instant,
+    /// The roots that stand for some of the ranges.
+    roots: Vec<KeyRange>,
+    /// Ranges whose views were superseded before they were fenced. They wait here until the new views are known.
+    displaced: Vec<KeyRange>,
 }
 
 #[derive(Debug, Default)]
@@ -60,6 +70,7 @@ pub(crate) struct SharedSnapshots {
     readers: Vec<Reader>,
     served: usize,
     attempt: Option<Attempt>,
+    rests_until: Instant,
 }
 
 impl SharedSnapshots {
@@ -75,6 +86,7 @@ impl SharedSnapshots {
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         loop {
             let Some(attempt) = &mut self.attempt else {
+                ready!(cx.io.sleep_until(self.rests_until));
                 let Some(failures) = self.readers.iter().map(|reader| reader.failures).max() else {
                     return Poll::Ready(());
                 };
@@ -101,6 +113,9 @@ impl SharedSnapshots {
                     }
                 }
             }
+            if attempt.fences.len() > FEW_SEGMENTS {
+                self.rests_until = cx.io.now + (cx.io.now.min(attempt.expires) - attempt.began);
+            }
             self.attempt = None;
         }
     }
@@ -123,7 +138,7 @@ impl Attempt {
             pieces.push((root.view, root.range));
             false
         });
-        let roots = pieces.len();
+        let roots: Vec<KeyRange> = pieces.iter().map(|(_, root)| root.clone()).collect();
         ranges.dedup_by(|next, range| {
             let touches = range.overlaps(next);
             if touches {
@@ -134,25 +149,55 @@ impl Attempt {
         for tiling in ranges.iter().map(|range| cx.tile(range)).collect::<Vec<_>>() {
             pieces.extend(ready!(tiling).into_iter().map(|tile| (tile.view, tile.range)));
         }
-        cx.io.events.add(Event::RootFenced, roots as u64);
-        let fence = |(view, ranges): (Arc<View>, Vec<KeyRange>)| {
-            let id = FenceId(cx.io.rng.u64(..));
-            let key = ranges[0].start.clone();
-            let members = cx.nearest_first(&view, 0);
-            let targets = members
-                .iter()
-                .map(|member| (member.peer, Request::Fence { id, ranges: ranges.clone(), timeout }));
-            let call = Call::hedged(cx, &view, &key, targets, view.majority());
-            SegmentFence { id, key, ranges, holders: Vec::new(), call }
-        };
-        let fences = View::group(pieces).map(fence).collect();
-        Poll::Ready(Self { phase: Phase::Fence, fences, at: Timestamp::ZERO, expires: cx.io.now + timeout })
+        cx.io.events.add(Event::RootFenced, roots.len() as u64);
+        Poll::Ready(Self {
+            phase: Phase::Fence,
+            fences: View::group(pieces)
+                .map(|(view, ranges)| SegmentFence::set(cx, &view, ranges, timeout))
+                .collect(),
+            at: Timestamp::ZERO,
+            began: cx.io.now,
+            expires: cx.io.now + timeout,
+            roots,
+            displaced: Vec::new(),
+        })
+    }
+
+    /// Until every fence stands, a segment whose view has changed can simply be fenced in the new one. Among hundreds,
+    /// some view is always out of date. Returns false if the attempt cannot go on.
+    fn follow_view_changes(&mut self, cx: &mut Context) -> bool {
+        for fence in self.fences.extract_if(.., |fence| fence.call.poll(cx).is_err()).collect::<Vec<_>>() {
+            Call::broadcast(
+                &mut cx.io,
+                fence.call.view(),
+                &fence.key,
+                Request::Release { id: fence.id, at: self.at },
+            );
+            self.displaced.extend(fence.ranges);
+        }
+        // In its new view, a root's cover may be closed.
+        if self.displaced.iter().any(|range| self.roots.contains(range)) {
+            return false;
+        }
+        self.displaced.retain(|range| {
+            let Poll::Ready(tiles) = cx.tile(range) else { return true };
+            for Tile { range, view } in tiles {
+                self.fences.push(SegmentFence::set(cx, &view, vec![range], self.expires - cx.io.now));
+            }
+            false
+        });
+        // Waiting for a segment that has declined would only hold up the writers of all the others.
+        !self.fences.iter().any(SegmentFence::is_declined) && cx.io.sleep_until(self.expires).is_pending()
     }
 
     /// Returns the snapshot's timestamp, or nothing if the attempt has failed.
     fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
+        ready!(take_in_reply(cx, &mut self.fences));
         loop {
-            let mut complete = true;
+            if self.phase == Phase::Fence && !self.follow_view_changes(cx) {
+                return Poll::Ready(None);
+            }
+            let mut complete = self.displaced.is_empty();
             for fence in &mut self.fences {
                 let is_superseded = fence.call.poll(cx).is_err();
                 complete &= fence.has_all_answers();
@@ -215,7 +260,33 @@ impl Attempt {
     }
 }
 
+impl HasCall for SegmentFence {
+    fn call(&self) -> &Call {
+        &self.call
+    }
+
+    fn call_mut(&mut self) -> &mut Call {
+        &mut self.call
+    }
+}
+
 impl SegmentFence {
+    fn set(cx: &mut Context, view: &Arc<View>, ranges: Vec<KeyRange>, timeout: Duration) -> Self {
+        let id = FenceId(cx.io.rng.u64(..));
+        let key = ranges[0].start.clone();
+        let members = cx.nearest_first(view, 0);
+        let targets = members
+            .iter()
+            .map(|member| (member.peer, Request::Fence { id, ranges: ranges.clone(), timeout }));
+        let call = Call::hedged(cx, view, &key, targets, view.majority());
+        Self { id, key, ranges, holders: Vec::new(), call }
+    }
+
+    fn is_declined(&self) -> bool {
+        self.call.answers().count() < self.call.view().majority()
+            && self.call.heard_from().count() == self.call.view().members.len()
+    }
+
     fn silent_holders(&self) -> impl Iterator<Item = Peer> {
         let has_answered =
             |holder: &Peer| self.call.answers().any(|answered| answered.from.peer.id == holder.id);

@@ -7,4 +7,4 @@ mod moves;
 mod reach;
 
 pub(super) use choice::TimestampChoice;
-pub(crate) use fencing::SharedSnapshots;
+pub(crate) use fencing::{FEW_SEGMENTS, SharedSnapshots};

@@ -29,7 +29,8 @@ impl Round {
                 && let Poll::Ready(queries) = query.in_later_views(cx, routing)
             {
                 cx.io.count(Event::SnapshotMoved);
-                self.calls.swap_remove(index);
+                self.has_moved = true;
+                self.calls.remove(index);
                 self.calls.extend(Round::send(cx, routing, queries?).calls);
             } else {
                 index += 1;

@@ -5,9 +5,9 @@
 
 use std::task::{Poll, ready};
 
+use crate::flow::UNLIMITED_SEGMENTS;
 use crate::peers::Tile;
 use crate::quorum::Context;
-use crate::read::facts::Need;
 use crate::read::round::{Slices, timeout};
 use crate::read::scan::Scan;
 use crate::types::keys::prefix_range;
@@ -23,8 +23,8 @@ pub(super) struct Reach {
     has_gone_afar_at: Option<Instant>,
     /// Such a root was too busy or out of reach, although the ranges themselves may not be.
     stays_at_home: bool,
-    /// The scans for which the present attempt asks several segments, for want of a cover.
-    wide_scans: Vec<Need>,
+    /// How many scans of the present attempt go by a cover.
+    covered_scans: usize,
     has_been_counted: bool,
 }
 
@@ -45,35 +45,42 @@ impl Reach {
             found.push((scan, cover, is_covered, tiles.len()));
             Poll::Ready(tiles)
         }));
-        self.wide_scans.clear();
+        self.covered_scans = 0;
         for (scan, cover, is_covered, segments) in found {
+            cx.flow.wide_limiter.spend(cx.io.now, segments, cover.is_some());
             if is_covered {
+                self.covered_scans += 1;
                 cx.io.count(Event::SnapshotCovered);
-            } else if segments > 1 {
-                self.wide_scans.push(scan.need.clone());
             }
-            // A scan without a limit asks every segment in the end, so a cover saves it little.
-            let is_wide = is_covered || segments >= cx.io.tuning.cover_segments;
-            if !self.has_been_counted && is_wide && scan.need.limit < usize::MAX {
-                let listing = listing_of(&scan.unread);
-                let direction = scan.need.direction;
-                match cover.filter(|cover| is_covered || cover.range == listing) {
-                    Some(cover) => cx.peers.wide_pages.note_covered(&cx.io, &cover, direction),
-                    None => cx.peers.wide_pages.note_uncovered(&cx.io, &listing, direction),
-                }
-                self.has_been_counted = true;
+            if is_covered || segments >= cx.io.tuning.cover_segments {
+                self.count_page(cx, scan, cover.as_ref(), is_covered);
             }
         }
         Poll::Ready(slices)
     }
 
-    /// Whether the views that have come since the attempt began show a cover that it does not use. The segments that
-    /// it is waiting for may then not be needed at all.
+    /// A scan without a limit does not count. It asks every segment in the end, so a cover saves it little.
+    fn count_page(&mut self, cx: &mut Context, scan: &Scan, cover: Option<&Cover>, is_covered: bool) {
+        if self.has_been_counted || scan.need.limit == usize::MAX {
+            return;
+        }
+        self.has_been_counted = true;
+        let direction = scan.need.direction;
+        match cover.filter(|cover| is_covered || cover.range == listing_of(&scan.unread)) {
+            Some(cover) => cx.peers.wide_pages.note_covered(&cx.io, cover, direction),
+            None => cx.peers.wide_pages.note_uncovered(&cx.io, &listing_of(&scan.unread), direction),
+        }
+    }
+
+    /// Whether the views that have come since the attempt began show a cover that it does not use.
     pub fn has_missed_a_cover(&mut self, cx: &mut Context, scans: &[Scan]) -> bool {
-        scans.iter().any(|scan| {
-            self.wide_scans.contains(&scan.need)
-                && matches!(self.by_cover(cx, scan), Poll::Ready(Some(ScanReach { is_covered: true, .. })))
-        })
+        let mut covered_scans = 0;
+        for scan in scans.iter().filter(|scan| !scan.is_done()) {
+            if let Poll::Ready(Some(ScanReach { is_covered: true, .. })) = self.by_cover(cx, scan) {
+                covered_scans += 1;
+            }
+        }
+        covered_scans > self.covered_scans
     }
 
     /// Gives up the roots outside the ranges. Returns whether it was relying on any.
@@ -94,6 +101,11 @@ impl Reach {
             Some(reach) if reach.is_covered => return Poll::Ready(reach),
             reach => reach.and_then(|reach| reach.cover),
         };
+        if cx.peers.views.views_in(&scan.unread).nth(UNLIMITED_SEGMENTS).is_some() {
+            // A page that has to wait shows the need for a cover all the same.
+            self.count_page(cx, scan, cover.as_ref(), false);
+            ready!(cx.flow.wide_limiter.poll_room(&mut cx.io));
+        }
         let mut tiles = ready!(cx.tile(&scan.unread));
         if scan.need.direction == Direction::Descending {
             tiles.reverse();

@@ -12,6 +12,7 @@ use crate::replica::state::Replica;
 use crate::types::{Bug, Event, Instant, KeyRange, RefusalReason, Timestamp};
 use crate::wire::{Caller, FenceId, FenceToken, Reply, TxnId};
 
+/// For each segment, since one wide reader sets a fence in every segment of this node.
 const MAX_FENCES: usize = 256;
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -32,7 +33,7 @@ impl Participant {
         if let Some(fence) = active.iter().find(|fence| fence.id == id) {
             return Reply::Fenced { token: fence.token, youngest };
         }
-        if active.len() >= MAX_FENCES {
+        if active.iter().filter(|fence| fence.segment.key == replica.range.start).count() >= MAX_FENCES {
             io.count_refusal(RefusalReason::ReplicaFenceLimit);
             return Reply::NotServing;
         }

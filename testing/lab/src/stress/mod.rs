@@ -5,6 +5,7 @@
 
 mod bulk;
 mod heat;
+mod pages;
 mod store;
 mod table;
 
@@ -43,6 +44,8 @@ enum Load {
     Delete,
     /// Read items at random, with more traffic in one place
     Heat(heat::Args),
+    /// Read the page at one end of the table, again and again
+    Pages(pages::Args),
 }
 
 const THREADS: usize = 4;
@@ -62,6 +65,7 @@ async fn stress(args: Args) -> Result<()> {
         Load::Import => bulk::import(&store, table).await,
         Load::Scan => bulk::scan(&store, table).await,
         Load::Delete => bulk::delete(&store, table).await,
+        Load::Pages(pages) => pages::read(&store, table, &pages).await,
         Load::Heat(heat) => heat::offer(&store, table, &heat).await,
     }
 }

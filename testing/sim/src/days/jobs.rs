@@ -16,6 +16,7 @@ const BATCH_BYTES: usize = (256 << 10) / SHRINKAGE;
 const SCAN_KEYS: usize = 1024;
 const WRITERS: usize = 16;
 const CRAWLERS: usize = 8;
+const EARLIER_PAGES: usize = 40;
 const PURGE_KEYS: usize = 100;
 /// An old ring's past is made of few, large entries, since only the number of its segments matters.
 const OLD_CHANGE_BYTES: usize = 4 << 10;
@@ -62,6 +63,11 @@ impl Job {
         let past = (0..past_changes(day, setup)).map(|number| (SiteKey::recent(number), change_bytes));
         let batches = batches(site.contents().into_iter().chain(past)).collect();
         Self::new(WRITERS, dice.shuffled(batches).into_iter())
+    }
+
+    /// An old ring has had readers all along, and so has a cover over recent changes when the day begins.
+    pub fn earlier_readers() -> Self {
+        Self::new(1, std::iter::repeat_n(Step::Read(Site::newest_changes()), EARLIER_PAGES))
     }
 
     /// Reads everything once, which shows any write that was lost and settles those whose outcome was unknown.

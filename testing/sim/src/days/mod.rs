@@ -77,6 +77,9 @@ impl<'a> Play<'a> {
     fn run(mut self) -> Result<Summary, String> {
         let load = Job::load(&self.traffic.site, self.day, self.setup, &mut self.dice);
         self.complete(load, "the load")?;
+        if self.day == Day::OldRing {
+            self.complete(Job::earlier_readers(), "the reading of recent changes")?;
+        }
         self.traffic.run_for(&mut self.ring, REST)?;
         if self.day == Day::PowerCut {
             trouble::cut_power(&mut self.ring)?;

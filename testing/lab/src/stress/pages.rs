@@ -1,0 +1,57 @@
+//! Reads the first or the last page of the table again and again, one request at a time, and reports how long that takes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::value_parser;
+use torc_etcd_api::pb::RangeRequest;
+use torc_etcd_api::pb::range_request::SortOrder;
+
+use super::store::Store;
+use super::table::Table;
+
+const PAGE: u64 = 50;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    end: End,
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum End {
+    First,
+    Newest,
+}
+
+pub async fn read(store: &Store, table: Table, &Args { end, seconds }: &Args) -> Result<()> {
+    let mut request =
+        RangeRequest { range_end: Table::key(table.items).into(), limit: PAGE as i64, ..Table::get(0) };
+    let mut items = 0..PAGE.min(table.items);
+    if end == End::Newest {
+        request.set_sort_order(SortOrder::Descend);
+        items = table.items.saturating_sub(PAGE)..table.items;
+    }
+    let mut latencies = Vec::new();
+    let mut refused = 0;
+    let until = Instant::now() + Duration::from_secs(seconds);
+    while Instant::now() < until {
+        let began = Instant::now();
+        let Ok(answer) = store.any().range(request.clone()).await else {
+            refused += 1;
+            continue;
+        };
+        latencies.push(began.elapsed());
+        let mut rows = answer.into_inner().kvs;
+        if end == End::Newest {
+            rows.reverse();
+        }
+        table.check(items.clone(), &rows)?;
+    }
+    latencies.sort();
+    let micros =
+        |percent: usize| latencies.get(latencies.len() * percent / 100).map_or(0, Duration::as_micros);
+    println!("{} pages, {refused} refused, p50 {} µs, p99 {} µs", latencies.len(), micros(50), micros(99));
+    Ok(())
+}

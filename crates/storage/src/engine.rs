@@ -62,7 +62,28 @@ impl Engine {
     }
 
     pub fn scan(&self, table: Table, span: &Span, direction: Direction, visit: Visitor) -> Result<(), Error> {
-        let mut bounds = ReadOptions::default();
+        self.scan_with(ReadOptions::default(), table, span, direction, visit)
+    }
+
+    /// Fails as `Incomplete` where it would have to read from the disk.
+    pub fn scan_from_memory(
+        &self,
+        table: Table,
+        span: &Span,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Error> {
+        self.scan_with(from_memory(), table, span, direction, visit)
+    }
+
+    fn scan_with(
+        &self,
+        mut bounds: ReadOptions,
+        table: Table,
+        span: &Span,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Error> {
         bounds.set_iterate_lower_bound(&span.start[..]);
         if let Some(end) = &span.end {
             bounds.set_iterate_upper_bound(&end[..]);

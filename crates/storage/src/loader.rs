@@ -4,10 +4,12 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rocksdb::{Error, ErrorKind};
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Loaded, Miss};
+use torc_protocol::store::{Loaded, Miss, Table, Visitor};
 
 use crate::disk::Disk;
+use crate::engine::Engine;
 use crate::span::{Span, successor};
 
 /// One load of a scan ends after this many bytes.
@@ -18,34 +20,46 @@ pub struct Loader(pub(crate) Arc<Disk>);
 
 impl Loader {
     /// Waits for the disk. Of a scan it reads at most `most_rows`.
-    pub fn load(&self, mut miss: Miss, most_rows: usize) -> Loaded {
-        let disk = &self.0;
-        let as_of = disk.checkpointed();
-        let mut rows = Vec::new();
-        match &mut miss {
-            Miss::Row { table, key } => {
-                if let Some(value) = disk.or_stop("read", disk.engine().get(*table, key)) {
-                    rows.push((key.clone(), value));
-                }
-            }
-            Miss::Scan { table, start, end, direction } => {
-                let span = Span::new(start, end.as_deref());
-                let mut bytes = 0;
-                let scanned = disk.engine().scan(*table, &span, *direction, &mut |key, value| {
-                    rows.push((key.to_vec(), Bytes::copy_from_slice(value)));
-                    bytes += value.len();
-                    if rows.len() < most_rows && bytes < LOADED_BYTES {
-                        return ControlFlow::Continue(());
-                    }
-                    match direction {
-                        Direction::Ascending => *end = Some(successor(key).to_vec()),
-                        Direction::Descending => *start = key.to_vec(),
-                    }
-                    ControlFlow::Break(())
-                });
-                disk.or_stop("read", scanned);
+    pub fn load(&self, miss: Miss, most_rows: usize) -> Loaded {
+        self.0.or_stop("read", read(&self.0, miss, most_rows, Engine::scan))
+    }
+}
+
+/// Loads the near end of a scan if the engine can do that from its own memory, as it can where a table has no rows yet.
+pub fn scan_from_memory(disk: &Disk, miss: &Miss, most_rows: usize) -> Option<Loaded> {
+    match read(disk, miss.clone(), most_rows, Engine::scan_from_memory) {
+        Err(error) if error.kind() == ErrorKind::Incomplete => None,
+        outcome => Some(disk.or_stop("read", outcome)),
+    }
+}
+
+type Scan = fn(&Engine, Table, &Span, Direction, Visitor) -> Result<(), Error>;
+
+fn read(disk: &Disk, mut miss: Miss, most_rows: usize, scan: Scan) -> Result<Loaded, Error> {
+    let as_of = disk.checkpointed();
+    let mut rows = Vec::new();
+    match &mut miss {
+        Miss::Row { table, key } => {
+            if let Some(value) = disk.engine().get(*table, key)? {
+                rows.push((key.clone(), value));
             }
         }
-        Loaded { miss, rows, as_of }
+        Miss::Scan { table, start, end, direction } => {
+            let span = Span::new(start, end.as_deref());
+            let mut bytes = 0;
+            scan(disk.engine(), *table, &span, *direction, &mut |key, value| {
+                rows.push((key.to_vec(), Bytes::copy_from_slice(value)));
+                bytes += value.len();
+                if rows.len() < most_rows && bytes < LOADED_BYTES {
+                    return ControlFlow::Continue(());
+                }
+                match direction {
+                    Direction::Ascending => *end = Some(successor(key).to_vec()),
+                    Direction::Descending => *start = key.to_vec(),
+                }
+                ControlFlow::Break(())
+            })?;
+        }
     }
+    Ok(Loaded { miss, rows, as_of })
 }

@@ -19,7 +19,7 @@ use crate::checkpoint;
 use crate::disk::{Disk, Syncer, Unwritten};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
-use crate::loader::Loader;
+use crate::loader::{Loader, scan_from_memory};
 use crate::options::Sizes;
 use crate::span::Span;
 use crate::value_ref::ValueRef;
@@ -128,6 +128,35 @@ impl DiskStore {
         }
     }
 
+    /// Scans the cache, and has `load` fill in each stretch that it does not know. Stops where `load` cannot.
+    fn scan_by_loading(
+        &self,
+        table: Table,
+        mut span: Span,
+        direction: Direction,
+        visit: Visitor,
+        load: impl Fn(&Miss, usize) -> Option<Loaded>,
+    ) -> Result<(), Miss> {
+        let mut most_rows = FIRST_FETCHED_ROWS;
+        while !span.is_empty() {
+            let unknown = self.caches[table as usize].borrow().scan(&span, direction, visit);
+            match unknown {
+                Some(rest) if !rest.is_empty() => span = rest,
+                _ => break,
+            }
+            let miss = Miss::Scan {
+                table,
+                start: span.start.to_vec(),
+                end: span.end.as_deref().map(<[u8]>::to_vec),
+                direction,
+            };
+            self.trim(table, most_rows);
+            self.teach_cache(load(&miss, most_rows).ok_or(miss)?);
+            most_rows = MOST_FETCHED_ROWS.min(4 * most_rows);
+        }
+        Ok(())
+    }
+
     fn remember_row(&self, table: Table, key: &[u8], value: Option<Bytes>) {
         // The cache is taken while a scan of this table is under way.
         if let Ok(mut cache) = self.caches[table as usize].try_borrow_mut() {
@@ -149,15 +178,12 @@ impl Store for DiskStore {
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
         self.idleness.note_read();
-        let mut most_rows = FIRST_FETCHED_ROWS;
-        let mut scanned = self.try_scan(table, start, end, direction, visit);
-        while let Err(Miss::Scan { start, end, .. }) = scanned {
-            self.trim(table, most_rows);
-            let miss = Miss::Scan { table, start: start.clone(), end: end.clone(), direction };
-            self.teach_cache(self.load_here(miss, most_rows));
-            most_rows = MOST_FETCHED_ROWS.min(4 * most_rows);
-            scanned = self.try_scan(table, &start, end.as_deref(), direction, visit);
-        }
+        let load = |miss: &Miss, most_rows| {
+            scan_from_memory(&self.disk, miss, most_rows)
+                .or_else(|| Some(self.load_here(miss.clone(), most_rows)))
+        };
+        let scanned = self.scan_by_loading(table, Span::new(start, end), direction, visit, load);
+        scanned.expect("a load from the disk succeeds, or ends the process");
     }
 
     fn try_get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Miss> {
@@ -182,19 +208,8 @@ impl Store for DiskStore {
         direction: Direction,
         visit: Visitor,
     ) -> Result<(), Miss> {
-        let span = Span::new(start, end);
-        if span.is_empty() {
-            return Ok(());
-        }
-        match self.caches[table as usize].borrow().scan(&span, direction, visit) {
-            Some(rest) if !rest.is_empty() => Err(Miss::Scan {
-                table,
-                start: rest.start.to_vec(),
-                end: rest.end.map(|end| end.to_vec()),
-                direction,
-            }),
-            _ => Ok(()),
-        }
+        let load = |miss: &Miss, most_rows| scan_from_memory(&self.disk, miss, most_rows);
+        self.scan_by_loading(table, Span::new(start, end), direction, visit, load)
     }
 
     fn learn(&mut self, loads: Vec<Loaded>) {

@@ -229,6 +229,9 @@ impl Maintenance {
         healthy.retain(|(member, heartbeat)| {
             candidates.is_steady(member.peer.id) && !heartbeat.is_thin && member.peer != candidate
         });
+        if healthy.iter().any(|(member, _)| !cx.avoids(member.peer.id)) {
+            healthy.retain(|(member, _)| !cx.avoids(member.peer.id));
+        }
         let source = match cx.io.rng.choice(&healthy) {
             Some(&(source, _)) if reason != Reason::Balance => source,
             _ => cx.io.me,

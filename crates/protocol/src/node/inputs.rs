@@ -91,7 +91,7 @@ impl Node {
         self.cx.io.disk.note_loaded(now, ticket, rows);
         match self.load_queue.remove(ticket) {
             Some(waiting) => self.serve_once_loaded(waiting),
-            // Garbage collection is the only other user.
+            // Copies and garbage collection are the only other users.
             None => self.tasks.wake(self.maintenance_task),
         }
     }

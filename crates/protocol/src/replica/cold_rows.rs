@@ -11,7 +11,7 @@ use crate::io::{Io, Prefetch};
 use crate::replica::mvcc::history;
 use crate::replica::mvcc::layout::parse;
 use crate::replica::reads::changes::read_changes;
-use crate::replica::transfer::chunks::rows_of_chunk;
+use crate::replica::transfer::chunks::touch_chunk;
 use crate::types::store::LoadTicket;
 use crate::types::{Direction, Store, Table, Timestamp, Tuning};
 use crate::wire::{Query, ReadMode, Request, TxnPart, ViewRef, Write, size_of_row};
@@ -50,7 +50,7 @@ impl Server {
             Request::Pull(cursor) => {
                 let replica = replica().filter(|replica| replica.is_source(*me))?;
                 let rows = tuning.chunk_rows * usize::from(cursor.scale) + 1;
-                prefetch.poll(disk, rows, |store| drop(rows_of_chunk(store, tuning, replica, cursor)))
+                prefetch.poll(disk, rows, |store| touch_chunk(store, tuning, replica, cursor, rows))
             }
             Request::Changes(query) => {
                 prefetch.poll(disk, tuning.chunk_rows, |store| drop(read_changes(store, query, query.until)))

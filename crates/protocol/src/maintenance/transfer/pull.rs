@@ -4,6 +4,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use super::destination::Destination;
+use crate::io::Prefetch;
 use crate::quorum::{Call, Context};
 use crate::replica::{Failed, Ingest};
 use crate::types::{Event, Instant, Sender, Timestamp};
@@ -18,6 +19,7 @@ const LEISURE_PER_ROW: u64 = 1500;
 pub(in crate::maintenance) struct Pull {
     source: Sender,
     ingest: Ingest,
+    prefetch: Prefetch,
     /// Set for a move for balance. No data is at risk then, so the copy leaves more time for clients.
     pub is_leisurely: bool,
     /// Set for a thin member's catch-up, which is short and must not queue behind bulk copies.
@@ -45,6 +47,7 @@ impl Pull {
         Self {
             source,
             ingest,
+            prefetch: Prefetch::default(),
             is_leisurely: false,
             is_urgent: false,
             last_chunk_at: Instant(0),
@@ -66,6 +69,15 @@ impl Pull {
                     return Poll::Pending;
                 }
                 let scale = self.scale(cx, cx.io.now - throttle.next_at);
+                let rows = cx.io.tuning.chunk_rows * usize::from(scale) + 1;
+                // The node wakes the task when the rows have been loaded.
+                if self
+                    .prefetch
+                    .poll(&mut cx.io.disk, rows, |store| self.ingest.touch_index(store, replica, rows))
+                    .is_some()
+                {
+                    return Poll::Pending;
+                }
                 let request = Request::Pull(self.ingest.cursor(&cx.io, replica, scale, self.is_leisurely)?);
                 let call = Call::each(cx, &replica.view, key, [(self.source.peer, request)])
                     .with_timeout(REPEAT_AFTER);
@@ -94,7 +106,8 @@ impl Pull {
                     self.last_chunk_at = cx.io.now;
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
                     let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
-                    throttle.spend(&mut cx.io, asked_at, bytes + if self.is_leisurely { leisure } else { 0 });
+                    let charged = bytes + if self.is_leisurely { leisure } else { 0 };
+                    throttle.spend(&mut cx.io, asked_at, charged, chunk.rows.len());
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(GIVE_UP_AFTER);
                     if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {

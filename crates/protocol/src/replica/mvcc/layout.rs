@@ -134,6 +134,15 @@ impl<'a> Timeline<'a> {
         stopped_at
     }
 
+    /// Reads so many rows from the cursor `from` on, for a dry run.
+    pub fn touch(&self, store: &dyn Store, from: &[u8], rows: usize) {
+        let mut visited = 0;
+        self.scan(store, from, |_| {
+            visited += 1;
+            if visited < rows { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+    }
+
     /// The deletions of its rows, each with the end of its bucket. It must begin and end with whole buckets.
     pub fn clear(self, store: &dyn Store) -> impl Iterator<Item = (Timestamp, Change)> {
         let first = self.bucket_from(store, bucket_of(self.after.next()));

@@ -36,13 +36,46 @@ pub(crate) fn next_chunk(
         return Reply::Truncated;
     };
     let leisure = if cursor.is_leisurely { LEISURE_PER_ROW_SENT * rows.len() as u64 } else { 0 };
-    uplink.spend(io, io.now, Row::weigh(&rows) as u64 + leisure);
+    uplink.spend(io, io.now, Row::weigh(&rows) as u64 + leisure, rows.len());
     let pause = uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
 }
 
+/// For a dry run: reads the stretch of a table that the chunk is made from. Looking up each row's versions as well would
+/// double the cost of a copy, which the busiest segments cannot afford.
+pub(in crate::replica) fn touch_chunk(
+    store: &dyn Store,
+    tuning: &Tuning,
+    replica: &Replica,
+    cursor: &PullCursor,
+    most_rows: usize,
+) {
+    match &cursor.from {
+        PullPosition::ChangeIndex(start) => {
+            let index = Timeline {
+                table: Table::ChangeIndex,
+                range: &replica.range,
+                after: cursor.after,
+                until: cursor.until,
+            };
+            index.touch(store, start, 2 * most_rows);
+        }
+        PullPosition::Keys(first, _) => {
+            let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
+            let mut rows = 0;
+            let mut bytes = 0;
+            versions::scan_current(store, &range, Direction::Ascending, |key, record| {
+                let is_full = cursor.is_full(tuning, rows, bytes);
+                rows += 1;
+                bytes += size_of_row(key, parse(record).1);
+                if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+    }
+}
+
 /// Returns the rows and where to go on, or nothing if the change index no longer reaches back to the cursor.
-pub(in crate::replica) fn rows_of_chunk(
+fn rows_of_chunk(
     store: &dyn Store,
     tuning: &Tuning,
     replica: &Replica,

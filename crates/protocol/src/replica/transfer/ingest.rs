@@ -16,7 +16,7 @@ use crate::replica::mvcc::layout::Timeline;
 use crate::replica::participant::Participant;
 use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
-use crate::types::{Bug, Event, Key, Table, Timestamp};
+use crate::types::{Bug, Event, Key, Store, Table, Timestamp};
 use crate::wire::{Chunk, PullCursor, PullPosition, Row, Watermarks};
 
 /// The state of one pull, at the node that pulls.
@@ -53,6 +53,19 @@ impl Ingest {
         self.position = PullPosition::Keys(Key::new(), Timestamp::MAX);
         self.promised_resolved_ts = None;
         self.last_row = None;
+    }
+
+    /// Reads the entries of this node's own change index that the next cursor will list.
+    pub fn touch_index(&self, store: &dyn Store, replica: &Replica, rows: usize) {
+        if let PullPosition::ChangeIndex(start) = &self.position {
+            let index = Timeline {
+                table: Table::ChangeIndex,
+                range: &replica.range,
+                after: replica.cursor(),
+                until: self.until,
+            };
+            index.touch(store, start, rows);
+        }
     }
 
     /// What to ask the source for next.

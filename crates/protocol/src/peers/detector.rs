@@ -26,6 +26,8 @@ const LATE_FOR: Duration = Duration::from_secs(1);
 const REMEASURE_AFTER: Duration = Duration::from_secs(30);
 /// A peer that has been much nearer before was probably just busy, so it is measured again sooner.
 const RECHECK_AFTER: Duration = Duration::from_secs(2);
+/// So is one that has been timed less often than this. When a whole ring starts, all its first round trips are long.
+const SETTLED_SAMPLES: u32 = 32;
 /// How long a peer is on probation after it has declined a request, taken a seat or restarted.
 const PROBATION: Duration = Duration::from_secs(2);
 /// One that has been away has a backlog to work off. Its probation lasts for a part of its absence, up to this.
@@ -61,12 +63,14 @@ struct RoundTrip {
     /// Follows the slowest, and so the queues on the way.
     peak: Duration,
     measured_at: Instant,
+    samples: u32,
 }
 
 impl RoundTrip {
     fn is_stale(&self, now: Instant) -> bool {
         let has_slowed = self.floor > self.shortest + 2 * NEARNESS_STEP;
-        now - self.measured_at > if has_slowed { RECHECK_AFTER } else { REMEASURE_AFTER }
+        let is_settled = !has_slowed && self.samples >= SETTLED_SAMPLES;
+        now - self.measured_at > if is_settled { REMEASURE_AFTER } else { RECHECK_AFTER }
     }
 }
 
@@ -156,7 +160,8 @@ impl Detector {
             let (floor, peak) = peer.round_trip.map_or((sample, sample), |trip| (trip.floor, trip.peak));
             let floor = sample.min((floor * 63 + sample) / 64);
             let shortest = peer.round_trip.map_or(sample, |trip| trip.shortest.min(sample));
-            peer.round_trip = Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now });
+            let samples = peer.round_trip.map_or(1, |trip| trip.samples.saturating_add(1));
+            peer.round_trip = Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now, samples });
             self.slow_round_trip = follow_peak(self.slow_round_trip);
         }
     }

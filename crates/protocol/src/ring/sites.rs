@@ -60,6 +60,11 @@ impl Ring {
         cx.peers.detector.set_away_sites(self.outages.keys().cloned().collect());
     }
 
+    /// Whether some site is away, or is only just coming back.
+    pub fn misses_a_site(&self) -> bool {
+        !self.outages.is_empty()
+    }
+
     fn nodes_at_other_sites(&self) -> BTreeMap<Arc<str>, BTreeMap<NodeId, Peer>> {
         let contacts = self.contacts.all().map(|descriptor| (descriptor.peer, &descriptor.location.site));
         let partners = self.partners.values().map(|partner| (partner.peer, &partner.site));

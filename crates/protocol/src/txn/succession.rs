@@ -49,6 +49,7 @@ impl Succession {
             }
         } else if own != Remoteness::UNFIT
             && cx.peers.detector.silent_for(cx.io.now, best.sequencer.peer.id).is_some()
+            && !may_be_reconnecting(cx, ring)
         {
             take_over(cx, best, own, SuccessionCause::Silent);
         } else if own.is_clearly_below(best.remoteness)
@@ -95,10 +96,16 @@ impl Succession {
             && best.sequencer == check.sequencer
             && appointments.heard_at <= check.began
             && !cx.health().is_slow
+            && !may_be_reconnecting(cx, ring)
         {
             take_over(cx, best, remoteness(cx, ring), SuccessionCause::Silent);
         }
     }
+}
+
+/// When a cut heals, a node hears of the other side's sequencer before it has a connection to it.
+fn may_be_reconnecting(cx: &Context, ring: &Ring) -> bool {
+    ring.misses_a_site() && cx.io.now - cx.io.appointments.changed_at < SHORTEST_TENURE
 }
 
 fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {

@@ -35,6 +35,11 @@ impl CopyPace {
         self.limit.min(bandwidth).max(1)
     }
 
+    /// Whether this node had clients' reads to coordinate in the last tick.
+    pub fn has_clients(&self) -> bool {
+        self.limit != u64::MAX
+    }
+
     pub fn note_reply(&mut self, queueing: Duration) {
         self.replies += 1;
         self.queued_replies += u32::from(queueing > QUEUED);

@@ -11,6 +11,7 @@ mod heartbeats;
 mod invitations;
 mod job;
 mod leave;
+mod offer_pace;
 mod offers;
 mod placement;
 mod position;

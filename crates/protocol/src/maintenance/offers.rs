@@ -140,6 +140,9 @@ impl Maintenance {
         cx.io.rng.shuffle(&mut thin_offers);
         thin_offers
             .sort_by_cached_key(|(replica, ..)| self.reconcilers[&replica.range.start].healthy(cx).len());
+        if cx.io.copy_pace.has_clients() {
+            self.hold_back(&mut thin_offers);
+        }
         let mut is_first = true;
         for (replica, offer, reason) in thin_offers {
             if !offer.is_one_of_many || std::mem::take(&mut is_first) {
@@ -148,6 +151,23 @@ impl Maintenance {
             }
         }
         offers
+    }
+
+    /// Leaves most of the seatings for a lost site, and most homecomings, to later ticks. Offers that are out stay.
+    fn hold_back(&mut self, offers: &mut Vec<(&Replica, ThinOffer, Reason)>) {
+        let can_wait = |(replica, offer, _): &(&Replica, ThinOffer, Reason)| {
+            let reconciler = &self.reconcilers[&replica.range.start];
+            match offer.base {
+                Some(_) => offer.is_one_of_many && reconciler.thin_offer.is_none(),
+                None => reconciler.return_offer.is_none(),
+            }
+        };
+        let allowed = self.offer_pace.tick(offers.iter().filter(|offer| can_wait(offer)).count());
+        let mut seen = 0;
+        offers.retain(|offer| {
+            seen += usize::from(can_wait(offer));
+            !can_wait(offer) || seen <= allowed
+        });
     }
 
     fn invite_without_bulk(&mut self, cx: &mut Context, replica: &Replica, offer: ThinOffer, reason: Reason) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::balance::balancer::Balancer;
 use super::covers::CoverKeeper;
+use super::offer_pace::OfferPace;
 use super::reconciler::Reconciler;
 use super::transfer::catch_up::DiskVerdict;
 use super::transfer::handoff::Handoff;
@@ -29,6 +30,7 @@ pub(crate) struct Maintenance {
     pub(super) last_progress: Instant,
     pub(super) next_collection: Instant,
     pub(super) ticks: u64,
+    pub(super) offer_pace: OfferPace,
     pub(super) last_tick: Instant,
 }
 

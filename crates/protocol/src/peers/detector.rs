@@ -161,7 +161,8 @@ impl Detector {
             let floor = sample.min((floor * 63 + sample) / 64);
             let shortest = peer.round_trip.map_or(sample, |trip| trip.shortest.min(sample));
             let samples = peer.round_trip.map_or(1, |trip| trip.samples.saturating_add(1));
-            peer.round_trip = Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now, samples });
+            peer.round_trip =
+                Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now, samples });
             self.slow_round_trip = follow_peak(self.slow_round_trip);
         }
     }

@@ -16,7 +16,8 @@ pub(crate) struct Appointments {
     pub heard_at: Instant,
     /// When this node last reported it as silent.
     pub doubted_at: Instant,
-    /// Until then this node does without the present sequencer, which has left a call of its own unanswered.
+    /// Until then this node does without the present sequencer, which has left a call of its own unanswered. Any
+    /// packet from it ends that, since one node that writes without stamps makes every reader set fences.
     pub avoided_until: Instant,
 }
 
@@ -54,6 +55,7 @@ impl Appointments {
         self.deposed.take_if(|deposed| *deposed == from);
         if self.sequencer() == Some(from) {
             self.heard_at = now;
+            self.avoided_until = now;
         }
     }
 }

@@ -73,6 +73,8 @@ impl SequencerCall {
         if has_timed_out && !is_replaced && cx.io.appointments.heard_at <= self.began {
             // Nobody has taken over, so the other nodes seem to hear it.
             cx.io.appointments.avoided_until = cx.io.now + AVOIDED_FOR;
+            // This has it probed, in case it is this node that has stalled.
+            cx.peers.detector.note_waiting(cx.io.now, self.sequencer.peer.id, self.began);
         }
         if is_replaced || has_timed_out {
             self.report_wait(cx, ReplyState::Missing);

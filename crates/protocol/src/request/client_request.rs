@@ -65,7 +65,10 @@ pub(crate) struct ClientRequest {
     planner: Planner,
     first_tried: Option<Timestamp>,
     conflicts: u32,
-    /// A sequencer that has let an earlier attempt down.
+    /// The sequencer of the last attempt that failed.
+    last_sequencer: Stamper,
+    /// A sequencer that has let two attempts in a row down. One is too few, since a writer without a stamp disturbs
+    /// every reader.
     failed_sequencer: Stamper,
     stage: Stage,
     queued: Queued,
@@ -120,6 +123,7 @@ impl ClientRequest {
             planner: Planner::default(),
             first_tried: None,
             conflicts: 0,
+            last_sequencer: None,
             failed_sequencer: None,
             stage,
             queued: Queued::NOT_AT_ALL,
@@ -243,7 +247,10 @@ impl ClientRequest {
                 let (result, finisher) = ready!(commit.advance(cx));
                 finishers.extend(finisher);
                 let stamper = commit.stamper();
-                self.failed_sequencer = stamper.or(self.failed_sequencer);
+                if stamper.is_some() && stamper == self.last_sequencer {
+                    self.failed_sequencer = stamper;
+                }
+                self.last_sequencer = stamper;
                 let failure =
                     if stamper.is_some() { LockFailure::Interrupted } else { LockFailure::Conflict };
                 let outcome = Outcome { effects: std::mem::take(&mut outcome.effects), ..*outcome };

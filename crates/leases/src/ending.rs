@@ -31,15 +31,18 @@ impl<H: Host> Call<'_, H> {
 
     /// Ends a lease that has been silent for its time to live, unless it has been renewed after all.
     pub(crate) async fn expire(&self, renewal: Renewal) -> Result<(), Refusal> {
+        let key = Renewal::key(renewal.ttl, renewal.id);
+        // Another replica has often been quicker, and a read finds that out more cheaply than a commit.
+        if self.get(&key).await?.0.is_none() {
+            return Ok(());
+        }
         let mut condition = renewal.is_unchanged();
         if self.host.planted(Bug::ExpireDespiteRenewal) {
             condition =
                 Condition { relation: Relation::Greater, operand: Operand::Generation(0), ..condition };
         }
         let is_closed_already = renewal.ttl.is_zero();
-        if is_closed_already
-            || self.close(renewal.id, &Renewal::key(renewal.ttl, renewal.id), condition).await?
-        {
+        if is_closed_already || self.close(renewal.id, &key, condition).await? {
             self.delete_keys(renewal.id).await?;
         }
         Ok(())

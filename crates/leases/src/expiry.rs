@@ -72,19 +72,26 @@ impl<H: Host> Scanner<'_, H> {
         loop {
             let renewals = self.scan().await;
             countdowns.update(renewals, self.stopwatch.lap(), settings.grace);
-            let mut checkpoints = Vec::new();
-            for countdown in countdowns.iter_mut() {
-                if countdown.remaining.is_zero() && self.due.try_send(countdown.renewal).is_ok() {
-                    countdown.retry_later();
-                } else if countdown
-                    .needs_checkpoint(self.rest * settings.scans_per_checkpoint, settings.grace)
-                {
-                    checkpoints.push(checkpoint(countdown));
-                }
-            }
+            self.hand_over_due(&mut countdowns);
+            let step = self.rest * settings.scans_per_checkpoint;
+            let waiting =
+                countdowns.iter_mut().filter(|countdown| countdown.needs_checkpoint(step, settings.grace));
+            let checkpoints = waiting.map(|countdown| checkpoint(countdown)).collect();
             // An uneven rest keeps the replicas from ending the same leases at the same moment.
             let rest = self.rest * 3 / 4 + self.rest * u32::from(self.host.random() as u8) / 1024;
             join(self.host.sleep(rest), write_checkpoints(self.host, checkpoints, rest)).await;
+        }
+    }
+
+    fn hand_over_due(&mut self, countdowns: &mut Countdowns) {
+        let mut due = Vec::from_iter(countdowns.iter_mut().filter(|countdown| countdown.remaining.is_zero()));
+        // When many are due, the replicas begin at different places, and so share the work instead of fighting over it.
+        let first = self.host.random() as usize % due.len().max(1);
+        due.rotate_left(first);
+        for countdown in due {
+            if self.due.try_send(countdown.renewal).is_ok() {
+                countdown.retry_later();
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use crate::io::Runs;
 use crate::node::Identity;
 use crate::replica::{INDEXED_DELETION, LoggedCeiling, Replica, timeline_key};
 use crate::types::formats::DISK;
-use crate::types::{LeaseId, Table, Timestamp, WIRE};
+use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, WIRE};
 use crate::wire::{Intent, Packer, Packet, Retained, TxnRecordRow, Version};
 
 const VERSION: Version =
@@ -61,6 +61,8 @@ fn records_are_as_their_version_says() {
         .with::<TxnRecordRow>()
         .with::<Retained>()
         .with::<Runs>()
+        // The receipt of a named request.
+        .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()
         .with::<Vec<SocketAddr>>();
     let examples = [

@@ -23,6 +23,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Commits that a segment cannot confirm](retained-commits.md) | Keeping commit records bounded, and the write that the first version lost |
 | [Twins, crash loops and wrong clocks in the drill](drill-twins-and-crash-loops.md) | Seeing each fault fail first, and three flaws that remained after the fixes |
 | [After an unknown outcome](unknown-outcomes.md) | Why a read does not settle it, and how wrong advice got past every check |
+| [Leases, locks and named requests](leases.md) | Who counts a lease's time without a leader, and why etcd's election could have had two winners |
 | [Cutting the power](power-loss.md) | Real syncs on separate machines |
 | [Never writing over a synced record](garbled-writes.md) | Three files that a garbled block could destroy, and why no test saw it |
 

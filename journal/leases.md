@@ -59,4 +59,7 @@ These are single runs on nine nodes on one machine, which was busy with other wo
 | Revoking a lease with 2,500, 5,000 and 10,000 keys | 0.1 to 0.25 s, 0.3 to 0.5 s and 0.8 to 1.3 s |
 | 3,000 leases of 10 s, kept alive by Go's client for 40 s beside 2,000 operations a second, while two nodes are killed | None ended, in two runs |
 
-COST
+Without leases, a version is as long on disk as before, a packet has one byte more, and so do each write and each version outside a
+page. In a simulated calm day of the main job on nine nodes, the shares on time and the latencies were the same before and after. The
+simulator ran 1.1% more instructions for the change of the row, half of them in an encoder that has since been inlined. It ran 0.8% more
+for all the rest, much of that in its own code.

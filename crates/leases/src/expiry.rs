@@ -69,8 +69,9 @@ impl<H: Host> Scanner<'_, H> {
     async fn run(mut self) {
         let settings = self.host.settings();
         let mut countdowns = Countdowns::default();
+        let mut rest = Duration::ZERO;
         loop {
-            let renewals = self.scan().await;
+            let renewals = self.scan(rest).await;
             countdowns.update(renewals, self.stopwatch.lap(), settings.grace);
             self.hand_over_due(&mut countdowns);
             let step = self.rest * settings.scans_per_checkpoint;
@@ -78,7 +79,7 @@ impl<H: Host> Scanner<'_, H> {
                 countdowns.iter_mut().filter(|countdown| countdown.needs_checkpoint(step, settings.grace));
             let checkpoints = waiting.map(|countdown| checkpoint(countdown)).collect();
             // An uneven rest keeps the replicas from ending the same leases at the same moment.
-            let rest = self.rest * 3 / 4 + self.rest * u32::from(self.host.random() as u8) / 1024;
+            rest = self.rest * 3 / 4 + self.rest * u32::from(self.host.random() as u8) / 1024;
             join(self.host.sleep(rest), write_checkpoints(self.host, checkpoints, rest)).await;
         }
     }
@@ -95,10 +96,11 @@ impl<H: Host> Scanner<'_, H> {
         }
     }
 
-    async fn scan(&mut self) -> Vec<Renewal> {
+    /// `rested` is how long ago the last scan should have ended.
+    async fn scan(&mut self, rested: Duration) -> Vec<Renewal> {
         let mut renewals = Vec::new();
         let mut unread = self.range.clone();
-        let mut longest_gap = self.rest + OUTAGE;
+        let mut longest_gap = rested + OUTAGE;
         loop {
             let Ok((page, now)) = self.read_page(unread.clone()).await else {
                 self.host.sleep(AFTER_FAILURE).await;

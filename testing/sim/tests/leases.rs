@@ -208,3 +208,24 @@ fn random_seeds_find_every_planted_bug() {
         assert!((0..500).any(finds), "no seed fails with \"{complaint}\": torc-sim run --seeds 500{options}");
     });
 }
+
+#[test]
+fn on_a_calm_ring_leases_of_every_length_end_as_soon_as_promised() {
+    let mut ring = ring_with(1, None);
+    let granted = ring.now();
+    // Each time to live, with the seconds by which docs/leases.md allows it to be late.
+    let leases = [(10, 1), (110, 3), (900, 4 + 27), (3600, 30 + 108)];
+    for (seconds, _) in leases {
+        done(&mut ring, Request::Grant { lease: seconds as i64, seconds });
+        done(&mut ring, attach(format!("key{seconds}"), seconds as i64));
+    }
+    let all_granted = ring.now();
+    for (ended, (seconds, lateness)) in leases.into_iter().enumerate() {
+        let until_just_before = granted + Duration::from_secs(seconds) - SECOND / 5 - ring.now();
+        ring.run_for(until_just_before);
+        assert_eq!(entries(&mut ring).len(), leases.len() - ended);
+        let until_overdue = all_granted + Duration::from_secs(seconds + lateness) - ring.now();
+        ring.run_for(until_overdue);
+        assert_eq!(entries(&mut ring).len(), leases.len() - ended - 1, "the lease of {seconds} s");
+    }
+}

@@ -25,13 +25,12 @@ impl Version {
     /// Its encoded size, if it has no lease.
     pub const BYTES: usize = 24;
 
+    #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
-        out.put_u64_le(self.at.0);
-        out.put_u64_le(self.created.0);
-        if self.lease == LeaseId::NONE {
-            out.put_u64_le(self.generation);
-        } else {
-            out.put_u64_le(self.generation | HAS_LEASE);
+        let has_lease = self.lease != LeaseId::NONE;
+        let generation = if has_lease { self.generation | HAS_LEASE } else { self.generation };
+        out.extend_from_slice([self.at.0, self.created.0, generation].map(u64::to_le_bytes).as_flattened());
+        if has_lease {
             out.put_i64_le(self.lease.0);
         }
     }

@@ -30,6 +30,7 @@ impl Log {
             min_segment_bytes: 1024,
             max_segment_bytes: 1024,
             repair_after: 3600 * SECOND,
+            history: 10 * SECOND,
             ..Tuning::default()
         };
         let ring = Scenario::calm(seed, Layout::even(20, 3), tuning);
@@ -161,6 +162,23 @@ fn pages_at_both_ends_ask_few_segments_and_outlast_the_past() {
         }
         log.ring.judge().unwrap();
     }
+}
+
+#[test]
+fn the_segments_that_a_purge_has_emptied_are_merged_out_of_the_first_pages_way() {
+    let mut log = Log::new(7, true);
+    log.read_until_covered(log.oldest());
+    let purge = Request::of([Step::Delete(Span::new("log/", log.key(ROWS / 3)))]);
+    write(&mut log.ring, MachineId(1), |_| purge.clone());
+    let purged = KeyRange::new("log/", log.key(ROWS / 3));
+    let segments =
+        |log: &Log| Topology::of(&log.ring).groups.iter().filter(|it| it.range.overlaps(&purged)).count();
+    assert!(segments(&log) > 20);
+    for _ in 0..120 {
+        log.ask(MachineId(0), log.oldest());
+        log.ring.run_for(5 * SECOND);
+    }
+    assert!(segments(&log) <= 3, "{} are left", segments(&log));
 }
 
 #[test]

@@ -106,6 +106,8 @@ impl Maintenance {
             if !is_steward(cx, replica, reconciler, candidates) {
                 continue;
             }
+            // A listing's first page has to walk through whatever empty segments a purge has left.
+            let is_covered = !replica.view.covers.listed.is_empty();
             let is_free =
                 reconciler.offer.is_none() && matches!(reconciler.job, None | Some(Job::AntiEntropy(_)));
             let mut vacancy = None;
@@ -131,7 +133,7 @@ impl Maintenance {
                 && let Some(proposal) = scale.reshaping(cx, &server.replicas, replica, &self.reconcilers)
             {
                 self.propose(cx, server, replica, proposal);
-            } else if is_fragmented && reconciler.is_calm(cx, &replica.view) {
+            } else if (is_fragmented || is_covered) && reconciler.is_calm(cx, &replica.view) {
                 offers.extend(alignment(cx, replica, reconciler, candidates, ring));
             }
         }

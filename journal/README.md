@@ -11,6 +11,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Letting go](letting-go.md) | When tombstones and commit records may be forgotten |
 | [The layout of repair](repair-layout.md) | Who copies what when a machine dies, from a model of the fleet |
 | [Thin voters and the same-boot token](thin-voters.md) | Voting before the bulk is copied, and how the design got simpler twice |
+| [Covers](covers.md) | How a page of a long listing came to cost what a page costs, and why wide fences never stood |
 | [Reads across a change of view](reads-across-views.md) | Why a replica answers a stale read in its own epoch |
 | [Holes found by attack](holes-found-by-attack.md) | What hostile readings of the protocol found |
 | [What the simulator found](simulator.md) | Its bugs, the planted ones, and where random seeds are blind |

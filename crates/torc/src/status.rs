@@ -10,8 +10,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use comfy_table::{Table, presets};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
-use torc_protocol::keys::Key;
-use torc_protocol::report::{ContactReport, Report, UnreachablePeer};
+use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::report::{ContactReport, CoverReport, Report, UnreachablePeer};
 use torc_topology::{
     Member, Move, ReplicaStatus, Segment, Severity, Topology, Verdict, abridge, client_ops_per_second,
 };
@@ -74,13 +74,17 @@ fn as_json(topology: &Topology) -> Value {
             "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
         })
     };
+    let end_of =
+        |range: &KeyRange| range.end.key().map(|end| BASE64_STANDARD.encode(end)).unwrap_or_default();
+    let cover = |CoverReport { range, is_open, .. }: &CoverReport| json!({ "start": BASE64_STANDARD.encode(&range.start), "end": end_of(range), "open": is_open });
     let segment = |segment: &Segment| {
         json!({
             "start": BASE64_STANDARD.encode(&segment.range.start),
-            "end": segment.range.end.key().map(|end| BASE64_STANDARD.encode(end)).unwrap_or_default(),
+            "end": end_of(&segment.range),
             "epoch": segment.epoch,
             "bytes": segment.bytes,
             "members": Vec::from_iter(segment.with(ReplicaStatus::Voting).filter_map(|member| member.client)),
+            "covers": Vec::from_iter(segment.covers.iter().map(cover)),
             "thin_voters": Vec::from_iter(segment.with(ReplicaStatus::Thin).filter_map(|member| member.client)),
         })
     };

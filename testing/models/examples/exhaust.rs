@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use torc_models::choice::Choice;
 use torc_models::commit::Commit;
+use torc_models::cover::Cover;
 use torc_models::handover::Handover;
 use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
@@ -16,6 +17,7 @@ enum Command {
     Choice(Choice),
     Handover(Handover),
     Commit(Commit),
+    Cover(Cover),
     Sequencer(Sequencer),
     Thin(Thin),
     /// Random walks through the model of handovers.
@@ -39,6 +41,7 @@ fn main() -> ExitCode {
         Command::Choice(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
+        Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),
         Command::WalkHandover { model, seeds } => walk(&model, 0..seeds),

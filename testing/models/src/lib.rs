@@ -3,6 +3,7 @@
 //! - [`choice`]: one view never gets two successors, though members restart and disks roll back;
 //! - [`handover`]: given that, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
+//! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
 //!
@@ -12,6 +13,7 @@
 
 pub mod choice;
 pub mod commit;
+pub mod cover;
 pub mod handover;
 pub mod sequencer;
 pub mod thin;

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 
 use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
+use torc_models::cover::{self, Cover};
 use torc_models::handover::{self, Handover};
 use torc_models::sequencer::{self, Sequencer};
 use torc_models::thin::{self, Thin};
@@ -200,4 +201,19 @@ fn two_thin_voters_of_five_survive_two_failures_on_random_walks() {
     check(&flaws, |flaw| {
         walk(&Thin { members: 5, writes: 12, failures: 2, restarts: true, flaw }, 0..12_000)
     });
+}
+
+#[test]
+fn a_root_stands_for_its_range_from_the_opening_of_its_cover_to_the_closing() {
+    use cover::Flaw::*;
+    let flaws = [
+        PrepareWithoutRoot,
+        ReadWhileOpening,
+        OpenOnChosenView,
+        OpenWithoutDraining,
+        OpenWithoutFloor,
+        UnlistOnChosenView,
+        UnlistWithoutFloor,
+    ];
+    check(&flaws, |flaw| exhaust(Cover { flaw }));
 }

@@ -16,7 +16,7 @@ use crate::check::Anomaly;
 use crate::client::{Address, Failure};
 use crate::site::Kind;
 
-const MOST_LISTED: usize = 200_000;
+const MOST_LISTED: usize = 2_000_000;
 
 #[derive(Clone, Copy)]
 pub struct Attempt<'a> {

@@ -59,11 +59,29 @@ Copies now [begin gently and follow the queueing](../docs/protocol/tuning.md#cop
 Anti-entropy had not been paced at all, so a returning site fetched its whole backlog at once. The price is that a repair on a busy node takes
 about five seconds to reach 100 MiB/s, and may stay at 8 MiB/s on a network whose round trips vary a lot.
 
+## The first trials on 108 nodes
+
+Two runs on 36 machines of four cores, with the changes above and with thin voters, missed every target. Even a calm quarter of a minute had only 99.89%.
+They showed two causes that the simulator had not.
+
+**Thin voters came as a storm.** Each steward seated one thin member at every tick, which is about 150 changes of view a second in the ring, and at the
+healing all holders came home at once. Both times the other two sites fell to about 60% for two seconds, and needed five more to recover. A steward that has
+clients now spreads what it owes over a quarter of a minute or more. The price is that a group goes on with three voters for that long.
+
+**One stalled node made the whole ring use fences.** A node that waited half a second for the sequencer wrote without stamps for the next five, even if it was the node itself that had stalled. Every reader of
+the hot listing then set fences, which held up everybody's edits. Ten such episodes kept the ring at 91 to 96% for about 20 s, both after a power cut and after a healing.
+A node now goes back to the sequencer as soon as it hears from it, and a transaction goes without a stamp only after two failures.
+
+The stalls themselves were not explained. After the power cut, dozens of nodes each stood still once, for 0.2 to 1.3 s, in their first minute. Reads of a cold disk on the node's own
+thread are the likely cause.
+
 ## Smaller causes
 
 - A node forgot after 30 s which segments are hot. So the writers of a returning site took no stamps at first, every reader of the hot
   listing set a fence, and the fences held up everybody's edits. A node now remembers until it is told otherwise.
 - The watchdog probed a silent coordinator and waited, although the ring already knew that it had gone. It also waited for managers that had gone to take their turns first.
+- After a power cut some nodes at the far site asked the site that is 60 ms away, and not the one at 40. A first round trip that is long, as all are while a ring starts, would
+  have that effect for 30 s. A peer is now measured again after two seconds until it has been timed 32 times. It was not confirmed that this was the cause.
 
 ## Wrong guesses
 

@@ -281,7 +281,7 @@ impl Detector {
     }
 
     /// Whether the peer is a suspect, or has not been heard since it left some node's request or probe unanswered.
-    pub fn is_doubtful(&self, _now: Instant, node: NodeId) -> bool {
+    pub fn is_doubtful(&self, node: NodeId) -> bool {
         let doubtful = |peer: &Observations| peer.suspected_since.is_some() || peer.doubt.is_some();
         self.peers.get(&node).is_some_and(doubtful)
     }

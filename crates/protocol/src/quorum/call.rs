@@ -29,7 +29,7 @@ pub(crate) struct Answered {
 }
 
 #[derive(Debug)]
-enum State {
+pub(super) enum State {
     /// It is asked only if the others decline or are slow.
     InReserve,
     Asked,
@@ -40,10 +40,10 @@ enum State {
 }
 
 #[derive(Debug)]
-struct Target {
-    peer: Peer,
+pub(super) struct Target {
+    pub(super) peer: Peer,
     request: Request,
-    state: State,
+    pub(super) state: State,
     /// When it was first sent its present request.
     asked_at: Instant,
 }
@@ -53,18 +53,18 @@ pub(crate) struct Call {
     id: CallId,
     view: Arc<View>,
     key: Key,
-    targets: Vec<Target>,
-    began: Instant,
+    pub(super) targets: Vec<Target>,
+    pub(super) began: Instant,
     /// When to ask the reserves or, if none is left, to repeat the request.
     next_resend: Instant,
     repeat_after: Duration,
-    last_resend: Option<(Resend, Instant)>,
+    pub(super) last_resend: Option<(Resend, Instant)>,
     /// How much longer than its distance a member may take, before the reserves are asked.
     allowance: Duration,
     /// For a call that asks only a majority: how many doubts the detector had counted when the call last looked.
-    doubts_seen: Option<u32>,
+    pub(super) doubts_seen: Option<u32>,
     /// When to probe the nearest members, if they have not answered.
-    next_check: Instant,
+    pub(super) next_check: Instant,
     /// Whether reply times still say something about the network.
     measures_round_trips: bool,
     /// Whether the time that its majority takes has yet to be reported to the concurrency limit.
@@ -73,7 +73,7 @@ pub(crate) struct Call {
     doubts_view: bool,
     is_superseded: bool,
     /// Whether it has asked reserves before the hedge was due.
-    has_hedged_early: bool,
+    pub(super) has_hedged_early: bool,
 }
 
 impl Call {
@@ -140,43 +140,6 @@ impl Call {
         call
     }
 
-    /// Asks a reserve for each awaited member that may well not answer. Under overload that would do more harm than good.
-    fn back_up(&mut self, cx: &mut Context, is_unreliable: impl Fn(&Context, Peer) -> bool) {
-        for index in 0..self.targets.len() {
-            let Target { peer, state, .. } = &self.targets[index];
-            if matches!(state, State::Asked)
-                && *peer != cx.io.me.peer
-                && is_unreliable(cx, *peer)
-                && !cx.knows_of_overload()
-                && self.has_trusted_reserve(cx)
-            {
-                self.ask_reserve(cx);
-                self.targets[index].state = State::Tried;
-                self.has_hedged_early |= self.last_resend.is_none();
-                if cx.io.now > self.began {
-                    self.last_resend = Some((Resend::Hedged, cx.io.now));
-                }
-            }
-        }
-    }
-
-    fn has_trusted_reserve(&self, cx: &Context) -> bool {
-        let next = self.targets.iter().find(|target| matches!(target.state, State::InReserve));
-        next.is_some_and(|target| !cx.peers.detector.is_doubtful(cx.io.now, target.peer.id))
-    }
-
-    /// Thus a wrong doubt costs a request no time, and ends with the member's answer.
-    fn try_doubtful_reserves(&mut self, cx: &mut Context) {
-        for index in 0..self.targets.len() {
-            let Target { peer, state, .. } = &self.targets[index];
-            if matches!(state, State::InReserve) && cx.peers.detector.take_try(cx.io.now, peer.id) {
-                self.ask(cx, index);
-                self.targets[index].state = State::Tried;
-                self.has_hedged_early = true;
-            }
-        }
-    }
-
     /// Times the hedge by the nearest member that has yet to reply. Its silence shows long before a distant
     /// member's reply is due, so a reserve can still be in time.
     fn schedule_hedge(&mut self, cx: &Context) {
@@ -185,40 +148,11 @@ impl Call {
         self.schedule_check(cx);
     }
 
-    /// A near member's silence shows even before a hedge is worth its packets. The sooner it is probed, the sooner
-    /// distant nodes hear of it, for which a hedge would come too late.
-    fn schedule_check(&mut self, cx: &Context) {
-        let checks = self.awaited().map(|peer| self.check_due(cx, peer));
-        self.next_check = checks.filter(|&due| due > cx.io.now).min().unwrap_or(Instant::NEVER);
-    }
-
-    fn check_due(&self, cx: &Context, peer: Peer) -> Instant {
-        self.began + cx.peers.detector.timeout(cx.io.now, peer.id)
-    }
-
-    /// Does what can be done about silent members before the hedge.
-    fn watch_members(&mut self, cx: &mut Context) {
-        if cx.io.sleep_until(self.next_check).is_ready() {
-            for peer in self.awaited() {
-                if peer != cx.io.me.peer && self.check_due(cx, peer) <= cx.io.now {
-                    cx.peers.detector.note_waiting(cx.io.now, peer.id, self.began);
-                }
-            }
-            self.schedule_check(cx);
-            cx.io.wake_at(self.next_check);
-        }
-        let doubts = cx.peers.detector.doubts_so_far();
-        if self.doubts_seen.is_some_and(|seen| seen != doubts) {
-            self.doubts_seen = Some(doubts);
-            self.back_up(cx, |cx, peer| cx.peers.detector.is_doubtful(cx.io.now, peer.id));
-        }
-    }
-
     fn due_from(&self, cx: &Context, peer: Peer) -> Instant {
         self.began + cx.peers.detector.distance(peer.id) + self.allowance
     }
 
-    fn awaited(&self) -> impl Iterator<Item = Peer> {
+    pub(super) fn awaited(&self) -> impl Iterator<Item = Peer> {
         self.targets.iter().filter(|target| matches!(target.state, State::Asked)).map(|target| target.peer)
     }
 
@@ -434,8 +368,7 @@ impl Call {
         self.next_check = Instant::NEVER;
         self.report_silent_members(cx);
         let are_all_silent = self.targets.iter().all(|target| {
-            cx.peers.detector.is_doubtful(cx.io.now, target.peer.id)
-                || matches!(target.state, State::InReserve)
+            cx.peers.detector.is_doubtful(target.peer.id) || matches!(target.state, State::InReserve)
         });
         // If the reserves were asked early, it is too soon to repeat.
         let has_hedged_early = std::mem::take(&mut self.has_hedged_early);
@@ -466,7 +399,7 @@ impl Call {
             }
         }
         let is_missing = |target: &&Target| match target.state {
-            State::Asked | State::Tried => cx.peers.detector.is_doubtful(cx.io.now, target.peer.id),
+            State::Asked | State::Tried => cx.peers.detector.is_doubtful(target.peer.id),
             State::Declined => true,
             State::InReserve | State::Answered(_) => false,
         };
@@ -532,7 +465,7 @@ impl Call {
         self.repeat_after = (2 * self.repeat_after).min(SLOWEST_REPEAT).max(self.repeat_after);
     }
 
-    fn ask_reserve(&mut self, cx: &mut Context) -> bool {
+    pub(super) fn ask_reserve(&mut self, cx: &mut Context) -> bool {
         let next = self.targets.iter().position(|target| matches!(target.state, State::InReserve));
         if let Some(index) = next {
             self.targets[index].asked_at = cx.io.now;
@@ -541,7 +474,7 @@ impl Call {
         next.is_some()
     }
 
-    fn ask(&mut self, cx: &mut Context, index: usize) {
+    pub(super) fn ask(&mut self, cx: &mut Context, index: usize) {
         let target = &mut self.targets[index];
         target.state = State::Asked;
         let segment = ViewRef { key: self.key.clone(), epoch: self.view.epoch };

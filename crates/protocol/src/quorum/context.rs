@@ -49,7 +49,7 @@ impl Context {
 
     /// Whether a peer is silent or slow, so that another should be given any job that only one member does.
     pub fn avoids(&self, node: NodeId) -> bool {
-        self.peers.detector.is_doubtful(self.io.now, node) || self.flow.checkup.is_peer_slow(node)
+        self.peers.detector.is_doubtful(node) || self.flow.checkup.is_peer_slow(node)
     }
 
     /// The members in the order in which to ask them: responsive and healthy ones first, and among those the
@@ -65,7 +65,7 @@ impl Context {
                 member,
                 member.location.site == self.io.location.site,
             );
-            (self.peers.detector.is_doubtful(self.io.now, node), self.health_of(node), is_other, distance)
+            (self.peers.detector.is_doubtful(node), self.health_of(node), is_other, distance)
         });
         let is_up_to_date = |member: &&Member| {
             member.thin.is_none() && !self.peers.detector.is_on_probation(self.io.now, member.peer.id)

@@ -4,6 +4,7 @@ mod awaited;
 mod call;
 mod context;
 mod many_calls;
+mod precautions;
 mod sequencer_call;
 mod tracer;
 

@@ -106,6 +106,6 @@ impl SharedPageCall {
         if is_overdue {
             cx.peers.detector.note_waiting(cx.io.now, self.replica, self.began + wait / 4);
         }
-        is_overdue && cx.peers.detector.is_doubtful(cx.io.now, self.replica)
+        is_overdue && cx.peers.detector.is_doubtful(self.replica)
     }
 }

@@ -94,7 +94,7 @@ impl Alerts {
         self.next_push = cx.io.now + cx.io.tuning.probe_interval / 8;
         let alerts = std::mem::take(&mut self.waiting);
         let mut hearers = contacts.live(cx);
-        hearers.retain(|descriptor| !cx.peers.detector.is_doubtful(cx.io.now, descriptor.peer.id));
+        hearers.retain(|descriptor| !cx.peers.detector.is_doubtful(descriptor.peer.id));
         for hearer in cx.io.rng.choose_multiple(hearers, FANOUT) {
             cx.io.send(hearer.peer, Message::Alerts(alerts.clone()));
         }
@@ -107,7 +107,7 @@ impl Alerts {
                 return;
             }
             if let Output::Send { packet, bulk: false, .. } = output
-                && packet.to.is_some_and(|node| !cx.peers.detector.is_doubtful(cx.io.now, node))
+                && packet.to.is_some_and(|node| !cx.peers.detector.is_doubtful(node))
             {
                 let oldest = packet.clock - cx.io.tuning.probe_interval * LIFETIME;
                 packet.messages.push(Message::Alerts(self.riding.iter().map(|(alert, _)| *alert).collect()));

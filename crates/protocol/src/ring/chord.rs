@@ -241,10 +241,10 @@ impl Ring {
             |&node: &NodeId| !detector.heard_within(now, node, cx.io.tuning.probe_interval * 5 / 4);
         let mut nodes: Vec<NodeId> = successor.into_iter().copied().collect();
         nodes.extend(predecessor.copied().filter(is_expected));
-        if successor.is_some_and(|&node| detector.is_doubtful(now, node)) {
+        if successor.is_some_and(|&node| detector.is_doubtful(node)) {
             nodes.extend(&self.successors);
         }
-        if predecessor.is_some_and(|&node| detector.is_doubtful(now, node)) {
+        if predecessor.is_some_and(|&node| detector.is_doubtful(node)) {
             nodes.extend(&self.predecessors);
         }
         for descriptor in nodes.into_iter().filter_map(|node| self.contacts.get(node)) {
@@ -261,7 +261,7 @@ impl Ring {
         for (index, &Partner { peer, is_quiescent, .. }) in partners.into_iter().enumerate() {
             let pause = cx.io.tuning.probe_interval * if is_quiescent { QUIESCENT_TICKS } else { 1 };
             let is_familiar = self.contacts.get(peer.id).is_some()
-                && !cx.peers.detector.is_doubtful(cx.io.now, peer.id)
+                && !cx.peers.detector.is_doubtful(peer.id)
                 && cx.peers.detector.heard_within(cx.io.now, peer.id, pause * 5 / 4);
             if index < per_tick {
                 self.last_partner = peer.id;

@@ -80,7 +80,7 @@ impl Relays {
         else {
             return false;
         };
-        let is_trusted = |relay: &Peer| !cx.peers.detector.is_doubtful(cx.io.now, relay.id);
+        let is_trusted = |relay: &Peer| !cx.peers.detector.is_doubtful(relay.id);
         let Some(relay) = self.relay_for(cx, id).filter(is_trusted) else { return false };
         let is_relayed = |message| matches!(message, &Message::Relay { .. } | &Message::Relayed(_));
         if packet.messages.iter().any(is_relayed)

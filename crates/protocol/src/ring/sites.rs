@@ -24,14 +24,14 @@ impl Ring {
         let now = cx.io.now;
         let interval = cx.io.tuning.probe_interval;
         let detector = &cx.peers.detector;
-        if self.outages.is_empty() && !self.partners.keys().any(|&node| detector.is_doubtful(now, node)) {
+        if self.outages.is_empty() && !self.partners.keys().any(|&node| detector.is_doubtful(node)) {
             return;
         }
         let long_enough = interval * 7 / 4;
         for (site, nodes) in self.nodes_at_other_sites() {
             let is_unheard_for = |span| nodes.keys().all(|&node| !detector.heard_within(now, node, span));
             let trusted: Vec<Peer> =
-                nodes.values().copied().filter(|peer| !detector.is_doubtful(now, peer.id)).collect();
+                nodes.values().copied().filter(|peer| !detector.is_doubtful(peer.id)).collect();
             let has_vanished = |&node: &NodeId| detector.silent_for(now, node) >= Some(long_enough);
             if nodes.keys().any(has_vanished) && is_unheard_for(long_enough) {
                 if !self.outages.contains_key(&site) {

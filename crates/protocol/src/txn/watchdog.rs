@@ -118,7 +118,7 @@ impl Watchdog {
                 && is_urgent(&cx.io, server, intent)
             {
                 // If some node has probed it in vain already, there is no need to wait for this probe.
-                let is_doubtful = cx.peers.detector.is_doubtful(now, coordinator.id);
+                let is_doubtful = cx.peers.detector.is_doubtful(coordinator.id);
                 self.silent.insert(coordinator, if is_doubtful { intent.arrived } else { now });
                 ring.ping(cx, coordinator);
             }
@@ -219,7 +219,7 @@ fn manager_rank(cx: &Context, server: &Server, anchor: &Key) -> Option<u32> {
     let io = &cx.io;
     let replica = server.replicas.get(anchor).filter(|replica| replica.is_serving(io.me))?;
     let earlier = replica.view.peers().take(replica.view.arc_of(io.me.peer.id)?);
-    Some(earlier.filter(|peer| !cx.peers.detector.is_doubtful(io.now, peer.id)).count() as u32)
+    Some(earlier.filter(|peer| !cx.peers.detector.is_doubtful(peer.id)).count() as u32)
 }
 
 /// The open transaction records that this manager should now recover. A record blocks nobody, so there is no hurry.

@@ -42,7 +42,7 @@ impl<'a, 'b> Group<'a, 'b> {
             view.arc_of(node).is_none()
                 && !view.is_holder(node)
                 && Some(node) != copier
-                && !self.cx.peers.detector.is_doubtful(self.cx.io.now, node)
+                && !self.cx.peers.detector.is_doubtful(node)
         };
         // Candidates that propose at the same time outbid each other, so one keeps the offer for as long as it responds.
         let invited = self.reconciler.thin_offer.map(|(offer, _)| offer.to.id);

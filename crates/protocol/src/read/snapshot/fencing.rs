@@ -300,8 +300,7 @@ impl SegmentFence {
     /// Whether a holder that has not answered seems dead, or has declined.
     fn has_lost_a_holder(&self, cx: &Context) -> bool {
         self.silent_holders().any(|holder| {
-            cx.peers.detector.is_doubtful(cx.io.now, holder.id)
-                || self.call.heard_from().any(|peer| peer == holder)
+            cx.peers.detector.is_doubtful(holder.id) || self.call.heard_from().any(|peer| peer == holder)
         })
     }
 

@@ -1,0 +1,74 @@
+//! What a call that asks only a majority does about members that may not answer, before its hedge is due.
+
+use super::call::{Call, State, Target};
+use super::context::Context;
+use crate::types::trace::Resend;
+use crate::types::{Instant, Peer};
+
+impl Call {
+    /// Asks a reserve for each awaited member that may well not answer. Under overload that would do more harm than good.
+    pub(super) fn back_up(&mut self, cx: &mut Context, is_unreliable: impl Fn(&Context, Peer) -> bool) {
+        for index in 0..self.targets.len() {
+            let Target { peer, state, .. } = &self.targets[index];
+            if matches!(state, State::Asked)
+                && *peer != cx.io.me.peer
+                && is_unreliable(cx, *peer)
+                && !cx.knows_of_overload()
+                && self.has_trusted_reserve(cx)
+            {
+                self.ask_reserve(cx);
+                self.targets[index].state = State::Tried;
+                self.has_hedged_early |= self.last_resend.is_none();
+                if cx.io.now > self.began {
+                    self.last_resend = Some((Resend::Hedged, cx.io.now));
+                }
+            }
+        }
+    }
+
+    fn has_trusted_reserve(&self, cx: &Context) -> bool {
+        let next = self.targets.iter().find(|target| matches!(target.state, State::InReserve));
+        next.is_some_and(|target| !cx.peers.detector.is_doubtful(target.peer.id))
+    }
+
+    /// Thus a wrong doubt costs a request no time, and ends with the member's answer.
+    pub(super) fn try_doubtful_reserves(&mut self, cx: &mut Context) {
+        for index in 0..self.targets.len() {
+            let Target { peer, state, .. } = &self.targets[index];
+            if matches!(state, State::InReserve) && cx.peers.detector.take_try(cx.io.now, peer.id) {
+                self.ask(cx, index);
+                self.targets[index].state = State::Tried;
+                self.has_hedged_early = true;
+            }
+        }
+    }
+
+    /// A near member's silence shows even before a hedge is worth its packets. The sooner it is probed, the sooner
+    /// distant nodes hear of it, for which a hedge would come too late.
+    pub(super) fn schedule_check(&mut self, cx: &Context) {
+        let checks = self.awaited().map(|peer| self.check_due(cx, peer));
+        self.next_check = checks.filter(|&due| due > cx.io.now).min().unwrap_or(Instant::NEVER);
+    }
+
+    fn check_due(&self, cx: &Context, peer: Peer) -> Instant {
+        self.began + cx.peers.detector.timeout(cx.io.now, peer.id)
+    }
+
+    /// Does what can be done about silent members before the hedge.
+    pub(super) fn watch_members(&mut self, cx: &mut Context) {
+        if cx.io.sleep_until(self.next_check).is_ready() {
+            for peer in self.awaited() {
+                if peer != cx.io.me.peer && self.check_due(cx, peer) <= cx.io.now {
+                    cx.peers.detector.note_waiting(cx.io.now, peer.id, self.began);
+                }
+            }
+            self.schedule_check(cx);
+            cx.io.wake_at(self.next_check);
+        }
+        let doubts = cx.peers.detector.doubts_so_far();
+        if self.doubts_seen.is_some_and(|seen| seen != doubts) {
+            self.doubts_seen = Some(doubts);
+            self.back_up(cx, |cx, peer| cx.peers.detector.is_doubtful(peer.id));
+        }
+    }
+}

@@ -12,11 +12,14 @@ const GENTLE: u64 = 8 << 20;
 const QUEUED: Duration = Duration::from_millis(12);
 /// A node that times fewer replies than this in a tick has no clients to speak of.
 const FEWEST_REPLIES: u32 = 32;
+/// Replies are few in a stall too, so that has to hold for this many ticks in a row.
+const QUIET_TICKS: u32 = 8;
 
 #[derive(Debug)]
 pub(crate) struct CopyPace {
     /// In bytes a second.
     limit: u64,
+    quiet_ticks: u32,
     // These count since the last tick.
     replies: u32,
     queued_replies: u32,
@@ -25,7 +28,7 @@ pub(crate) struct CopyPace {
 
 impl Default for CopyPace {
     fn default() -> Self {
-        Self { limit: u64::MAX, replies: 0, queued_replies: 0, bytes: 0 }
+        Self { limit: u64::MAX, quiet_ticks: QUIET_TICKS, replies: 0, queued_replies: 0, bytes: 0 }
     }
 }
 
@@ -35,9 +38,9 @@ impl CopyPace {
         self.limit.min(bandwidth).max(1)
     }
 
-    /// Whether this node had clients' reads to coordinate in the last tick.
+    /// Whether this node has had clients' reads to coordinate in the last few ticks.
     pub fn has_clients(&self) -> bool {
-        self.limit != u64::MAX
+        self.quiet_ticks < QUIET_TICKS
     }
 
     pub fn note_reply(&mut self, queueing: Duration) {
@@ -52,14 +55,15 @@ impl CopyPace {
     pub fn tick(&mut self, interval: Duration) {
         let used = (self.bytes as f64 / interval.as_secs_f64()) as u64;
         let queued_percent = 100 * self.queued_replies / self.replies.max(1);
+        self.quiet_ticks = if self.replies < FEWEST_REPLIES { self.quiet_ticks.saturating_add(1) } else { 0 };
         // The limit follows what is really used, so that it is low again before the next copy begins.
         let limit = match queued_percent {
-            _ if self.replies < FEWEST_REPLIES => u64::MAX,
+            _ if !self.has_clients() => u64::MAX,
             0..=1 => self.limit.saturating_add(self.limit / 3).min(2 * used),
             2..=5 => self.limit.min(2 * used),
             _ => self.limit.min(used) / 2,
         };
-        *self = Self { limit: limit.max(GENTLE), ..Self::default() };
+        *self = Self { limit: limit.max(GENTLE), quiet_ticks: self.quiet_ticks, ..Self::default() };
     }
 }
 
@@ -87,6 +91,7 @@ mod tests {
         assert_eq!(run(pace, 1, false, 100, 1), GENTLE);
         assert_eq!(run(pace, 10, true, 100, 1), BANDWIDTH);
         assert_eq!(run(pace, 5, true, 100, 20), GENTLE);
-        assert_eq!(run(pace, 1, true, 5, 20), BANDWIDTH);
+        assert_eq!(run(pace, 2, true, 5, 20), GENTLE);
+        assert_eq!(run(pace, QUIET_TICKS, true, 5, 20), BANDWIDTH);
     }
 }

@@ -19,6 +19,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Two runs of one disk](two-runs-of-one-disk.md) | How a copied folder lost a write, and which of the two runs stops |
 | [A member that keeps restarting](crash-loops.md) | Copies that outlast views, and who counts the restarts |
 | [The boot token](boot-token.md) | How a node that was only killed shows that its disk is not old |
+| [How soon a seat votes again](seat-delay.md) | Three deaths on real processes, and how often the fleet model then needs an operator |
 | [Recovering from thin members](thin-recovery.md) | What `torc recover` does when no survivor has the older data |
 | [The ring's time](ring-time.md) | Why no wall clock is let in after the founder's |
 | [Commits that a segment cannot confirm](retained-commits.md) | Keeping commit records bounded, and the write that the first version lost |

@@ -161,7 +161,8 @@ does without the dead, which in truth takes an operator. Tokens and thin voters 
 ## How often an operator would be needed
 
 These are 400 machines with five replicas, of which 10% depart every hour. The seat delay runs from a member's death until a thin
-member votes. The rates are summed from near misses, and ± is two standard errors. All are times a year.
+member votes. The rates are summed from near misses, and ± is two standard errors. All are times a year. They are from before thin voters were
+built. [A later entry](seat-delay.md) has the measured delay, and the figures for the protocol as it is.
 
 | links | departures | seat delay | calls | with a majority of disks gone | with no full copy left |
 |---|---|---|---|---|---|

@@ -15,7 +15,7 @@ const ROW_BYTES: usize = 750;
 const DETECTION: Seconds = 2;
 /// The offer, the view change and the catch-up, all counted before the copy.
 const HANDOVER: Seconds = 1;
-/// What `scripts/three-deaths` measures, rounded up.
+/// As measured at three sites, rounded up. `journal/seat-delay.md` has the runs.
 const SEAT_DELAY: Seconds = 3;
 
 /// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.

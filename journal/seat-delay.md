@@ -29,6 +29,13 @@ The last run is the nearest to a fleet, since each death there freed about 50 se
 some requests were shed for overload. Its longest stall was that of a page, and was not traced. The shares on time at three sites mean nothing, because one client at one site called the
 nodes of all three.
 
+## A tail that stayed thin
+
+A recorder of client traffic, with segments of 16 KiB, found the newest segment of a listing still thin 25 s after a death, while the older ones were filled.
+The upper half of a split began its wait for the holder anew, so a tail that split more often than the wait lasts was never due. With the default
+settings and a full node, that is any tail which splits once a minute. The upper half now inherits the wait. We also suspected the split that a steward makes before it has a tail
+copied, but the story passes without any change to that.
+
 ## The model
 
 The model in `testing/durability` now follows the protocol in two more respects. A thin member fills its own copy, and a group that is short of only one

@@ -343,3 +343,26 @@ fn a_disk_from_the_middle_of_a_fill_brings_no_deleted_key_back() {
         ring.judge().unwrap();
     }
 }
+
+/// The wait for the holder must not begin again in the upper half of each split.
+#[test]
+fn a_tail_that_keeps_splitting_is_filled() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), small_and_forgetful());
+    let tail = |ring: &Scenario| Topology::of(ring).group_of("z").clone();
+    ring.settle();
+    let dead = tail(&ring).machines()[4];
+    let via = tail(&ring).machines()[0];
+    ring.destroy(dead);
+    let deadline = ring.now() + 3 * PROMISE;
+    let splits = ring.events().get(Event::SegmentSplit);
+    for n in 0.. {
+        write(&mut ring, via, |attempt| {
+            Request::of([put(&format!("t{n:05}"), format!("{attempt} {n:0200}"))])
+        });
+        if !tail(&ring).holding_machines().contains(&dead) {
+            break;
+        }
+        assert!(ring.now() < deadline, "the tail has stayed thin");
+    }
+    assert!(ring.events().get(Event::SegmentSplit) > splits + 2);
+}

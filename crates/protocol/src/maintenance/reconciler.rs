@@ -97,7 +97,9 @@ impl Reconciler {
         let view = &replica.view;
         let old = std::mem::replace(self, Self::new(cx.io.now, view));
         // If this node was out of touch itself, the others' silence says nothing about them.
-        if old.healthy(cx).len() >= view.majority() {
+        // An epoch that has lasted only a moment, as between the two halves of a split, does not show that it was.
+        let was_brief = cx.io.now - old.opened < cx.io.tuning.probe_interval / 4;
+        if was_brief || old.healthy(cx).len() >= view.majority() {
             for (node, heard_at) in &mut self.last_heard {
                 *heard_at = old.last_heard.get(node).copied().unwrap_or(cx.io.now);
             }
@@ -125,6 +127,19 @@ impl Reconciler {
         {
             self.job = Some(Job::Handoff(handoff));
         }
+    }
+
+    /// For the upper half of a split, which is new: takes over how long the lower half has been waiting. Otherwise the
+    /// tail of a listing would begin to wait anew at every split, and might never be repaired.
+    pub fn split_off(&self, now: Instant, view: &View) -> Self {
+        let mut upper = Self::new(now, view);
+        if view.has_thin_seat() && self.thin_since.is_some() {
+            upper.thin_since = self.thin_since;
+        }
+        for (node, heard_at) in &mut upper.last_heard {
+            *heard_at = self.last_heard.get(node).copied().unwrap_or(now);
+        }
+        upper
     }
 
     /// Puts the next job off for a random while, so that rival proposers do not keep meeting.

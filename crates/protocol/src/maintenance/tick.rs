@@ -50,6 +50,14 @@ impl Maintenance {
             }
             _ => false,
         });
+        for replica in server.replicas.overlapping(touched) {
+            if !self.reconcilers.contains_key(&replica.range.start)
+                && let Some(lower) = self.reconcilers.get(&touched.start)
+            {
+                let upper = lower.split_off(cx.io.now, &replica.view);
+                self.reconcilers.insert(replica.range.start.clone(), upper);
+            }
+        }
         self.open_reconcilers(&cx.io, server);
         self.send_heartbeats(cx, server, ring, touched);
         self.update_descriptor(&mut cx.io, &server.replicas, ring);

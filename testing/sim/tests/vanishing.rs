@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use torc_checker::Request;
+use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::script::{SECOND, get, put};
+use torc_sim::script::{SECOND, get, heal, lose, put};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 const STEP: Duration = Duration::from_millis(20);
@@ -193,4 +193,40 @@ fn readers_do_not_each_find_out_that_a_node_has_gone_or_come_back() {
     let once_back = late_reads(&mut ring, victim, 5 * SECOND);
     println!("{while_gone} reads were late while it was gone, and {once_back} once it was back");
     assert!(while_gone + once_back < 20);
+}
+
+/// Every 20 ms, `writer` appends to a listing and each node at another site reads its end.
+fn append_and_read(ring: &mut Scenario, writer: MachineId, span: Duration) {
+    let newest = Read { limit: Some(3), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
+    let end = ring.now() + span;
+    while ring.now() < end {
+        let key = format!("tail/{:012}", ring.now().as_micros());
+        ring.submit(writer, 0, Request::of([put(&key, key.clone())]), 5 * SECOND);
+        for via in ring.running() {
+            if ring.site(via) != ring.site(writer) {
+                ring.submit(via, 1, Request::of([Step::Read(newest.clone())]), 5 * SECOND);
+            }
+        }
+        ring.run_for(STEP);
+    }
+}
+
+/// One node that writes without stamps makes every reader of a hot range set fences.
+#[test]
+fn a_writer_takes_stamps_again_as_soon_as_it_hears_the_sequencer() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    ring.settle();
+    let writer = ring.running().into_iter().find(|&id| ring.site(id) == 2).unwrap();
+    append_and_read(&mut ring, writer, 5 * SECOND);
+    let sequencer = MachineId::at(ring.report(writer).unwrap().sequencer.unwrap().address);
+
+    lose(&mut ring, move |envelope| envelope.from == sequencer && envelope.to == writer);
+    append_and_read(&mut ring, writer, SECOND);
+    heal(&mut ring);
+    append_and_read(&mut ring, writer, 2 * SECOND);
+    let before = ring.events();
+    append_and_read(&mut ring, writer, SECOND);
+    let counted = |event| ring.events().get(event) - before.get(event);
+    assert!(before.get(Event::SequencerMissed) > 0 && counted(Event::Committed) > 0);
+    assert_eq!(counted(Event::CommitStamped), counted(Event::Committed));
 }

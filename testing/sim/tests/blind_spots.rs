@@ -45,18 +45,10 @@ fn a_monotonic_clock_that_drags_the_ring() {
     assert_found(Bug::CountUnseenTime, Fault::ClockJump, "the ring's time is");
 }
 
+/// Every shortcut of watches has a story in `shortcuts/`. This shows that the seeds' own watchers are judged too.
 #[test]
-fn every_shortcut_of_watches() {
-    for (bug, fault) in [
-        (Bug::ChangesIgnoreIntents, Fault::Delay),
-        (Bug::ChangesWithoutMark, Fault::Clock),
-        (Bug::ChangesSkipCollected, Fault::Pause),
-        (Bug::ChangesFromOneReplica, Fault::Loss),
-        (Bug::ChangesEndWithFirstPage, Fault::Pause),
-    ] {
-        assert_found(bug, fault, "wrong answer");
-    }
-    assert_found(Bug::WatchFromOwnClock, Fault::Clock, "WrongWatchStart");
+fn a_watch_that_passes_an_undecided_writer() {
+    assert_found(Bug::ChangesIgnoreIntents, Fault::Delay, "SkippedEvent");
 }
 
 #[test]

@@ -4,3 +4,4 @@ mod anomalies;
 mod random;
 mod script;
 mod store;
+mod watches;

@@ -27,6 +27,8 @@ struct Watcher {
     asked_at: Duration,
     /// Slow watchers fall out of the feeds' backlogs, and some out of history.
     longest_pause: Duration,
+    /// It asks only when a script tells it to.
+    is_scripted: bool,
 }
 
 pub(super) struct Watchers {
@@ -68,9 +70,37 @@ impl World {
                 via: None,
                 asked_at: self.now,
                 longest_pause: Duration::from_millis(dice.one_of([1, 1, 1, 100, 15_000])),
+                is_scripted: false,
             });
         }
         self.watchers.dice = dice;
+    }
+
+    /// Gives the watcher's number. Without `after`, it watches from its first poll on.
+    pub fn add_scripted_watcher(&mut self, span: Span, after: Option<Revision>) -> usize {
+        let Watchers { watchers, record, .. } = &mut self.watchers;
+        let mut watcher = Watcher {
+            span,
+            with_previous: false,
+            watch: None,
+            via: None,
+            asked_at: self.now,
+            longest_pause: Duration::from_millis(1),
+            is_scripted: true,
+        };
+        if let Some(after) = after {
+            watcher.watch = Some(record.len());
+            record.push(watcher.new_watch(after, None));
+        }
+        watchers.push(watcher);
+        watchers.len() - 1
+    }
+
+    /// Has a scripted watcher ask once, and runs the world for as long as that may take.
+    pub fn poll_watcher(&mut self, number: usize, via: MachineId) {
+        const TIMEOUT: Duration = Duration::from_millis(300);
+        self.ask_for_changes(number, via, FollowFrom::PromptlyAfter, TIMEOUT);
+        self.run_for(TIMEOUT);
     }
 
     /// Whether every watcher has been told of everything up to `revision`, or has started anew beyond it.
@@ -108,14 +138,25 @@ impl World {
                 record.len() - 1
             });
         }
-        let position = match watcher.watch.map(|watch| Timestamp(record[watch].through() as u64)) {
-            None => FollowFrom::Now,
-            Some(after) if dice.chance(0.1) => FollowFrom::PromptlyAfter(after),
-            Some(after) => FollowFrom::After(after),
-        };
+        let position = if dice.chance(0.1) { FollowFrom::PromptlyAfter } else { FollowFrom::After };
+        let timeout = dice.millis(1e3, 6e3);
+        self.ask_for_changes(number, via, position, timeout);
+    }
+
+    fn ask_for_changes(
+        &mut self,
+        number: usize,
+        via: MachineId,
+        position: fn(Timestamp) -> FollowFrom,
+        timeout: Duration,
+    ) {
+        let Watchers { watchers, record, .. } = &mut self.watchers;
+        let watcher = &mut watchers[number];
+        let position = watcher
+            .watch
+            .map_or(FollowFrom::Now, |watch| position(Timestamp(record[watch].through() as u64)));
         watcher.asked_at = self.now;
         let topic = Topic { range: translate::range(&watcher.span), with_previous: watcher.with_previous };
-        let timeout = dice.millis(1e3, 6e3);
         let call = CallId(FIRST_CALL + number as u64);
         self.feed(via, Input::Follow { call, follow: Follow { topic, position }, timeout });
     }
@@ -174,7 +215,9 @@ impl World {
         let dawdles = !*are_diligent && dice.chance(0.1);
         let pause = dice.millis(0.01, if dawdles { watcher.longest_pause.as_secs_f64() * 1e3 } else { 1.0 });
         let (watch, via) = (watcher.watch, watcher.via);
-        self.schedule.plan(self.now + pause, WorldEvent::Watch(number));
+        if !watcher.is_scripted {
+            self.schedule.plan(self.now + pause, WorldEvent::Watch(number));
+        }
         let told = result.map(|batch| (batch.until.0, batch.changes.len()));
         self.note(format_args!("watcher {number} with watch {watch:?} at {via:?} is told {told:?}"));
     }

@@ -12,6 +12,7 @@ mod stage;
 mod stamps;
 mod thin;
 mod views;
+mod watches;
 
 use rayon::prelude::*;
 use strum::VariantArray;
@@ -53,6 +54,12 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it,
         Bug::DoubtMeansDeleted => pages::one_replica_missed_a_put_but_not_a_later_delete,
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
+        Bug::ChangesIgnoreIntents => watches::a_commit_has_yet_to_be_applied,
+        Bug::ChangesWithoutMark => watches::a_later_write_lands_below_the_batch,
+        Bug::ChangesSkipCollected => watches::a_watcher_outstays_history,
+        Bug::ChangesFromOneReplica => watches::the_nearest_replica_missed_a_write,
+        Bug::ChangesEndWithFirstPage => watches::a_transaction_fills_several_pages,
+        Bug::WatchFromOwnClock => watches::a_later_write_lands_below_the_beginning,
         Bug::ValidateByHighestTimestamp => commits::a_write_slips_in_below_the_newest,
         Bug::ForgottenMeansAborted => commits::the_coordinator_asks_too_late,
         Bug::PrepareWithoutRoot => covers::a_prepare_follows_its_segment_under_a_cover,
@@ -87,12 +94,6 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::HideRestarts
         | Bug::TrustWallClock
         | Bug::CountUnseenTime
-        | Bug::ChangesIgnoreIntents
-        | Bug::ChangesWithoutMark
-        | Bug::ChangesSkipCollected
-        | Bug::ChangesFromOneReplica
-        | Bug::ChangesEndWithFirstPage
-        | Bug::WatchFromOwnClock
         | Bug::NeverRetain => return None,
         Bug::BaseWithoutMajority => thin::only_one_survivor_has_the_write,
         Bug::ThinClaimsCursor | Bug::ThinCollectsToBase => thin::an_old_key_is_read_and_created_again,

@@ -34,7 +34,7 @@ impl Upstream {
         let view = cx.peers.views.view_at(&topic.range.start)?;
         let local = view.members.iter().filter(|member| member.location.site == cx.io.location.site);
         let mut candidates = local.chain(&view.members).map(|member| member.peer);
-        let parent = candidates.find(|peer| !cx.peers.detector.is_doubtful(peer.id))?;
+        let parent = candidates.find(|peer| !cx.avoids(peer.id))?;
         if parent.id == cx.io.me.peer.id {
             return None;
         }

@@ -17,6 +17,7 @@ const SCAN_KEYS: usize = 1024;
 const WRITERS: usize = 16;
 const CRAWLERS: usize = 8;
 const EARLIER_PAGES: usize = 40;
+const AUDITORS: usize = 32;
 const PURGE_KEYS: usize = 100;
 /// An old ring's past is made of few, large entries, since only the number of its segments matters.
 const OLD_CHANGE_BYTES: usize = 4 << 10;
@@ -67,12 +68,15 @@ impl Job {
 
     /// An old ring has had readers all along, and so has a cover over recent changes when the day begins.
     pub fn earlier_readers() -> Self {
-        Self::new(1, std::iter::repeat_n(Step::Read(Site::newest_changes()), EARLIER_PAGES))
+        Self::new(EARLIER_PAGES, std::iter::repeat_n(Step::Read(Site::newest_changes()), EARLIER_PAGES))
     }
 
     /// Reads everything once, which shows any write that was lost and settles those whose outcome was unknown.
-    pub fn audit() -> Self {
-        Self::new(1, std::iter::once(scan()))
+    ///
+    /// It goes piece by piece. Each page of one long scan would ask all the segments that are still to come.
+    pub fn audit(site: &Site) -> Self {
+        let piece = |range| Step::Read(Query::page(range, Direction::Ascending, SCAN_KEYS));
+        Self::new(AUDITORS, site.pieces().into_iter().map(piece))
     }
 
     /// What runs beside the site's own traffic.

@@ -77,10 +77,10 @@ impl<'a> Play<'a> {
     fn run(mut self) -> Result<Summary, String> {
         let load = Job::load(&self.traffic.site, self.day, self.setup, &mut self.dice);
         self.complete(load, "the load")?;
+        self.traffic.run_for(&mut self.ring, REST)?;
         if self.day == Day::OldRing {
             self.complete(Job::earlier_readers(), "the reading of recent changes")?;
         }
-        self.traffic.run_for(&mut self.ring, REST)?;
         if self.day == Day::PowerCut {
             trouble::cut_power(&mut self.ring)?;
         }
@@ -94,7 +94,7 @@ impl<'a> Play<'a> {
         let struck = self.live_the_day()?;
         self.traffic.run_for(&mut self.ring, client::TIMEOUT + 2 * SECOND)?;
         self.notes.extend(self.traffic.dismiss_watchers(began));
-        self.complete(Job::audit(), "the final read")?;
+        self.complete(Job::audit(&self.traffic.site), "the final read")?;
         self.traffic.client.history.judge().map_err(|flaw| format!("wrong answer: {flaw}"))?;
 
         let mut summary = Summary {

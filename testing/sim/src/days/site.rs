@@ -1,5 +1,7 @@
 //! Tallgrass's data and its readers' habits, as in the benchmark, but with all sizes divided by [`SHRINKAGE`].
 
+use std::ops::Range;
+
 use rand_distr::{LogNormal, Zipf};
 use torc_protocol::keys::Direction;
 use torc_protocol::time::Timestamp;
@@ -17,6 +19,8 @@ const REVISION_BYTES: usize = 500 / SHRINKAGE;
 /// There is one category, and one article with a long history, for this many articles.
 const ARTICLES_PER_LISTING: usize = 200;
 const BUSY_CATEGORIES: usize = 5;
+const ITEMS_PER_PIECE: usize = 1000;
+const CATEGORIES_PER_PIECE: usize = 5;
 
 struct Article {
     bytes: usize,
@@ -104,6 +108,21 @@ impl Site {
         }
         contents.sort_unstable();
         contents
+    }
+
+    /// Divides all keys into ranges of a few thousand.
+    pub fn pieces(&self) -> Vec<Range<SiteKey>> {
+        let articles = (0..self.articles.len()).step_by(ITEMS_PER_PIECE);
+        let mut borders = vec![SiteKey::ALL.start, SiteKey::ALL.end];
+        borders
+            .extend(articles.flat_map(|article| [SiteKey::article(article), SiteKey::revision(article, 0)]));
+        borders.extend(
+            (0..self.members.len()).step_by(CATEGORIES_PER_PIECE).map(|it| SiteKey::category_entry(it, 0)),
+        );
+        borders.extend((0..=self.next_change).step_by(ITEMS_PER_PIECE).map(SiteKey::recent));
+        borders.sort();
+        borders.dedup();
+        borders.windows(2).map(|pair| pair[0]..pair[1]).collect()
     }
 
     pub fn any_article(&self, dice: &mut Dice) -> usize {

@@ -37,6 +37,8 @@ pub struct Job {
     in_flight: usize,
     /// Whether a scan's later pages keep the first one's snapshot.
     keeps_snapshot: bool,
+    /// Whether a read goes on to its later pages at all.
+    turns_pages: bool,
     pub keys_done: usize,
 }
 
@@ -51,7 +53,14 @@ pub fn past_changes(day: Day, setup: &Setup) -> usize {
 
 impl Job {
     fn new(width: usize, steps: impl Iterator<Item = Step> + 'static) -> Self {
-        Self { steps: Box::new(steps), width, in_flight: 0, keeps_snapshot: false, keys_done: 0 }
+        Self {
+            steps: Box::new(steps),
+            width,
+            in_flight: 0,
+            keeps_snapshot: false,
+            turns_pages: true,
+            keys_done: 0,
+        }
     }
 
     pub fn none() -> Self {
@@ -68,7 +77,8 @@ impl Job {
 
     /// An old ring has had readers all along, and so has a cover over recent changes when the day begins.
     pub fn earlier_readers() -> Self {
-        Self::new(EARLIER_PAGES, std::iter::repeat_n(Step::Read(Site::newest_changes()), EARLIER_PAGES))
+        let pages = std::iter::repeat_n(Step::Read(Site::newest_changes()), EARLIER_PAGES);
+        Self { turns_pages: false, ..Self::new(EARLIER_PAGES, pages) }
     }
 
     /// Reads everything once, which shows any write that was lost and settles those whose outcome was unknown.
@@ -114,7 +124,9 @@ impl Job {
         if let Reply::Page { page, .. } = reply {
             self.keys_done += page.entries.len();
         }
-        if let Some(mut query) = reply.next_page() {
+        if self.turns_pages
+            && let Some(mut query) = reply.next_page()
+        {
             if !self.keeps_snapshot {
                 query.at = None;
             }

@@ -40,6 +40,7 @@ const REPLICAS: u8 = 5;
 const SECOND: Duration = Duration::from_secs(1);
 /// After the load, for the ring to spread the data.
 const REST: Duration = Duration::from_secs(60);
+const COVER_OPENING: Duration = Duration::from_secs(5);
 const LONGEST_JOB: Duration = Duration::from_secs(3600);
 
 /// Fails on a wrong answer, on a panic, and if the data cannot be loaded or read back.
@@ -80,6 +81,7 @@ impl<'a> Play<'a> {
         self.traffic.run_for(&mut self.ring, REST)?;
         if self.day == Day::OldRing {
             self.complete(Job::earlier_readers(), "the reading of recent changes")?;
+            self.traffic.run_for(&mut self.ring, COVER_OPENING)?;
         }
         if self.day == Day::PowerCut {
             trouble::cut_power(&mut self.ring)?;

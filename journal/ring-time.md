@@ -45,3 +45,6 @@ either a pause, after which the peers will tell the time, or a jump of the monot
   run began again two seconds below its ceiling. A node now logs the wall clock with its ceiling, and at a start moves towards the ceiling by
   as much time as has really passed. A young run also logs lower ceilings, from 250 ms up. In a story with 20 restarts, one every second,
   none of the runs committed before, and at least 15 must now.
+- At first that move believed any wall clock. A recorder that restarts nodes with clocks that are hours off then saw the ring's time gain 4.6 s in
+  three minutes, and history end a second early. The wall clock now counts only if it says that five seconds or less have passed. A clock that is set
+  ahead by less than that during a restart can still cost up to two seconds of history.

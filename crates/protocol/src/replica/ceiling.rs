@@ -13,6 +13,8 @@ use crate::types::{Change, Table, Timestamp};
 const KEY: &[u8] = b"ceiling";
 const LEAST_HEADROOM: Duration = Duration::from_millis(250);
 pub(super) const MOST_HEADROOM: Duration = Duration::from_secs(2);
+/// A longer time between two runs cannot be told from a wall clock that has been set ahead.
+const QUICK_RESTART: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LoggedCeiling {
@@ -38,9 +40,12 @@ impl LoggedCeiling {
     }
 
     /// Where the next run's clock begins. To begin at the ceiling would hurry the ring's time on with every restart. So
-    /// it gets as far towards the ceiling as time has really passed, and a wrong wall clock can do no more than that.
+    /// it gets only as far towards the ceiling as the wall clock says that time has passed, if that is believable.
     pub(super) fn resume_at(&self, io: &Io) -> Timestamp {
         let passed = Duration::from_micros(io.wall_clock.read(io.now).0.saturating_sub(self.wall.0));
+        if passed > QUICK_RESTART {
+            return self.reached;
+        }
         self.ceiling.min(self.reached + passed)
     }
 }

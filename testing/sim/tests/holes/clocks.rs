@@ -190,3 +190,22 @@ fn a_ring_that_is_restarted_every_second_still_commits() {
     assert!(commits >= 15, "only {commits} of 20 runs have committed");
     ring.judge().unwrap();
 }
+
+#[test]
+fn a_restart_with_a_wall_clock_that_was_set_ahead_does_not_hurry_the_rings_time() {
+    let (mut ring, before) = ring_with_a_revision();
+    let began = ring.now();
+    let members = ring.settle().group_of("k").machines();
+    for hours in 1..8 {
+        ring.kill(members[1]);
+        ring.start_with_fast_wall_clock(members[1], 3600 * SECOND * hours);
+        for round in 0..5 {
+            write(&mut ring, members[0], |attempt| {
+                Request::of([put("k", format!("{hours} {round} {attempt}"))])
+            });
+            ring.run_for(SECOND);
+        }
+    }
+    let now = page(&mut ring, members[0], None).expect("the ring serves");
+    assert!(Duration::from_micros((now - before).cast_unsigned()) < ring.now() - began + SECOND);
+}

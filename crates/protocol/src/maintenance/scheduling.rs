@@ -28,7 +28,13 @@ impl Maintenance {
     pub(super) fn advance_jobs(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring) {
         // The weakest groups get all the bandwidth first.
         let copying = self.handoffs().filter(|handoff| handoff.is_copying());
-        let most_urgent = copying.map(|handoff| handoff.invitation.reason).min();
+        let mut reasons: Vec<_> = copying.map(|handoff| handoff.invitation.reason).collect();
+        // A learner's seat has no vote, so its catch-up goes before any copy that is no repair.
+        let is_catching_up = |job: &Job| matches!(job, Job::CatchUp(catch_up) if catch_up.is_copying());
+        if self.reconcilers.values().filter_map(|reconciler| reconciler.job.as_ref()).any(is_catching_up) {
+            reasons.push(Reason::Repair { healthy: u8::MAX });
+        }
+        let most_urgent = reasons.into_iter().min();
         for key in self.keys_to_look_after(cx) {
             while let Poll::Ready(end) = self.advance_job(cx, server, ring, &key, most_urgent) {
                 self.end_job(cx, server, ring, &key, end);

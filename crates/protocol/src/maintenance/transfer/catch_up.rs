@@ -57,6 +57,10 @@ impl CatchUp {
         Self(Stage::Asking { call, asked_at: cx.io.now })
     }
 
+    pub fn is_copying(&self) -> bool {
+        matches!(self.0, Stage::Copying { .. })
+    }
+
     /// Sets `verdict` if it finds that the catch-up cannot succeed without an operator.
     pub fn advance(
         &mut self,

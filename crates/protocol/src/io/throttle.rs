@@ -15,6 +15,13 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
+    /// A move for balance keeps only to the owner's bandwidth. When replies are late because the load is uneven, it is the
+    /// cure, and slowing it would keep the ring overloaded.
+    pub fn spend_on_balance(&mut self, io: &Io, from: Instant, bytes: u64) {
+        let micros = bytes * 1_000_000 / io.tuning.copy_bandwidth.max(1);
+        self.next_at = self.next_at.max(from) + Duration::from_micros(micros);
+    }
+
     /// The owner's bandwidth limits only bytes. The pace that clients can bear is also a matter of rows.
     pub fn spend(&mut self, io: &mut Io, from: Instant, bytes: u64, rows: usize) {
         let work = bytes.max(WORK_OF_A_ROW * rows as u64);

@@ -106,8 +106,11 @@ impl Pull {
                     self.last_chunk_at = cx.io.now;
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
                     let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
-                    let charged = bytes + if self.is_leisurely { leisure } else { 0 };
-                    throttle.spend(&mut cx.io, asked_at, charged, chunk.rows.len());
+                    if self.is_leisurely {
+                        throttle.spend_on_balance(&cx.io, asked_at, bytes + leisure);
+                    } else {
+                        throttle.spend(&mut cx.io, asked_at, bytes, chunk.rows.len());
+                    }
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(GIVE_UP_AFTER);
                     if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
@@ -134,7 +137,8 @@ impl Pull {
         } else {
             4
         };
-        let in_flight = round_trip.as_secs_f64() * (cx.io.copy_rate() / sharers) as f64;
+        let rate = if self.is_leisurely { cx.io.tuning.copy_bandwidth } else { cx.io.copy_rate() };
+        let in_flight = round_trip.as_secs_f64() * (rate / sharers) as f64;
         ((in_flight / cx.io.tuning.chunk_bytes as f64) as u8).clamp(1, MAX_SCALE)
     }
 

@@ -35,8 +35,12 @@ pub(crate) fn next_chunk(
     let Some((rows, next)) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor) else {
         return Reply::Truncated;
     };
-    let leisure = if cursor.is_leisurely { LEISURE_PER_ROW_SENT * rows.len() as u64 } else { 0 };
-    uplink.spend(io, io.now, Row::weigh(&rows) as u64 + leisure, rows.len());
+    let bytes = Row::weigh(&rows) as u64;
+    if cursor.is_leisurely {
+        uplink.spend_on_balance(io, io.now, bytes + LEISURE_PER_ROW_SENT * rows.len() as u64);
+    } else {
+        uplink.spend(io, io.now, bytes, rows.len());
+    }
     let pause = uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
 }

@@ -37,6 +37,9 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [The way to peak](peak.md) | Each step from 25,000 operations a second to 85,000, and what is still missed |
 | [The hot listing](hot-listing.md) | From direct votes and fences to relayed votes and stamps |
 | [Stamps from named replicas](named-replicas.md) | Two shorter ways to stamp, against the long one and the fence |
+| [One sequencer](sequencer.md) | Why reads waited for edits and the bots' day collapsed, and what replaced the chain |
+| [Votes straight to the managers](direct-votes.md) | Paxos Commit as published for a small write, and what a fixed list of voters costs |
+| [Which paths are missed](paths.md) | Each path of reads and commits switched off in turn |
 | [A crowd at one key](contention.md) | Why edits of one article stopped the ring, and waiting for juniors |
 | [One node's hiccup](hiccups.md) | Keeping rare delays out of reads and the newest page |
 | [Why a request was late](late-requests.md) | Accounting for each request's time, and inferring a peer's reasons without asking it |

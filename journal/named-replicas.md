@@ -1,5 +1,7 @@
 # Stamps from named replicas
 
+The chain that this entry describes has since been replaced by [a sequencer](sequencer.md).
+
 ## The problem
 
 A commit into [the hot listing](hot-listing.md) took three round trips to a majority: lock, stamp, accept. At a site

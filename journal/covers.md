@@ -29,6 +29,30 @@ A first page fixes the instant of the later ones, so it has to be ordered agains
 - The opening waits for *all* pending writers, and not only for those without the lock. Intents then need not record
   which roots they have locked.
 
+## What it costs now
+
+`scripts/scale pages 15 1000 4` ran fifteen real nodes, built with the dev profile, with a listing of 1,118 segments. It compared
+pages of 50 rows from the whole listing with pages from its first 60 rows. The machine was busy with other work, so the latencies are
+mostly waits for a core, which makes them look more alike than they are. They were taken side by side, in two rounds. The CPU is that of
+all nodes less the idle ring's, in three rounds.
+
+| page | p50, one segment | p50, all segments | CPU, one segment | CPU, all segments |
+|---|--:|--:|--:|--:|
+| newest | 8.8 and 9.8 ms | 8.9 and 5.0 ms | 612, 684 and 809 µs | 797, 675 and 753 µs |
+| first | 8.5 and 5.9 ms | 8.7 and 6.1 ms | 1,689, 661 and 755 µs | 1,224, 911 and 990 µs |
+
+On a machine of its own, with an earlier build and one reader, the medians of two rounds were 0.83 and 0.92 ms against 1.07 and
+0.77 ms for the newest page, and 0.94 and 2.42 ms against 1.47 and 2.36 ms for the first. Those were not taken side by side. The first page has
+the higher ratio, since it asks two segments where the newest asks one.
+
+Three members of a segment in the middle were then killed, and both pages were served without a refusal. In the run on a machine of its
+own, they were not: the three took the majorities of 176 ranges with them, one of them near the first rows, and the newest page was slow and
+once refused while the ring began its repairs.
+
+The simulator's `old-ring` day, which had never finished, took eleven minutes of CPU. With recent changes in 1,232 segments, its newest page had a
+p99 of 104, 129 and 133 ms at the three sites. The day had 99.89% on time, and 218 of its 227 misses were requests whose own node did not answer.
+It moved 825 seats in its ten seconds, and we have not looked into why.
+
 ## Scans that no cover can help
 
 The simulator had fifteen nodes at three sites, 283 segments, and 200 single writes a second all over them, which take 52 ms

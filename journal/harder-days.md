@@ -33,7 +33,7 @@ site, since each node has fewer dead peers to find out about.
 | `crawl` | 100 | 99.832% | no | 98.39% | 99.39% | 41, 139, 247, 177 |
 
 A lost site is held to 99% in its worst ten seconds, and the other days to 99.9% in all.
-A dash means that over 1% were never served. The run of `old-ring` did not finish in the time that there was.
+A dash means that over 1% were never served. The run of `old-ring` did not finish in the time that there was. [It does now](covers.md#what-it-costs-now).
 
 Even the calm day uses three quarters of the allowance. Half of its misses are pages of recent changes, and most of the rest are reads
 at the far site. The ring is still moving about two seats a second then, which a longer `--warm-up` might end. Every other day

@@ -67,6 +67,11 @@ Random seeds had tokens before, but hardly ever had exactly a minority away whil
 bring that about. With the first or the second of the old rules planted, about a fifth of the seeds of `survivors` fail. With a token
 that ignores the position, 5 of 120 seeds of `old-survivor` lose a write.
 
+The recorder that had found the case was run again, with the same seed and faults, on seven nodes with about 400 segments. No range needed an operator in any run. The
+earlier runs found [a tail that stayed thin](seat-delay.md#a-tail-that-stayed-thin), [a wall clock that hurried the ring's time](ring-time.md#wrong-guesses), and a count over
+all segments that missed its deadline while their views changed. On `b47bc14` its 101,351 calls through 18 faults were clean, and the ring served within 4.3 s of each start
+without two members. In one earlier run the ring took 23 s to be whole again after a restart of all nodes, and that was not traced.
+
 **A wrong guess.** It seemed harmless to let the smaller quorum choose an operator's recovery too. But a recovery strikes lost
 predecessors only from the seats whose members have answered, and in one seed the two slowest never did. The group chose 120 recoveries
 in a row. A recovery therefore waits for the same answers as before.

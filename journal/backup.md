@@ -70,8 +70,8 @@ user's ranges, and its own creation has the same flaw, so we state the limit ins
 Pages are compressed one by one rather than as a stream, so the restore of a prefix unpacks only its own pages. On 193 MiB of the
 benchmark's data, zstd's levels 1, 3 and 9 gave 84, 72 and 69 MiB. The default is 3.
 
-The first record names the ring and the revision, and a reader refuses a kind of record that it does not know. So a file of
-changes can be added as new kinds of records, which name the revision from which they go on. It should be built on a watch.
+The first record names the ring and the revision, and a reader refuses a kind of record that it does not know. That left room for
+[files of changes](#following-the-changes).
 
 These are single runs of the development build, with 9 nodes on one machine whose 32 cores others kept at a load of about 60.
 The million keys had 13 bytes each, and values of about 80.
@@ -89,3 +89,19 @@ a second, 99.0% of those were on time in the run of 30 seconds, and 89% and 78% 
 for overload. One of the two had only 4 batches in flight instead of 16. After three rounds of loading and deleting, that ring had
 moved 1,170 seats and copied 14 GB, for well under 1 GB of data. So we suspect that the balancer chases the moving heat, but we
 have not shown that.
+
+## Following the changes
+
+With whole backups alone, undoing a bot's work also undid a day of honest work. `torc backup --follow` is an ordinary client of
+[a watch](watches.md), so it needs nothing new from the nodes, and a certificate that is limited to a prefix can use it.
+
+| question | the options, and the choice |
+|---|---|
+| One growing file, or many? | A file that is appended to needs rules for a torn end, and cannot be copied safely while it grows. We close a file every minute, and name it only when it is whole. The price is that the last minute is on no other disk yet. |
+| How do changes meet the full backup? | Loading the backup and then replaying the changes would write every damaged key twice, show clients states that never existed, and leave no dry run. So the last change of each key is laid over the backup's pages before the loader sees them. |
+| Where are the changes sorted? | A day at peak has two billion of them, so not in memory. RocksDB is in the binary already, and a temporary database does it in a few lines. |
+| How does a time become a revision? | Revisions look like times of day, but fall behind with every outage. The time at which a change was received is no good either, since the follower may be catching up. So it reads the ring's revision once a second, and notes its own clock beside it. A restore counts back from the next reading, which errs towards the past. |
+
+The tests compare restored rings with a model of the data at five revisions, after the follower has lost its node, met a paused one,
+been killed, and taken a second full backup while it went on. That is some tens of megabytes. Following has not been measured at peak,
+nor a restore through a day of changes.

@@ -51,7 +51,10 @@ watchers leave the site at 99.9% **was not shown**, because this ring did not re
 the runs with and without watchers differ by less than their noise. At the lower rate the newest page went from 99.75% to 98.93%
 on time. With only 36 nodes, each replica of the listing's end also had about 28 watchers of its own to serve.
 
-SIMULATED
+**In the simulator.** `torc-sim days ordinary --nodes 400 --seconds 20 --warm-up 8` plays the whole of peak, with one node
+crashing. Work takes no time there, so it shows what the protocol costs in round trips, and not what it costs in CPU. The site had
+99.966% on time without watchers, and 99.958% with 1,000 watchers of recent changes and one of everything. That watcher saw every
+commit within 2 s.
 
 **Other costs**, on five nodes on one machine, in single runs. Ten thousand watches of quiet keys added 0.15 of a core to the
 whole ring, and a put reached its watcher 5 ms after its acknowledgment, and 12 ms at most in twenty tries. A `DeleteRange` of
@@ -65,6 +68,11 @@ whole ring, and a put reached its watcher 5 ms after its acknowledgment, and 12 
   the simulator, this and the next change took the watcher of everything from 91% within 2 s to 100%.
 - **One full page used to end the whole sweep there.** The busiest segment then set the pace for all the others, whose answers
   were thrown away. Now only that segment is asked for the rest.
+- **The tree could become a loop.** When a move made another node the root, the old root attached itself there, although the new
+  one was still its own descendant. Nobody at that site then read the replicas until a timeout of 4.5 s. Neither the seeds, which judge
+  answers and not delays, nor the real nodes showed it. The simulated day on 400 nodes did, with only 77% of the edits seen within
+  300 ms. A node now leaves its parent as soon as it finds that it is the root. Two nodes that disagree about who is alive can still
+  make a loop, which the timeout ends.
 - **We first left the planted bugs to random seeds.** They found all six, but the search took over six minutes on a busy machine. A missing mark
   rarely shows, because every packet carries its sender's clock anyway. Each bug now has a story of a few lines.
 

@@ -28,16 +28,9 @@ pub(super) struct Upstream {
 }
 
 impl Upstream {
-    /// Begins at the root, unless that is this node. The root is a member of the range's first segment, which in a
-    /// listing is not the one that is being appended to.
+    /// Begins at the root, unless that is this node.
     pub fn join(cx: &mut Context, topic: &Topic) -> Option<Self> {
-        let view = cx.peers.views.view_at(&topic.range.start)?;
-        let local = view.members.iter().filter(|member| member.location.site == cx.io.location.site);
-        let mut candidates = local.chain(&view.members).map(|member| member.peer);
-        let parent = candidates.find(|peer| !cx.avoids(peer.id))?;
-        if parent.id == cx.io.me.peer.id {
-            return None;
-        }
+        let parent = root_for(cx, topic).filter(|root| root.id != cx.io.me.peer.id)?;
         Some(Self { parent, asked: None, last_progress: cx.io.now, redirections: 0 })
     }
 
@@ -71,6 +64,10 @@ impl Upstream {
                 _ => return Poll::Ready(None),
             }
         }
+        // The former root is about to join this node, and the two would wait for each other if it stayed below that.
+        if root_for(cx, topic).is_some_and(|root| root.id == cx.io.me.peer.id) {
+            return Poll::Ready(None);
+        }
         if is_wanted {
             let call = cx.io.new_call_id();
             let gives_up =
@@ -81,4 +78,11 @@ impl Upstream {
         }
         Poll::Pending
     }
+}
+
+/// A member of the range's first segment, which in a listing is not the one that is being appended to.
+fn root_for(cx: &Context, topic: &Topic) -> Option<Peer> {
+    let view = cx.peers.views.view_at(&topic.range.start)?;
+    let local = view.members.iter().filter(|member| member.location.site == cx.io.location.site);
+    local.chain(&view.members).map(|member| member.peer).find(|peer| !cx.avoids(peer.id))
 }

@@ -162,7 +162,7 @@ impl World {
     }
 
     /// For runs with more changes than the checker can judge. A call that fails is never heard of again.
-    pub(crate) fn follow_unrecorded(&mut self, via: MachineId, follow: Follow, timeout: Duration) -> CallId {
+    pub fn follow_unrecorded(&mut self, via: MachineId, follow: Follow, timeout: Duration) -> CallId {
         let call = CallId(FIRST_UNRECORDED + self.watchers.unrecorded);
         self.watchers.unrecorded += 1;
         self.feed(via, Input::Follow { call, follow, timeout });
@@ -170,7 +170,7 @@ impl World {
     }
 
     /// An unrecorded call that has been answered, and the end of its batch.
-    pub(crate) fn next_progress(&mut self) -> Option<(CallId, Timestamp)> {
+    pub fn next_progress(&mut self) -> Option<(CallId, Timestamp)> {
         self.watchers.progress.pop_front()
     }
 

@@ -1,0 +1,88 @@
+//! Many watchers of one busy range share the reading of it, and keep up while its members change.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use torc_checker::Request;
+use torc_protocol::RequestKind;
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
+use torc_protocol::config::Tuning;
+use torc_protocol::keys::KeyRange;
+use torc_sim::script::{PROMISE, SECOND, put};
+use torc_sim::{CallId, Fate, Layout, MachineId, Scenario, Topology};
+
+const WRITE_EVERY: Duration = Duration::from_millis(10);
+
+/// A ring at one site, with a watcher of a listing at every node.
+struct Crowd {
+    ring: Scenario,
+    /// The node of each watcher's open call, and when that was made.
+    open: BTreeMap<CallId, (MachineId, Duration)>,
+    appended: usize,
+}
+
+impl Crowd {
+    fn gather(seed: u64) -> Self {
+        let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(24, 3) }, Tuning::default());
+        ring.settle();
+        let mut crowd = Self { ring, open: BTreeMap::new(), appended: 0 };
+        for via in crowd.ring.running() {
+            crowd.ask(via, FollowFrom::Now);
+        }
+        crowd.append_for(2 * SECOND);
+        crowd
+    }
+
+    fn ask(&mut self, via: MachineId, position: FollowFrom) {
+        let topic = Topic { range: KeyRange::new("log/", "log0"), with_previous: false };
+        let call = self.ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
+        self.open.insert(call, (via, self.ring.now()));
+    }
+
+    /// Returns the longest that a watcher has waited for a batch.
+    fn append_for(&mut self, span: Duration) -> Duration {
+        let mut longest = Duration::ZERO;
+        let end = self.ring.now() + span;
+        while self.ring.now() < end {
+            self.appended += 1;
+            let write = put(&format!("log/{:06}", self.appended), self.appended.to_string());
+            let via = *self.ring.running().last().expect("a node is running");
+            self.ring.submit(via, self.appended, Request::of([write]), PROMISE);
+            self.ring.run_for(WRITE_EVERY);
+            while let Some((call, until)) = self.ring.next_progress() {
+                let (via, asked_at) = self.open.remove(&call).expect("the call was made");
+                longest = longest.max(self.ring.now() - asked_at);
+                self.ask(via, FollowFrom::After(until));
+            }
+        }
+        longest
+    }
+}
+
+#[test]
+fn one_node_reads_the_replicas_for_all() {
+    let mut crowd = Crowd::gather(1);
+    let queries = Rc::new(Cell::new(0));
+    let counter = queries.clone();
+    crowd.ring.intercept(move |packet| {
+        counter.set(counter.get() + usize::from(packet.carries(RequestKind::Changes)));
+        Fate::Deliver
+    });
+    assert!(crowd.append_for(3 * SECOND) < SECOND / 5);
+    // One feed sweeps about a hundred times, and asks one other member each time.
+    assert!((50..200).contains(&queries.get()), "{} queries", queries.get());
+}
+
+/// The old root once joined the tree below its own descendant, and nobody read the replicas for several seconds.
+#[test]
+fn the_root_of_the_tree_can_change_without_a_stall() {
+    for seed in 0..4 {
+        let mut crowd = Crowd::gather(seed);
+        let root = Topology::of(&crowd.ring).group_of("log/").machines()[0];
+        crowd.ring.leave(root);
+        let longest = crowd.append_for(8 * SECOND);
+        assert!(longest < SECOND, "seed {seed}: a watcher waited for {longest:?}");
+    }
+}

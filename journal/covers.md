@@ -51,7 +51,7 @@ once refused while the ring began its repairs.
 
 The simulator's `old-ring` day, which had never finished, took eleven minutes of CPU. With recent changes in 1,232 segments, its newest page had a
 p99 of 104, 129 and 133 ms at the three sites. The day had 99.89% on time, and 218 of its 227 misses were requests whose own node did not answer.
-It moved 825 seats in its ten seconds, and we have not looked into why.
+It moved 825 seats in its ten seconds. In a smaller run of that day, every such move was for balance, and none for a merge under the cover.
 
 ## Scans that no cover can help
 

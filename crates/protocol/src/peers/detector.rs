@@ -90,7 +90,7 @@ pub(crate) struct Detector {
     overdue: Vec<Peer>,
     /// Counts the times that a peer has become doubtful.
     doubts: u32,
-    away_sites: Vec<Arc<str>>,
+    away_sites: BTreeMap<Arc<str>, Instant>,
 }
 
 impl Detector {
@@ -241,10 +241,14 @@ impl Detector {
     /// Whether all of another site has vanished, or is only just coming back. That is known by the time that a member
     /// there has been silent for two probe intervals.
     pub fn is_site_away(&self, site: &str) -> bool {
-        self.away_sites.iter().any(|away| **away == *site)
+        self.away_sites.contains_key(site)
     }
 
-    pub fn set_away_sites(&mut self, sites: Vec<Arc<str>>) {
+    pub fn site_away_since(&self, site: &str) -> Option<Instant> {
+        self.away_sites.get(site).copied()
+    }
+
+    pub fn set_away_sites(&mut self, sites: BTreeMap<Arc<str>, Instant>) {
         self.away_sites = sites;
     }
 

@@ -40,6 +40,7 @@ pub(crate) struct Partner {
 /// A site that is away.
 #[derive(Debug)]
 pub(super) struct Outage {
+    pub since: Instant,
     /// The last tick at which nobody there had been heard, and the last at which most were doubtful.
     pub all_missing_at: Instant,
     pub most_missing_at: Instant,

@@ -37,7 +37,8 @@ impl Ring {
                 if !self.outages.contains_key(&site) {
                     cx.io.log(Transition::SiteAway { site: site.clone() });
                 }
-                self.outages.insert(site, Outage { all_missing_at: now, most_missing_at: now });
+                let since = self.outages.get(&site).map_or(now, |outage| outage.since);
+                self.outages.insert(site, Outage { since, all_missing_at: now, most_missing_at: now });
             } else if 2 * trusted.len() < nodes.len()
                 && let Some(outage) = self.outages.get_mut(&site)
             {
@@ -57,7 +58,9 @@ impl Ring {
             }
             is_away
         });
-        cx.peers.detector.set_away_sites(self.outages.keys().cloned().collect());
+        cx.peers
+            .detector
+            .set_away_sites(self.outages.iter().map(|(site, outage)| (site.clone(), outage.since)).collect());
     }
 
     /// Whether some site is away, or is only just coming back.

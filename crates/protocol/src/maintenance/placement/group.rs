@@ -111,9 +111,10 @@ impl<'a, 'b> Group<'a, 'b> {
     /// A whole site that is away usually comes back. So its copies are not made again for a while, provided that a
     /// majority of the seats still has one.
     pub(super) fn waits_for_site(&self, site: &str, absent_since: Instant) -> bool {
+        let Some(away_since) = self.cx.peers.detector.site_away_since(site) else { return false };
+        // A seat may have become thin long after the site went, and that must not begin the wait anew.
         self.copies() >= self.replica.view.majority()
-            && self.cx.io.now - absent_since < self.cx.io.tuning.site_grace
-            && self.cx.peers.detector.is_site_away(site)
+            && self.cx.io.now - absent_since.min(away_since) < self.cx.io.tuning.site_grace
     }
 
     pub(super) fn drawbacks(&self, arc: usize, node: NodeId, location: &Location) -> Drawbacks {

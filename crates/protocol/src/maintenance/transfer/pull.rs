@@ -105,7 +105,9 @@ impl Pull {
                     cx.io.events.add(Event::BytesCopied, bytes);
                     self.last_chunk_at = cx.io.now;
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
-                    let leisure = bytes + LEISURE_PER_ROW * chunk.rows.len() as u64;
+                    // Catch-ups share the throttle, so one chunk's leisure must not close it for long.
+                    let leisure =
+                        (bytes + LEISURE_PER_ROW * chunk.rows.len() as u64).min(cx.io.tuning.copy_bandwidth);
                     if self.is_leisurely {
                         throttle.spend_on_balance(&cx.io, asked_at, bytes + leisure);
                     } else {

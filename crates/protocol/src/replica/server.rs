@@ -10,8 +10,11 @@ use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::replica::mvcc::layout::Timeline;
 use crate::replica::mvcc::versions;
-use crate::types::{Bug, Key, KeyRange, Table, Timestamp};
+use crate::types::{Bug, Change, Key, KeyRange, Table, Timestamp};
 use crate::wire::View;
+
+/// The ring's time when this node last adopted a view without having logged a ceiling yet.
+const FIRST_TIME_KEY: &[u8] = b"first time";
 
 #[derive(Debug)]
 pub(crate) struct Server {
@@ -23,6 +26,8 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn load(io: &mut Io) -> Self {
+        let first_time = io.disk.load(Table::Meta, FIRST_TIME_KEY).unwrap_or_default();
+        io.clock.hear(io.now, first_time);
         let mut server = Self {
             replicas: Replicas::load(io),
             participant: Participant::load(io),
@@ -35,6 +40,12 @@ impl Server {
 
     /// Moves on to `view`, if it is news. Returns the range of all the replicas that changed.
     pub fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
+        // A member that restarted without the ring's time on its disk could serve from zero, and lose its history when it
+        // heard the true time.
+        if self.participant.ceiling == Timestamp::ZERO {
+            let now = io.timestamp();
+            io.disk.write(vec![Change::put(Table::Meta, FIRST_TIME_KEY, &now)]);
+        }
         let touched = self.replicas.adopt(io, view)?;
         if view.covers.clock_floor > Timestamp::ZERO {
             self.participant.mark(io, view.covers.clock_floor);

@@ -96,7 +96,9 @@ impl Io {
     /// How far back the past is to be kept readable.
     pub fn oldest_kept(&mut self) -> Timestamp {
         let now = self.timestamp();
-        (now - self.tuning.history).min(self.holds.in_force(now).oldest())
+        // Restarts can put the ring's time a little ahead, and that must not cut the stated history short.
+        let history = self.tuning.history + self.tuning.history / 16;
+        (now - history).min(self.holds.in_force(now).oldest())
     }
 
     pub fn hear_of_compaction(&mut self, at: Timestamp) {

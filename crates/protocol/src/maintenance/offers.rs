@@ -24,7 +24,7 @@ use crate::quorum::Context;
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
 use crate::types::transitions::Transition;
-use crate::types::{Key, NodeId};
+use crate::types::{Key, NodeId, Sender};
 use crate::wire::{Invitation, Merging, Message, NodeDescriptor, Reason};
 
 /// In probe intervals: how long a node that has declined gets no other offer.
@@ -253,6 +253,11 @@ impl Maintenance {
         });
         if healthy.iter().any(|(member, _)| !cx.avoids(member.peer.id)) {
             healthy.retain(|(member, _)| !cx.avoids(member.peer.id));
+        }
+        // A copy is lost if its source restarts.
+        let is_lasting = |(member, _): &(Sender, _)| !candidates.restarted.contains(&member.peer.id);
+        if healthy.iter().any(is_lasting) {
+            healthy.retain(is_lasting);
         }
         let source = match cx.io.rng.choice(&healthy) {
             Some(&(source, _)) if reason != Reason::Balance => source,

@@ -40,9 +40,10 @@ impl<'a> Group<'a, '_> {
     fn repair(&self, load: u64) -> Option<SeatOffer<'a>> {
         let repairs = self.arcs().filter_map(|arc| self.replacement(arc).or_else(|| self.fill(arc, load)));
         // The seat that is being copied comes first, so that a second failure does not waste that copy. Then comes a
-        // seat without a vote, and then the one that has been in need longest.
+        // seat without a vote, then one without a copy, and among equals the one that has been in need longest.
         let (offer, _) = repairs.min_by_key(|(offer, since)| {
-            (!self.is_being_copied(offer.arc), offer.cause == OfferCause::Fill, *since)
+            let has_copy = offer.cause == OfferCause::Repair(Absence::Restarting);
+            (!self.is_being_copied(offer.arc), has_copy, offer.cause == OfferCause::Fill, *since)
         })?;
         Some(offer)
     }

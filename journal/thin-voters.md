@@ -216,3 +216,21 @@ That failed 6 of 6,000 seeds. A candidate now keeps the offer for as long as it 
 | A dead member's seat did not vote while the holder of another seat fetched its backlog. | A group had one offer without bulk at a time, and a return came first. | Both offers are made. |
 | A member that was paused on and off kept its seat for 25 minutes, and cost 13 MB. | It was sick, but each return cancelled the copy that was to replace it. | A sick holder has no claim to its seat. Nor has one that keeps being evicted, since it may not know that it is sick. |
 | A ring of six had a thin member only once. | The view still named the spare as a predecessor. | A predecessor that has deleted its copy may be thin. |
+
+## What an attack and 100,000 seeds found
+
+A reviewer who had not written the code found no wrong answer in the thin voters themselves, but four faults of policy. One wrong
+suspicion ended the wait for a holder. A holder's slow return kept a second dead seat waiting. A member that was paused again and
+again kept its seat for ever, at the cost of endless copying. And a ring with one spare got a thin member only once. A second reviewer
+found a wrong answer: a holder that came home kept the timestamp of a late lock, and let readers pass a committed write.
+
+The first 100,000 seeds then had six failures, none of them a wrong answer.
+
+| seeds | what happened | the mend |
+|--:|---|---|
+| 3 | A site was gone for good. A seat became thin only minutes later, and the wait for the site began again. | The wait counts from when the site went away. |
+| 2 | With a very low bandwidth, the charge for one chunk of a move for balance closed the throttle for five minutes, and a learner never caught up. | That charge is limited to a second's worth. |
+| 1 | The first members restarted just after the founding, and served from time zero. Their history ended when they heard the true time. | A node stores the ring's time with its first view. |
+
+The first form of that last mend shifted the timing of a story, in which a repair then took 101 s. A member that kept restarting was
+being replaced ahead of a fill that was half done. Missing copies now come first.

@@ -16,20 +16,28 @@ fn ring(tuning: Tuning) -> Scenario {
 
 #[test]
 fn a_node_that_is_cut_off_counts_each_request_once() {
-    let mut ring = ring(Tuning { max_requests: 3, ..always_relaying() });
-    let before = ring.events();
-    lose(&mut ring, |_| true);
-    let steps = [get("k"), range("a", "z"), put("k", "v"), get("k"), get("k")];
-    for (client, step) in steps.into_iter().enumerate() {
-        ring.submit(MachineId(0), client, Request::of([step]), SECOND / 2);
-    }
-    ring.run_for(SECOND);
+    use RefusalReason::*;
+    // A direct put can commit without its coordinator, once its prepares have left.
+    let forms = [
+        (always_relaying(), vec![(MaxRequests, 2), (Deadline, 3)]),
+        (Tuning::default(), vec![(MaxRequests, 2), (Deadline, 2), (OutcomeUnknown, 1)]),
+    ];
+    for (tuning, expected) in forms {
+        let mut ring = ring(Tuning { max_requests: 3, ..tuning });
+        let before = ring.events();
+        lose(&mut ring, |_| true);
+        let steps = [get("k"), range("a", "z"), put("k", "v"), get("k"), get("k")];
+        for (client, step) in steps.into_iter().enumerate() {
+            ring.submit(MachineId(0), client, Request::of([step]), SECOND / 2);
+        }
+        ring.run_for(SECOND);
 
-    let after = ring.events();
-    let rises = after.refusals().map(|(reason, count)| (reason, count - before.refused_for(reason)));
-    let counted: Vec<_> = rises.filter(|&(_, count)| count > 0).collect();
-    assert_eq!(counted, [(RefusalReason::MaxRequests, 2), (RefusalReason::Deadline, 3)]);
-    assert_eq!(after.get(Event::RequestShed) - before.get(Event::RequestShed), 2);
+        let after = ring.events();
+        let rises = after.refusals().map(|(reason, count)| (reason, count - before.refused_for(reason)));
+        let counted: Vec<_> = rises.filter(|&(_, count)| count > 0).collect();
+        assert_eq!(counted, expected);
+        assert_eq!(after.get(Event::RequestShed) - before.get(Event::RequestShed), 2);
+    }
 }
 
 #[test]

@@ -6,8 +6,11 @@ use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
-fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
-    let tuning = Tuning { min_segment_bytes: 256, max_direct_writes: 0, ..small_and_forgetful() };
+fn ring_with_groups_apart(is_direct: bool) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
+    let mut tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
+    if !is_direct {
+        tuning.max_direct_writes = 0;
+    }
     let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
     write(&mut ring, MachineId(0), filler);
     let groups_of = |topology: Topology| ["a", "z"].map(|key| topology.group_of(key).machines());
@@ -28,20 +31,21 @@ fn ring_with_groups_apart() -> (Scenario, [Vec<MachineId>; 2], MachineId) {
 
 /// A recovery by a manager that missed the votes hears of them from one other. The far segment cannot
 /// ask for itself, so the transaction records must not be closed before it has been told.
-#[test]
-fn a_recovery_that_finds_a_commit_tells_every_segment() {
+fn recover_a_commit_from_one_witness(is_direct: bool) {
     // The coordinator draws the anchor, so the script is played for both.
     let commits = [0, 1].map(|anchor| {
-        let (mut ring, groups, coordinator) = ring_with_groups_apart();
+        let (mut ring, groups, coordinator) = ring_with_groups_apart(is_direct);
         let [recoverer, witness, _] = groups[anchor][..] else { unreachable!("three replicas") };
         read(&mut ring, coordinator, Span::new("a", "zz"));
         ring.intercept(move |envelope| {
             let is_recovery = envelope.carries(RequestKind::PromiseVotes);
+            let has_votes = carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::Vote]);
+            let is_acceptance = carries_any(envelope, &[ReplyKind::AcceptedVotes, ReplyKind::AcceptedBundle]);
             match (envelope.from, envelope.to) {
                 (_, to) if envelope.carries(RequestKind::Prepare) && to == recoverer => Fate::Hold,
-                (_, to) if envelope.carries(RequestKind::AcceptVotes) && to != witness => Fate::Drop,
+                (_, to) if has_votes && to != witness => Fate::Drop,
                 pair if is_recovery && pair == (recoverer, witness) => Fate::Deliver,
-                _ if is_recovery || envelope.carries(ReplyKind::AcceptedVotes) => Fate::Drop,
+                _ if is_recovery || is_acceptance => Fate::Drop,
                 _ => Fate::Deliver,
             }
         });
@@ -67,18 +71,30 @@ fn a_recovery_that_finds_a_commit_tells_every_segment() {
 }
 
 #[test]
+fn a_recovery_that_finds_a_commit_tells_every_segment() {
+    recover_a_commit_from_one_witness(false);
+}
+
+#[test]
+fn a_recovery_that_finds_a_bundle_of_direct_votes_tells_every_segment() {
+    recover_a_commit_from_one_witness(true);
+}
+
+#[test]
 fn an_empty_range_in_a_transaction_leaves_no_intent_behind() {
-    let (mut ring, _, via) = ring_with_groups_apart();
-    let backwards = Step::Read(Read::of(Span::new("z", "y")));
-    write(&mut ring, via, |attempt| Request::of([backwards.clone(), put("a", attempt.to_string())]));
-    ring.run_for(2 * PROMISE);
-    let reports = ring.running().into_iter().filter_map(|node| ring.report(node));
-    assert_eq!(reports.map(|report| report.intents).sum::<usize>(), 0);
+    for is_direct in [false, true] {
+        let (mut ring, _, via) = ring_with_groups_apart(is_direct);
+        let backwards = Step::Read(Read::of(Span::new("z", "y")));
+        write(&mut ring, via, |attempt| Request::of([backwards.clone(), put("a", attempt.to_string())]));
+        ring.run_for(2 * PROMISE);
+        let reports = ring.running().into_iter().filter_map(|node| ring.report(node));
+        assert_eq!(reports.map(|report| report.intents).sum::<usize>(), 0, "direct: {is_direct}");
+    }
 }
 
 /// The first of its five nodes has just begun to write `a`.
-fn ring_with_a_write_under_way(fate: impl FnMut(&Envelope) -> Fate + 'static) -> Scenario {
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), always_relaying());
+fn ring_with_a_write_under_way(tuning: Tuning, fate: impl FnMut(&Envelope) -> Fate + 'static) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
     ring.settle();
     ring.intercept(fate);
     ring.submit(MachineId(0), 1, Request::of([put("a", "written")]), PROMISE);
@@ -90,17 +106,23 @@ fn ring_with_a_write_under_way(fate: impl FnMut(&Envelope) -> Fate + 'static) ->
 fn a_lost_outcome_does_not_keep_readers_waiting_for_long() {
     let is_outcome =
         |envelope: &Envelope| envelope.from == MachineId(0) && envelope.carries(RequestKind::Decide);
-    let mut ring =
-        ring_with_a_write_under_way(move |it| if is_outcome(it) { Fate::Drop } else { Fate::Deliver });
-    run_until(&mut ring, Event::Committed);
-    let committed = ring.now();
-    assert_eq!(read(&mut ring, MachineId(1), Span::key("a")), ["a"]);
-    assert!(ring.now() - committed < SECOND * 3 / 2);
+    for (tuning, direct_commits) in [(always_relaying(), 0), (Tuning::default(), 1)] {
+        let mut ring =
+            ring_with_a_write_under_way(
+                tuning,
+                move |it| if is_outcome(it) { Fate::Drop } else { Fate::Deliver },
+            );
+        run_until(&mut ring, Event::Committed);
+        assert_eq!(ring.events().get(Event::CommitDirect), direct_commits);
+        let committed = ring.now();
+        assert_eq!(read(&mut ring, MachineId(1), Span::key("a")), ["a"]);
+        assert!(ring.now() - committed < SECOND * 3 / 2);
+    }
 }
 
 #[test]
 fn a_coordinator_that_is_only_slow_keeps_its_commit() {
-    let mut ring = ring_with_a_write_under_way(|it| {
+    let mut ring = ring_with_a_write_under_way(always_relaying(), |it| {
         if it.carries(RequestKind::AcceptVotes) { Fate::Hold } else { Fate::Deliver }
     });
     ring.run_for(2 * SECOND);

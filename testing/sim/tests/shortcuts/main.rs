@@ -106,10 +106,10 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
     })
 }
 
-fn wrong_answer(bug: Bug, is_planted: bool) -> Option<String> {
+fn wrong_answer(bug: Bug, is_planted: bool, at_one_site: bool) -> Option<String> {
     let story = story(bug)?;
     (0..TELLINGS).into_par_iter().find_map_first(|seed| {
-        let verdict = story(Casting::new(seed, is_planted.then_some(bug))).judge();
+        let verdict = story(Casting { seed, bug: is_planted.then_some(bug), at_one_site }).judge();
         verdict.err().map(|violation| format!("{bug}, seed {seed}: {violation}"))
     })
 }
@@ -117,12 +117,26 @@ fn wrong_answer(bug: Bug, is_planted: bool) -> Option<String> {
 #[test]
 fn every_planted_bug_gives_a_wrong_answer() {
     let told = Bug::VARIANTS.iter().filter(|&&bug| story(bug).is_some());
-    let missed: Vec<_> = told.filter(|&&bug| wrong_answer(bug, true).is_none()).collect();
+    let missed: Vec<_> = told.filter(|&&bug| wrong_answer(bug, true, false).is_none()).collect();
     assert!(missed.is_empty(), "their stories do not expose {missed:?}");
 }
 
 #[test]
 fn without_its_bug_every_story_ends_well() {
-    let violations: Vec<_> = Bug::VARIANTS.iter().filter_map(|&bug| wrong_answer(bug, false)).collect();
+    let violations: Vec<_> =
+        Bug::VARIANTS.iter().filter_map(|&bug| wrong_answer(bug, false, false)).collect();
     assert!(violations.is_empty(), "{}", violations.join("\n"));
+}
+
+#[test]
+fn the_stories_of_stamps_hold_at_one_site_too() {
+    for bug in [
+        Bug::StampBeforeLocks,
+        Bug::CutByReadersClock,
+        Bug::CutCoversEverySequencer,
+        Bug::SilenceMeansAborted,
+    ] {
+        assert!(wrong_answer(bug, true, true).is_some(), "its story does not expose {bug}");
+        assert_eq!(wrong_answer(bug, false, true), None);
+    }
 }

@@ -22,11 +22,12 @@ const FAST_BY: Duration = Duration::from_millis(1500);
 pub struct Casting {
     pub seed: u64,
     pub bug: Option<Bug>,
+    pub at_one_site: bool,
 }
 
 impl Casting {
     pub fn new(seed: u64, bug: Option<Bug>) -> Self {
-        Self { seed, bug }
+        Self { seed, bug, at_one_site: false }
     }
 
     /// One group of three, and three spares that never get a seat unless a member leaves.
@@ -80,6 +81,7 @@ impl Casting {
     pub fn ring(self, layout: Layout, tune: impl FnOnce(&mut Tuning)) -> Stage {
         let mut tuning = Tuning { planted_bug: self.bug, ..Tuning::default() };
         tune(&mut tuning);
+        let layout = if self.at_one_site { Layout { sites: &[0], ..layout } } else { layout };
         let (mut ring, rules) = (Scenario::calm(self.seed, layout, tuning), Rules::default());
         if self.bug.is_some() {
             // A broken invariant would end the story before the bug has given its wrong answer.

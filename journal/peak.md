@@ -105,6 +105,34 @@ With both mended, in `df2468b`, two runs had worst seconds of **99.7 and 96.7%**
 the benchmark itself probably sent late. The cause is not known. `edccf63`, run straight afterwards, gave 97.75% at 205 µs, with its worst second at 246. So it is
 probably older than the latest changes, or lies with the host. That is one run each.
 
+## Failures after thin voters and the sequencer
+
+`scripts/fail-under-load` on `3221a6f` and `28a4ea3`, timed alternately. **No run kept every second at 99%, on either commit.** In the first pair the host
+held the cores back for 842 and 519 s, in the second for 2 and 39 s, and in the third for 2 and 1 s. No run had a wrong answer.
+
+| | before | after |
+|---|---|---|
+| on time, with the requests to the struck nodes | 77.4, 99.08, 97.6% | 97.6, 94.1, 97.2% |
+| the worst second, without those | 21.9, 72.0, 82.1% | 65.9, 46.4, 66.9% |
+| edits on time | 81.1, 99.93, 99.93% | 91.8, 98.0, 99.49% |
+| the longest that an edit's key stalled | 2.6, 0.8, 0.4 s | 10.8, 1.6, 0.4 s |
+| server CPU, µs | 263, 225, 257 | 261, 267, 253 |
+| sent between nodes, GB | 55, 60, 60 | 65, 69, 73 |
+| written to the disk, with the load, GiB | 71, 80, 79 | 68, 75, 76 |
+
+The CPU cannot be told apart in three such runs, but nodes send each other about a fifth more, and edits did worse in both of the quieter pairs.
+
+The late seconds are of two kinds. In the first, a few seconds after a fault, the ring refuses requests because the tail's remaining replicas are overloaded.
+The three busiest nodes used 75 to 90% of a core even before the second fault of one traced run. In the second kind, nearly all misses are reads that no node found slow
+(`outside/client_or_network`). These also come at times when nothing fails. The benchmark's own threads falling behind would explain them, but that has not been shown.
+
+Six earlier runs, on two commits in between, had worst seconds of 4 to 80%. Three changes came of them, and the runs above are too noisy to show what each is worth.
+
+- The pace of copies counted only bytes, and the tail's rows are small. It now counts rows too.
+- The [dry run](cold-rows.md) of a copy's chunk repeated all its lookups of history.
+- Moves for balance had come to follow the pace of repairs, which slows down when replies are late. A freshly loaded ring then stayed on its first few nodes, and so stayed
+  overloaded: one run had 34% on time, and was failing before its first fault. On 15 nodes, one seat moved in the first 20 s of traffic. With those moves exempt, 163 did.
+
 ## The other aims
 
 The table above has later figures for failures, overload and the hot article, and [a thousand nodes](thousand-nodes.md#slowness-that-fed-itself) for those.

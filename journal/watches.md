@@ -54,7 +54,9 @@ on time. With only 36 nodes, each replica of the listing's end also had about 28
 **In the simulator.** `torc-sim days ordinary --nodes 400 --seconds 20 --warm-up 8` plays the whole of peak, with one node
 crashing. Work takes no time there, so it shows what the protocol costs in round trips, and not what it costs in CPU. The site had
 99.966% on time without watchers, and 99.958% with 1,000 watchers of recent changes and one of everything. That watcher saw every
-commit within 2 s.
+commit within 2 s. The others saw only 77% within 300 ms, because of the loop that is described below. Since its fix the day has been
+played to its end only on 150 nodes, with their share of peak. There the 1,000 watchers saw 99.96% within 300 ms (p99 170 ms), the
+watcher of everything had a p99 of 1.4 s, and the site had 99.949% on time. The runs on real nodes are from before that fix too.
 
 **Other costs**, on five nodes on one machine, in single runs. Ten thousand watches of quiet keys added 0.15 of a core to the
 whole ring, and a put reached its watcher 5 ms after its acknowledgment, and 12 ms at most in twenty tries. A `DeleteRange` of

@@ -120,3 +120,5 @@ for as long as its silence has lasted, up to 30 s, and any packet from it ends t
 | a power loss, the whole day | 99.44, 99.71, 99.58% | 99.41, 99.74, 99.63% |
 
 It helps a lost site on every seed, and makes no clear difference to the loss of one machine. Neither day meets its target yet.
+
+[A later entry](vanishing-nodes.md) replaces this with alerts, and explains why the simulator shows too few misses.

@@ -75,6 +75,51 @@ A node now goes back to the sequencer as soon as it hears from it, and a transac
 The stalls themselves were not explained. After the power cut, dozens of nodes each stood still once, for 0.2 to 1.3 s, in their first minute. Reads of a cold disk on the node's own
 thread are the likely cause.
 
+## The whole table
+
+This is one run of the release build of `071f429`, which has all of the above. 108 nodes ran on 36 machines of four cores, with TLS, wrong suspicion at 0.5%
+and 216,000 articles, and were offered 22,950 operations a second for 17 minutes. There was no churn besides the faults. A power loss began with cutting the machine off, so that it fell
+silent. **No row meets its target**, and neither do the 20 s without a fault. No answer was wrong, and the three clients' audits were clean.
+
+| fault | on time | worst second | worst 10 s |
+|---|--:|--:|--:|
+| None, for 20 s | 99.73% | 98.73% | 99.60% |
+| A disk of 100 operations a second | 99.81% | 98.97% | 99.37% |
+| The same, on a replica of the busiest range | 99.86% | 98.40% | 99.75% |
+| A machine loses 5% of its packets | 99.88% | 99.31% | 99.76% |
+| The same, on a replica of the busiest range | 99.58% | 98.00% | 99.39% |
+| A machine is paused for 30 s | 99.23% | 88.29% | 98.38% |
+| The same, on a replica of the busiest range | 99.16% | 88.92% | 98.29% |
+| A machine has no power for 30 s | 98.49% | 92.68% | 97.50% |
+| The same, on a replica of the busiest range | 98.97% | 90.90% | 96.54% |
+| Site a is cut off for two minutes | 95.97% | 71.16% | 81.19% |
+| Site b | 98.86% | 82.84% | 90.71% |
+| Site c | 99.22% | 83.04% | 91.81% |
+
+Requests that were sent to the failing machines are left out. The lost sites look like this in more detail, at the other two:
+
+| site | the first 10 s | seconds 14 to 120 | the first 10 s after the healing | the next 20 s |
+|---|--:|--:|--:|--:|
+| a, which is 20 and 40 ms from the others | 88.9% | 97.7% | 81.8% | 94.6% |
+| b | 97.0% | 99.9% | 91.2% | 97.2% |
+| c | 99.5% | 99.9% | 92.1% | 98.7% |
+
+Waiting for dead peers is no longer the main cause. In none of the four minutes in which a machine vanished did the second of the fault itself fall below 97.8%. The worst seconds came
+one to four seconds later, and the misses point to two other things.
+
+**Nodes stand still when views change.** In the worst seconds the commonest cause is time spent in a socket that the node had yet to read, and the logs show thin members being seated just then.
+No node logged a stall of 100 ms in the first two minutes, about 50 did in each minute from the sixth on, and about 100 in the minute of each healing. The nodes counted 3.9 million reads
+of the disk on their own threads, so the likely cause is that a change of view or a catch-up reads rows that are no longer cached. That was not confirmed. It also means that the later rows of the table had a harder
+time than the earlier ones, and that pacing the changes of view was not enough.
+
+**A few machines were slow throughout.** One machine had more than half of the misses in the calm 20 s, and two had 59% of them in the middle of site a's absence. Those were plain
+round trips that took too long. The machines' network is a tunnel that used about one of their four cores, and a read over a majority that is 60 ms away has only 30 ms to spare.
+
+In the simulator, with 54 nodes, a lost site a now has 99.8% in its worst 10 s. So the simulator is even further from real machines than before, because what is left is just what it does not model.
+
+To repeat the run, start the nodes as in [the run on 400 nodes](four-hundred-nodes.md#running-it), with one client at each site. Give each client `--json NAME.json --csv NAME.csv --misses NAME.misses`,
+note each fault in a file as `scripts/fleet/judge --help` describes, and pass that file and the reports to `scripts/fleet/judge`.
+
 ## Smaller causes
 
 - A node forgot after 30 s which segments are hot. So the writers of a returning site took no stamps at first, every reader of the hot

@@ -104,11 +104,11 @@ Requests that were sent to the failing machines are left out. The lost sites loo
 | b | 97.0% | 99.9% | 91.2% | 97.2% |
 | c | 99.5% | 99.9% | 92.1% | 98.7% |
 
-Waiting for dead peers is no longer the main cause. In none of the four minutes in which a machine vanished did the second of the fault itself fall below 97.8%. The worst seconds came
-one to four seconds later, and the misses point to two other things.
+Waiting for dead peers is no longer the main cause. Each time that a machine vanished, the worst second came
+one to three seconds afterwards, and the misses point to two other things.
 
 **Nodes stand still when views change.** In the worst seconds the commonest cause is time spent in a socket that the node had yet to read, and the logs show thin members being seated just then.
-No node logged a stall of 100 ms in the first two minutes, about 50 did in each minute from the sixth on, and about 100 in the minute of each healing. The nodes counted 3.9 million reads
+No node logged a stall of 100 ms in the first two minutes, 40 to 52 did in each of the five minutes with pauses and losses of power, and about 100 in the minute of each healing. Few did in the middle of a cut, when no views changed. The nodes counted 3.9 million reads
 of the disk on their own threads, so the likely cause is that a change of view or a catch-up reads rows that are no longer cached. That was not confirmed. It also means that the later rows of the table had a harder
 time than the earlier ones, and that pacing the changes of view was not enough.
 

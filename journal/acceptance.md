@@ -109,7 +109,29 @@ answer or a lost write. They found these lesser faults:
 | A repair stalled for up to 99 s behind the offer of a restarter's seat. | Mended in `9f8ff32`, on which the recorders have not run. |
 | A kill just after a handoff, with two members away, called for an operator. | [Mended](boot-token.md#kills-in-the-middle-of-a-handoff). |
 
+## The checks after thin voters
+
+These cover thin voters, the sequencer, direct votes, covers, watches and leases.
+
+Drills of 30 minutes with seed 21 passed on `3f9daec`, on 9 nodes with 73 faults and on 100 with 130.
+
+Somebody who had not written the code recorded clients' calls over JSON, and judged them with a checker of their own. It caught all 29
+doctored histories, and found violations in a control run without syncs.
+
+| commit | where | calls | faults | result |
+|---|---|--:|---|---|
+| `3f9daec` | one machine | 2,359,000 | 411 kills, among others | History ended up to 0.1 s early, 38 times. It now has a margin. |
+| `f10c259` | one machine | 2,022,000 | 384 kills and 75 pauses, among others | No violation |
+| `f10c259` | 7 machines | 170,000 | 20 real power cuts, 7 of them of all machines | No violation |
+
+That covered keys, pages, watches, leases, locks, named requests and compaction, on at most 8 nodes with five replicas. It left out gRPC,
+TLS, elections, backups and `torc recover`. A second person read every change to an existing fault test, and restored five that had
+become weaker. Direct votes still lack the matrix of lost, late and doubled packets that stamps have.
+
 ## Seeds
+
+Of seeds 0 to 100,031, [six failed](thin-voters.md#what-an-attack-and-100000-seeds-found) on `3f9daec`. After their mends,
+[three others fail](../docs/known-issues.md#failures) on `f10c259`. None had a wrong answer.
 
 On `9f8ff32`, seeds 0 to 100,019 pass, with twins, crash loops, jumping clocks and garbled writes among the faults. A few commits earlier,
 100,000 others passed without those faults and without stranding, so that the older ones are not thinned out.

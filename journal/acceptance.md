@@ -113,7 +113,7 @@ answer or a lost write. They found these lesser faults:
 
 These cover thin voters, the sequencer, direct votes, covers, watches and leases.
 
-Drills of 30 minutes with seed 21 passed on `3f9daec`, on 9 nodes with 73 faults and on 100 with 130.
+Drills of 30 minutes with seed 21 passed on `3f9daec`, on 9 nodes with 73 faults and on 100 with 130. One on 9 nodes with seed 22 and 79 faults passed on `f10c259`.
 
 Somebody who had not written the code recorded clients' calls over JSON, and judged them with a checker of their own. It caught all 29
 doctored histories, and found violations in a control run without syncs.

@@ -28,8 +28,8 @@ These are one run each of seed 0, so small differences are noise.
 
 | | before | after |
 |---|--:|--:|
-| ordinary day: reads that were late for a second round or a learner's refusal | 80 | 31 |
-| lost site: the same | 842 | about 420 |
+| ordinary day: reads that were late for a second round or a learner's refusal | 80 | 31 to 34 |
+| lost site: the same, without refusals by nodes of the lost site | 745 | 420 |
 | lost site: on time in the worst 10 s | 97.33% | 98.50% |
 
 Pages have 200 ms, and can afford the second round, so they still begin again.

@@ -2,7 +2,7 @@
 # counters. However the script ends, its processes and their data go with it.
 #
 # TORC names the binary, FIRST_PORT the first of the loopback ports, and TMPDIR the disk.
-# TLS=1 gives the ring, and the benchmark, certificates.
+# TLS=1 gives the ring, and the benchmark, certificates. HISTORY=SECONDS shortens the time that old versions are kept.
 
 root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
 torc=${TORC:-${CARGO_TARGET_DIR:-$root/target}/release/torc}
@@ -39,7 +39,8 @@ start_store() {
         [[ ! ${TLS:-} ]] || fail "TLS=1 is only for torc"
         "$root/scripts/etcd-cluster" "$data" "$first_port" >&2 &
     else
-        "$torc" up --nodes "$1" --data "$data" --base-port "$first_port" ${TLS:+--tls} "${@:2}" &
+        "$torc" up --nodes "$1" --data "$data" --base-port "$first_port" ${TLS:+--tls} "${@:2}" \
+            ${HISTORY:+-- --history-secs "$HISTORY"} &
         launcher=$!
         [[ ! ${TLS:-} ]] || use_certificates
     fi
@@ -114,4 +115,31 @@ watch_balance() {
         awk -f "$root/scripts/lib/balance.awk" "$data/earlier-metrics" "$data/metrics"
         mv "$data/metrics" "$data/earlier-metrics"
     done >&2 &
+}
+
+# watch_disk [SECONDS]: in the background, prints what the nodes write and keep, which should level off in a long run.
+# Its lines also gather in $data/disk.
+watch_disk() {
+    local began=$SECONDS
+    while sample_disk "$((SECONDS - began))" >>"$data/disk-samples"; do
+        awk -f "$root/scripts/lib/disk.awk" <(tail -2 "$data/disk-samples") | tee -a "$data/disk"
+        sleep "${1:-30}"
+    done >&2 &
+}
+
+# Prints the same over all the time since watch_disk began.
+sum_up_disk() {
+    cat "$data/disk"
+    echo "in all:"
+    awk -f "$root/scripts/lib/disk.awk" <(sed -n '1p; $p' "$data/disk-samples")
+}
+
+# sample_disk SECOND: one line of NAME=VALUE, with the nodes' metrics summed, the time that the host has held back,
+# and the KiB that the whole machine has written.
+sample_disk() {
+    { sed 's|$|/metrics|' "$endpoints" | xargs "${curl[@]}" --max-time 5 || true; } |
+        awk -v second="$1" -v stolen="$(awk '$1 == "cpu" { print $9 / 100 }' /proc/stat)" \
+            -v machine="$(awk '$1 == "pgpgout" { print $2 }' /proc/vmstat)" '
+            /bytes|disk_sync/ && !/^#/ { sub(/le=/, "le:"); sub(/event=/, "event:"); sum[$1] += $2 }
+            END { for (name in sum) printf "%s=%.3f ", name, sum[name]; print "second=" second, "stolen=" stolen, "machine=" machine }'
 }

@@ -41,6 +41,7 @@ pub struct Disk {
     active: Mutex<ActiveFile>,
     tables: Arc<Tables>,
     sizes: Sizes,
+    pub wal_bytes: AtomicU64,
 }
 
 /// What the node has written since the last sync began.
@@ -88,7 +89,7 @@ impl Disk {
             checkpoint: None,
         };
         let tables = Arc::new(Tables { engine, checkpointed, folder });
-        Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, sizes })
+        Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, sizes, wal_bytes: 0.into() })
     }
 
     pub fn engine(&self) -> &Engine {
@@ -166,7 +167,10 @@ impl Disk {
         active.values.append(&mut unwritten.values);
         active.weight += mem::take(&mut unwritten.weight);
         drop(unwritten);
-        active.wal.append(&mut active.frames)
+        let before = active.wal.offset();
+        active.wal.append(&mut active.frames)?;
+        self.wal_bytes.fetch_add(active.wal.offset() - before, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Waits for the last checkpoint. That holds syncs back, and so the writers, when the engine cannot keep up.

@@ -6,7 +6,9 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::Bytes;
+use rocksdb::properties::ESTIMATE_PENDING_COMPACTION_BYTES;
 use rocksdb::{Cache, ColumnFamily, DB, Error, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
+use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Table, Visitor};
 use torc_wal::{Action, Entry, Lsn};
@@ -46,6 +48,12 @@ impl Engine {
         let mut block_cache = self.block_cache.clone();
         block_cache.set_capacity(0);
         block_cache.set_capacity(BLOCK_CACHE);
+    }
+
+    pub fn pending_compaction_bytes(&self) -> u64 {
+        let of =
+            |&table| self.db.property_int_value_cf(self.family(table), ESTIMATE_PENDING_COMPACTION_BYTES);
+        Table::VARIANTS.iter().filter_map(|table| of(table).ok()?).sum()
     }
 
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {

@@ -20,6 +20,7 @@ use crate::disk::{Disk, Syncer, Unwritten};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
 use crate::loader::{Loader, scan_from_memory};
+use crate::meter::Meter;
 use crate::options::Sizes;
 use crate::span::Span;
 use crate::value_ref::ValueRef;
@@ -88,6 +89,10 @@ impl DiskStore {
             self.disk.folder().forget_former_peers()?;
         }
         Ok(self.disk.folder().former_peers()?)
+    }
+
+    pub fn meter(&self) -> Meter {
+        Meter(self.disk.clone())
     }
 
     pub fn loader(&self) -> Loader {

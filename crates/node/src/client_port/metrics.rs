@@ -42,15 +42,18 @@ fn describe_process(registry: &mut Registry) {
         let seconds = ConstCounter::new(Duration::from(cpu).as_secs_f64());
         registry.register("process_cpu_seconds", "User and system CPU time", seconds);
     }
-    if let Some(bytes) = resident_bytes() {
-        registry.register("process_resident_memory_bytes", "Resident memory", ConstGauge::new(bytes));
+    if let Some(kibibytes) = number_in("/proc/self/status", "VmRSS:") {
+        gauge(registry, "process_resident_memory_bytes", "Resident memory", kibibytes * 1024);
+    }
+    if let Some(bytes) = number_in("/proc/self/io", "write_bytes:") {
+        registry.register("process_disk_written_bytes", "Bytes sent to any disk", ConstCounter::new(bytes));
     }
 }
 
-fn resident_bytes() -> Option<i64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(line.split_whitespace().next()?.parse::<i64>().ok()? * 1024)
+fn number_in(file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix(label))?;
+    line.split_whitespace().next()?.parse().ok()
 }
 
 fn describe_meters(registry: &mut Registry, meters: &Meters) {
@@ -84,7 +87,7 @@ fn describe_refusals(registry: &mut Registry, meters: &Meters, events: &Events) 
 }
 
 fn describe_node(registry: &mut Registry, snapshot: Snapshot) {
-    let Snapshot { report, events, traffic, blocking_reads, requests_in_progress } = snapshot;
+    let Snapshot { report, events, traffic, blocking_reads, store, requests_in_progress } = snapshot;
 
     let by_event = Family::<Labels<1>, Counter>::default();
     for (event, count) in events.iter() {
@@ -100,10 +103,13 @@ fn describe_node(registry: &mut Registry, snapshot: Snapshot) {
         ("peer_bytes_received", "Bytes read from peers", traffic.bytes_received.get()),
         ("peer_connections_opened", "Connections dialled or accepted", traffic.connections_opened.get()),
         ("blocking_reads", "Reads from the disk that held the whole node up", blocking_reads),
+        ("wal_written_bytes", "Bytes written to the write-ahead log", store.wal_bytes),
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }
     gauge(registry, "requests_in_progress", "Client requests not yet answered", requests_in_progress);
+    let help = "What RocksDB has yet to rewrite";
+    gauge(registry, "pending_compaction_bytes", help, store.pending_compaction_bytes);
     describe_place(registry, &report);
 }
 

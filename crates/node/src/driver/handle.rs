@@ -57,6 +57,7 @@ pub struct Snapshot {
     pub events: Events,
     pub traffic: Traffic,
     pub blocking_reads: u64,
+    pub store: torc_storage::Figures,
     pub requests_in_progress: usize,
 }
 

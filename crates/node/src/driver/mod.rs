@@ -30,7 +30,7 @@ use torc_protocol::config::Config;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{Ailment, Report, Vitals};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
-use torc_storage::DiskStore;
+use torc_storage::{DiskStore, Meter};
 
 use crate::expiry;
 use crate::meters::Meters;
@@ -59,6 +59,7 @@ pub struct Driver {
     disk: Disk,
     loads: Loads,
     blocking_reads: Arc<AtomicU64>,
+    store_meter: Meter,
     /// The protocol answers every request, and bounds how many it takes on.
     replies: HashMap<RequestId, Reply>,
     requests_made: u64,
@@ -103,6 +104,7 @@ impl Driver {
         }
         let loads = Loads::new(store.loader(), sender.clone());
         let blocking_reads = store.blocking_reads();
+        let store_meter = store.meter();
         let timer = Timer::new();
         // Clones of one virtual machine may start at the same uptime, so the seed must not come from a clock.
         let seed = getrandom::u64().map_err(io::Error::other)?;
@@ -114,6 +116,7 @@ impl Driver {
             disk,
             loads,
             blocking_reads,
+            store_meter,
             transport,
             packets,
             meters: meters.clone(),
@@ -307,6 +310,7 @@ impl Driver {
             events: self.node.events().clone(),
             traffic: self.transport.traffic.clone(),
             blocking_reads: self.blocking_reads.load(Relaxed),
+            store: self.store_meter.read(),
             requests_in_progress: self.replies.len(),
         }
     }

@@ -178,6 +178,7 @@ impl Participant {
         {
             #[cfg(feature = "invariants")]
             io.facts.committed(&row);
+            io.events.add(Event::BytesCommitted, (row.key.len() + row.value.len()) as u64);
             self.apply(io, replica, &row, source);
         }
     }

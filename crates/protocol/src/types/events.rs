@@ -113,6 +113,8 @@ pub enum Event {
     RecoveredByOperator,
     /// A disk was too stale to be a head start.
     CopiedInFull,
+    /// The keys and values of the commits that this node has applied.
+    BytesCommitted,
     BytesCopied,
     /// Anti-entropy fetched a version.
     #[strum(serialize = "versions_levelled")]

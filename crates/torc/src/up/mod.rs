@@ -41,6 +41,9 @@ pub struct Args {
     /// For a new ring: use TLS, with an authority and an admin's certificate in the folder
     #[arg(long)]
     tls: bool,
+    /// Further options for each `torc node`
+    #[arg(last = true, value_name = "NODE OPTIONS")]
+    node_options: Vec<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -91,6 +94,7 @@ async fn supervise(args: &Args, layout: &Layout, nodes: &mut Vec<NodeProcess>) -
 
 fn node_flags(args: &Args, layout: &Layout, index: usize) -> Vec<String> {
     let mut flags = vec![format!("--suspect-rate={}", args.suspect_rate)];
+    flags.extend_from_slice(&args.node_options);
     if index == 0 && !layout.founded {
         flags.extend(["--found".into(), format!("--replicas={}", args.replicas)]);
     } else {

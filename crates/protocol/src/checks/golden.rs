@@ -1,10 +1,11 @@
-//! Fails when packets or records change and their version does not.
+//! Fails when packets or records change by accident, or in a way that the last release would not understand.
 //!
 //! Postcard's bytes follow from the shapes of the types, so those are what `golden/` records. What is packed
-//! by hand is recorded as an example.
+//! by hand is recorded as an example. `golden/released/` has the same files as of the last release, and some of its
+//! packets. Only `scripts/tag-release` writes there.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs, iter};
 
 use strum::VariantArray;
@@ -14,33 +15,87 @@ use crate::io::Runs;
 use crate::node::Identity;
 use crate::replica::{INDEXED_DELETION, LoggedCeiling, Replica, timeline_key};
 use crate::types::formats::DISK;
-use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, WIRE};
+use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{Intent, Packer, Packet, Retained, TxnRecordRow, Version};
 
 const VERSION: Version =
     Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8, lease: LeaseId::NONE };
 
+fn path_of(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("golden/{name}.txt"))
+}
+
 #[expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
-fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("golden/{name}.txt"));
-    let lines = iter::once(format!("version {version}")).chain(lines);
-    let now = String::from_iter(lines.map(|line| line + "\n"));
-    if env::var_os("TORC_BLESS").is_some() {
-        fs::write(&file, &now).unwrap();
-    }
-    let blessed = fs::read_to_string(&file).unwrap_or_default();
+fn read(name: &str) -> Option<String> {
+    fs::read_to_string(path_of(name)).ok()
+}
+
+#[expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
+fn write(name: &str, text: &str) {
+    fs::write(path_of(name), text).unwrap();
+}
+
+fn differences(before: &str, now: &str) -> String {
     let only_in = |text: &str, other: &str, sign: char| {
         let lines = text.lines().filter(|&line| !other.lines().any(|theirs| theirs == line));
         String::from_iter(lines.map(|line| format!("{sign} {line}\n")))
     };
+    only_in(before, now, '-') + &only_in(now, before, '+')
+}
+
+fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
+    let heading = format!("version {version}\n");
+    let now = String::from_iter(iter::once(heading.clone()).chain(lines.into_iter().map(|line| line + "\n")));
+    if let Some(released) = read(&format!("released/{name}")).filter(|text| text.starts_with(&heading)) {
+        assert!(
+            now == released,
+            "version {version} of the {name} format has been released, and must not change:\n{}\
+             Raise it in types/formats.rs, as docs/upgrades.md says. If only names have changed, change them in \
+             golden/released/{name}.txt too.",
+            differences(&released, &now),
+        );
+    }
+    if env::var_os("TORC_BLESS").is_some() {
+        write(name, &now);
+    }
+    let blessed = read(name).unwrap_or_default();
     assert!(
         now == blessed,
-        "the {name} format has changed:\n{}{}\
-         Unless only names have changed, its version must rise in types/formats.rs, as docs/upgrades.md says.\n\
-         Then run: TORC_BLESS=1 cargo test -p torc-protocol golden",
-        only_in(&blessed, &now, '-'),
-        only_in(&now, &blessed, '+'),
+        "the {name} format has changed:\n{}If that is meant, run: TORC_BLESS=1 cargo test -p torc-protocol golden",
+        differences(&blessed, &now),
     );
+}
+
+/// Each line is a packet in hexadecimal, after a byte with its version.
+fn example_packets() -> String {
+    let line = |packet: Packet| {
+        let mut bytes = vec![WIRE.newest];
+        packet.encode(WIRE.newest, &mut bytes);
+        String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n"
+    };
+    Shapes::default().examples().into_iter().map(line).collect()
+}
+
+#[test]
+fn the_last_releases_packets_are_still_read_and_written() {
+    if env::var_os("TORC_RECORD").is_some() {
+        write("released/packets", &example_packets());
+    }
+    // Until there is a release, the present packets stand in for its.
+    for line in read("released/packets").unwrap_or_else(example_packets).lines() {
+        let byte_at = |at: usize| u8::from_str_radix(&line[at..at + 2], 16).unwrap();
+        let version = byte_at(0);
+        let bytes = Vec::from_iter((2..line.len()).step_by(2).map(byte_at));
+        assert!(
+            (WIRE.oldest..=WIRE.newest).contains(&version),
+            "the last release speaks wire version {version}"
+        );
+
+        let packet = Packet::decode(version, &bytes).unwrap_or_else(|| panic!("cannot read {line}"));
+        let mut again = Vec::new();
+        packet.encode(version, &mut again);
+        assert!(again == bytes, "the last release wrote {line} for {packet:?}");
+    }
 }
 
 #[test]

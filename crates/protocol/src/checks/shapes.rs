@@ -24,16 +24,27 @@ pub struct Shapes {
 
 impl Shapes {
     pub fn with<T: DeserializeOwned>(mut self) -> Self {
+        self.examples::<T>();
+        self
+    }
+
+    /// A few values that between them have every shape that is new.
+    pub fn examples<T: DeserializeOwned>(&mut self) -> Vec<T> {
+        let mut examples = Vec::new();
         for _ in 0..ROUNDS {
-            T::deserialize(&mut self).unwrap();
+            let known = self.lines.len();
+            let value = T::deserialize(&mut *self).unwrap();
             self.line.clear();
+            if self.lines.len() > known {
+                examples.push(value);
+            }
         }
         assert!(
             self.choices.values().all(|(chosen, all)| chosen >= all),
             "too few rounds: {:?}",
             self.choices
         );
-        self
+        examples
     }
 
     pub fn into_lines(self) -> impl Iterator<Item = String> {

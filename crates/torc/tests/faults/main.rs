@@ -4,7 +4,6 @@ mod covers;
 mod crash;
 mod disk;
 mod peer_port;
-mod receipts;
 mod recover;
 mod sick;
 mod signals;
@@ -13,4 +12,5 @@ mod slow_requests;
 mod support;
 mod thin;
 mod transitions;
-mod upgrade;
+
+use support::receipts;

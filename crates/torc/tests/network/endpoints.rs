@@ -1,9 +1,9 @@
 //! Commands take several endpoints, and get by while some of them are of no use.
 
 use crate::forwarder::public_address;
-use crate::receipts::Receipts;
 use crate::run;
 use crate::support::fleet::Fleet;
+use crate::support::receipts::Receipts;
 use crate::support::torc;
 
 #[tokio::test]

@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use nix::sys::signal::Signal;
 
 use crate::forwarder::{Forwarder, public_address};
-use crate::receipts::Receipts;
 use crate::support::fleet::{Fleet, eventually};
+use crate::support::receipts::Receipts;
 use crate::support::torc;
 use crate::{await_node_at, health, run};
 

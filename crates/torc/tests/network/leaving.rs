@@ -6,9 +6,9 @@ use std::path::Path;
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use crate::receipts::Receipts;
 use crate::support::client::{Client, Transport, put};
 use crate::support::fleet::{Fleet, eventually};
+use crate::support::receipts::Receipts;
 use crate::support::torc;
 use crate::{await_node_at, run};
 

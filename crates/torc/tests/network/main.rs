@@ -5,9 +5,6 @@ mod forwarded;
 mod forwarder;
 mod leaving;
 mod names;
-#[allow(dead_code, reason = "the fault tests use the rest of it")]
-#[path = "../faults/receipts.rs"]
-mod receipts;
 #[path = "../support/mod.rs"]
 mod support;
 

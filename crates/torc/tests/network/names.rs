@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use nix::sys::signal::Signal;
 
 use crate::forwarder::{Forwarder, public_address};
-use crate::receipts::Receipts;
 use crate::support::fleet::{Fleet, fresh_loopback_ip};
+use crate::support::receipts::Receipts;
 use crate::support::torc_with_hosts;
 use crate::{await_node_at, run};
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
-use std::process::{Child, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
@@ -48,13 +48,17 @@ impl Fleet {
     }
 
     pub async fn found_with(nodes: usize, options: &[&str]) -> Self {
+        Self::without_nodes(options).grow_to(nodes).await
+    }
+
+    pub fn without_nodes(options: &[&str]) -> Self {
         let options = options.iter().map(ToString::to_string).collect();
-        Self { nodes: Vec::new(), options, folder: TempDir::new().unwrap() }.grow_to(nodes).await
+        Self { nodes: Vec::new(), options, folder: TempDir::new().unwrap() }
     }
 
     /// The nodes are invited as `node0`, `node1` ... and join with nothing but that file.
     pub async fn found_with_tls(nodes: usize) -> Self {
-        let fleet = Self { nodes: Vec::new(), options: Vec::new(), folder: TempDir::new().unwrap() };
+        let fleet = Self::without_nodes(&[]);
         fleet.authority("create");
         fleet.grow_to(nodes).await
     }
@@ -99,6 +103,7 @@ impl Fleet {
             client: (ip, port + 1).into(),
             data: self.folder.path().join(format!("node{number}")),
             invitation: self.folder.path().join(format!("node{number}.invitation")),
+            program: None,
             preload: None,
             hosts: None,
             process: None,
@@ -199,6 +204,8 @@ pub struct Node {
     pub data: PathBuf,
     /// Exists only in a fleet with TLS.
     pub invitation: PathBuf,
+    /// A binary that its next runs use in place of the one that was built.
+    pub program: Option<PathBuf>,
     /// A library that its next runs load first.
     pub preload: Option<PathBuf>,
     /// A file that its next runs see as /etc/hosts.
@@ -222,7 +229,10 @@ impl Node {
     pub fn start(&mut self, options: &[String]) {
         assert!(self.process.is_none(), "node{} is running already", self.number);
         let log = File::options().create(true).append(true).open(self.data.with_extension("log")).unwrap();
-        let mut command = self.hosts.as_deref().map_or_else(torc, torc_with_hosts);
+        let mut command = match &self.program {
+            Some(program) => Command::new(program),
+            None => self.hosts.as_deref().map_or_else(torc, torc_with_hosts),
+        };
         command.arg("node").arg("--data").arg(&self.data).args(options);
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         command.arg(format!("--host=node{}", self.number)).stdin(Stdio::null()).stderr(log);

@@ -4,6 +4,7 @@
 
 pub mod client;
 pub mod fleet;
+pub mod receipts;
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};

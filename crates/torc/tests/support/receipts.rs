@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tokio::task::JoinSet;
 
-use crate::support::client::{Client, Request, Transport, entries_of, everything, put, revision_of};
-use crate::support::fleet::{Fleet, eventually};
+use super::client::{Client, Request, Transport, entries_of, everything, put, revision_of};
+use super::fleet::{Fleet, eventually};
 
 /// The revision at which each key was acknowledged. Each is written once, with itself as its value.
 #[derive(Clone, Default)]

@@ -5,14 +5,9 @@ use std::net::{TcpListener, TcpStream};
 
 use nix::sys::signal::Signal;
 
-use crate::receipts::Receipts;
-use crate::support::fleet::{Fleet, Node, eventually};
-use crate::support::torc;
-
-fn is_safe_to_stop(node: &Node, wait_secs: u32) -> bool {
-    let flags = [format!("--endpoint={}", node.client), format!("--wait-secs={wait_secs}")];
-    torc().arg("safe-to-stop").args(flags).output().unwrap().status.success()
-}
+use crate::is_safe_to_stop;
+use crate::support::fleet::{Fleet, eventually};
+use crate::support::receipts::Receipts;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn nodes_restart_in_turn_under_load_each_when_it_is_safe() {

@@ -73,6 +73,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Backups](backup.md) | A hold on the past that every packet repeats, and a restore that can put one prefix back |
 | [Rolling restarts](rolling-restarts.md) | Agreeing on a version without a round trip, and what a restart costs |
 | [Packages and joining](joining.md) | What a release holds, what `torc join` does, and why a node must name its site |
+| [A newcomer's trial](newcomer.md) | From the package to a node behind a router, undoing a bot, and what tripped them |
 | [The project's checks](checks.md) | Pinning Rust without a toolchain file, and keeping RocksDB from being compiled twice |
 | [Refusals](refusals.md) | Counting each by its reason, and which controls the random runs never reach |
 | [Reporting what a node decides](transitions.md) | Why decisions are outputs of the core, and why two nodes report one eviction |

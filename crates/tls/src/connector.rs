@@ -42,7 +42,7 @@ impl Flags {
             Ok(chain)
         };
         let secret = |text: &str| PrivateKeyDer::from_pem_slice(text.as_bytes()).context("it holds no key");
-        Connector::with(&match (&self.cacert, &self.cert, &self.key) {
+        let credentials = match (&self.cacert, &self.cert, &self.key) {
             (None, None, None) => return Ok(Connector::default()),
             (None, Some(invitation), None) => Invitation::read(invitation)
                 .context("--cert needs --cacert and --key, unless it is an invitation")?
@@ -53,7 +53,9 @@ impl Flags {
                 files::read(key, secret)?,
             ),
             _ => bail!("give --cacert, --cert and --key together"),
-        })
+        };
+        // Some of the files may have been named by the environment, and long forgotten.
+        Connector::with(&credentials).with_context(|| format!("cannot use {}", self.arguments().join(" ")))
     }
 
     /// As they are typed, for torc's commands and for `etcdctl` alike.

@@ -63,7 +63,11 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
             .collect()
     };
     let Some(ring_config) = topology.nodes[0].ring_config else {
-        return only("This node has not reached its ring yet. Its log may say why. Check the addresses that it joins, and the firewall.".into());
+        return only(
+            "This node has not reached its ring yet. Its log may say why. Check the addresses that it joins, and the \
+             firewall. If the ring is new, one of its nodes has to found it."
+                .into(),
+        );
     };
     let (nodes, replicas) = (topology.nodes.len(), usize::from(ring_config.replicas));
     if topology.segments.is_empty() && topology.silent.is_empty() && nodes < replicas {

@@ -98,6 +98,9 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
                 authority.invite(name, terms.valid_for, &join, site.as_deref(), &file)?;
                 println!("{}", file.display());
             }
+            if join.is_empty() {
+                eprintln!("warning: without --join, this renews a node but is of no use to `torc join`");
+            }
         }
         Action::Certify { terms, role, prefix, read_prefix } => {
             let is_limited = !prefix.is_empty();

@@ -22,9 +22,12 @@ pub struct Entrance {
 }
 
 /// Takes what `etcdctl` takes. The certificates decide about TLS, so a scheme means nothing.
-pub fn endpoint(text: &str) -> anyhow::Result<String> {
+pub fn endpoint(text: &str) -> Result<String, &'static str> {
     let address = text.split_once("://").map_or(text, |(_, address)| address).trim_end_matches('/');
-    Ok(address.parse::<Address>()?.to_string())
+    let address = address.parse::<Address>().map(|address| address.to_string());
+    address.map_err(
+        |_| "it must be HOST:PORT with a node's client port, such as db.example.org:2379 or [::1]:2379",
+    )
 }
 
 pub fn replicas(text: &str) -> Result<u8, &'static str> {

@@ -42,6 +42,8 @@ fn wrong_flags() {
         ("status --endpoint 127.0.0.1:1", "no torc node answers"),
         ("status --endpoint http://localhost:1/", "no torc node answers at localhost:1:"),
         ("status --endpoint localhost", "HOST:PORT"),
+        ("restore . --until 15:30", "a date and a time in UTC"),
+        ("backup file --keep 30d", "--follow"),
     ] {
         assert_refused(dir.path(), line, complaint);
     }

@@ -61,7 +61,8 @@ impl TokenFile {
         if fstatfs(&file)?.filesystem_type() != TMPFS_MAGIC {
             return Err(io::Error::other(format!("{MEMORY} is not in memory")));
         }
-        file.try_lock()?;
+        file.try_lock()
+            .map_err(|_| io::Error::other("a node whose data folder has the same path holds it"))?;
         Ok(file)
     }
 

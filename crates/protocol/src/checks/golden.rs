@@ -4,6 +4,8 @@
 //! by hand is recorded as an example. `golden/released/` has the same files as of the last release, and some of its
 //! packets. Only `scripts/tag-release` writes there.
 
+#![expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{env, fs, iter};
@@ -25,12 +27,10 @@ fn path_of(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("golden/{name}.txt"))
 }
 
-#[expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
 fn read(name: &str) -> Option<String> {
     fs::read_to_string(path_of(name)).ok()
 }
 
-#[expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
 fn write(name: &str, text: &str) {
     fs::write(path_of(name), text).unwrap();
 }

@@ -18,7 +18,7 @@ use crate::confirm::confirm;
 const ADVICE: &str =
     "--missing-only adds just the keys that it lacks, and --overwrite makes it like the backup";
 const STOPPED: &str = "stopped, perhaps with a part of the keys restored; \
-    to go on, run it again with --missing-only or --overwrite";
+    once the following is mended, run it again with --missing-only or --overwrite";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::statvfs::statvfs;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::sleep;
@@ -139,6 +140,8 @@ pub async fn run(args: Args) -> Result<()> {
         settings.host
     );
     println!("Its settings are in {}, and its data in {}.", layout.settings.display(), layout.data.display());
+    warn_of_another_site(site, &invitation);
+    warn_of_too_little_room(args.max_data_gib, &layout.data);
 
     let command = format!("torc node --config {}", layout.settings.display());
     if args.dir.is_some() {
@@ -156,6 +159,29 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A misspelt site would count as one of its own.
+fn warn_of_another_site(site: &str, invitation: &Invitation) {
+    if let Some(invited_to) = invitation.site.as_deref().filter(|&its| its != site) {
+        eprintln!(
+            "warning: the invitation is for the site {invited_to}. Unless the operator has asked for {site}, run this \
+             again with --replace and without --site."
+        );
+    }
+}
+
+/// The rule is only one of thumb, and what a node holds already would have to be counted as free.
+fn warn_of_too_little_room(max_data_gib: Option<u64>, data: &Path) {
+    let (Some(quota), Ok(disk)) = (max_data_gib, statvfs(data)) else { return };
+    let free = (disk.blocks_available() * disk.fragment_size()) >> 30;
+    let needed = 2 * quota + 2;
+    if free < needed && !torc_node::has_data(data) {
+        eprintln!(
+            "warning: --max-data-gib {quota} needs {needed} GiB, but the disk has {free} GiB free. Make room, or run \
+             this again with --replace and a smaller number."
+        );
+    }
 }
 
 async fn await_health(invitation: &Invitation, node: SocketAddr, timeout: Duration) -> Result<()> {

@@ -20,8 +20,16 @@ pub fn check_ports(addresses: &Addresses) -> Result<()> {
 
 pub async fn address_to_advertise(addresses: &Addresses) -> Result<Address> {
     let seed = first_usable_seed(addresses).await?;
+    let ensure_beyond_loopback = |address: SocketAddr, flag: &str| {
+        ensure!(
+            !address.ip().is_loopback() || seed.ip().is_loopback(),
+            "{flag} is the loopback address {address}, which the ring's node at {seed} cannot reach"
+        );
+        Ok(())
+    };
+    ensure_beyond_loopback(addresses.listen, "--listen")?;
     if let Some(address) = &addresses.advertise {
-        addresses.resolve_peer(address).await?;
+        ensure_beyond_loopback(addresses.resolve_peer(address).await?[0], "--advertise")?;
         return Ok(address.clone());
     }
     // Connecting a UDP socket sends nothing. It only has the kernel choose the address that packets would leave from.

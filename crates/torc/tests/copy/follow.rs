@@ -142,6 +142,7 @@ async fn a_time_of_day_can_be_restored_and_a_gap_or_damage_is_never_passed_over(
     for (arguments, complaint) in [
         (&["restore", folder, "--check", "--until=2001-01-01 00:00:00"][..], "can be restored to any moment"),
         (&["restore", folder, "--check", "--until=2201-01-01 00:00:00"], "does not reach that moment"),
+        (&["restore", folder, "--check", "--until=2201-01-01 00:00:00"], "try again when"),
         (&["restore", "/dev/null", "--until-revision=5"], "only one moment"),
         (&["backup", folder, "--follow"], "it has backups of the keys that begin with \"page\""),
         (&["backup", "-", "--follow"], "needs a folder"),
@@ -213,4 +214,36 @@ async fn a_follower_that_comes_back_too_late_says_so_and_begins_again() {
         "saved"
     );
     assert_eq!(restored(node, folder, &[]).await.unwrap()[&b"page"[..]], "latest");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_files_are_deleted_and_all_that_is_to_be_kept_comes_back() {
+    const KEPT_MICROS: i64 = 3_000_000;
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = &temporary.path().display().to_string();
+    fs::write(temporary.path().join("notes.txt"), "").unwrap();
+    let model = Model::default();
+    let writers = model.start_writers(&ring.endpoints, &["a/"]);
+    let follower = follow(node, folder, &["--full-every=1s", "--keep=3s"]);
+    await_file(folder, "changes", 1).await;
+    let oldest = || ["full", "changes"].map(|kind| files(folder, kind).into_iter().next());
+    await_file(folder, "full", 1).await;
+    let first = oldest();
+    eventually(async || {
+        let are_gone = oldest().iter().zip(&first).all(|(now, then)| now > then);
+        are_gone.then_some(()).ok_or(format!("{first:?} are still there"))
+    })
+    .await;
+    writers.stop().await;
+    await_file(folder, "changes", model.last_revision().max(last_revision(folder, "full"))).await;
+    assert!(!stop(follower).await.contains("warning"));
+
+    assert_eq!(files(folder, "notes"), ["notes.txt"]);
+    let edge = last_revision(folder, "full") - KEPT_MICROS;
+    for revision in [edge, model.last_revision().max(edge)] {
+        let contents = restored(node, folder, &[&format!("--until-revision={revision}")]).await.unwrap();
+        assert!(contents == model.at(revision), "at {revision}");
+    }
 }

@@ -42,13 +42,14 @@ fn join_on_free_ports() -> String {
 fn bad_input_changes_nothing() {
     let folder = invitations(&[
         "good --site north --join 127.0.0.1:1",
+        "distant --site north --join 192.0.2.1:2380",
         "siteless --join 127.0.0.1:1",
         "seedless --site north",
         "expired --site north --join 127.0.0.1:1 --valid-for 0s",
     ]);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let taken = listener.local_addr().unwrap();
-    let join = join_on_free_ports();
+    let (join, port) = (join_on_free_ports(), free_ports(2));
     for (line, complaint) in [
         (format!("{join} missing"), "cannot use missing"),
         (format!("{join} torc-authority/ca.crt"), "not an invitation"),
@@ -59,6 +60,14 @@ fn bad_input_changes_nothing() {
         (format!("{join} good.invitation --advertise [::1]:2380"), "IPv6"),
         (format!("{join} good.invitation --advertise localhost"), "HOST:PORT"),
         (format!("{join} good.invitation --max-data-gib 0"), "--max-data-gib"),
+        (format!("{join} distant.invitation"), "--listen is the loopback address"),
+        (
+            format!(
+                "join distant.invitation --dir home --advertise 127.0.0.1:1 --listen 0.0.0.0:{port} --client 0.0.0.0:{}",
+                port + 1
+            ),
+            "--advertise is the loopback address",
+        ),
         (format!("join good.invitation --dir home --listen {taken}"), "cannot listen"),
         (
             "node --invitation siteless.invitation --data home --listen 127.0.0.1:0 --client 127.0.0.1:0"
@@ -70,6 +79,21 @@ fn bad_input_changes_nothing() {
         assert_refused(folder.path(), &line, complaint);
         assert!(!folder.path().join("home").exists(), "torc {line} left something behind");
     }
+}
+
+#[test]
+fn what_is_allowed_but_probably_a_mistake_gets_a_warning() {
+    let folder = invitations(&["alice --site north --join 127.0.0.1:1"]);
+    let join = format!("{} alice.invitation --replace", join_on_free_ports());
+    let warnings = |line: &str| {
+        let output = torc_in(folder.path(), line).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_eq!(warnings(&format!("{join} --site north")), "");
+    assert!(warnings(&format!("{join} --site nroth")).contains("is for the site north"));
+    assert!(warnings(&format!("{join} --max-data-gib 1000000")).contains("needs 2000002 GiB"));
+    assert!(warnings("authority invite bob --site north").contains("without --join"));
 }
 
 #[test]

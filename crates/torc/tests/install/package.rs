@@ -52,6 +52,7 @@ async fn a_node_from_the_package_takes_over_data() {
     for (file, text) in [
         ("lib/systemd/system/torc.service", "RestartPreventExitStatus=3"),
         ("usr/share/torc/torc.toml", "max-data-gib"),
+        ("usr/share/torc/grafana.json", "panels"),
         ("usr/share/bash-completion/completions/torc", "--advertise"),
         ("usr/share/zsh/vendor-completions/_torc", "--advertise"),
         ("usr/share/fish/vendor_completions.d/torc.fish", "advertise"),

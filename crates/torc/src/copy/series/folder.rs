@@ -81,6 +81,16 @@ impl Folder {
     pub fn reach_of(&self, full: &Full) -> i64 {
         self.chain_from(full.origin.revision).last().map_or(full.origin.revision, |file| file.until)
     }
+
+    /// The files that no restore to `revision` or later needs. Full backups come first, so that deleting in this
+    /// order never leaves one without its changes.
+    pub fn not_needed_from(&self, revision: i64) -> Vec<&Path> {
+        let Some(base) = self.fulls.iter().rposition(|full| full.origin.revision <= revision) else {
+            return Vec::new();
+        };
+        let changes = self.changes.iter().filter(|file| file.until <= self.fulls[base].origin.revision);
+        self.fulls[..base].iter().map(|full| &*full.path).chain(changes.map(|file| &*file.path)).collect()
+    }
 }
 
 impl Full {
@@ -96,5 +106,34 @@ impl Changes {
         let reader = EditReader::begin(BufReader::new(File::open(&self.path)?))?;
         ensure!(reader.origin.revision == self.after, "it does not begin where its name says");
         Ok(reader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copy::selection::EVERY_KEY;
+
+    #[test]
+    fn a_moment_needs_the_last_full_backup_before_it_and_all_changes_from_there() {
+        let full = |revision| Full {
+            path: format!("{revision}").into(),
+            origin: Origin { ring: 1, revision, unix_seconds: 0 },
+            range: EVERY_KEY,
+        };
+        let changes = |(after, until)| Changes { path: format!("{after}-{until}").into(), after, until };
+        let folder = Folder {
+            fulls: [10, 20, 30].map(full).into(),
+            changes: [(10, 15), (15, 22), (22, 30), (30, 35)].map(changes).into(),
+        };
+        for (revision, files) in [
+            (5, &[][..]),
+            (19, &[]),
+            (20, &["10", "10-15"]),
+            (29, &["10", "10-15"]),
+            (99, &["10", "20", "10-15", "15-22", "22-30"]),
+        ] {
+            assert_eq!(folder.not_needed_from(revision), Vec::from_iter(files.iter().map(Path::new)));
+        }
     }
 }

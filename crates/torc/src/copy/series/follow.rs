@@ -35,6 +35,10 @@ pub struct Args {
     /// With --follow, how often another full backup is taken, so that a restore has fewer changes to go through
     #[arg(long, value_name = "TIME", default_value = "1d", value_parser = humantime::parse_duration, requires = "follow")]
     full_every: Duration,
+    /// With --follow, how far back a restore must be able to go, such as 30d. Files that only an earlier moment needs
+    /// are deleted after each full backup [default: delete nothing]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, requires = "follow")]
+    keep: Option<Duration>,
 }
 
 struct Follower<'a> {
@@ -153,11 +157,29 @@ impl Follower<'_> {
             let draft = Draft::in_folder(path)?;
             let summary =
                 snapshot.copy(ring, full, draft.file()?).await.context("no full backup was made")?;
-            let path = full_path(path, summary.revision);
-            draft.keep_as(&path)?;
-            println!("{} has {} as of revision {}.", path.display(), summary.tally, summary.revision);
+            let file = full_path(path, summary.revision);
+            draft.keep_as(&file)?;
+            println!("{} has {} as of revision {}.", file.display(), summary.tally, summary.revision);
+            // Going on with the backup matters more than the room.
+            if let Some(Err(error)) = args.keep.map(|keep| forget(path, summary.revision, keep)) {
+                eprintln!("warning: {error:#}");
+            }
         }
     }
+}
+
+/// Goes by revisions, which count the ring's microseconds, so that a wrong clock on this machine deletes nothing early.
+fn forget(path: &Path, newest: i64, keep: Duration) -> Result<()> {
+    let oldest = newest.saturating_sub(keep.as_micros().try_into().unwrap_or(i64::MAX));
+    let folder = Folder::list(path)?;
+    let files = folder.not_needed_from(oldest);
+    for file in &files {
+        fs::remove_file(file).with_context(|| format!("cannot delete {}", file.display()))?;
+    }
+    if !files.is_empty() {
+        println!("Deleted the files that only moments before revision {oldest} needed.");
+    }
+    Ok(())
 }
 
 /// Makes the folder if need be, locks it, and removes what a killed run has left unfinished.

@@ -12,19 +12,33 @@ use super::folder::{Changes, Folder, Full};
 use super::overlay::Overlay;
 use crate::copy::archive::{ClockReading, Edit, EditsSummary};
 
+const NOT_SAVED_YET: &str = "\nIf that moment has only just passed, try again when `torc backup --follow` has saved \
+    its changes, which it does once a minute by default.";
+
 #[derive(clap::Args)]
 pub struct Moment {
     /// Restore a folder as of this time in UTC, such as "2027-01-04 15:30:00" [default: as late as it can]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    #[arg(long, value_name = "TIME", value_parser = time_in_utc)]
     until: Option<SystemTime>,
     /// Restore a folder as of this revision, with the writes at it
     #[arg(long, value_name = "REVISION", conflicts_with = "until")]
     until_revision: Option<i64>,
 }
 
+fn time_in_utc(text: &str) -> Result<SystemTime, &'static str> {
+    humantime::parse_rfc3339_weak(text).map_err(
+        |_| r#"it must be a date and a time in UTC, with its seconds, such as "2027-01-04 15:30:00""#,
+    )
+}
+
 impl Moment {
     pub fn is_given(&self) -> bool {
         self.until.is_some() || self.until_revision.is_some()
+    }
+
+    fn is_after(&self, full: &Full) -> bool {
+        let taken = UNIX_EPOCH + Duration::from_secs(full.origin.unix_seconds);
+        self.until > Some(taken) || self.until_revision > Some(full.origin.revision)
     }
 }
 
@@ -51,7 +65,8 @@ impl Past {
         {
             return Ok(Self { folder, base, revision });
         }
-        bail!("{} does not reach that moment.\n{}", path.display(), describe(&folder)?)
+        let advice = if folder.fulls.iter().all(|full| moment.is_after(full)) { NOT_SAVED_YET } else { "" };
+        bail!("{} does not reach that moment.\n{}{advice}", path.display(), describe(&folder)?)
     }
 
     pub fn full_backup(&self) -> PathBuf {

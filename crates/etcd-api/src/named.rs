@@ -25,7 +25,7 @@ fn parse(header: &str) -> Option<Name> {
         return None;
     }
     let label = Bytes::copy_from_slice(label.as_bytes());
-    Some(Name { lease: LeaseId(lease.parse().ok()?), label, sequence: sequence.parse().ok()? })
+    Some(Name { lease: LeaseId(lease.parse().ok()?), label: label.into(), sequence: sequence.parse().ok()? })
 }
 
 /// The same whether the call came as gRPC or as JSON. The hash must resist collisions, because a recorded outcome is

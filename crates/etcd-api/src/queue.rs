@@ -117,8 +117,8 @@ async fn wait(
 pub fn waiters_of(name: &[u8]) -> pb::RangeRequest {
     let KeyRange { start, end } = prefix_range(&[name, b"/"].concat());
     pb::RangeRequest {
-        key: start,
-        range_end: end.key().cloned().expect("the prefix ends in a slash"),
+        key: start.into(),
+        range_end: end.key().cloned().expect("the prefix ends in a slash").into(),
         sort_target: SortTarget::Create.into(),
         sort_order: SortOrder::Ascend.into(),
         ..Default::default()

@@ -1,6 +1,5 @@
 //! Which keys a client may read and write. Every call that names keys is judged here before it runs.
 
-use bytes::Bytes;
 use torc_protocol::api::{Operation, Transaction};
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::reserved::escape_range;
@@ -40,7 +39,7 @@ impl Rights {
 
     /// Judges both branches, so that the verdict tells nothing about the data. A compare counts as a read.
     pub fn allow(&self, transaction: &Transaction) -> bool {
-        let is_writable = |key: &Bytes| self.writable.iter().any(|allowed| allowed.contains(key));
+        let is_writable = |key: &[u8]| self.writable.iter().any(|allowed| allowed.contains(key));
         let is_allowed = |operation: &Operation| match operation {
             Operation::Read(read) => self.may_read(&read.range),
             Operation::Put { key, .. } | Operation::Update { key, .. } => is_writable(key),

@@ -98,7 +98,7 @@ pub(crate) fn delete(key: &Key) -> Operation {
 
 /// The key that an entry in the list of a lease's keys stands for.
 pub(crate) fn attached_key(id: LeaseId, attachment: &Entry) -> Key {
-    attachment.key.slice(id.attachments().start.len()..)
+    Key::copy_from_slice(&attachment.key[id.attachments().start.len()..])
 }
 
 fn id_in(key: &Key) -> LeaseId {
@@ -126,7 +126,7 @@ mod tests {
             Renewal::put(Renewal::key(ttl, LeaseId(7)), ttl),
         ];
         let shown = rows.map(|row| match row {
-            Operation::Put { key, value } => [key, value].join(&b'='),
+            Operation::Put { key, value } => [key.into(), value].join(&b'='),
             _ => unreachable!(),
         });
         assert_eq!(shown[0], b"\0\0lease/\0\0\0\0\0\0\0\x07=\x05\x01\x01a\0\x01b");

@@ -32,7 +32,8 @@ async fn requests_at_the_limits_are_served() {
     for (transport, filler) in TRANSPORTS.into_iter().zip(*b"xy") {
         let (key, value) = (vec![filler; MAX_KEY_BYTES], vec![filler; MAX_VALUE_BYTES]);
         writer.call(transport, &put(key.clone(), value.clone())).await.unwrap();
-        let read = pb::RangeRequest { range_end: successor(&key), key: key.into(), ..Default::default() };
+        let read =
+            pb::RangeRequest { range_end: successor(&key).into(), key: key.into(), ..Default::default() };
         let stored = entries_of(&reader.call(transport, &Request::RequestRange(read)).await.unwrap());
         assert!(stored.len() == 1 && stored[0].value == value);
 

@@ -49,7 +49,7 @@ async fn page_between_writes(twins: &mut Twins, generator: &mut Generator, order
         let last = entries_of(&page).pop().unwrap().key;
         match order {
             SortOrder::Descend => read.range_end = last,
-            _ => read.key = successor(&last),
+            _ => read.key = successor(&last).into(),
         }
         page = twins.read_as_of(&first, &read).await.etcd;
     }

@@ -7,12 +7,13 @@ use std::ops::Bound;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub type Key = Bytes;
+pub use super::key::Key;
+
 pub type Value = Bytes;
 
 /// The smallest key that is greater than `key`.
 pub fn successor(key: &[u8]) -> Key {
-    [key, &[0]].concat().into()
+    Key::joined(key, &[0])
 }
 
 /// All the keys that begin with `prefix`.
@@ -21,7 +22,7 @@ pub fn prefix_range(prefix: &[u8]) -> KeyRange {
         Some(last) => End::Before([&prefix[..last], &[prefix[last] + 1]].concat().into()),
         None => End::Open,
     };
-    KeyRange { start: Bytes::copy_from_slice(prefix), end }
+    KeyRange { start: Key::copy_from_slice(prefix), end }
 }
 
 const HIGH_BYTES: &[u8] = &[u8::MAX; 8];
@@ -61,16 +62,15 @@ pub struct KeyRange {
 }
 
 impl KeyRange {
-    pub const ALL: KeyRange = KeyRange { start: Bytes::new(), end: End::Open };
-    pub const NONE: KeyRange = KeyRange { start: Bytes::new(), end: End::Before(Bytes::new()) };
+    pub const ALL: KeyRange = KeyRange { start: Key::new(), end: End::Open };
+    pub const NONE: KeyRange = KeyRange { start: Key::new(), end: End::Before(Key::new()) };
 
     pub fn new(start: impl Into<Key>, end: impl Into<Key>) -> Self {
         Self { start: start.into(), end: End::Before(end.into()) }
     }
 
     pub fn single(key: &[u8]) -> Self {
-        let end = successor(key);
-        Self { start: end.slice(..key.len()), end: End::Before(end) }
+        Self { start: Key::copy_from_slice(key), end: End::Before(successor(key)) }
     }
 
     /// The only key in the range, if it can hold just one.

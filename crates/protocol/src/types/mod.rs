@@ -6,6 +6,7 @@ pub mod config;
 pub mod events;
 pub mod formats;
 pub mod identity;
+mod key;
 pub mod keys;
 #[cfg(test)]
 pub(crate) mod memory_store;

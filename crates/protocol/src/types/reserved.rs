@@ -5,6 +5,8 @@
 //! them, so a client neither sees these rows nor conflicts with their writers.
 
 use super::api::LeaseId;
+use bytes::Bytes;
+
 use super::keys::{End, Key, KeyRange, prefix_range};
 
 const ESCAPED_ZERO: &[u8] = b"\0\x01";
@@ -21,10 +23,10 @@ const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";
 
 /// The key under which the ring stores a client's key.
-pub fn escape(key: &Key) -> Key {
+pub fn escape(key: &[u8]) -> Key {
     match key.strip_prefix(&[0]) {
-        Some(rest) => [ESCAPED_ZERO, rest].concat().into(),
-        None => key.clone(),
+        Some(rest) => Key::joined(ESCAPED_ZERO, rest),
+        None => Key::copy_from_slice(key),
     }
 }
 
@@ -34,10 +36,10 @@ pub fn escape_range(range: &KeyRange) -> KeyRange {
 }
 
 /// The client's key that the ring stores under `key`.
-pub fn unescape(key: Key) -> Key {
+pub fn unescape(key: Key) -> Bytes {
     match key.strip_prefix(ESCAPED_ZERO) {
         Some(rest) => [&[0], rest].concat().into(),
-        None => key,
+        None => key.into(),
     }
 }
 
@@ -85,10 +87,10 @@ mod tests {
     #[test]
     fn escaping_keeps_keys_and_their_order_and_stays_clear_of_the_stores_own_rows() {
         let keys = ["\0", "\0\0", "\0\0lease/", "\0\x01", "\0a", "\x01", "a", "a\0"].map(Key::from);
-        assert!(keys.iter().map(escape).is_sorted_by(|a, b| a < b));
+        assert!(keys.iter().map(|key| escape(key)).is_sorted_by(|a, b| a < b));
         for key in keys {
             assert!(CLIENT_KEYS.contains(&escape(&key)));
-            assert_eq!(unescape(escape(&key)), key);
+            assert_eq!(key, unescape(escape(&key)));
         }
         assert_eq!(escape_range(&KeyRange::ALL), CLIENT_KEYS);
         assert!(!CLIENT_KEYS.contains(&LeaseId(-1).key()));

@@ -44,7 +44,7 @@ impl PackedPage {
             let key_bytes = heads.try_get_u32_le().ok()?;
             let value_bytes = heads.try_get_u32_le().ok()?;
             let version = Version::decode(&mut heads)?;
-            let key = self.heads.slice_ref(heads.split_off(..key_bytes as usize)?);
+            let key = self.heads.slice_ref(heads.split_off(..key_bytes as usize)?).into();
             let value = if with_values {
                 self.values.slice_ref(values.split_off(..value_bytes as usize)?)
             } else {

@@ -186,7 +186,7 @@ fn write_out(
 /// Covers every key of `range` once, however out of date the segments are.
 fn tiles(range: &KeyRange, segments: &[&Segment]) -> Vec<KeyRange> {
     let borders = segments.iter().map(|segment| segment.range.start.clone());
-    let borders = borders.filter(|border| CLIENT_KEYS.contains(border)).map(unescape);
+    let borders = borders.filter(|border| CLIENT_KEYS.contains(border)).map(|border| unescape(border).into());
     let borders = BTreeSet::from_iter(borders.filter(|border| range.is_divided_by(border)));
     let starts = iter::once(range.start.clone()).chain(borders.clone());
     let ends = borders.into_iter().map(End::Before).chain([range.end.clone()]);

@@ -56,13 +56,13 @@ fn pages(store: &Store, end: End, first: pb::RangeRequest) -> impl Stream<Item =
         let Some((mut request, end)) = state else { return Ok(None) };
         let pb::RangeResponse { kvs, more, .. } = page(store, &mut request).await?;
         if !more {
-            return Ok(Some((Page { range: KeyRange { start: request.key, end }, pairs: kvs }, None)));
+            return Ok(Some((Page { range: KeyRange { start: request.key.into(), end }, pairs: kvs }, None)));
         }
         let border = successor(&kvs.last().context("an empty page says that there is more")?.key);
         let bytes: usize = kvs.iter().map(|entry| entry.key.len() + entry.value.len()).sum();
         let limit = (kvs.len() * PAGE_BYTES / bytes.max(1)).clamp(1, MOST_KEYS.min(4 * kvs.len()));
         let range = KeyRange::new(request.key.clone(), border.clone());
-        let next = pb::RangeRequest { key: border, limit: limit as i64, ..request };
+        let next = pb::RangeRequest { key: border.into(), limit: limit as i64, ..request };
         Ok(Some((Page { range, pairs: kvs }, Some((next, end)))))
     })
 }
@@ -88,6 +88,6 @@ fn is_too_large(failure: &tonic::Status) -> bool {
 }
 
 fn request_for(range: &KeyRange) -> pb::RangeRequest {
-    let range_end = range.end.key().cloned().unwrap_or(ZERO);
-    pb::RangeRequest { key: range.start.clone(), range_end, ..Default::default() }
+    let range_end = range.end.key().cloned().map_or(ZERO, Into::into);
+    pb::RangeRequest { key: range.start.clone().into(), range_end, ..Default::default() }
 }

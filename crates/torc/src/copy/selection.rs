@@ -3,13 +3,13 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use torc_etcd_api::prefix_range;
-use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::keys::{End, Key, KeyRange};
 
 use crate::flags;
 
 /// In etcd's API this is the first key of all, and as a range's end it means no end at all.
 pub const ZERO: Bytes = Bytes::from_static(&[0]);
-pub const EVERY_KEY: KeyRange = KeyRange { start: ZERO, end: End::Open };
+pub const EVERY_KEY: KeyRange = KeyRange { start: Key::from_static(&[0]), end: End::Open };
 
 #[derive(clap::Args)]
 pub struct Selection {
@@ -34,7 +34,8 @@ impl Selection {
             return Ok(None);
         }
         let start = self.start.clone().unwrap_or(ZERO);
-        let range = KeyRange { start, end: self.end.clone().map_or(End::Open, End::Before) };
+        let end = self.end.clone().map_or(End::Open, |end| End::Before(end.into()));
+        let range = KeyRange { start: start.into(), end };
         ensure!(!range.is_empty(), "--end must come after --start");
         Ok(Some(range))
     }

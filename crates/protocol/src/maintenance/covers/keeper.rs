@@ -26,7 +26,7 @@ const JOB_TIMEOUT: u32 = 120;
 #[derive(Debug)]
 enum Job {
     Opening(Box<Opening>),
-    Closing(Stepping),
+    Closing(Box<Stepping>),
     Unlisting(Box<Unlisting>),
 }
 
@@ -144,7 +144,10 @@ impl Kept {
             return;
         }
         if !is_wanted {
-            self.job = Some(Job::Closing(Stepping::new(cover.root.clone(), CoverStep::Close(cover.clone()))));
+            self.job = Some(Job::Closing(Box::new(Stepping::new(
+                cover.root.clone(),
+                CoverStep::Close(cover.clone()),
+            ))));
         } else if !is_open {
             self.job = Some(Job::Opening(Box::new(Opening::new(cover.clone()))));
         }

@@ -257,7 +257,7 @@ mod tests {
     fn write(store: &mut Memory, tombstone_runs: &mut TombstoneRuns, key: Key, version: Version) {
         let value = version.record(&[]);
         store.write(vec![Change::Put { table: Table::Current, key: key.to_vec(), value }]);
-        tombstone_runs.note_stored(store, &KeyRange::ALL, &[Row { key, version, value: Key::new() }]);
+        tombstone_runs.note_stored(store, &KeyRange::ALL, &[Row { key, version, value: Default::default() }]);
     }
 
     #[test]

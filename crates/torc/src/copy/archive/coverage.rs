@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
-use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::keys::{End, Key, KeyRange};
 
 /// The ranges that no page has covered yet, by their start.
-pub struct Gaps(BTreeMap<Bytes, End>);
+pub struct Gaps(BTreeMap<Key, End>);
 
 impl Gaps {
     pub fn new(whole: &KeyRange) -> Self {

@@ -86,12 +86,12 @@ struct Bounds {
 
 impl From<&KeyRange> for Bounds {
     fn from(range: &KeyRange) -> Self {
-        Self { start: range.start.clone(), end: range.end.key().cloned() }
+        Self { start: range.start.clone().into(), end: range.end.key().cloned().map(Into::into) }
     }
 }
 
 impl From<Bounds> for KeyRange {
     fn from(bounds: Bounds) -> Self {
-        Self { start: bounds.start, end: bounds.end.map_or(End::Open, End::Before) }
+        Self { start: bounds.start.into(), end: bounds.end.map_or(End::Open, |end| End::Before(end.into())) }
     }
 }

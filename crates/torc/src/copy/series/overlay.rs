@@ -53,8 +53,9 @@ impl Overlay {
                 new.push(pair);
             }
             if bytes >= PAGE_BYTES {
-                let done = KeyRange { start: range.start, end: End::Before(key.clone()) };
-                let rest = Page { range: KeyRange { start: key, end: range.end }, pairs: old.collect() };
+                let done = KeyRange { start: range.start, end: End::Before(key.clone().into()) };
+                let rest =
+                    Page { range: KeyRange { start: key.into(), end: range.end }, pairs: old.collect() };
                 return Ok((Page { range: done, pairs: new }, Some(rest)));
             }
             old.next_if(|pair| pair.key == key);

@@ -67,8 +67,8 @@ impl<'a> Recorder<'a> {
         let range = self.settings.range;
         loop {
             let request = pb::WatchCreateRequest {
-                key: range.start.clone(),
-                range_end: range.end.key().cloned().unwrap_or(ZERO),
+                key: range.start.clone().into(),
+                range_end: range.end.key().cloned().map_or(ZERO, Into::into),
                 start_revision: self.through + 1,
                 progress_notify: true,
                 ..Default::default()
@@ -131,7 +131,7 @@ pub async fn read_clocks(
     range: &KeyRange,
     readings: &RefCell<Vec<ClockReading>>,
 ) -> Result<()> {
-    let any_key = pb::RangeRequest { key: range.start.clone(), keys_only: true, ..Default::default() };
+    let any_key = pb::RangeRequest { key: range.start.clone().into(), keys_only: true, ..Default::default() };
     loop {
         let answer =
             ring.range(&any_key).await.map_err(|it| anyhow!("cannot read the ring: {}", it.message()))?;

@@ -61,6 +61,40 @@ join_node() {
     echo "$name serves" >&2
 }
 
+# start_nodes COUNT [ARGUMENTS OF torc node]: starts a ring whose nodes can be struck one by one, and returns once it is whole.
+start_nodes() {
+    local index client entry=--found sites=(north east west)
+    prepare
+    touch "$data/struck"
+    declare -gA process_at
+    for ((index = 0; index < $1; index++)); do
+        client=127.0.0.1:$((first_port + 2 * index))
+        "$torc" node --data "$data/$index" --client "$client" --listen "127.0.0.1:$((first_port + 2 * index + 1))" \
+            --site "${sites[index % 3]}" --host "node-$index" --drill-file "$data/drill.json" "$entry" "${@:2}" \
+            2>"$data/$index.log" &
+        joined+=($!)
+        process_at[$client]=$!
+        disown
+        echo "$client" >>"$endpoints"
+        entry=--join=127.0.0.1:$((first_port + 1))
+    done
+    await "${joined[0]}" is_whole || fail "the ring did not start"
+}
+
+# kill_node CLIENT_ADDRESS: kills a node of `start_nodes`, or sends it SIGNAL.
+kill_node() {
+    echo "$1" >>"$data/struck"
+    kill "-${SIGNAL:-KILL}" "${process_at[$1]}"
+}
+
+ring_status() {
+    "$torc" status --json --endpoint "$(grep -m1 -vxFf "$data/struck" "$endpoints")"
+}
+
+is_whole() {
+    ring_status 2>/dev/null | jq --exit-status '.segments | length > 0 and all(.members | length == 5)' >/dev/null
+}
+
 use_certificates() {
     export TORC_CACERT=$data/ca.crt TORC_CERT=$data/admin.crt TORC_KEY=$data/admin.key
     curl+=(--proto-default https --cacert "$TORC_CACERT" --cert "$TORC_CERT" --key "$TORC_KEY")

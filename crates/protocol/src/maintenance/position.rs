@@ -40,7 +40,7 @@ impl Maintenance {
             if next_owned == Some(position_of(seat, arc)) {
                 next_owned = seat.range.end.key().map(|end| Position { arc: arc as u8, key: end.clone() });
             } else if is_news || (self.ticks + index as u64).is_multiple_of(every) {
-                ring.announce(cx, seat.view.clone(), arc as u8, 0);
+                ring.announce(cx, seat.view.clone(), arc as u8);
             }
         }
     }

@@ -72,8 +72,8 @@ impl Node {
                     .is_some_and(|replica| replica.is_serving(cx.io.me));
                 ring.on_lookup(cx, lookup, is_member);
             }
-            Message::Announce { view, arc, hops } => {
-                ring.announce(cx, view.clone(), arc, hops);
+            Message::Announce { view, arc, passed_at } => {
+                ring.on_announce(cx, view.clone(), arc, (passed_at.as_ref(), from.peer.id));
                 self.learn(&view, false);
             }
             Message::Views(views) => views.iter().for_each(|view| self.learn(view, false)),

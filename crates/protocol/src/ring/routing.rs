@@ -7,7 +7,7 @@ use super::contacts::clockwise;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::types::{Event, Key, NodeId, Peer};
-use crate::wire::{Epoch, Lookup, Message, NodeDescriptor, Position, View};
+use crate::wire::{Epoch, Lookup, Message, NodeDescriptor, Position, RingPlace, View};
 
 const VIEWS_PER_ANSWER: usize = 24;
 /// An answer also has some views below the key, for scans that walk down.
@@ -60,12 +60,22 @@ impl Ring {
     }
 
     /// Passes a view on towards the ring owner of its seat on `arc`. Everyone on the way caches it.
-    pub fn announce(&self, cx: &mut Context, view: Arc<View>, arc: u8, hops: u8) {
+    pub fn announce(&self, cx: &mut Context, view: Arc<View>, arc: u8) {
         let target = Position { arc, key: view.range.start.clone() };
-        if hops < MAX_HOPS
-            && let Some(next) = self.next_hop(cx, &target)
-        {
-            cx.io.send(next.peer, Message::Announce { view, arc, hops: hops + 1 });
+        if let Some(next) = self.next_hop(cx, &target) {
+            cx.io.send(
+                next.peer,
+                Message::Announce { view, arc, passed_at: self.descriptor.position.clone() },
+            );
+        }
+    }
+
+    /// The `sender` may have taken this node for nearer to the seat than it still is. The announcement then ends here,
+    /// for it would only come round again.
+    pub fn on_announce(&self, cx: &mut Context, view: Arc<View>, arc: u8, sender: RingPlace) {
+        let target = Position { arc, key: view.range.start.clone() };
+        if is_on_the_way(sender, self.descriptor.place(), &target) {
+            self.announce(cx, view, arc);
         }
     }
 
@@ -74,13 +84,17 @@ impl Ring {
     /// node among thousands moves.
     fn next_hop(&self, cx: &Context, target: &Position) -> Option<&Arc<NodeDescriptor>> {
         let here = self.descriptor.place();
-        let goal = clockwise(here, (Some(target), NodeId(u64::MAX)));
         let kept = self.pointers.iter().chain(&self.successors).chain(self.partners.keys());
         kept.filter_map(|&node| self.contacts.get(node))
             .chain(self.contacts.all().filter(|descriptor| self.contacts.is_recent(descriptor)))
             .filter(|descriptor| {
-                clockwise(here, descriptor.place()) <= goal && !cx.peers.detector.suspects(descriptor.peer.id)
+                is_on_the_way(here, descriptor.place(), target)
+                    && !cx.peers.detector.suspects(descriptor.peer.id)
             })
             .max_by_key(|descriptor| clockwise(here, descriptor.place()))
     }
+}
+
+fn is_on_the_way(from: RingPlace, place: RingPlace, target: &Position) -> bool {
+    clockwise(from, place) <= clockwise(from, (Some(target), NodeId(u64::MAX)))
 }

@@ -13,7 +13,7 @@ use super::call::{Ballot, CallId, Caller};
 use super::changes::{ChangePage, ChangeQuery};
 use super::cover::{PageCounts, RangeActivity};
 use super::direct::DirectVote;
-use super::gossip::{Health, Lookup, NodeDescriptor, Probe, ProbeReply, Pulse};
+use super::gossip::{Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, Pulse};
 use super::heartbeat::Heartbeat;
 use super::holds::Holds;
 use super::read::{FenceId, FenceToken, Newest, Query, Readout, SliceAnswer};
@@ -167,7 +167,8 @@ pub(crate) enum Message {
     Announce {
         view: Arc<View>,
         arc: u8,
-        hops: u8,
+        /// Where the sender is on the ring.
+        passed_at: Option<Position>,
     },
     /// Views that have been chosen: the answer to a lookup, or news for a node that is behind.
     Views(Vec<Arc<View>>),

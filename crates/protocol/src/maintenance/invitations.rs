@@ -44,14 +44,14 @@ impl Maintenance {
             self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
         reconciler.rival = reconciler.rival.max(invitation.promised);
         match &mut reconciler.job {
-            Some(Job::Handoff(handoff))
-                if handoff.invitation.arc == invitation.arc
-                    && handoff.invitation.base.is_some() == is_thin =>
-            {
+            Some(Job::Handoff(handoff)) if handoff.is_renewed_by(&invitation) => {
                 if handoff.has_advanced_since_renewal() {
                     io.send(from.peer, Message::StillCopying(key.clone()));
                 }
                 handoff.renew(io.now, invitation.reason)
+            }
+            Some(Job::Handoff(handoff)) if is_wanted && handoff.gives_way_to(&invitation) => {
+                handoff.redirect(io.now, invitation.clone())
             }
             None | Some(Job::AntiEntropy(_)) if is_wanted => {
                 reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))

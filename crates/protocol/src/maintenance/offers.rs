@@ -13,9 +13,9 @@ use super::placement::candidates::Candidates;
 use super::placement::group::Group;
 use super::placement::seat_offer::{SeatOffer, ThinOffer};
 use super::placement::steward::is_steward;
-
 use super::reconciler::Offer;
 use super::state::Maintenance;
+use super::transfer::handoff::invitation_lifetime;
 use super::views::change::ViewChange;
 use super::views::proposal::ViewProposal;
 use super::views::summary::view_name;
@@ -38,8 +38,8 @@ impl Maintenance {
     /// Runs at every tick. This node's own balance is seen to only if its groups need nothing more urgent.
     pub(super) fn make_offers(&mut self, cx: &mut Context, server: &mut Server, ring: &mut Ring) {
         self.unwilling.retain(|_, until| cx.io.now < *until);
-        let contacts = ring.contacts.snapshot(cx);
-        let candidates = self.candidates(&cx.io, &contacts, ring);
+        let contacts = ring.contacts.snapshot();
+        let candidates = self.candidates(cx, &contacts, ring);
         let terms = self.balancer.terms(cx, &server.replicas, &candidates);
         ring.update_descriptor(&mut cx.io, |descriptor| descriptor.terms = terms);
 
@@ -50,10 +50,9 @@ impl Maintenance {
             offers.extend(self.balancer.offers(cx, &server.replicas, &self.reconcilers, me, &candidates));
         }
 
-        for (key, reconciler) in &mut self.reconcilers {
-            if reconciler.offer.is_some() && offers.iter().all(|offer| offer.replica.range.start != key) {
-                reconciler.offer = None;
-            }
+        // An offer is remembered for as long as its candidate goes on copying, in case it is made again.
+        for reconciler in self.reconcilers.values_mut() {
+            reconciler.offer.take_if(|offer| cx.io.now - offer.renewed > invitation_lifetime(&cx.io));
         }
         for offer in offers {
             ring.watch(offer.to);
@@ -69,16 +68,27 @@ impl Maintenance {
         });
     }
 
-    fn candidates<'a>(&self, io: &Io, live: &'a [Arc<NodeDescriptor>], ring: &Ring) -> Candidates<'a> {
+    fn candidates<'a>(
+        &self,
+        cx: &Context,
+        contacts: &'a [Arc<NodeDescriptor>],
+        ring: &Ring,
+    ) -> Candidates<'a> {
+        let Context { io, peers, .. } = cx;
+        let live: Vec<_> = contacts.iter().filter(|it| !peers.detector.suspects(it.peer.id)).collect();
+        let has_not_failed = |descriptor: &&Arc<NodeDescriptor>| {
+            let since = peers.detector.suspected_since(descriptor.peer.id);
+            since.is_none_or(|since| io.now - since <= invitation_lifetime(io))
+        };
         let is_willing = |descriptor: &&Arc<NodeDescriptor>| {
             !descriptor.leaving && !self.unwilling.contains_key(&descriptor.peer.id)
         };
-        let live_and_me = || live.iter().chain([&ring.descriptor]);
+        let live_and_me = || live.iter().copied().chain([&ring.descriptor]);
         let known = || ring.contacts.all().chain([&ring.descriptor]);
         let id = |descriptor: &Arc<NodeDescriptor>| descriptor.peer.id;
         Candidates {
-            live: live.iter().collect(),
-            willing: live.iter().filter(is_willing).collect(),
+            present: contacts.iter().filter(has_not_failed).collect(),
+            willing: live.iter().copied().filter(is_willing).collect(),
             leaving: live_and_me().filter(|descriptor| descriptor.leaving).map(id).collect(),
             restarting: known().filter(|descriptor| descriptor.keeps_restarting).map(id).collect(),
             restarted: known().filter(|descriptor| descriptor.has_restarted_lately).map(id).collect(),
@@ -228,10 +238,10 @@ impl Maintenance {
             cx.io.log(Transition::SeatOffered { view: view_name(&replica.view), member, candidate, cause });
         }
         let offer = match earlier {
-            Some(earlier) => Offer { cause, ..earlier },
+            Some(earlier) => Offer { cause, renewed: cx.io.now, ..earlier },
             None => {
                 let replica_id = replica.view.members[arc].replica_id;
-                Offer { arc, member, replica_id, candidate, run, cause, since: cx.io.now }
+                Offer { arc, member, replica_id, candidate, run, cause, since: cx.io.now, renewed: cx.io.now }
             }
         };
         reconciler.offer = Some(offer);

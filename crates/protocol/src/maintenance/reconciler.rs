@@ -47,6 +47,8 @@ pub(super) struct Offer {
     pub cause: OfferCause,
     /// When the offer was made, or when its candidate last said that its copy advances.
     pub since: Instant,
+    /// When its invitation was last sent.
+    pub renewed: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -182,11 +184,14 @@ impl Reconciler {
         self.last_heard.get(&node).copied().unwrap_or(self.opened)
     }
 
-    /// Whether the member has lately said that it votes, and is neither suspected nor known to be silent.
     pub fn is_healthy(&self, cx: &Context, node: NodeId) -> bool {
+        self.is_voting(cx, node) && !cx.peers.detector.suspects(node)
+    }
+
+    /// Whether the member has lately said that it votes, and is not known to be silent. It may be suspected.
+    pub fn is_voting(&self, cx: &Context, node: NodeId) -> bool {
         self.is_talking(&cx.io, node)
             && self.has_voted(node)
-            && !cx.peers.detector.suspects(node)
             && cx.peers.detector.silent_for(cx.io.now, node).is_none()
     }
 

@@ -63,8 +63,9 @@ impl Contacts {
         descriptor.issued >= self.recent_from
     }
 
-    pub fn snapshot(&self, cx: &Context) -> Vec<Arc<NodeDescriptor>> {
-        self.live(cx).into_iter().cloned().collect()
+    /// All that are not stale, suspects included.
+    pub fn snapshot(&self) -> Vec<Arc<NodeDescriptor>> {
+        self.all().filter(|descriptor| descriptor.issued > self.cutoff).cloned().collect()
     }
 
     /// The nearest live successors of `origin` and its nearest live predecessors, both in ring order. An old

@@ -12,7 +12,7 @@ pub fn ring_with_slow_copies() -> (Scenario, Vec<MachineId>) {
     ring_with_slow_copies_and(Tuning::default())
 }
 
-fn ring_with_slow_copies_and(tuning: Tuning) -> (Scenario, Vec<MachineId>) {
+pub fn ring_with_slow_copies_and(tuning: Tuning) -> (Scenario, Vec<MachineId>) {
     let tuning = Tuning { copy_bandwidth: 40 << 10, chunk_bytes: 16 << 10, ..tuning };
     let mut ring = Scenario::calm(1, Layout::even(8, 5), tuning);
     ring.settle();

@@ -7,6 +7,7 @@ mod collection;
 mod commit;
 mod crash_loops;
 mod founding;
+mod interrupted_copies;
 mod moves;
 mod packets;
 mod recovery;

@@ -35,6 +35,7 @@ pub(in crate::maintenance) fn alignment<'a>(
         ceiling: None,
     };
     if let Some(offer) = reconciler.offer
+        && offer.cause == OfferCause::Alignment
         && candidates.descriptor_of(offer.candidate).is_some()
     {
         return Some(seat_offer(offer.arc, offer.candidate));

@@ -15,7 +15,7 @@ use crate::maintenance::placement::candidates::Candidates;
 use crate::maintenance::placement::seat_offer::SeatOffer;
 use crate::maintenance::placement::spread::fits;
 use crate::maintenance::reconciler::Reconciler;
-use crate::maintenance::transfer::handoff::INVITATION_LIFETIME;
+use crate::maintenance::transfer::handoff::invitation_lifetime;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::OfferCause;
@@ -73,8 +73,7 @@ impl Balancer {
             replicas.seat_at(&cx.io, &planned.range.start).is_some_and(is_due)
                 && cx.io.now - planned.last_offer < cx.io.tuning.probe_interval * MOVE_TIMEOUT
         });
-        self.incoming
-            .retain(|_, (_, at)| cx.io.now - *at < cx.io.tuning.probe_interval * INVITATION_LIFETIME);
+        self.incoming.retain(|_, (_, at)| cx.io.now - *at < invitation_lifetime(&cx.io));
         BalanceHints {
             prospect: self.prospect(&cx.io, replicas),
             spot_work: spot_work(&cx.io, replicas),

@@ -8,8 +8,8 @@ use crate::wire::NodeDescriptor;
 
 /// The nodes that could be given a seat, as far as this one knows.
 pub(in crate::maintenance) struct Candidates<'a> {
-    /// Every live contact.
-    pub live: Vec<&'a Arc<NodeDescriptor>>,
+    /// Every contact that is live, or has been suspected only briefly. That must not cost a copy which has taken minutes.
+    pub present: Vec<&'a Arc<NodeDescriptor>>,
     /// The live contacts that are not leaving, and have not just declined an offer.
     pub willing: Vec<&'a Arc<NodeDescriptor>>,
     /// Every live node that is leaving, this one included.
@@ -35,7 +35,7 @@ impl<'a> Candidates<'a> {
 
     /// Finds a node that may go on with a copy that it has begun, even if it has declined another.
     pub fn descriptor_of(&self, peer: Peer) -> Option<&'a Arc<NodeDescriptor>> {
-        self.live.iter().copied().find(|descriptor| descriptor.peer == peer && !descriptor.leaving)
+        self.present.iter().copied().find(|descriptor| descriptor.peer == peer && !descriptor.leaving)
     }
 
     pub fn is_willing(&self, node: NodeId) -> bool {

@@ -45,10 +45,10 @@ impl<'a, 'b> Group<'a, 'b> {
     ) -> Option<Self> {
         let view = &replica.view;
         let is_healthy = |member: &&Member| reconciler.is_healthy(cx, member.peer.id);
-        let healthy = view.members.iter().filter(is_healthy).count();
+        let voting = view.peers().filter(|peer| reconciler.is_voting(cx, peer.id)).count();
         let full = view.members.iter().filter(is_healthy).filter(|member| member.thin.is_none()).count();
         // A pledge to merge must be withdrawn first, since a candidate may not know enough to see that it has lapsed.
-        if healthy < view.majority() || matches!(view.merging, Merging::Pledged(_)) {
+        if voting < view.majority() || matches!(view.merging, Merging::Pledged(_)) {
             return None;
         }
         Some(Self { cx, replica, reconciler, candidates, full })
@@ -63,7 +63,7 @@ impl<'a, 'b> Group<'a, 'b> {
     }
 
     pub fn urgency(&self) -> Reason {
-        Reason::Repair { healthy: self.full as u8 }
+        Reason::Repair { healthy: self.copies() as u8 }
     }
 
     /// How a member has failed and since when, if that has lasted long enough for a bulk copy.
@@ -139,7 +139,7 @@ impl<'a, 'b> Group<'a, 'b> {
 
     fn has_steady_node(&self, site: &str) -> bool {
         let members = self.replica.view.members.iter().map(|member| (member.peer, &member.location));
-        let contacts = self.candidates.live.iter().map(|contact| (contact.peer, &contact.location));
+        let contacts = self.candidates.present.iter().map(|contact| (contact.peer, &contact.location));
         members
             .chain(contacts)
             .any(|(peer, location)| *location.site == *site && self.candidates.is_steady(peer.id))
@@ -186,23 +186,27 @@ impl<'a, 'b> Group<'a, 'b> {
     /// Who should copy the segment for the seat on `arc`. A node that has begun to copy keeps the offer, even if a
     /// better one has turned up.
     pub(super) fn candidate_for(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
-        let is_free = |node| !self.is_needed_elsewhere(node, arc);
-        let begun = self.reconciler.offer.filter(|offer| offer.arc == arc && is_free(offer.candidate.id));
-        begun
-            .and_then(|offer| self.candidates.descriptor_of(offer.candidate))
-            .or_else(|| self.best_for(arc, |node| self.replica.view.arc_of(node).is_none() && is_free(node)))
+        let is_free = |node| self.replica.view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc);
+        self.copier(arc).or_else(|| self.best_for(arc, is_free))
+    }
+
+    /// The node that has begun to copy the segment for the seat on `arc`, and may go on.
+    pub(super) fn copier(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let offer = self.reconciler.offer?;
+        let may_go_on = offer.arc == arc && !self.is_needed_elsewhere(offer.candidate.id, arc);
+        self.candidates.descriptor_of(offer.candidate).filter(|_| may_go_on)
     }
 
     /// Whether `node` may have to stand in for a seat other than `arc`. No view would give it a second one.
     pub(super) fn is_needed_elsewhere(&self, node: NodeId, arc: usize) -> bool {
-        let is_voting = |other: usize| self.reconciler.is_healthy(self.cx, self.member(other).peer.id);
+        let is_voting = |other: usize| self.reconciler.is_voting(self.cx, self.member(other).peer.id);
         self.replica.view.relievers_of(node).any(|other| other != arc && !is_voting(other))
     }
 
     /// Whether a majority of voters would stay if the seat changed hands. No view would allow it otherwise.
     pub(super) fn can_spare(&self, arc: usize) -> bool {
         let is_staying =
-            |&other: &usize| other != arc && self.reconciler.is_healthy(self.cx, self.member(other).peer.id);
+            |&other: &usize| other != arc && self.reconciler.is_voting(self.cx, self.member(other).peer.id);
         self.arcs().filter(is_staying).count() >= self.replica.view.majority()
     }
 

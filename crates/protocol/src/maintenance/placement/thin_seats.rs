@@ -78,7 +78,7 @@ impl<'a, 'b> Group<'a, 'b> {
         if !self.reconciler.is_talking(&self.cx.io, holder) {
             return None;
         }
-        self.candidates.live.iter().copied().find(|descriptor| descriptor.peer.id == holder)
+        self.candidates.present.iter().copied().find(|descriptor| descriptor.peer.id == holder)
     }
 
     /// A holder has first claim, unless it would only have to be replaced again.
@@ -129,12 +129,13 @@ impl<'a, 'b> Group<'a, 'b> {
     /// The thin member fills its own copy, unless it cannot or another node suits the seat better.
     fn filler(&self, arc: usize) -> Option<Peer> {
         let member = self.member(arc).peer;
+        if let Some(copier) = self.copier(arc).filter(|copier| copier.peer == member || self.can_spare(arc)) {
+            return Some(copier.peer);
+        }
         let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
         let other = self.candidate_for(arc).filter(|_| self.can_spare(arc));
         let is_preferred = |other: &&Arc<NodeDescriptor>| {
-            !is_able
-                || self.is_being_copied(arc)
-                || self.drawbacks_of(arc, other) < self.drawbacks_of_member(arc)
+            !is_able || self.drawbacks_of(arc, other) < self.drawbacks_of_member(arc)
         };
         match other.filter(is_preferred) {
             Some(other) => Some(other.peer),

@@ -7,6 +7,7 @@
 //! An invitation that is not renewed lapses, so a suspect that turns out to be alive keeps its seat.
 
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use super::destination::Destination;
 use super::pull::Pull;
@@ -20,8 +21,10 @@ use crate::replica::Replica;
 use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId};
 use crate::wire::{Ballot, Invitation, NodeDescriptor, Origin, Reason, View};
 
-/// In probe intervals: how long an invitation holds unless it is renewed.
-pub(in crate::maintenance) const INVITATION_LIFETIME: u32 = 5;
+/// How long an invitation holds unless it is renewed.
+pub(in crate::maintenance) fn invitation_lifetime(io: &Io) -> Duration {
+    5 * io.tuning.probe_interval
+}
 
 #[derive(Debug)]
 pub(in crate::maintenance) struct Handoff {
@@ -49,6 +52,24 @@ impl Handoff {
 
     pub fn has_advanced_since_renewal(&self) -> bool {
         self.invitation.base.is_some() || self.pull.last_chunk_at >= self.renewed
+    }
+
+    /// A member that gives its seat away for balance must not slow a copy that the steward wants for a better reason.
+    pub fn is_renewed_by(&self, other: &Invitation) -> bool {
+        let own = &self.invitation;
+        own.arc == other.arc
+            && own.base.is_some() == other.base.is_some()
+            && (other.reason != Reason::Balance || own.reason == Reason::Balance)
+    }
+
+    pub fn gives_way_to(&self, other: &Invitation) -> bool {
+        self.is_copying() && other.base.is_none() && other.reason < self.invitation.reason
+    }
+
+    /// Goes on copying for another seat of the segment, since every seat needs the same data.
+    pub fn redirect(&mut self, now: Instant, invitation: Invitation) {
+        self.invitation = Invitation { source: self.invitation.source, ..invitation };
+        self.renew(now, invitation.reason);
     }
 
     pub fn renew(&mut self, now: Instant, reason: Reason) {
@@ -81,7 +102,7 @@ impl Handoff {
         if self.change.is_some() {
             return Poll::Pending;
         }
-        io.sleep_until(self.renewed + io.tuning.probe_interval * INVITATION_LIFETIME)
+        io.sleep_until(self.renewed + invitation_lifetime(io))
     }
 
     pub fn is_copying(&self) -> bool {

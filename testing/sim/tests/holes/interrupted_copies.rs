@@ -1,0 +1,65 @@
+//! A copy that takes long must neither be thrown away for a passing reason, nor wait for one that matters less.
+
+use torc_checker::Request;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_protocol::report::Purpose;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Topology};
+
+use crate::crash_loops::ring_with_slow_copies_and;
+
+/// Of the segment of `ring_with_slow_copies_and`.
+const BULK: u64 = 830_000;
+
+fn is_repaired(ring: &Scenario) -> bool {
+    let topology = Topology::of(ring);
+    let group = topology.group_of("m");
+    group.holding_machines().iter().all(|machine| ring.running().contains(machine))
+}
+
+/// The first two dead members' seats are filled in place. No thin member can take the third one's.
+#[test]
+fn wrong_suspicions_do_not_make_a_repair_start_again() {
+    for deaths in [1, 3] {
+        let tuning = Tuning { suspect_rate: 0.05, reboot_grace: SECOND, ..Tuning::default() };
+        let (mut ring, members) = ring_with_slow_copies_and(tuning);
+        let before = ring.events().get(Event::BytesCopied);
+        for &dead in &members[..deaths] {
+            let site = ring.site(dead);
+            ring.add_machine_at(site);
+            ring.destroy(dead);
+            ring.run_for(4 * SECOND);
+        }
+        for _ in 0..120 {
+            ring.run_for(SECOND);
+            if is_repaired(&ring) {
+                break;
+            }
+        }
+        let copies = (ring.events().get(Event::BytesCopied) - before) as f64 / BULK as f64;
+        assert!(is_repaired(&ring) && copies < 1.3 * deaths as f64, "{copies} copies for {deaths} deaths");
+    }
+}
+
+#[test]
+fn a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment() {
+    let tuning = Tuning { copy_bandwidth: 500, chunk_rows: 2, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    for batch in 0..4 {
+        let row = |attempt, n| put(&format!("k{batch}/{n}"), format!("{attempt} {batch} {n:040}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((0..32).map(|n| row(attempt, n))));
+    }
+    ring.settle();
+    let spare = ring.add_machine();
+    let copies = |ring: &Scenario| ring.report(spare).expect("it runs").copies;
+    assert!(ring.step_until(6 * PROMISE, |ring| !copies(ring).is_empty()));
+    let first = copies(&ring).remove(0);
+    assert_eq!(first.purpose, Purpose::Balance);
+
+    let members = Topology::of(&ring).group_of("k0").machines();
+    ring.leave(members[(usize::from(first.arc) + 1) % 5]);
+    ring.run_for(3 * SECOND);
+    let copy = copies(&ring).into_iter().find(|copy| copy.start == first.start);
+    assert_eq!(copy.map(|copy| copy.purpose), Some(Purpose::Leave));
+}

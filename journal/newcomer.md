@@ -39,6 +39,15 @@ nftables. There was no systemd, so the nodes were started with the command that 
 | Every node warned "no boot token" because an "operation would block". The trial's machines shared one `/dev/shm`, as some containers do. | The warning says what holds the token. |
 | `--endpoint` has to be typed every time, although the certificates can come from the environment. | Nothing. For `torc safe-to-stop` the endpoint is the node that is about to be stopped, and a forgotten variable would give an answer about another. |
 
+## The dashboard
+
+The same ring was then watched by Prometheus 2.42, with the packaged settings and under the benchmark's traffic. All 24 queries of the
+dashboard were accepted, and 23 gave data. The other lists refusals, of which there were none. All ten alerts were evaluated. Grafana itself was
+not at hand.
+
+A test already demanded that every metric which the dashboard or an alert names exists. It now demands that of labels and their
+values too, since Prometheus answers a query for a wrong one with silence.
+
 ## Forgetting old backups
 
 A following backup never deleted a file. It now does with `--keep`, and only then, since a backup that vanishes by default is a worse

@@ -176,7 +176,7 @@ impl<'de> Deserialize<'de> for Key {
 
 struct KeyVisitor;
 
-impl Visitor<'_> for KeyVisitor {
+impl<'de> Visitor<'de> for KeyVisitor {
     type Value = Key;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -185,6 +185,12 @@ impl Visitor<'_> for KeyVisitor {
 
     fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Key, E> {
         Ok(Key::copy_from_slice(bytes))
+    }
+
+    /// JSON has bytes as a list of numbers.
+    fn visit_seq<A: de::SeqAccess<'de>>(self, numbers: A) -> Result<Key, A::Error> {
+        Vec::deserialize(de::value::SeqAccessDeserializer::new(numbers))
+            .map(|bytes: Vec<u8>| Key::copy_from_slice(&bytes))
     }
 }
 
@@ -201,6 +207,8 @@ mod tests {
             let encoded = postcard::to_stdvec(&key).unwrap();
             assert_eq!(encoded, postcard::to_stdvec(one).unwrap());
             assert_eq!(postcard::from_bytes::<Key>(&encoded).unwrap(), key);
+            let numbers = de::value::SeqDeserializer::<_, de::value::Error>::new(one.iter().copied());
+            assert_eq!(Key::deserialize(numbers).unwrap(), key);
             for other in &strings {
                 assert_eq!(key.cmp(&Key::copy_from_slice(other)), one.cmp(other));
                 assert_eq!(Key::joined(one, other), [&one[..], other].concat());

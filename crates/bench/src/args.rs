@@ -119,6 +119,7 @@ impl Args {
     pub(crate) fn check(&self) -> Result<()> {
         let Sharing { data_set, share, .. } = &self.sharing;
         ensure!(self.shape.articles >= share.count(), "there are more shares than articles");
+        ensure!(self.shape.bots || !self.habits.needs_bots(), "busy, bot and purge need --bots");
         ensure!(self.has(Phase::Load) || data_set.is_some(), "without the load phase, give --data-set");
         ensure!(
             share.count() == 1 || !(self.has(Phase::Load) && self.has(Phase::Traffic)),

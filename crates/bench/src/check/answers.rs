@@ -42,6 +42,9 @@ impl Oracle {
         snapshot: Snapshot,
     ) -> Result<(Vec<Record>, usize), Anomaly> {
         let records = self.check_order(page, &answer.kvs, snapshot)?;
+        if self.site.is_busy(page.listing) {
+            self.check_not_overwritten(&records, &answer.kvs, snapshot)?;
+        }
         let shown = records.iter().map(|record| record.position());
         let remaining = match page.listing {
             Listing::Articles | Listing::Links(_) => {
@@ -92,6 +95,21 @@ impl Oracle {
         Ok(records)
     }
 
+    /// It comes after all the page's entries have been taken as evidence, since any of them may tell of a bot's update.
+    fn check_not_overwritten(
+        &self,
+        records: &[Record],
+        entries: &[KeyValue],
+        snapshot: Snapshot,
+    ) -> Result<(), Anomaly> {
+        for (&record, entry) in records.iter().zip(entries) {
+            for later in self.writes_after(record, entry.mod_revision) {
+                later.may_be_absent_from(snapshot).map_err(|flaw| flaw.at(&entry.key))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Checks a page against all the positions that exist in its range. Returns how many follow it.
     fn check_against(
         &self,
@@ -136,12 +154,14 @@ impl Oracle {
         let check = || {
             let record = self.site.recognize(listing, &entry.key, &entry.value).ok_or(Flaw::Corrupt)?;
             let (stamp, ours) = (record.stamp, self.owns(record.stamp));
-            let mut versions = (!stamp.is_appended()).then(|| self.versions(stamp.article));
+            let is_edit = !stamp.is_appended() && !stamp.is_by_bot();
+            let mut versions = is_edit.then(|| self.versions(stamp.article));
             match &mut versions {
                 Some(versions) => self.written(versions, stamp, entry.mod_revision, ours)?,
+                None if stamp.is_by_bot() => self.written_by_bot(record, entry.mod_revision)?,
                 None => self.appended(stamp, entry.mod_revision, ours)?,
             }
-            if entry.version != self.writes(record) {
+            if !self.may_have_been_written(record, entry.version) {
                 return Err(Flaw::WrongMetadata);
             }
             if entry.mod_revision > snapshot.revision {
@@ -159,7 +179,18 @@ impl Oracle {
         check().map_err(|flaw| flaw.at(&entry.key))
     }
 
-    /// How often the record's key had been written when it held this record: etcd's `version`.
+    /// Whether the record's key can have been written so many `times` when it held this record: etcd's `version`.
+    pub(super) fn may_have_been_written(&self, record: Record, times: i64) -> bool {
+        if record.stamp.is_by_bot() {
+            times > 1
+        } else if self.site.is_busy(record.listing) {
+            times >= self.writes(record)
+        } else {
+            times == self.writes(record)
+        }
+    }
+
+    /// How often the load and the edits had written the record's key when it held this record.
     pub(super) fn writes(&self, Record { listing, stamp }: Record) -> i64 {
         let edits = || i64::from(stamp.version) - i64::from(self.site.article(stamp.article).loaded_version);
         match listing {

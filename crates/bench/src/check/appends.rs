@@ -21,6 +21,9 @@ impl Oracle {
 
     /// Takes evidence that an append was written at `revision`. If it is `ours`, we must have sent it.
     pub(super) fn appended(&self, stamp: Stamp, revision: i64, ours: bool) -> Result<(), Flaw> {
+        if stamp.is_past() {
+            return Ok(());
+        }
         let agrees = |known: &Commit| {
             (known.stamp == stamp && known.revision == revision).then_some(()).ok_or(Flaw::WrongMetadata)
         };

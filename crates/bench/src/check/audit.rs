@@ -51,12 +51,13 @@ impl Oracle {
             .collect()
     }
 
-    /// Whether an entry is for another process to judge, or is an append that was never answered.
+    /// Whether an entry is for another process to judge, or its append or its purge was never answered.
     fn may_exist(&self, entry: &KeyValue) -> bool {
         let is_whole = || self.site.recognize(Listing::Recent, &entry.key, &entry.value).is_some();
         let stamp = self.site.stamp_of(&entry.value);
         stamp.is_some_and(|stamp| {
-            !self.owns(stamp) || (self.open_appends.lock().contains_key(&stamp) && is_whole())
+            let is_in_doubt = self.open_appends.lock().contains_key(&stamp) || self.is_purge_in_doubt(stamp);
+            !self.owns(stamp) || (is_in_doubt && is_whole())
         })
     }
 
@@ -65,6 +66,14 @@ impl Oracle {
         else {
             return Some(Flaw::Corrupt);
         };
+        // The last bots of other processes may still be at work, so what is found here is no evidence.
+        if self.site.is_busy(expected.listing) && !self.writes_after(expected, entry.mod_revision).is_empty()
+        {
+            return Some(Flaw::Stale);
+        }
+        if stamp.is_by_bot() {
+            return None;
+        }
         if stamp != expected.stamp {
             return Some(if stamp.version < expected.stamp.version { Flaw::Stale } else { Flaw::Phantom });
         }
@@ -73,6 +82,8 @@ impl Oracle {
         } else {
             self.written(&mut self.versions(stamp.article), stamp, entry.mod_revision, true)
         };
-        written.err().or((entry.version != self.writes(expected)).then_some(Flaw::WrongMetadata))
+        written
+            .err()
+            .or((!self.may_have_been_written(expected, entry.version)).then_some(Flaw::WrongMetadata))
     }
 }

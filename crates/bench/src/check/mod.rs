@@ -9,6 +9,7 @@
 mod answers;
 mod appends;
 mod audit;
+mod bots;
 mod oracle;
 #[cfg(test)]
 mod tests;

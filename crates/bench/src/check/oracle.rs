@@ -7,6 +7,7 @@ use std::time::{Instant, UNIX_EPOCH};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use torc_etcd_api::pb::KeyValue;
 
+use super::bots::Bots;
 use super::versions::{Commit, Versions};
 use super::{Anomaly, Flaw};
 use crate::site::{Listing, Record, Share, Site, Stamp};
@@ -21,6 +22,7 @@ pub struct Oracle {
     pub(super) commits: RwLock<BTreeMap<u64, Commit>>,
     /// Appends that may have been written, or may yet, and when each was sent.
     pub(super) open_appends: Mutex<HashMap<Stamp, Instant>>,
+    pub(super) bots: Bots,
     /// In microseconds since 1970.
     last_edit: Mutex<u64>,
 }
@@ -29,8 +31,11 @@ impl Oracle {
     pub fn new(site: Site, share: Share) -> Self {
         let loaded = |article| Stamp::loaded(article, site.article(article).loaded_version);
         let articles = site.articles().map(|article| Mutex::new(Versions::new(loaded(article)))).collect();
-        let (commits, open_appends, last_edit) = Default::default();
-        Self { own: share.of(site.articles()), site, share, articles, commits, open_appends, last_edit }
+        let (commits, open_appends, bots, last_edit) = Default::default();
+        let own = share.of(site.articles());
+        let oracle = Self { own, site, share, articles, commits, open_appends, bots, last_edit };
+        oracle.set_past(oracle.site.articles_with_a_past());
+        oracle
     }
 
     pub fn owns(&self, stamp: Stamp) -> bool {
@@ -84,7 +89,7 @@ impl Oracle {
     }
 
     /// What the store holds once no article is in doubt, in key order. Of other processes' articles, it is
-    /// only what is known.
+    /// only what is known. A bot may have overwritten any entry of a busy category.
     pub fn records(&self) -> Vec<Record> {
         let site = &self.site;
         let latest = |listing, article| Record { listing, stamp: self.versions(article).latest() };
@@ -107,6 +112,7 @@ impl Oracle {
                 .values()
                 .map(|commit| Record { listing: Listing::Recent, stamp: commit.stamp }),
         );
+        records.extend(self.past_records());
         records.sort_unstable_by_key(|record| site.place(record.listing, record.position()));
         records
     }

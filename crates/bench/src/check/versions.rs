@@ -67,6 +67,11 @@ impl Versions {
         loaded.chain(self.commits.iter().map(|commit| commit.stamp)).collect()
     }
 
+    /// By version, and so by revision.
+    pub fn commits(&self) -> &[Commit] {
+        &self.commits
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         !self.contenders.is_empty()
     }

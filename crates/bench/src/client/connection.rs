@@ -21,7 +21,7 @@ const CONNECTION_WINDOW: u32 = 64 << 20;
 /// A store may keep a large answer in one frame, which spares joining the pieces.
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 const TIMEOUT_HEADER: &str = "grpc-timeout";
-const METHODS: [&str; 3] = ["Range", "Put", "Txn"];
+const METHODS: [&str; 4] = ["Range", "Put", "Txn", "DeleteRange"];
 
 /// Why a request got no answer. A write that fails has an unknown outcome.
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +72,11 @@ impl Call for pb::PutRequest {
 impl Call for pb::TxnRequest {
     type Answer = pb::TxnResponse;
     const METHOD: usize = 2;
+}
+
+impl Call for pb::DeleteRangeRequest {
+    type Answer = pb::DeleteRangeResponse;
+    const METHOD: usize = 3;
 }
 
 pub struct Connection {

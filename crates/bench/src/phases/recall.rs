@@ -8,14 +8,15 @@ use super::{block_on, connect, in_bulk, scan};
 use crate::Args;
 use crate::check::Oracle;
 use crate::client::Pool;
-use crate::site::{Listing, Page};
+use crate::site::{Listing, Page, Stamp};
 
 /// Many, because edits are numbered by the clock and the pauses between runs hold none.
 const PIECES: u64 = 2_048;
 
 pub fn recall(args: &Args, oracle: &Oracle) -> Result<()> {
     let site = &oracle.site;
-    let listing = site.page_request(&Page { limit: 1, ..Page::RECENT }, None);
+    let listing =
+        site.page_request(&Page { positions: Stamp::PAST_END..Listing::END, limit: 1, ..Page::RECENT }, None);
     let (oldest, newest) = block_on(async {
         let pool = connect(args, 0, 1).await?;
         for article in [0, site.articles().end - 1] {
@@ -25,6 +26,10 @@ pub fn recall(args: &Args, oracle: &Oracle) -> Result<()> {
                 "the data set is not loaded, or was loaded with another seed or other data flags"
             );
         }
+        let past = site.key_at(Listing::Recent, 0)..site.key_at(Listing::Recent, Stamp::PAST_END);
+        let past = scan(&pool, &past).await.context("cannot read the past of recent changes")?;
+        oracle
+            .set_past(past.iter().filter_map(|entry| site.stamp_of(&entry.value)).map(|stamp| stamp.article));
         let ascending = RangeRequest { sort_order: 0, ..listing.clone() };
         let edit = async |request| first_edit(&pool, oracle, Listing::Recent, request).await;
         Ok((edit(&ascending).await?, edit(&listing).await?))

@@ -152,8 +152,10 @@ impl Worker {
             Operation::Read { article } => return visitor.read(*article).await.map(|_| Answer::Served),
             Operation::Edit { article } => return visitor.edit(*article).await,
             Operation::Append { article } => return visitor.append(*article).await,
+            Operation::BotUpdate => return visitor.update_as_bot().await,
+            Operation::Purge => return visitor.purge().await,
             Operation::Recent => (Page::RECENT, None),
-            Operation::FirstPage(page) => (page.clone(), None),
+            Operation::FirstPage(page) | Operation::BusyPage(page) => (page.clone(), None),
             Operation::LaterPage { otherwise } => match self.take_bookmark() {
                 Some(Bookmark { page, snapshot }) => (page, Some(snapshot)),
                 None => (otherwise.clone(), None),

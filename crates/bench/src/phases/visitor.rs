@@ -64,6 +64,21 @@ impl<'a> Visitor<'a> {
         Ok(Answer::Served)
     }
 
+    pub async fn update_as_bot(&self) -> Result<Answer, Miss> {
+        let records = self.oracle.begin_bot_update();
+        let answer = self.call(&self.oracle.site.overwrite_request(&records)).await?;
+        self.oracle.bot_update_done(records[0], revision(answer.header))?;
+        Ok(Answer::Served)
+    }
+
+    /// Once the past is used up there is nothing to send, which is counted apart like a lost edit.
+    pub async fn purge(&self) -> Result<Answer, Miss> {
+        let Some((articles, entries)) = self.oracle.begin_purge() else { return Ok(Answer::Conflict) };
+        let answer = self.call(&self.oracle.site.purge_request(&articles)).await?;
+        self.oracle.purge_done(articles, entries, answer.deleted)?;
+        Ok(Answer::Served)
+    }
+
     async fn call<C: Call>(&self, call: &C) -> Result<C::Answer, Failure> {
         let (answer, timing) = self.node.call_with_timing(call).await?;
         self.timings.borrow_mut().extend(timing);

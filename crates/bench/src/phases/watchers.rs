@@ -21,7 +21,7 @@ use crate::Args;
 use crate::check::{Flaw, Oracle};
 use crate::client::{Address, Skimmed, WatchStream};
 use crate::report::{Watched, WatcherLog};
-use crate::site::Listing;
+use crate::site::{Listing, Stamp};
 
 const WATCHERS_PER_THREAD: usize = 100;
 /// While the traffic runs, a node that is silent for this long is left for another.
@@ -121,14 +121,14 @@ impl Watcher<'_> {
 
     fn keys(&self) -> Range<Vec<u8>> {
         match self.log.watched {
-            Watched::Recent => self.recent_changes(),
+            Watched::Recent => self.recent_changes(0),
             Watched::Everything => self.oracle.site.key_range(),
         }
     }
 
-    fn recent_changes(&self) -> Range<Vec<u8>> {
+    fn recent_changes(&self, from: u64) -> Range<Vec<u8>> {
         let site = &self.oracle.site;
-        site.key_at(Listing::Recent, 0)..site.key_at(Listing::Recent, Listing::END)
+        site.key_at(Listing::Recent, from)..site.key_at(Listing::Recent, Listing::END)
     }
 
     /// Gives the response's revision.
@@ -141,7 +141,7 @@ impl Watcher<'_> {
     }
 
     fn check(&mut self, events: &[pb::Event]) {
-        let recent_changes = self.recent_changes();
+        let recent_changes = self.recent_changes(Stamp::PAST_END);
         let mut lowest = self.log.through() + 1;
         let Some(seen) = &mut self.seen else { return };
         for entry in events.iter().filter_map(|event| event.kv.as_ref()) {

@@ -17,7 +17,8 @@ const LATER_PAGE_SHARE: f64 = 0.3;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Habits {
-    /// The operations' proportions; `append` is a bare put at the end of recent changes
+    /// The operations' proportions; `append` is a bare put at the end of recent changes, and `busy`, `bot` and `purge`
+    /// need --bots
     #[arg(long, value_name = "KIND=WEIGHT,...", default_value = PEAK, value_parser = parse_weights)]
     pub mix: Weights,
     /// The share of reads that go to one article
@@ -28,13 +29,22 @@ pub struct Habits {
     pub hot_edits: f64,
 }
 
+impl Habits {
+    pub fn needs_bots(&self) -> bool {
+        [Kind::Busy, Kind::Bot, Kind::Purge].iter().any(|&kind| self.mix[kind as usize] > 0)
+    }
+}
+
 type Weights = [u32; Kind::ALL.len()];
 
 fn parse_weights(text: &str) -> Result<Weights> {
     let mut weights = Weights::default();
     for part in text.split(',') {
         let (kind, weight) = part.split_once('=').context("each part must be KIND=WEIGHT")?;
-        let kind: Kind = kind.parse().ok().context("the kinds are read, page, recent, edit and append")?;
+        let kind: Kind = kind
+            .parse()
+            .ok()
+            .context("the kinds are read, page, recent, edit, append, busy, bot and purge")?;
         weights[kind as usize] = weight.parse()?;
     }
     ensure!(weights != Weights::default(), "some weight must be more than zero");
@@ -66,16 +76,21 @@ pub enum Kind {
     Recent,
     Edit,
     Append,
+    /// A page of a category that bots keep changing.
+    Busy,
+    Bot,
+    Purge,
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [Self::Read, Self::Page, Self::Recent, Self::Edit, Self::Append];
+    pub const ALL: [Self; 8] =
+        [Self::Read, Self::Page, Self::Recent, Self::Edit, Self::Append, Self::Busy, Self::Bot, Self::Purge];
 
     pub fn on_time_within(self) -> Duration {
         Duration::from_millis(match self {
             Self::Read => 90,
-            Self::Page | Self::Recent => 200,
-            Self::Edit | Self::Append => 350,
+            Self::Page | Self::Recent | Self::Busy => 200,
+            Self::Edit | Self::Append | Self::Bot | Self::Purge => 350,
         })
     }
 }
@@ -96,6 +111,9 @@ pub enum Operation {
     Append {
         article: u32,
     },
+    BusyPage(Page),
+    BotUpdate,
+    Purge,
 }
 
 impl Operation {
@@ -106,6 +124,9 @@ impl Operation {
             Self::Recent => Kind::Recent,
             Self::Edit { .. } => Kind::Edit,
             Self::Append { .. } => Kind::Append,
+            Self::BusyPage(_) => Kind::Busy,
+            Self::BotUpdate => Kind::Bot,
+            Self::Purge => Kind::Purge,
         }
     }
 }
@@ -161,6 +182,13 @@ impl Mix {
             }
             Kind::Edit => Operation::Edit { article: self.own_article(rng) },
             Kind::Append => Operation::Append { article: self.own.start },
+            Kind::Busy => {
+                let category = *site.busy_categories().choose(rng).expect("a site with bots");
+                let article = rng.random_range(site.articles());
+                Operation::BusyPage(category_page(site, category, article, rng.random_range(PAGE_ENTRIES)))
+            }
+            Kind::Bot => Operation::BotUpdate,
+            Kind::Purge => Operation::Purge,
         }
     }
 
@@ -179,13 +207,17 @@ impl Mix {
                 limit,
             };
         }
-        // A reader opens one of an article's categories at that article, or early enough to fill the page.
         let article = self.reads.draw(rng);
         let category = site.article(article).categories[rng.random_range(0..2)];
-        let members = site.members(category);
-        let start = article.min(members[members.len().saturating_sub(limit)]);
-        Page { listing: Listing::Category(category), positions: start.into()..Listing::END, limit }
+        category_page(site, category, article, limit)
     }
+}
+
+/// A reader opens a category at some article, or early enough to fill the page.
+fn category_page(site: &Site, category: u32, article: u32, limit: usize) -> Page {
+    let members = site.members(category);
+    let start = article.min(members[members.len().saturating_sub(limit)]);
+    Page { listing: Listing::Category(category), positions: start.into()..Listing::END, limit }
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! The Tallgrass site: its data, its traffic and its requests, all a pure function of a seed and a shape.
 
+mod bots;
 mod hex;
 mod layout;
 mod mix;
@@ -46,6 +47,9 @@ pub struct Shape {
     /// How the keys are arranged
     #[arg(long, value_enum, default_value_t = Layout::ByKind)]
     pub layout: Layout,
+    /// Give recent changes a past of one entry for each article, and allow the bots' operations in --mix
+    #[arg(long)]
+    pub bots: bool,
 }
 
 /// What no edit changes about an article.
@@ -63,6 +67,7 @@ pub struct Site {
     articles: Vec<Article>,
     /// The articles of each category, in key order.
     members: Vec<Vec<u32>>,
+    busy_categories: Vec<u32>,
 }
 
 impl Site {
@@ -91,7 +96,9 @@ impl Site {
                 }
             })
             .collect();
-        Self { prefix, shape, corpus: Corpus::new(rng), articles, members }
+        let mut busy_categories = category_by_size.ranked;
+        busy_categories.truncate(if shape.bots { bots::BUSY_CATEGORIES } else { 0 });
+        Self { prefix, shape, corpus: Corpus::new(rng), articles, members, busy_categories }
     }
 
     pub fn articles(&self) -> Range<u32> {
@@ -150,7 +157,13 @@ impl Popularity {
 impl Shape {
     /// What the flags give by default.
     pub fn plain(articles: u32) -> Self {
-        Self { articles, article_bytes: 1_500, edit_keys: PLAIN_EDIT_KEYS, layout: Layout::ByKind }
+        Self {
+            articles,
+            article_bytes: 1_500,
+            edit_keys: PLAIN_EDIT_KEYS,
+            layout: Layout::ByKind,
+            bots: false,
+        }
     }
 }
 

@@ -15,19 +15,38 @@ const STAMP_BYTES: usize = 2 * NUMBER_DIGITS + EDIT_DIGITS;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Stamp {
     pub article: u32,
-    /// The article's revisions so far, this one included; 0 for a bare append.
+    /// The article's revisions so far, this one included; 0 for a bare append, and the highest number for a bot's update.
     pub version: u32,
     /// Edits are numbered by the clock as they are sent; 0 is the load.
     pub edit: u64,
 }
 
 impl Stamp {
+    /// The past of recent changes is numbered by article, and lies below this. Every edit lies above.
+    pub const PAST_END: u64 = 1 << 32;
+
     pub fn loaded(article: u32, version: u32) -> Self {
         Self { article, version, edit: 0 }
     }
 
     pub fn appended(article: u32, edit: u64) -> Self {
         Self { article, version: 0, edit }
+    }
+
+    pub fn past(article: u32) -> Self {
+        Self::appended(article, article.into())
+    }
+
+    pub fn by_bot(article: u32, update: u64) -> Self {
+        Self { article, version: u32::MAX, edit: update }
+    }
+
+    pub fn is_past(self) -> bool {
+        self == Self::past(self.article)
+    }
+
+    pub fn is_by_bot(self) -> bool {
+        self.version == u32::MAX
     }
 
     pub fn is_appended(self) -> bool {
@@ -52,7 +71,7 @@ impl Stamp {
 }
 
 /// A run of neighbouring keys that differ only in a final number, their position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Listing {
     /// Bodies, by article.
     Articles,
@@ -120,6 +139,7 @@ impl Site {
     pub fn recognize(&self, listing: Listing, key: &[u8], value: &[u8]) -> Option<Record> {
         let stamp = self.stamp_of(value)?;
         let belongs = match listing {
+            _ if stamp.is_by_bot() && !self.is_busy(listing) => false,
             Listing::Recent => true,
             _ if stamp.is_appended() => false,
             Listing::Articles => true,

@@ -1,11 +1,11 @@
 //! The site's requests, in etcd's KV API.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use torc_etcd_api::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::request_op::Request;
-use torc_etcd_api::pb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use torc_etcd_api::pb::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use super::{Listing, Record, Site};
 
@@ -63,12 +63,21 @@ impl Site {
             target_union: Some(TargetUnion::ModRevision(mod_revision)),
             ..Default::default()
         };
+        TxnRequest { compare: vec![unchanged], ..self.overwrite_request(records) }
+    }
+
+    pub fn overwrite_request(&self, records: &[Record]) -> TxnRequest {
         let put =
             |&record: &Record| RequestOp { request: Some(Request::RequestPut(self.put_request(record))) };
-        TxnRequest {
-            compare: vec![unchanged],
-            success: records.iter().map(put).collect(),
-            failure: Vec::new(),
+        TxnRequest { success: records.iter().map(put).collect(), ..Default::default() }
+    }
+
+    /// Deletes the entries that these articles have in the past of recent changes.
+    pub fn purge_request(&self, articles: &RangeInclusive<u32>) -> DeleteRangeRequest {
+        DeleteRangeRequest {
+            key: self.key_at(Listing::Recent, u64::from(*articles.start())).into(),
+            range_end: self.key_at(Listing::Recent, u64::from(*articles.end()) + 1).into(),
+            ..Default::default()
         }
     }
 }

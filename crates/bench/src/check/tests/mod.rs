@@ -1,5 +1,6 @@
 //! Each test plays a store that breaks one promise, and expects to be caught.
 
+mod bots;
 mod variations;
 
 use std::collections::BTreeMap;

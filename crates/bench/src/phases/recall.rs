@@ -2,6 +2,7 @@
 //! its revision, so reading that listing tells the oracle all that the store must hold.
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use torc_etcd_api::pb::RangeRequest;
 
 use super::{block_on, connect, in_bulk, scan};
@@ -12,6 +13,7 @@ use crate::site::{Listing, Page, Stamp};
 
 /// Many, because edits are numbered by the clock and the pauses between runs hold none.
 const PIECES: u64 = 2_048;
+const PAST_PIECE: u32 = 500;
 
 pub fn recall(args: &Args, oracle: &Oracle) -> Result<()> {
     let site = &oracle.site;
@@ -26,14 +28,11 @@ pub fn recall(args: &Args, oracle: &Oracle) -> Result<()> {
                 "the data set is not loaded, or was loaded with another seed or other data flags"
             );
         }
-        let past = site.key_at(Listing::Recent, 0)..site.key_at(Listing::Recent, Stamp::PAST_END);
-        let past = scan(&pool, &past).await.context("cannot read the past of recent changes")?;
-        oracle
-            .set_past(past.iter().filter_map(|entry| site.stamp_of(&entry.value)).map(|stamp| stamp.article));
         let ascending = RangeRequest { sort_order: 0, ..listing.clone() };
         let edit = async |request| first_edit(&pool, oracle, Listing::Recent, request).await;
         Ok((edit(&ascending).await?, edit(&listing).await?))
     })?;
+    recall_past(args, oracle)?;
     let (Some(oldest), Some(newest)) = (oldest, newest) else { return Ok(()) };
 
     let width = newest.saturating_sub(oldest) / PIECES + 1;
@@ -43,6 +42,24 @@ pub fn recall(args: &Args, oracle: &Oracle) -> Result<()> {
         let entries = scan(pool, keys).await.context("cannot read recent changes")?;
         Ok(entries.iter().try_for_each(|entry| oracle.recall(entry))?)
     })
+}
+
+/// Finds what earlier runs have not purged of this process's part of the past.
+fn recall_past(args: &Args, oracle: &Oracle) -> Result<()> {
+    let site = &oracle.site;
+    let own = args.sharing.share.of(site.articles_with_a_past());
+    let border = |article: u32| site.key_at(Listing::Recent, article.min(own.end).into());
+    let starts = own.clone().step_by(PAST_PIECE as usize);
+    let pieces: Vec<_> = starts.map(|start| border(start)..border(start + PAST_PIECE)).collect();
+    let present = Mutex::new(Vec::new());
+    in_bulk(args, "recall", &pieces, async |pool, keys| {
+        let entries = scan(pool, keys).await.context("cannot read the past of recent changes")?;
+        let stamps = entries.iter().filter_map(|entry| site.stamp_of(&entry.value));
+        present.lock().extend(stamps.map(|stamp| stamp.article));
+        Ok(())
+    })?;
+    oracle.set_past(present.into_inner());
+    Ok(())
 }
 
 /// The number of the edit that wrote the first entry of an answer, if that is one of this site's.

@@ -1,14 +1,20 @@
 //! A plain put between sites, whose votes go straight from the replicas to the managers.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use torc_checker::{Outcome, Request, Span};
-use torc_protocol::RequestKind;
 use torc_protocol::events::Event;
-use torc_sim::script::{PROMISE, get, lose, put, read, write};
-use torc_sim::{MachineId, Scenario};
+use torc_protocol::{ReplyKind, RequestKind};
+use torc_sim::script::{PROMISE, SECOND, get, heal, lose, put, read, write};
+use torc_sim::{Envelope, Fate, MachineId, Scenario};
 
-use super::{THREE_SITES, outsider, ring_with_keys_apart};
+use super::{THREE_SITES, outsider, resolves, ring_with_keys_apart, write_both};
+
+/// Time enough for the prepares to arrive, but not for a recovery.
+const IMPATIENT: Duration = Duration::from_millis(100);
 
 fn time_of(ring: &mut Scenario, via: MachineId, request: Request) -> Duration {
     let began = ring.now();
@@ -69,4 +75,117 @@ fn a_put_commits_although_no_vote_reaches_a_manager() {
     });
     assert!(ring.events().get(Event::DirectVotesMissed) > 0);
     ring.judge().unwrap();
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Leg {
+    Prepare,
+    Vote,
+    Acceptance,
+    /// A rival holds the locks when the prepares arrive.
+    VoteAgainst,
+}
+
+impl Leg {
+    const EACH: [Self; 4] = [Self::Prepare, Self::Vote, Self::Acceptance, Self::VoteAgainst];
+
+    /// The replica at which this leg begins or ends, if the packet is of this leg.
+    fn replica_in(self, packet: &Envelope, coordinator: MachineId) -> Option<MachineId> {
+        match self {
+            Self::Prepare => {
+                (packet.carries(RequestKind::Prepare) && packet.from == coordinator).then_some(packet.to)
+            }
+            Self::Vote => packet.carries(RequestKind::Vote).then_some(packet.to),
+            Self::Acceptance => packet.carries(ReplyKind::AcceptedBundle).then_some(packet.from),
+            Self::VoteAgainst => packet.carries(ReplyKind::VotedAgainst).then_some(packet.from),
+        }
+    }
+}
+
+/// One leg of a direct commit is lost, late or doubled at some of the replicas.
+#[derive(Clone, Copy, Debug)]
+struct Mishap {
+    leg: Leg,
+    fate: Fate,
+    timeout: Duration,
+    /// How many arcs it strikes. With three, only a minority of the managers can have a bundle.
+    struck: usize,
+    /// The first of those arcs. Its replicas may then restart on old disks, and so forget their votes and bundles.
+    first: usize,
+    restarts: bool,
+    /// Whether what straggles arrives only once a recovery has decided the transaction.
+    outlasts_recovery: bool,
+}
+
+/// Nobody hears the coordinator's decision, so the replicas must come to the same one by themselves.
+fn survive(mishap: Mishap) -> Result<(), String> {
+    let Mishap { leg, fate, timeout, struck, first, restarts, outlasts_recovery } = mishap;
+    let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
+    let coordinator = outsider(&groups);
+    let rival = groups[0][0];
+    [coordinator, rival].into_iter().for_each(|via| _ = read(&mut ring, via, Span::new("a", "zz")));
+    let at_arc = |arc: usize| groups.each_ref().map(|group| group[arc % group.len()]);
+    let victims: Vec<_> = (first..first + struck).flat_map(at_arc).collect();
+    let backups = at_arc(first).map(|replica| (replica, ring.copy_disk(replica).expect("it has a disk")));
+
+    let has_struck = Rc::new(Cell::new(false));
+    let strikes = has_struck.clone();
+    ring.intercept(move |packet| {
+        if leg.replica_in(packet, coordinator).is_some_and(|replica| victims.contains(&replica)) {
+            strikes.set(true);
+            fate
+        } else if packet.carries(RequestKind::Decide) && packet.from == coordinator {
+            Fate::Drop
+        } else if packet.carries(RequestKind::Decide) && packet.from == rival && !strikes.get() {
+            Fate::Hold
+        } else {
+            Fate::Deliver
+        }
+    });
+    if leg == Leg::VoteAgainst {
+        ring.submit(rival, 2, write_both("rival"), PROMISE);
+        ring.run_for(SECOND / 20);
+    }
+    let call = ring.submit(coordinator, 1, write_both("new"), timeout);
+    ring.run_for(SECOND / 20);
+    ring.release(|packet| packet.from == rival && packet.carries(RequestKind::Decide));
+    ring.step_until(SECOND, |ring| ring.outcome(call).is_some());
+    let acknowledged = matches!(ring.outcome(call), Some(Outcome::Answered(_)));
+    ring.run_for(SECOND / 10);
+    ring.crash(coordinator);
+    heal(&mut ring);
+    if restarts {
+        for (replica, backup) in backups {
+            ring.roll_back(replica, backup);
+            ring.start(replica);
+        }
+    }
+    if outlasts_recovery {
+        read(&mut ring, groups[0][(first + 1) % groups[0].len()], Span::new("a", "zz"));
+    }
+    ring.release(|_| true);
+    ring.run_for(SECOND / 5);
+    resolves(&mut ring, acknowledged, first)?;
+    // Only the listed replicas vote against, and a few arcs may have none of them.
+    let may_miss = leg == Leg::VoteAgainst && struck < 3;
+    if has_struck.get() || may_miss { Ok(()) } else { Err("the script has missed its leg".into()) }
+}
+
+#[test]
+fn a_straggling_vote_changes_neither_the_outcome_nor_the_timestamp() {
+    let mut mishaps = Vec::new();
+    for leg in Leg::EACH {
+        for (fate, timeout) in
+            [(Fate::Echo, PROMISE), (Fate::Drop, PROMISE), (Fate::Hold, PROMISE), (Fate::Hold, IMPATIENT)]
+        {
+            for (struck, first) in [(1, 0), (1, 2), (1, 4), (3, 1), (3, 3), (5, 0)] {
+                for (restarts, outlasts_recovery) in [(false, false), (false, true), (true, false)] {
+                    mishaps.push(Mishap { leg, fate, timeout, struck, first, restarts, outlasts_recovery });
+                }
+            }
+        }
+    }
+    let failure = |&mishap| survive(mishap).err().map(|reason| format!("{mishap:?}: {reason}"));
+    let failures: Vec<_> = mishaps.par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} of {} fail:\n{}", failures.len(), mishaps.len(), failures.join("\n"));
 }

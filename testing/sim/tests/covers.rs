@@ -216,6 +216,26 @@ fn a_page_of_the_past_does_without_a_root_that_is_out_of_reach() {
     log.ask(via, past);
 }
 
+/// A reader beyond the cut may still be relying on the root, so no timeout may let a writer pass it by.
+#[test]
+fn nothing_is_written_under_a_cover_while_its_root_is_out_of_reach() {
+    let mut log = Log::new(3, true);
+    log.read_until_covered(log.newest());
+    let topology = Topology::of(&log.ring);
+    let root = topology.group_of("log/~").machines();
+    let is_apart = |key: &String| topology.group_of(key).machines().iter().all(|node| !root.contains(node));
+    let key = (0..ROWS).map(|age| log.key(age)).find(is_apart).expect("some segment shares no node with it");
+    let via = topology.group_of(&key).machines()[0];
+    lose(&mut log.ring, move |packet| root.contains(&packet.from) != root.contains(&packet.to));
+    for attempt in 0..20 {
+        let outcome = log.ring.call(via, Request::of([put(&key, format!("apart {attempt}"))]), PROMISE);
+        assert!(!matches!(outcome, Outcome::Answered(_)), "attempt {attempt} has passed the root by");
+    }
+    heal(&mut log.ring);
+    log.write(vec![key]);
+    log.ring.judge().unwrap();
+}
+
 #[test]
 fn a_cover_that_nobody_reads_is_closed_and_frees_its_writers() {
     let mut log = Log::new(4, true);

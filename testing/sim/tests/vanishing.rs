@@ -230,3 +230,30 @@ fn a_writer_takes_stamps_again_as_soon_as_it_hears_the_sequencer() {
     assert!(before.get(Event::SequencerMissed) > 0 && counted(Event::Committed) > 0);
     assert_eq!(counted(Event::CommitStamped), counted(Event::Committed));
 }
+
+/// Every stamp and every cut travels to it.
+#[test]
+fn the_sequencer_returns_to_the_most_central_site() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    ring.settle();
+    for site in [1, 2] {
+        let usurper = ring.running().into_iter().find(|&id| ring.site(id) == site).unwrap();
+        ring.usurp_sequencer(usurper);
+        append_and_read(&mut ring, usurper, 10 * SECOND);
+        assert_eq!(Topology::of(&ring).sequencer().map(|id| ring.site(id)), Some(0));
+    }
+}
+
+/// Readers of a shared page go straight to the cut. If they did not count as meeting writers, the segment would cool, its
+/// writers would take no stamps, and the readers would set fences.
+#[test]
+fn a_range_stays_hot_while_it_is_read_at_cuts() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    ring.settle();
+    append_and_read(&mut ring, MachineId(0), 5 * SECOND);
+    let before = ring.events();
+    append_and_read(&mut ring, MachineId(0), 30 * SECOND);
+    let counted = |event| ring.events().get(event) - before.get(event);
+    assert!(counted(Event::PageShared) > 0 && counted(Event::SnapshotFenced) == 0);
+    assert_eq!(counted(Event::CommitStamped), counted(Event::Committed));
+}

@@ -64,6 +64,9 @@ impl DirectVotes {
     pub(super) fn vote_against(&mut self, io: &mut Io, coordinator: Peer, prepare: &Prepare) {
         if let Some(voting) = self.take_turn(io, prepare) {
             io.reply(Caller { peer: coordinator, call: voting.call }, Reply::VotedAgainst);
+            if io.planted(Bug::ForgetVoteAgainst) {
+                self.cast.retain(|(id, _)| *id != prepare.id);
+            }
         }
     }
 

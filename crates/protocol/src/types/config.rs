@@ -160,6 +160,8 @@ pub enum Bug {
     StampBelowPassedReader,
     /// A listed replica votes each time that the prepare of a direct commit arrives.
     VoteAgainOnDuplicate,
+    /// A listed replica forgets that it has voted against a direct commit.
+    ForgetVoteAgainst,
     /// A direct put takes a key from its lease, and leaves it in the lease's list.
     DirectPutKeepsAttachment,
     /// A coordinator aborts a direct commit by itself when the managers do not answer.
@@ -242,6 +244,8 @@ pub enum Bug {
     PrepareWithoutRoot,
     /// A writer in the root's own segment takes no intention lock.
     NoRootAtHome,
+    /// A replica keeps no intent for a part that is only an intention lock.
+    DropBareIntentionLock,
     /// A cover opens without waiting for the writers that came before it.
     OpenWithoutDraining,
     /// A cover opens without raising the root's clocks above the earlier writes.

@@ -113,13 +113,14 @@ struct Mishap {
     /// The first of those arcs. Its replicas may then restart on old disks, and so forget their votes and bundles.
     first: usize,
     restarts: bool,
-    /// Whether what straggles arrives only once a recovery has decided the transaction.
-    outlasts_recovery: bool,
+    /// What straggles arrives this much later. After a second the transaction has been recovered, and after ten its
+    /// voters have forgotten it.
+    delay: Duration,
 }
 
 /// Nobody hears the coordinator's decision, so the replicas must come to the same one by themselves.
 fn survive(mishap: Mishap) -> Result<(), String> {
-    let Mishap { leg, fate, timeout, struck, first, restarts, outlasts_recovery } = mishap;
+    let Mishap { leg, fate, timeout, struck, first, restarts, delay } = mishap;
     let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
     let coordinator = outsider(&groups);
     let rival = groups[0][0];
@@ -160,8 +161,9 @@ fn survive(mishap: Mishap) -> Result<(), String> {
             ring.start(replica);
         }
     }
-    if outlasts_recovery {
+    if !delay.is_zero() {
         read(&mut ring, groups[0][(first + 1) % groups[0].len()], Span::new("a", "zz"));
+        ring.run_for(delay);
     }
     ring.release(|_| true);
     ring.run_for(SECOND / 5);
@@ -179,8 +181,9 @@ fn a_straggling_vote_changes_neither_the_outcome_nor_the_timestamp() {
             [(Fate::Echo, PROMISE), (Fate::Drop, PROMISE), (Fate::Hold, PROMISE), (Fate::Hold, IMPATIENT)]
         {
             for (struck, first) in [(1, 0), (1, 2), (1, 4), (3, 1), (3, 3), (5, 0)] {
-                for (restarts, outlasts_recovery) in [(false, false), (false, true), (true, false)] {
-                    mishaps.push(Mishap { leg, fate, timeout, struck, first, restarts, outlasts_recovery });
+                for (restarts, delay) in [(false, 0), (false, 1), (false, 10), (true, 0)] {
+                    let delay = delay * SECOND;
+                    mishaps.push(Mishap { leg, fate, timeout, struck, first, restarts, delay });
                 }
             }
         }

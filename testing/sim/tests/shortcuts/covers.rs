@@ -198,6 +198,18 @@ pub fn a_segment_splits_under_the_cover(casting: Casting) -> Stage {
 }
 
 pub fn the_roots_segment_splits_under_a_writer(casting: Casting) -> Stage {
+    commit_ahead_of_the_root(casting, "l", |stage| {
+        ["ka", "kb", "kc", "kd"].into_iter().for_each(|prefix| fill(stage, prefix));
+        await_event(stage, Event::CoverSplit, 5 * SECOND);
+    })
+}
+
+pub fn a_writer_locks_nothing_but_the_root_there(casting: Casting) -> Stage {
+    commit_ahead_of_the_root(casting, "z", |_| {})
+}
+
+/// Each writer has one key under the cover, which begins with `prefix`. `meanwhile` they lack their last lock.
+fn commit_ahead_of_the_root(casting: Casting, prefix: &str, meanwhile: impl FnOnce(&mut Stage)) -> Stage {
     let (mut stage, cast) = rooted_at_k(casting);
     open_cover(&mut stage, cast.k[0], &listing());
     // The segments cool down, so that nobody takes a stamp.
@@ -207,9 +219,8 @@ pub fn the_roots_segment_splits_under_a_writer(casting: Casting) -> Stage {
     let last_lock = stage.hold(move |packet| packet.carries(RequestKind::Prepare) && z.contains(&packet.to));
     // Those whose managers are at `z` will be acknowledged without the root's replicas.
     let mut calls: Vec<_> =
-        (0..6).map(|n| stage.begin_puts(writer, [&format!("l{n}"), &format!("zz{n}")])).collect();
-    ["ka", "kb", "kc", "kd"].into_iter().for_each(|prefix| fill(&mut stage, prefix));
-    await_event(&mut stage, Event::CoverSplit, 5 * SECOND);
+        (0..6).map(|n| stage.begin_puts(writer, [&format!("{prefix}{n}"), &format!("zz{n}")])).collect();
+    meanwhile(&mut stage);
 
     // The writers commit far ahead, and the root's replicas are not told until the reader has its timestamp.
     hurry_z(&mut stage, &cast);

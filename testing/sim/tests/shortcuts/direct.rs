@@ -31,6 +31,26 @@ pub fn a_duplicate_gets_a_second_timestamp(casting: Casting) -> Stage {
     stage
 }
 
+/// The coordinator has taken the vote against as its right to abort, and has written the value in a second attempt.
+pub fn a_refused_prepare_comes_again(casting: Casting) -> Stage {
+    let (mut stage, _, [coordinator, reader, rival]) = casting.trio(|_| {});
+    let unlocking = stage.hold(|packet| packet.carries(RequestKind::Decide));
+    stage.put(rival, "k");
+    let prepares =
+        stage.echo(move |packet| packet.carries(RequestKind::Prepare) && packet.from == coordinator);
+    let writing = stage.begin_puts(coordinator, ["k"]);
+    stage.run_for(SECOND / 20);
+    stage.lift(unlocking);
+    stage.finish(writing);
+    stage.put(rival, "k");
+    stage.run_for(SECOND / 5);
+    stage.crash(coordinator);
+    stage.lift(prepares);
+    stage.run_for(SECOND / 5);
+    stage.get(reader, "k");
+    stage
+}
+
 /// The write commits and is read. To try it again would write it twice.
 pub fn the_managers_commit_behind_the_coordinators_back(casting: Casting) -> Stage {
     let (mut stage, _, [coordinator, reader, _]) = casting.trio(|_| {});

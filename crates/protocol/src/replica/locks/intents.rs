@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::table::{Lock, Locks};
 use crate::io::Io;
 use crate::types::{
-    Change, Direction, Key, KeyRange, Sender, Source, Table, Timestamp, Value, decode, encoded_size,
+    Bug, Change, Direction, Key, KeyRange, Sender, Source, Table, Timestamp, Value, decode, encoded_size,
 };
 use crate::wire::{Intent, IntentKey, Observation, Stamper, TxnId, TxnPart, Write};
 
@@ -128,6 +128,12 @@ impl Intents {
 
     /// Adds whatever part of the intent is not here yet.
     pub fn insert(&mut self, io: &mut Io, intent: Intent) {
+        if io.planted(Bug::DropBareIntentionLock)
+            && intent.part.writes.is_empty()
+            && intent.part.reads.is_empty()
+        {
+            return;
+        }
         let held =
             self.of(intent.id).map(|held| &held.part.scope).find(|held| held.overlaps(&intent.part.scope));
         if let Some(held) = held {

@@ -19,7 +19,8 @@ pub(crate) struct Lock {
     pub stamper: Option<Arc<Sender>>,
 }
 
-/// Inherited intents may conflict with each other, so even a write lock can have several holders.
+/// Inherited intents may conflict with each other, so even a write lock can have several holders. The root of a busy
+/// cover has hundreds, so they are kept in the order of their ids.
 #[derive(Debug, Default)]
 pub(super) struct Locks(BTreeMap<Key, SmallVec<[Lock; 1]>>);
 
@@ -35,13 +36,17 @@ impl Locks {
     /// Takes the place of the same transaction's lock, if there is one.
     pub fn take(&mut self, key: &Key, lock: &Lock) {
         let holders = self.0.entry(key.clone()).or_default();
-        holders.retain(|holder| holder.id != lock.id);
-        holders.push(lock.clone());
+        match holders.binary_search_by_key(&lock.id, |holder| holder.id) {
+            Ok(place) => holders[place] = lock.clone(),
+            Err(place) => holders.insert(place, lock.clone()),
+        }
     }
 
     pub fn release(&mut self, key: &Key, id: TxnId) {
-        if let btree_map::Entry::Occupied(mut holders) = self.0.entry(key.clone()) {
-            holders.get_mut().retain(|holder| holder.id != id);
+        if let btree_map::Entry::Occupied(mut holders) = self.0.entry(key.clone())
+            && let Ok(place) = holders.get().binary_search_by_key(&id, |holder| holder.id)
+        {
+            holders.get_mut().remove(place);
             if holders.get().is_empty() {
                 holders.remove();
             }

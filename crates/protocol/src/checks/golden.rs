@@ -100,7 +100,7 @@ fn the_last_releases_packets_are_still_read_and_written() {
 
 #[test]
 fn packets_are_as_their_version_says() {
-    let mut packer = Packer::new(1, true);
+    let mut packer = Packer::new(1, Timestamp::ZERO);
     packer.push(b"key", VERSION, b"value", 100);
     let page = postcard::to_stdvec(&packer.finish(None, Timestamp::ZERO)).unwrap();
     let shapes = Shapes::default().with::<Packet>().into_lines();

@@ -10,7 +10,6 @@ use crate::wire::{PackedPage, Readout, Row, Slice, SliceAnswer, Version};
 /// A replica's reply, from which one slice after another is taken.
 pub(super) struct ReplicaReply {
     answers: std::vec::IntoIter<SliceAnswer>,
-    with_values: bool,
     tombstone_gc_ts: Timestamp,
     resolved_ts: Timestamp,
 }
@@ -32,7 +31,6 @@ pub(super) enum Ending {
 /// One replica's page of one slice.
 struct ReplicaPage {
     page: PackedPage,
-    with_values: bool,
     tombstone_gc_ts: Timestamp,
     resolved_ts: Timestamp,
 }
@@ -72,8 +70,8 @@ pub(super) enum Combined {
 }
 
 impl From<Readout> for ReplicaReply {
-    fn from(Readout { pages, with_values, tombstone_gc_ts, resolved_ts, .. }: Readout) -> Self {
-        Self { answers: pages.into_iter(), with_values, tombstone_gc_ts, resolved_ts }
+    fn from(Readout { pages, tombstone_gc_ts, resolved_ts, .. }: Readout) -> Self {
+        Self { answers: pages.into_iter(), tombstone_gc_ts, resolved_ts }
     }
 }
 
@@ -81,16 +79,11 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
     let mut sources = Vec::new();
     let mut resolved_ts = None;
     let mut needed_resolved_ts = Timestamp::ZERO;
-    for ReplicaReply { answers, with_values, tombstone_gc_ts, resolved_ts: theirs } in replies.iter_mut() {
+    for ReplicaReply { answers, tombstone_gc_ts, resolved_ts: theirs } in replies.iter_mut() {
         match answers.next() {
             Some(SliceAnswer::Page(page)) => {
                 resolved_ts = resolved_ts.max(Some(*theirs));
-                sources.push(ReplicaPage {
-                    page,
-                    with_values: *with_values,
-                    tombstone_gc_ts: *tombstone_gc_ts,
-                    resolved_ts: *theirs,
-                });
+                sources.push(ReplicaPage { page, tombstone_gc_ts: *tombstone_gc_ts, resolved_ts: *theirs });
             }
             Some(SliceAnswer::NothingAbove(written)) => needed_resolved_ts = needed_resolved_ts.max(written),
             None => return Combined::NotReached,
@@ -107,10 +100,13 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
 /// The newest version of each key, as far as every page is complete.
 /// Returns nothing if a value is wanted and its newest version came without it.
 fn combine(io: &mut Io, slice: &Slice, mut sources: Vec<ReplicaPage>) -> Option<Rows> {
-    sources.sort_by_key(|source| !source.with_values);
-    let unpack = |source: &ReplicaPage| source.page.unpack(source.with_values);
+    // Of two pages that show one version, the earlier is thus the likelier to have its value.
+    sources.sort_by_key(|source| source.page.values_from);
+    let unpack = |source: &ReplicaPage| source.page.unpack();
     let (first, others) = sources.split_first()?;
-    if first.with_values && others.iter().all(|other| other.page.agrees_with(&first.page)) {
+    if first.page.values_from == Timestamp::ZERO
+        && others.iter().all(|other| other.page.agrees_with(&first.page))
+    {
         return Some(Rows {
             rows: unpack(first)?,
             end: first.page.last_key.clone().map_or(Ending::Whole, Ending::After),
@@ -122,7 +118,7 @@ fn combine(io: &mut Io, slice: &Slice, mut sources: Vec<ReplicaPage>) -> Option<
     let ends = sources.iter().filter_map(|source| source.page.last_key.clone());
     let last_key = if io.planted(Bug::PageWithoutCut) { ends.max_by(order) } else { ends.min_by(order) };
     let mut newest: Vec<(&Row, bool)> = (pages.iter().zip(&sources))
-        .flat_map(|(rows, source)| rows.iter().map(|row| (row, source.with_values)))
+        .flat_map(|(rows, source)| rows.iter().map(|row| (row, source.page.has_value_of(row.version))))
         .filter(|(row, _)| last_key.as_ref().is_none_or(|last| order(&row.key, last).is_le()))
         .collect();
     newest.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));

@@ -16,8 +16,10 @@ const EXPECTED_ROWS: usize = 256;
 pub(crate) struct PackedPage {
     /// For each row the lengths of its key and its value, its version and its key.
     heads: Bytes,
-    /// The values, one after another. Empty if another replica sends them.
+    /// The values, one after another.
     values: Bytes,
+    /// Only the versions from this timestamp on come with their values. Another replica sends the rest.
+    pub values_from: Timestamp,
     /// The page says nothing of keys beyond this one. With none, it reaches the end of the slice.
     pub last_key: Option<Key>,
     /// An upper bound on the timestamps of the tombstones that were left out. Another replica may still hold the
@@ -35,8 +37,12 @@ impl PackedPage {
         self.heads == other.heads && self.last_key == other.last_key
     }
 
+    pub fn has_value_of(&self, version: Version) -> bool {
+        version.at >= self.values_from
+    }
+
     /// The rows share the page's memory. Returns `None` if the page is malformed.
-    pub fn unpack(&self, with_values: bool) -> Option<Vec<Row>> {
+    pub fn unpack(&self) -> Option<Vec<Row>> {
         let mut heads = &self.heads[..];
         let mut values = &self.values[..];
         let mut rows = Vec::with_capacity(heads.len() / (2 * Version::BYTES));
@@ -45,7 +51,7 @@ impl PackedPage {
             let value_bytes = heads.try_get_u32_le().ok()?;
             let version = Version::decode(&mut heads)?;
             let key = self.heads.slice_ref(heads.split_off(..key_bytes as usize)?).into();
-            let value = if with_values {
+            let value = if self.has_value_of(version) {
                 self.values.slice_ref(values.split_off(..value_bytes as usize)?)
             } else {
                 Value::new()
@@ -61,12 +67,12 @@ pub(crate) struct Packer {
     heads: Vec<u8>,
     values: Vec<u8>,
     expected_rows: usize,
-    with_values: bool,
+    values_from: Timestamp,
 }
 
 impl Packer {
-    pub fn new(limit: usize, with_values: bool) -> Self {
-        Self { heads: Vec::new(), values: Vec::new(), expected_rows: limit.min(EXPECTED_ROWS), with_values }
+    pub fn new(limit: usize, values_from: Timestamp) -> Self {
+        Self { heads: Vec::new(), values: Vec::new(), expected_rows: limit.min(EXPECTED_ROWS), values_from }
     }
 
     /// `room` is how many bytes the page may still grow by.
@@ -74,18 +80,28 @@ impl Packer {
         if self.heads.is_empty() {
             let like_the_first = |bytes: usize| room.min(self.expected_rows * (bytes + bytes / 4));
             self.heads.reserve(like_the_first(key.len() + Version::BYTES));
-            self.values.reserve(if self.with_values { like_the_first(value.len()) } else { 0 });
+            self.values.reserve(if self.values_from == Timestamp::ZERO {
+                like_the_first(value.len())
+            } else {
+                0
+            });
         }
         self.heads.put_u32_le(key.len() as u32);
         self.heads.put_u32_le(value.len() as u32);
         version.encode(&mut self.heads);
         self.heads.extend_from_slice(key);
-        if self.with_values {
+        if version.at >= self.values_from {
             self.values.extend_from_slice(value);
         }
     }
 
     pub fn finish(self, last_key: Option<Key>, omitted: Timestamp) -> PackedPage {
-        PackedPage { heads: self.heads.into(), values: self.values.into(), last_key, omitted }
+        PackedPage {
+            heads: self.heads.into(),
+            values: self.values.into(),
+            values_from: self.values_from,
+            last_key,
+            omitted,
+        }
     }
 }

@@ -46,7 +46,6 @@ pub(crate) struct Slice {
 pub(crate) struct Readout {
     /// One for each slice with a limit, as far as the reply had room.
     pub pages: Vec<SliceAnswer>,
-    pub with_values: bool,
     /// A key that is missing here, although it was written at or below this, has been deleted.
     pub tombstone_gc_ts: Timestamp,
     /// The replica has every write up to this.

@@ -1,6 +1,7 @@
 //! A replica's side of reading one key as it is now.
 
 use super::parked::PendingReply;
+use super::readout::young_from;
 use crate::io::Io;
 use crate::replica::locks::table::ids;
 use crate::replica::mvcc::layout::parse;
@@ -81,10 +82,8 @@ impl Participant {
             if replica.last_activity_ts <= common || !self.recent_writes.may_have_written(key, common) {
                 return Reply::NothingAbove(common);
             }
-            // The replica that sends the value may have answered before a write that is younger than the read.
-            // To send that value unasked saves the reader a second round.
             let written = newest(io, key).map_or(tombstone_gc_ts, |version| version.at);
-            if written <= at {
+            if written < young_from(io, at) {
                 return Reply::NothingAbove(written);
             }
         }

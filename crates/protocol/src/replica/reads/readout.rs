@@ -28,6 +28,7 @@ impl Participant {
         with_values: bool,
     ) -> Readout {
         let at = if query.mode == ReadMode::Latest { Timestamp::MAX } else { query.at };
+        let values_from = if with_values { Timestamp::ZERO } else { young_from(io, query.at) };
         let mut budget = Budget { rows: io.tuning.page_rows, bytes: io.tuning.chunk_bytes };
         let mut pages = Vec::with_capacity(query.slices.len());
         for slice in query.slices.iter().filter(|slice| slice.limit > 0) {
@@ -45,18 +46,23 @@ impl Participant {
                 &mut self.tombstone_runs,
                 slice,
                 at,
-                with_values,
+                values_from,
                 &mut budget,
             )));
         }
         Readout {
             pages,
-            with_values,
             tombstone_gc_ts: replica.watermarks.tombstone_gc_ts,
             resolved_ts: replica.watermarks.resolved_ts,
             heat: replica.stats.contention.heat(io.now),
         }
     }
+}
+
+/// A reader asks only one replica for values, and that one may lack a young write: it may be far from the writer, or have
+/// refused it the lock. So the others send the values of young versions unasked, which saves the reader a second round.
+pub(super) fn young_from(io: &Io, read_at: Timestamp) -> Timestamp {
+    read_at - io.tuning.commit_timeout
 }
 
 /// What is left of a reply's allowance.
@@ -82,13 +88,13 @@ fn read_page(
     tombstone_runs: &mut TombstoneRuns,
     slice: &Slice,
     at: Timestamp,
-    with_values: bool,
+    values_from: Timestamp,
     budget: &mut Budget,
 ) -> PackedPage {
     let store = io.disk.store();
     let is_one_key = slice.range.only_key().is_some();
     let lists_tombstones = (slice.tombstones || is_one_key) && !io.planted(Bug::PageWithoutTombstones);
-    let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, with_values);
+    let mut packer = Packer::new(if is_one_key { 1 } else { slice.limit }, values_from);
     let mut first = None;
     let mut last_key = None;
     let mut rows = 0;

@@ -10,8 +10,8 @@ use clap::{ValueEnum, value_parser};
 use crate::client::{Address, Endpoints};
 use crate::site::{Habits, Shape, Share};
 
-/// What one thread offers with plenty of time to spare.
-const RATE_PER_THREAD: u32 = 25_000;
+/// This keeps a thread a third busy. One that is near its limit reads answers late, and the store would get the blame.
+const RATE_PER_THREAD: u32 = 10_000;
 /// Requests to so many nodes share no packets, and where those run beside it a thread gets only part of a core.
 const NODES_PER_THREAD: usize = 128;
 const LEAST_IN_FLIGHT: usize = 20_000;

@@ -7,14 +7,12 @@
 use std::ops::ControlFlow;
 
 use super::replicas::Replicas;
-use super::state::{Contents, Replica};
+use super::state::{Contents, Replica, Wipe};
 use crate::io::{Io, Prefetch};
 use crate::replica::mvcc::layout::{Timeline, whole_buckets};
 use crate::replica::mvcc::versions::{INDEXED_DELETION, collect_tombstone};
 use crate::types::{Event, Key, Store, Table, Timestamp};
 use crate::wire::Watermarks;
-
-const RUNS_PER_STEP: usize = 8;
 
 /// How far the deleting has got in each timeline.
 #[derive(Debug, Default)]
@@ -32,10 +30,28 @@ pub(crate) struct GarbageCollector {
 impl GarbageCollector {
     /// Returns whether there was anything to do.
     pub fn step(&mut self, io: &mut Io, replicas: &mut Replicas, key: &Key) -> bool {
-        let Some(replica) = replicas.get_mut(key).filter(|replica| replica.contents == Contents::Whole)
-        else {
+        match replicas.get_mut(key) {
+            Some(replica) if replica.is_being_wiped() => self.wipe(io, replica),
+            Some(replica) if replica.contents == Contents::Whole => self.collect(io, replica),
+            _ => false,
+        }
+    }
+
+    fn wipe(&mut self, io: &mut Io, replica: &mut Replica) -> bool {
+        let Some(wipe) = &mut replica.wipe else { return false };
+        let samples = io.tuning.chunk_rows;
+        let rows = if matches!(wipe, Wipe::NewestFrom(_)) { samples + 1 } else { 1 };
+        let step = |store: &dyn Store| wipe.step(store, &replica.range, samples);
+        if self.prefetch.poll(&mut io.disk, rows, |store| drop(step(store))).is_some() {
             return false;
-        };
+        }
+        let (deletions, rest) = step(io.disk.store());
+        io.disk.write(deletions);
+        *wipe = rest;
+        true
+    }
+
+    fn collect(&mut self, io: &mut Io, replica: &mut Replica) -> bool {
         let mut prefetch = std::mem::take(&mut self.prefetch);
         // Clearing needs only the first row of a run.
         let rows = if self.next_to_clear(replica).is_some() { 1 } else { io.tuning.chunk_rows + 1 };
@@ -74,7 +90,7 @@ impl GarbageCollector {
     /// Reads what the next step will.
     fn touch_rows(&self, store: &dyn Store, replica: &Replica, most_rows: usize) {
         if let Some(timeline) = self.next_to_clear(replica) {
-            timeline.clear(store).take(RUNS_PER_STEP).for_each(drop);
+            timeline.clear_some(store);
         } else if let Some((until, cursor)) = self.next_search(replica) {
             let change_index =
                 Timeline { table: Table::ChangeIndex, range: &replica.range, after: self.tombstones, until };
@@ -151,8 +167,9 @@ fn clear(
         return None;
     }
     let timeline = Timeline { table, range: &replica.range, after: *done_to, until };
-    let (ends, deletions): (Vec<_>, Vec<_>) = timeline.clear(io.disk.store()).take(RUNS_PER_STEP).unzip();
-    *done_to = ends.get(RUNS_PER_STEP - 1).copied().unwrap_or(until);
+    let (deletions, cleared_to) = timeline.clear_some(io.disk.store());
+    let runs = deletions.len() as u64;
+    *done_to = cleared_to;
     io.disk.write(deletions);
-    Some(ends.len() as u64)
+    Some(runs)
 }

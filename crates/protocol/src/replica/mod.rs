@@ -26,6 +26,7 @@ mod trust_tests;
 mod txn_manager;
 mod view_acceptor;
 mod watermarks;
+mod wipe;
 
 #[cfg(test)]
 pub(crate) use ceiling::LoggedCeiling;

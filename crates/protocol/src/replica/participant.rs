@@ -134,13 +134,6 @@ impl Participant {
         }
     }
 
-    /// Deletes every version of a replica, and saves the replica's record in the same batch.
-    pub fn clear(&mut self, io: &mut Io, replica: &Replica) {
-        let mut batch = vec![replica.record()];
-        batch.extend(versions::clear(io.disk.store(), &replica.range));
-        io.disk.write(batch);
-    }
-
     /// Lets go of intents in `range` without applying them.
     pub(super) fn discard(
         &mut self,

@@ -84,21 +84,23 @@ impl Server {
         self.manager.discard(&replica.range, replica.watermarks.txn_gc_ts);
     }
 
-    /// Deletes everything about a segment but the newest known view.
+    /// Deletes everything about a segment but the newest known view. It has to be called until the contents are `Nothing`.
     pub fn drop_contents(&mut self, io: &mut Io, key: &Key) {
         let Some(replica) = self.replicas.get_mut(key) else { return };
-        // If a crash cuts this short, what is left counts as fragments, and is dropped again.
-        replica.invalidate(Contents::Fragments);
+        let is_wiped = replica.poll_wipe(io).is_ready();
         let range = replica.range.clone();
-        self.participant.clear(io, replica);
-        let txn_records = Timeline::whole(Table::TxnRecords, &range).clear(io.disk.store());
-        let deletions = txn_records.map(|(_, deletion)| deletion).collect();
-        io.disk.write(deletions);
+        // These span only a few seconds.
+        let mut txn_records = Timeline::whole(Table::TxnRecords, &range);
+        while txn_records.after < txn_records.until {
+            let (deletions, cleared_to) = txn_records.clear_some(io.disk.store());
+            io.disk.write(deletions);
+            txn_records.after = cleared_to;
+        }
         self.manager.discard(&range, Timestamp::MAX);
         self.manager.release(io, |commit| range.contains(&commit.anchor));
         self.participant.discard(io, &mut self.replicas, &range, |_| true);
-        if let Some(replica) = self.replicas.get_mut(key) {
-            replica.contents = Contents::Nothing;
+        if is_wiped && let Some(replica) = self.replicas.get_mut(key) {
+            replica.invalidate(Contents::Nothing);
             replica.save(io);
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::io::{Io, SyncTicket};
 use crate::replica::stats::Stats;
 use crate::types::Incarnation;
-use crate::types::{Bug, Change, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
+use crate::types::{Bug, Change, Key, KeyRange, Ranged, ReplicaId, Sender, Table, Timestamp};
 use crate::wire::{Ballot, Load, View, ViewRef, Watermarks};
 
 pub(super) const PREFIX: &[u8] = b"segment/";
@@ -24,6 +24,15 @@ pub(crate) enum Contents {
     Fragments,
     /// Everything that the replica's [`Watermarks`] claim. For a thin copy that is nothing.
     Whole,
+}
+
+/// What a wipe deletes next.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Wipe {
+    NewestFrom(Key),
+    HistoryAfter(Timestamp),
+    ChangeIndexAfter(Timestamp),
+    Done,
 }
 
 /// The part of the right to vote that a restart takes away, since the disk may be an old copy.
@@ -71,6 +80,9 @@ pub(crate) struct Replica {
     /// Some member is full, so nothing but deletions may be written.
     #[serde(skip)]
     pub(super) lacks_room: bool,
+    /// Set from the beginning of a wipe until the range is used again.
+    #[serde(skip)]
+    pub(super) wipe: Option<Wipe>,
     #[serde(skip)]
     pub stats: Stats,
 }
@@ -92,6 +104,7 @@ impl Replica {
             last_activity_ts: Timestamp::ZERO,
             common_resolved_ts: Timestamp::ZERO,
             lacks_room: false,
+            wipe: None,
             stats: Stats::default(),
         }
     }
@@ -213,6 +226,7 @@ impl Replica {
         self.replica_id = None;
         self.caught_up_in = None;
         self.thin_cursor = None;
+        self.wipe = None;
         self.vote.caught_up_this_run = false;
         self.stats.bytes = 0;
         self.watermarks = Watermarks { txn_gc_ts: self.watermarks.txn_gc_ts, ..Watermarks::default() };

@@ -33,6 +33,10 @@ enum Stage {
 
 #[derive(Debug)]
 enum Step {
+    /// Empties the range. Either the copy is to be thin, or none of the sources has one and the segment's past is empty.
+    Afresh {
+        thin_cursor: Option<Timestamp>,
+    },
     /// Copies the bulk. This comes first because it may wipe the range, and with it any commit that an inherited
     /// intent had led to.
     HeadStart(Pull),
@@ -84,7 +88,7 @@ impl CatchUp {
                         }
                         SourceChoice::TooFewAnswers => return Poll::Pending,
                     };
-                    let steps = plan(&mut cx.io, destination, &sources)?;
+                    let steps = plan(&cx.io, destination, &sources)?;
                     // To jump to a ceiling would be as safe as to wait for it, but would cut the history short.
                     let not_before = cx.io.now + sources.until_ceilings(cx.io.timestamp());
                     self.0 = Stage::Copying { sources, steps, not_before };
@@ -117,6 +121,9 @@ fn finish(io: &mut Io, destination: &mut Destination, sources: &Sources) -> Resu
 impl Step {
     fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
         match self {
+            Self::Afresh { thin_cursor } => {
+                destination.server.begin_afresh(&mut cx.io, destination.key, *thin_cursor).map(Ok)
+            }
             Self::HeadStart(pull) | Self::Versions(pull) => pull.advance(cx, destination),
             Self::TxnStates(transfers) => {
                 for index in (0..transfers.len()).rev() {
@@ -139,7 +146,7 @@ fn statuses_in(call: &Call) -> Vec<(Sender, SourceStatus)> {
 }
 
 /// Returns the steps in reverse order.
-fn plan(io: &mut Io, destination: &mut Destination, sources: &Sources) -> Result<Vec<Step>, Failed> {
+fn plan(io: &Io, destination: &Destination, sources: &Sources) -> Result<Vec<Step>, Failed> {
     let replica = destination.server.replicas.get(destination.key).ok_or(Failed)?;
     let mut others: Vec<_> =
         sources.iter().filter(|(from, status)| status.whole && from.peer.id != io.me.peer.id).collect();
@@ -157,11 +164,11 @@ fn plan(io: &mut Io, destination: &mut Destination, sources: &Sources) -> Result
     match (thin, others.first()) {
         // A disk that has caught up in this seat may have voted since, and must keep what it voted for.
         (Some(_), _) if replica.is_complete(io.me) && !is_stale && !io.planted(Bug::ThinClearsAgain) => {}
-        (Some(thin), _) => destination.server.begin_thin(io, destination.key, thin.base.max(collected)),
+        (Some(thin), _) => steps.push(Step::Afresh { thin_cursor: Some(thin.base.max(collected)) }),
         (None, Some(&&(best, _))) if is_stale || !is_whole || replica.is_thin() => {
             steps.push(Step::HeadStart(Pull::everything(best)))
         }
-        (None, None) if !is_whole => destination.server.begin_empty(io, destination.key),
+        (None, None) if !is_whole => steps.push(Step::Afresh { thin_cursor: None }),
         (None, _) => {}
     }
     let senders = others.iter().map(|&&(sender, _)| sender);

@@ -7,8 +7,8 @@ use super::destination::Destination;
 use crate::io::Prefetch;
 use crate::quorum::{Call, Context};
 use crate::replica::{Failed, Ingest};
-use crate::types::{Event, Instant, Sender, Timestamp};
-use crate::wire::{MAX_SCALE, Reply, Request, Row};
+use crate::types::{Event, Instant, Sender, Store, Timestamp};
+use crate::wire::{Chunk, MAX_SCALE, Reply, Request, Row};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(700);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
@@ -30,6 +30,8 @@ pub(in crate::maintenance) struct Pull {
     has_backlog: bool,
     /// The request that is out, and when it was sent.
     call: Option<(Call, Instant)>,
+    /// A chunk that waits until the rows which it will replace are in memory.
+    arrived: Option<Box<Chunk>>,
 }
 
 impl Pull {
@@ -54,6 +56,7 @@ impl Pull {
             not_before: Instant(0),
             has_backlog: false,
             call: None,
+            arrived: None,
         }
     }
 
@@ -61,6 +64,21 @@ impl Pull {
         let Destination { server, key, throttle } = destination;
         loop {
             let replica = server.replicas.get(key).ok_or(Failed)?;
+            // The task runs again when the wipe has ended, or the rows have been loaded.
+            if replica.is_being_wiped() {
+                return Poll::Pending;
+            }
+            if let Some(chunk) = self.arrived.take() {
+                let touch = |store: &dyn Store| self.ingest.touch_keys(store, replica, &chunk.rows);
+                if self.prefetch.poll(&mut cx.io.disk, 1, touch).is_some() {
+                    self.arrived = Some(chunk);
+                    return Poll::Pending;
+                }
+                if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
+                    return Poll::Ready(Ok(()));
+                }
+                continue;
+            }
             let Some((call, asked_at)) = &mut self.call else {
                 if (self.ingest.until == Timestamp::MAX || self.has_backlog)
                     && !self.is_urgent
@@ -70,7 +88,6 @@ impl Pull {
                 }
                 let scale = self.scale(cx, cx.io.now - throttle.next_at);
                 let rows = cx.io.tuning.chunk_rows * usize::from(scale) + 1;
-                // The node wakes the task when the rows have been loaded.
                 if self
                     .prefetch
                     .poll(&mut cx.io.disk, rows, |store| self.ingest.touch_index(store, replica, rows))
@@ -115,9 +132,7 @@ impl Pull {
                     }
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(GIVE_UP_AFTER);
-                    if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
-                        return Poll::Ready(Ok(()));
-                    }
+                    self.arrived = Some(chunk);
                 }
                 Reply::Truncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),
                 _ => return Poll::Ready(Err(Failed)),
@@ -147,5 +162,6 @@ impl Pull {
     /// Drops the request that is out, since it names an epoch that has ended.
     pub fn ask_again(&mut self) {
         self.call = None;
+        self.arrived = None;
     }
 }

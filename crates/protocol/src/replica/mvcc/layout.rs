@@ -12,6 +12,7 @@ use crate::wire::Version;
 
 const BUCKET_BITS: u32 = 20;
 const BUCKETS_WALKED: u64 = 16;
+const BUCKETS_CLEARED_AT_ONCE: u64 = 8;
 const TERMINATOR: [u8; 2] = [0, 0];
 
 /// A stored version is its encoded [`Version`], followed by its value.
@@ -143,17 +144,18 @@ impl<'a> Timeline<'a> {
         });
     }
 
-    /// The deletions of its rows, each with the end of its bucket. It must begin and end with whole buckets.
-    pub fn clear(self, store: &dyn Store) -> impl Iterator<Item = (Timestamp, Change)> {
-        let first = self.bucket_from(store, bucket_of(self.after.next()));
-        std::iter::successors(first, move |&last| self.bucket_from(store, last + 1)).filter_map(
-            move |bucket| {
-                let (start, end) = self.run_in(bucket);
-                first_row(store, self.table, &start, &end)?;
-                let deletion = Change::DeleteRange { table: self.table, start, end: Some(end) };
-                Some((Timestamp((bucket + 1) << BUCKET_BITS).previous(), deletion))
-            },
-        )
+    /// Returns the deletions of its rows in a few buckets, and the timestamp up to which it is then empty. It must begin
+    /// and end with whole buckets.
+    pub fn clear_some(&self, store: &dyn Store) -> (Vec<Change>, Timestamp) {
+        let Some(first) = self.bucket_from(store, bucket_of(self.after.next())) else {
+            return (Vec::new(), self.until);
+        };
+        let last = bucket_of(self.until).min(first + BUCKETS_CLEARED_AT_ONCE - 1);
+        let runs = (first..=last).map(|bucket| self.run_in(bucket));
+        let deletions = runs
+            .filter(|(start, end)| first_row(store, self.table, start, end).is_some())
+            .map(|(start, end)| Change::DeleteRange { table: self.table, start, end: Some(end) });
+        (deletions.collect(), end_of_bucket(Timestamp(last << BUCKET_BITS)).min(self.until))
     }
 
     /// The first bucket from this one on that may have rows.

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::history;
-use super::layout::{Timeline, parse, timeline_key};
+use super::layout::{parse, timeline_key};
 use crate::io::Io;
 use crate::replica::state::Replica;
 use crate::types::{Change, Direction, Key, KeyRange, Source, Store, Table, Timestamp, Value, decode};
@@ -129,17 +129,9 @@ pub(crate) fn collect_tombstone(
     is_last
 }
 
-pub(crate) fn clear(store: &dyn Store, range: &KeyRange) -> Vec<Change> {
-    let whole = |table| Change::DeleteRange {
-        table,
-        start: range.start.to_vec(),
-        end: range.end.key().map(|end| end.to_vec()),
-    };
-    let mut batch = vec![whole(Table::Current), whole(Table::Sample)];
-    for table in [Table::History, Table::ChangeIndex] {
-        batch.extend(Timeline::whole(table, range).clear(store).map(|(_, deletion)| deletion));
-    }
-    batch
+/// For the tables whose keys are the clients' own.
+pub(crate) fn deletion_of(table: Table, range: &KeyRange) -> Change {
+    Change::DeleteRange { table, start: range.start.to_vec(), end: range.end.key().map(|end| end.to_vec()) }
 }
 
 /// A key is in the sample with a chance in proportion to its size, and then stands for the keys

@@ -7,13 +7,14 @@
 //! A full copy does not replace a thin one, but is added to it. So a thin member can vote while it fills its copy.
 
 use std::ops::ControlFlow;
+use std::task::{Poll, ready};
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::failed::Failed;
 use crate::io::Io;
 use crate::replica::mvcc::layout::Timeline;
-use crate::replica::participant::Participant;
+use crate::replica::mvcc::versions::deletion_of;
 use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
 use crate::types::{Bug, Event, Key, Store, Table, Timestamp};
@@ -65,6 +66,13 @@ impl Ingest {
                 until: self.until,
             };
             index.touch(store, start, rows);
+        }
+    }
+
+    /// Reads the stored versions that these rows have to be compared with.
+    pub fn touch_keys(&self, store: &dyn Store, replica: &Replica, rows: &[Row]) {
+        if replica.is_thin() || matches!(self.position, PullPosition::ChangeIndex(_)) {
+            rows.iter().for_each(|row| drop(store.get(Table::Current, &row.key)));
         }
     }
 
@@ -126,8 +134,10 @@ impl Ingest {
         io.clock.hear(io.now, clock);
         rows.retain(|row| replica.range.contains(&row.key));
         let is_full_copy = matches!(self.position, PullPosition::Keys(..));
-        if is_full_copy && self.promised_resolved_ts.is_none() {
-            prepare_for_full_copy(io, &mut server.participant, replica, theirs)?;
+        let is_first = is_full_copy && self.promised_resolved_ts.is_none();
+        if is_first && prepare_for_full_copy(io, replica, theirs)?.is_pending() {
+            // The chunk is asked for again when the range has been wiped.
+            return Ok(false);
         }
         let resolved_ts = *self.promised_resolved_ts.get_or_insert(theirs.resolved_ts);
         if theirs.resolved_ts < resolved_ts {
@@ -180,38 +190,31 @@ impl Ingest {
     }
 }
 
-/// Before the first chunk of a full copy from a source with these watermarks: keeps a thin copy, or else clears the
+/// Before the first chunk of a full copy from a source with these watermarks: keeps a thin copy, or else wipes the
 /// range.
-fn prepare_for_full_copy(
-    io: &mut Io,
-    participant: &mut Participant,
-    replica: &mut Replica,
-    theirs: Watermarks,
-) -> Result<(), Failed> {
+fn prepare_for_full_copy(io: &mut Io, replica: &mut Replica, theirs: Watermarks) -> Poll<Result<(), Failed>> {
     if let Some(cursor) = replica.thin_cursor
         && cursor >= theirs.tombstone_gc_ts
     {
         // A source that lags may send a key without its deletion, which this copy must then still ask for.
         replica.thin_cursor = Some(cursor.min(theirs.resolved_ts));
         if io.planted(Bug::FillClearsFirst) {
-            participant.clear(io, replica);
+            io.disk.write(vec![deletion_of(Table::Current, &replica.range)]);
         }
         replica.save(io);
-        return Ok(());
+        return Poll::Ready(Ok(()));
     }
     if replica.is_voter(io.me) {
-        return Err(Failed);
+        return Poll::Ready(Err(Failed));
     }
     if replica.contents == Contents::Whole {
         io.count(Event::CopiedInFull);
     }
-    let is_blank = replica.contents == Contents::Nothing;
+    if !io.planted(Bug::KeepCollectedKeys) {
+        ready!(replica.poll_wipe(io));
+    }
     replica.invalidate(Contents::Fragments);
     replica.watermarks.resolved_ts = theirs.resolved_ts;
-    if is_blank || io.planted(Bug::KeepCollectedKeys) {
-        replica.save(io);
-    } else {
-        participant.clear(io, replica);
-    }
-    Ok(())
+    replica.save(io);
+    Poll::Ready(Ok(()))
 }

@@ -185,6 +185,9 @@ impl Group {
         if matches!(pull.position, PullPosition::Keys(..)) {
             self.start_over(node, segment);
         }
+        if self.nodes[node].replica(segment).is_being_wiped() {
+            self.nodes[node].collect_garbage(segment);
+        }
         let Ok([Node { io, server, copies }, source]) = self.nodes.get_disjoint_mut([node, from]) else {
             return false;
         };
@@ -267,8 +270,11 @@ impl Group {
     }
 
     fn wipe(&mut self, node: usize, segment: usize) {
-        let Node { io, server, .. } = &mut self.nodes[node];
-        server.drop_contents(io, &start_of(segment));
+        let wiped = &mut self.nodes[node];
+        while wiped.replica(segment).contents != Contents::Nothing {
+            wiped.server.drop_contents(&mut wiped.io, &start_of(segment));
+            wiped.collect_garbage(segment);
+        }
         self.start_over(node, segment);
     }
 

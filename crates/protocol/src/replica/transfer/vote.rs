@@ -1,5 +1,7 @@
 //! The end of a catch-up, which is the only way for a member with a past to become a voter.
 
+use std::task::{Poll, ready};
+
 use super::failed::Failed;
 use super::sources::Sources;
 use crate::io::Io;
@@ -32,25 +34,18 @@ pub(crate) fn source_status(
 }
 
 impl Server {
-    /// None of the sources has a copy, so the segment's past is empty.
-    pub fn begin_empty(&mut self, io: &mut Io, key: &Key) {
-        if let Some(replica) = self.replicas.get_mut(key) {
-            replica.invalidate(Contents::Whole);
-            self.participant.clear(io, replica);
+    /// Wipes the replica, and makes it a copy that has nothing yet. A thin one wants only the writes above its cursor.
+    pub fn begin_afresh(&mut self, io: &mut Io, key: &Key, thin_cursor: Option<Timestamp>) -> Poll<()> {
+        let Some(replica) = self.replicas.get_mut(key) else { return Poll::Ready(()) };
+        ready!(replica.poll_wipe(io));
+        replica.invalidate(Contents::Whole);
+        replica.thin_cursor = thin_cursor;
+        if let Some(cursor) = thin_cursor.filter(|_| io.planted(Bug::ThinCollectsToBase)) {
+            replica.watermarks.history_gc_ts = cursor;
+            replica.watermarks.tombstone_gc_ts = cursor;
         }
-    }
-
-    /// Empties the replica, and makes it a thin copy that wants only the writes above `cursor`.
-    pub fn begin_thin(&mut self, io: &mut Io, key: &Key, cursor: Timestamp) {
-        if let Some(replica) = self.replicas.get_mut(key) {
-            replica.invalidate(Contents::Whole);
-            replica.thin_cursor = Some(cursor);
-            if io.planted(Bug::ThinCollectsToBase) {
-                replica.watermarks.history_gc_ts = cursor;
-                replica.watermarks.tombstone_gc_ts = cursor;
-            }
-            self.participant.clear(io, replica);
-        }
+        replica.save(io);
+        Poll::Ready(())
     }
 
     /// Makes the replica a voter. It must have taken over the intents, transaction records and versions of all the

@@ -1,0 +1,75 @@
+//! Deletes all the versions of a replica, in steps that take the same short time however large and old it is.
+//!
+//! The replica gives up its claims first, so a crash or a change of view between two steps leaves only fragments.
+//! Whoever needs the range empty begins the wipe and waits, and the garbage collector takes the steps.
+
+use std::ops::ControlFlow;
+use std::task::Poll;
+
+use super::state::{Contents, Replica, Wipe};
+use crate::io::Io;
+use crate::replica::mvcc::layout::Timeline;
+use crate::replica::mvcc::versions::{deletion_of, scan_sample};
+use crate::types::{Change, Key, KeyRange, Store, Table, Timestamp};
+
+impl Wipe {
+    /// Returns the deletions of one step, and what is left after them. The step covers `samples` of the sampled keys.
+    pub fn step(&self, store: &dyn Store, range: &KeyRange, samples: usize) -> (Vec<Change>, Wipe) {
+        let clear = |table, after| Timeline { after, ..Timeline::whole(table, range) }.clear_some(store);
+        match self {
+            Self::NewestFrom(start) => {
+                let rest = range.intersect(&KeyRange { start: start.clone(), ..KeyRange::ALL });
+                // The range may have been split since the last step.
+                if rest.is_empty() {
+                    return (Vec::new(), Self::HistoryAfter(Timestamp::ZERO));
+                }
+                let (stretch, next) = match sampled_key_after(store, &rest, samples) {
+                    Some(border) => (KeyRange::new(rest.start, border.clone()), Self::NewestFrom(border)),
+                    None => (rest, Self::HistoryAfter(Timestamp::ZERO)),
+                };
+                (vec![deletion_of(Table::Current, &stretch), deletion_of(Table::Sample, &stretch)], next)
+            }
+            Self::HistoryAfter(after) => match clear(Table::History, *after) {
+                (deletions, Timestamp::MAX) => (deletions, Self::ChangeIndexAfter(Timestamp::ZERO)),
+                (deletions, done_to) => (deletions, Self::HistoryAfter(done_to)),
+            },
+            Self::ChangeIndexAfter(after) => match clear(Table::ChangeIndex, *after) {
+                (deletions, Timestamp::MAX) => (deletions, Self::Done),
+                (deletions, done_to) => (deletions, Self::ChangeIndexAfter(done_to)),
+            },
+            Self::Done => (Vec::new(), Self::Done),
+        }
+    }
+}
+
+fn sampled_key_after(store: &dyn Store, range: &KeyRange, mut samples: usize) -> Option<Key> {
+    let mut found = None;
+    scan_sample(store, range, |key, _| {
+        if samples == 0 {
+            found = Some(Key::copy_from_slice(key));
+            return ControlFlow::Break(());
+        }
+        samples -= 1;
+        ControlFlow::Continue(())
+    });
+    found
+}
+
+impl Replica {
+    /// Gives up the copy, and is ready once none of its versions is left.
+    pub(super) fn poll_wipe(&mut self, io: &mut Io) -> Poll<()> {
+        if self.contents == Contents::Nothing || self.wipe == Some(Wipe::Done) {
+            return Poll::Ready(());
+        }
+        if self.wipe.is_none() {
+            self.invalidate(Contents::Fragments);
+            self.wipe = Some(Wipe::NewestFrom(Key::new()));
+            self.save(io);
+        }
+        Poll::Pending
+    }
+
+    pub fn is_being_wiped(&self) -> bool {
+        self.wipe.as_ref().is_some_and(|wipe| *wipe != Wipe::Done)
+    }
+}

@@ -35,13 +35,25 @@ struct Claim {
     until: Instant,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct BulkLimiter {
     waiting: BTreeMap<TxnId, Claim>,
     granted: BTreeMap<TxnId, Claim>,
     /// The limit on the total cost of the granted permits. One permit may be out however low it is.
     width: usize,
     paused_until: Instant,
+}
+
+impl Default for BulkLimiter {
+    /// There is room for two writes from the start, so that a chance meeting costs neither a further round trip.
+    fn default() -> Self {
+        Self {
+            waiting: BTreeMap::new(),
+            granted: BTreeMap::new(),
+            width: WIDEST / 2 + 1,
+            paused_until: Instant(0),
+        }
+    }
 }
 
 impl BulkLimiter {

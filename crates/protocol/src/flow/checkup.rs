@@ -24,6 +24,8 @@ const MARGIN: Symptoms = Symptoms { late_permille: 12, disk_millis: 15 };
 const FINDINGS_NEEDED: u8 = 3;
 /// A pause of a third of a second does, since the node then has a backlog, and is often paused again.
 const TELLING_STALL: f32 = 0.04;
+/// After a pause, it takes about this long to read what has piled up, and to connect again.
+const DAZED_FOR: Duration = Duration::from_secs(2);
 const FEWEST_PEERS: usize = 2;
 /// Older symptoms of a peer may be from before a trouble that it shares.
 const COMPARED_FOR: Duration = Duration::from_secs(3);
@@ -40,6 +42,7 @@ pub(crate) struct Checkup {
     last_tick: Option<Instant>,
     /// A moving average of the share of the time for which this node did not run although it was due to.
     stalled_share: f32,
+    dazed_until: Instant,
     disk_millis: f32,
     symptoms: Symptoms,
     /// Whether the last tick added to the symptoms, or they still reflect a long pause.
@@ -59,6 +62,11 @@ impl Checkup {
     /// Why this node is slow, if it is.
     pub fn ailment(&self) -> Option<Ailment> {
         self.ailment
+    }
+
+    /// Whether this node has just been paused, so that what it takes for a peer's silence may be its own.
+    pub fn has_just_stalled(&self, now: Instant) -> bool {
+        now < self.dazed_until
     }
 
     pub fn note_peer(&mut self, now: Instant, node: NodeId, is_slow: bool) {
@@ -92,6 +100,9 @@ impl Checkup {
         }
         self.ailment = finding.filter(|_| self.findings >= FINDINGS_NEEDED);
 
+        if overdue >= LONGEST_DISK_WAIT {
+            self.dazed_until = now + DAZED_FOR;
+        }
         let weight = (now - last_tick).min(LONGEST_TICK).div_duration_f32(MEMORY);
         let stalled = overdue.saturating_sub(LATE).min(LONGEST_TICK).div_duration_f32(MEMORY);
         self.stalled_share = self.stalled_share * (1.0 - weight) + stalled;

@@ -47,6 +47,8 @@ impl Succession {
                 let corrected = Appointment { term: best.term.saturating_add(1), remoteness: own, ..best };
                 cx.io.appointments.adopt(cx.io.now, corrected);
             }
+        } else if cx.flow.checkup.has_just_stalled(cx.io.now) {
+            // Its news is old, and the others cannot reach it yet.
         } else if own != Remoteness::UNFIT
             && cx.peers.detector.silent_for(cx.io.now, best.sequencer.peer.id).is_some()
             && !may_be_reconnecting(cx, ring)
@@ -87,8 +89,8 @@ impl Succession {
         self.check.map_or(Instant::NEVER, |check| check.ends_at)
     }
 
-    /// Takes over if the check has run out without a word from the sequencer. A slow node does not, since it may
-    /// well have missed the answer.
+    /// Takes over if the check has run out without a word from the sequencer. A node that is slow or has just been paused
+    /// does not, since it may well have missed the answer.
     pub fn conclude_check(&mut self, cx: &mut Context, ring: &Ring) {
         let Some(check) = self.check.take_if(|check| check.ends_at <= cx.io.now) else { return };
         let appointments = &cx.io.appointments;
@@ -96,6 +98,7 @@ impl Succession {
             && best.sequencer == check.sequencer
             && appointments.heard_at <= check.began
             && !cx.health().is_slow
+            && !cx.flow.checkup.has_just_stalled(cx.io.now)
             && !may_be_reconnecting(cx, ring)
         {
             take_over(cx, best, remoteness(cx, ring), SuccessionCause::Silent);

@@ -334,6 +334,11 @@ impl Detector {
         self.round_trip(node).map_or(Duration::ZERO, |trip| trip.shortest)
     }
 
+    /// Whether the peer has been timed, and was faster than `distance` by more than chance would explain.
+    pub fn is_clearly_nearer(&self, node: NodeId, distance: Duration) -> bool {
+        self.round_trip(node).is_some_and(|trip| trip.shortest + 2 * NEARNESS_STEP < distance)
+    }
+
     /// The round trip to each site that this node has timed.
     pub fn distances_of_sites(&self) -> impl ExactSizeIterator<Item = &Duration> {
         self.sites.values()

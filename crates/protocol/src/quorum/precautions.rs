@@ -31,11 +31,22 @@ impl Call {
         next.is_some_and(|target| !cx.peers.detector.is_doubtful(target.peer.id))
     }
 
-    /// Thus a wrong doubt costs a request no time, and ends with the member's answer.
-    pub(super) fn try_doubtful_reserves(&mut self, cx: &mut Context) {
+    /// Thus a wrong doubt costs a request no time, and ends with the member's answer. Nor does avoiding a slow member,
+    /// which may well answer sooner than the distant one that has taken its place.
+    pub(super) fn try_avoided_reserves(&mut self, cx: &mut Context) {
+        let farthest =
+            self.awaited().map(|peer| cx.peers.detector.distance(peer.id)).max().unwrap_or_default();
         for index in 0..self.targets.len() {
             let Target { peer, state, .. } = &self.targets[index];
-            if matches!(state, State::InReserve) && cx.peers.detector.take_try(cx.io.now, peer.id) {
+            if !matches!(state, State::InReserve) {
+                continue;
+            }
+            let is_worth_a_try = if cx.peers.detector.is_doubtful(peer.id) {
+                cx.peers.detector.take_try(cx.io.now, peer.id)
+            } else {
+                cx.peers.detector.is_clearly_nearer(peer.id, farthest) && !cx.knows_of_overload()
+            };
+            if is_worth_a_try {
                 self.ask(cx, index);
                 self.targets[index].state = State::Tried;
                 self.has_hedged_early = true;

@@ -110,12 +110,11 @@ impl Watchdog {
         let now = cx.io.now;
         self.silent.retain(|peer, probed| !cx.peers.detector.heard_within(now, peer.id, now - *probed));
         for intent in waiting_intents(server, now, silence) {
-            // Urgency is tested last, because that goes through all parked readers, and a hot replica has hundreds.
             if let Some(coordinator) = intent.coordinator
                 && coordinator != cx.io.me.peer
                 && !cx.peers.detector.heard_within(now, coordinator.id, silence)
                 && !self.silent.contains_key(&coordinator)
-                && is_urgent(&cx.io, server, intent)
+                && is_urgent(&cx.io, intent)
             {
                 // If some node has probed it in vain already, there is no need to wait for this probe.
                 let is_doubtful = cx.peers.detector.is_doubtful(coordinator.id);
@@ -138,7 +137,7 @@ impl Watchdog {
         }
         self.next_reminder = now + timeout / 2;
         let coordinators: BTreeSet<Peer> = waiting_intents(server, now, silence)
-            .filter(|intent| now - intent.arrived >= timeout && is_urgent(&cx.io, server, intent))
+            .filter(|intent| now - intent.arrived >= timeout && is_urgent(&cx.io, intent))
             .filter_map(|intent| intent.coordinator)
             .collect();
         for coordinator in coordinators {
@@ -208,9 +207,8 @@ fn waiting_intents(server: &Server, now: Instant, silence: Duration) -> impl Ite
 
 /// Whether an intent is worth a packet. Where commits are merely slow, a probe from every replica of every one would
 /// outnumber all other packets.
-fn is_urgent(io: &Io, server: &Server, intent: &Intent) -> bool {
-    io.now - intent.arrived >= io.tuning.commit_timeout * TIMEOUTS_WHILE_UNNOTICED
-        || server.participant.is_in_the_way(intent)
+fn is_urgent(io: &Io, intent: &Intent) -> bool {
+    io.now - intent.arrived >= io.tuning.commit_timeout * TIMEOUTS_WHILE_UNNOTICED || intent.has_blocked
 }
 
 /// This node's place among the managers at `anchor`, if it is one. They start their recoveries one after another, and

@@ -32,7 +32,7 @@ pub(crate) struct Intent {
     /// When this run of the node took the locks.
     #[serde(skip)]
     pub arrived: Instant,
-    /// Another writer has met its locks.
+    /// Another writer has met its locks, or a reader has waited for it.
     #[serde(skip)]
     pub has_blocked: bool,
     /// Its managers have deleted its record, so only anti-entropy can tell whether it committed.

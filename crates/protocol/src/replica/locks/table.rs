@@ -9,6 +9,8 @@ use smallvec::SmallVec;
 use crate::types::{Key, KeyRange, Sender, Timestamp};
 use crate::wire::TxnId;
 
+const MOST_YOUNGEST: usize = 256;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Lock {
     pub id: TxnId,
@@ -60,4 +62,15 @@ pub(crate) fn ids<'a>(locks: impl Iterator<Item = &'a Lock>) -> Vec<TxnId> {
     ids.sort_unstable();
     ids.dedup();
     ids
+}
+
+/// The same for only the youngest, which are mostly the last to be decided. When commits stall, thousands of locks and of
+/// readers pile up, and a replica that tracked every pair would never catch up again.
+pub(crate) fn youngest_ids<'a>(locks: impl Iterator<Item = &'a Lock>) -> Vec<TxnId> {
+    let mut locks: Vec<&Lock> = locks.collect();
+    let left_out = locks.len().saturating_sub(MOST_YOUNGEST);
+    if left_out > 0 {
+        locks.select_nth_unstable_by_key(left_out, |lock| lock.id);
+    }
+    ids(locks.drain(left_out..))
 }

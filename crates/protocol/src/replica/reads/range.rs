@@ -6,13 +6,13 @@ use std::time::Duration;
 use super::concurrent_writers::ConcurrentWriters;
 use super::parked::{ParkedRead, PendingReply};
 use crate::io::Io;
-use crate::replica::locks::table::ids;
+use crate::replica::locks::table::{ids, youngest_ids};
 use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
 use crate::types::{RefusalReason, Timestamp};
 use crate::wire::ViewRef;
-use crate::wire::{Caller, Intent, PackedPage, Query, ReadMode, Readout, Reply, SliceAnswer, TxnId};
+use crate::wire::{Caller, PackedPage, Query, ReadMode, Readout, Reply, SliceAnswer, TxnId};
 
 const MAX_PARKED: usize = 4096;
 /// By then the reader has asked again or given up.
@@ -74,6 +74,7 @@ impl Participant {
             io.count_refusal(RefusalReason::ReplicaParkedReads);
         } else if self.parked.iter().all(|parked| parked.caller != caller) {
             self.plan_query(&pending, &awaited);
+            awaited.iter().for_each(|&id| self.intents.note_blocking(id));
             let segment = replica.segment();
             self.parked.push(ParkedRead {
                 caller,
@@ -131,12 +132,6 @@ impl Participant {
         }
     }
 
-    /// Whether a writer has met the intent's locks, or a reader is waiting for it.
-    pub fn is_in_the_way(&self, intent: &Intent) -> bool {
-        intent.has_blocked
-            || self.parked.iter().any(|parked| parked.awaited.binary_search(&intent.id).is_ok())
-    }
-
     pub fn forget_stale_readers(&mut self, io: &mut Io) {
         self.parked.retain(|parked| io.now - parked.since < MAX_PARKED_FOR);
         self.sleepers.forget_stale(io.now);
@@ -179,7 +174,7 @@ impl Participant {
     }
 
     /// The writers that may yet commit at or below the query's timestamp, among the keys that the pages cover. A slow
-    /// writer beyond a page's end holds nobody up.
+    /// writer beyond a page's end holds nobody up. The reader looks again once it has waited for these, so some will do.
     fn undecided_writers(&self, query: &Query, readout: &Readout) -> Vec<TxnId> {
         let slices = query.slices.iter().filter(|slice| slice.limit > 0 && query.mode != ReadMode::Latest);
         let writers = slices.zip(&readout.pages).flat_map(|(slice, answer)| match answer {
@@ -188,7 +183,7 @@ impl Participant {
             }
             _ => self.intents.write_locks_in(&slice.range),
         });
-        ids(writers.filter(|writer| writer.earliest <= query.at))
+        youngest_ids(writers.filter(|writer| writer.earliest <= query.at))
     }
 }
 

@@ -3,9 +3,10 @@
 //! So a key's versions form a chain that leads back from the newest, the table grows only at its end,
 //! and all that is below the history GC timestamp goes in a few range deletions, without being read.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use super::layout::{Timeline, end_of_bucket, parse, timeline_key};
+use super::layout::{Timeline, end_of_bucket, parse, timeline_key, whole_buckets};
 use crate::replica::state::Replica;
 use crate::types::{Change, KeyRange, Source, Store, Table, Timestamp, Value};
 
@@ -45,6 +46,34 @@ impl<'a> PastVersions<'a> {
             self.is_empty = self.superseded.scan(self.store, &[], |_| ControlFlow::Break(())).is_none();
         }
         if self.is_empty { None } else { as_of(self.store, key, newest, self.superseded.after) }
+    }
+}
+
+/// Tells which versions of a range's keys are their first. Where keys were appended or imported, whole buckets of the
+/// history are empty, and one scan of each saves a lookup for every key.
+pub(crate) struct FirstVersions<'a> {
+    store: &'a dyn Store,
+    range: &'a KeyRange,
+    /// By the end of each bucket: how often it has been asked about, and whether it is known to be empty.
+    buckets: BTreeMap<Timestamp, (usize, bool)>,
+}
+
+impl<'a> FirstVersions<'a> {
+    pub fn new(store: &'a dyn Store, range: &'a KeyRange) -> Self {
+        Self { store, range, buckets: BTreeMap::new() }
+    }
+
+    /// Whether the version at `at` is known to have superseded none that is stored.
+    pub fn includes(&mut self, at: Timestamp) -> bool {
+        let until = end_of_bucket(at);
+        let (asked, is_empty) = self.buckets.entry(until).or_default();
+        *asked += 1;
+        if *asked == LONGEST_WALK {
+            let after = whole_buckets(until.previous());
+            let bucket = Timeline { table: Table::History, range: self.range, after, until };
+            *is_empty = bucket.scan(self.store, &[], |_| ControlFlow::Break(())).is_none();
+        }
+        *is_empty
     }
 }
 

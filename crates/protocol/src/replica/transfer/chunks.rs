@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::io::{Io, Throttle};
-use crate::replica::mvcc::history;
+use crate::replica::mvcc::history::{self, FirstVersions};
 use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
@@ -45,8 +45,7 @@ pub(crate) fn next_chunk(
     Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
 }
 
-/// For a dry run: reads the stretch of a table that the chunk is made from. Looking up each row's versions as well would
-/// double the cost of a copy, which the busiest segments cannot afford.
+/// For a dry run: reads the stretch of a table that the chunk is made from, and the version before each key's newest.
 pub(in crate::replica) fn touch_chunk(
     store: &dyn Store,
     tuning: &Tuning,
@@ -68,10 +67,15 @@ pub(in crate::replica) fn touch_chunk(
             let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
             let mut rows = 0;
             let mut bytes = 0;
+            let mut first_versions = FirstVersions::new(store, &range);
             versions::scan_current(store, &range, Direction::Ascending, |key, record| {
                 let is_full = cursor.is_full(tuning, rows, bytes);
+                let (version, value) = parse(record);
+                let may_have_older =
+                    version.at > replica.watermarks.history_gc_ts && !first_versions.includes(version.at);
+                let older = may_have_older.then(|| history::before(store, key, version.at)).flatten();
                 rows += 1;
-                bytes += size_of_row(key, parse(record).1);
+                bytes += size_of_row(key, value) + older.map_or(0, |record| record.len());
                 if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
         }
@@ -143,6 +147,7 @@ fn all_versions(
     let mut visited = 0;
     let mut bytes = 0;
     let mut next = None;
+    let mut first_versions = FirstVersions::new(store, &range);
     versions::scan_current(store, &range, Direction::Ascending, |key, newest| {
         let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
         let key = Key::copy_from_slice(key);
@@ -167,6 +172,7 @@ fn all_versions(
         let mut later = parse(newest).0.at;
         while flow.is_continue()
             && later > replica.watermarks.history_gc_ts
+            && !first_versions.includes(later)
             && let Some(record) = history::as_of(store, &key, later, later.previous().min(up_to))
         {
             flow = offer(&record);

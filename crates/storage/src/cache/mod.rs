@@ -7,7 +7,8 @@ mod abbreviation;
 mod index;
 
 use std::cell::Cell;
-use std::iter::successors;
+use std::hint::black_box;
+use std::iter::{once, successors};
 
 use bytes::Bytes;
 use torc_protocol::keys::Direction;
@@ -20,6 +21,7 @@ use index::Index;
 const LEAF_SLOTS: usize = 32;
 /// Shrinking holds the node up, so a large cache goes in several steps.
 const LEAVES_SHRUNK_AT_ONCE: usize = 4096;
+const PREFETCHED_SLOTS: usize = 16;
 const FAR_LARGER: usize = 8;
 /// What a row costs besides its key and its value.
 pub const SLOT_BYTES: usize = size_of::<Slot>() * 3 / 2;
@@ -147,9 +149,12 @@ impl Cache {
     fn ascend(&self, span: &Span, visit: Visitor) -> Option<Span> {
         let rest_from = |start| Some(Span { start, end: span.end.clone() });
         let first = self.leaves.find(&span.start);
-        let slots = successors(Some(first), |&id| self.leaves.after(id))
-            .flat_map(|id| &self.leaves[id])
-            .skip(floor(&self.leaves[first], &span.start));
+        let leaf = &self.leaves[first];
+        let later = successors(self.leaves.after(first), |&id| self.leaves.after(id));
+        let slots = once(&leaf[floor(leaf, &span.start)..])
+            .chain(later.map(|id| &self.leaves[id][..]))
+            .flat_map(|slots| slots.chunks(PREFETCHED_SLOTS))
+            .flat_map(prefetch);
         for (index, slot) in slots.take_while(|slot| span.reaches(&slot.key)).enumerate() {
             if index > 0 || slot.key == span.start {
                 match slot.offer(visit) {
@@ -168,8 +173,12 @@ impl Cache {
     fn descend(&self, span: &Span, visit: Visitor) -> Option<Span> {
         let rest_up_to = |end| Some(Span { start: span.start.clone(), end });
         let last = span.end.as_ref().map_or(self.leaves.last(), |end| self.leaves.find(end));
-        let slots =
-            successors(Some(last), |&id| self.leaves.before(id)).flat_map(|id| self.leaves[id].iter().rev());
+        let leaf = &self.leaves[last];
+        let earlier = successors(self.leaves.before(last), |&id| self.leaves.before(id));
+        let slots = once(&leaf[..=span.end.as_ref().map_or(leaf.len() - 1, |end| floor(leaf, end))])
+            .chain(earlier.map(|id| &self.leaves[id][..]))
+            .flat_map(|slots| slots.rchunks(PREFETCHED_SLOTS))
+            .flat_map(|slots| prefetch(slots).iter().rev());
         let mut above = span.end.as_ref();
         for slot in slots.skip_while(|slot| !span.reaches(&slot.key)) {
             if !slot.is_gap_known && above != Some(&successor(&slot.key)) {
@@ -362,4 +371,14 @@ fn floor(leaf: &[Slot], key: &[u8]) -> usize {
     let is_reached = |slot: &&Slot| slot.key[..] <= *key;
     let near = STRIDE * leaf.iter().step_by(STRIDE).skip(1).take_while(is_reached).count();
     near + leaf[near + 1..].iter().take_while(is_reached).count()
+}
+
+/// Touches the start of each value. These loads overlap, whereas a visitor would wait for one after another.
+fn prefetch(slots: &[Slot]) -> &[Slot] {
+    for slot in slots {
+        if let Row::Present(value) = &slot.row {
+            black_box(value.first().copied());
+        }
+    }
+    slots
 }

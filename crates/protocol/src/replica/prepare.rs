@@ -128,8 +128,8 @@ impl Participant {
             // Whoever overwrites a key that this transaction read must commit later, even after a restart.
             self.mark(io, at);
         }
-        let deferred: Vec<_> =
-            self.fences.withdraw(id, scope).chain(self.waiters.withdraw(id, scope)).collect();
+        let mut deferred = self.fences.withdraw(id, scope);
+        deferred.extend(self.waiters.withdraw(id, scope));
         let (intents, deletions) = self.intents.take(id, scope);
         let unlocked: Vec<_> = deferred.iter().map(|waiting| waiting.prepare.part.within(scope)).collect();
         for (write, source) in intents.iter().flat_map(Intent::logged_writes) {

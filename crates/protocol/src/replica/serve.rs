@@ -124,7 +124,7 @@ impl Server {
     /// Serves the prepares that no fence, or no lock, holds back any more.
     pub fn lock_for_freed(&mut self, io: &mut Io) {
         let Self { replicas, participant, .. } = self;
-        let freed = participant.take_freed();
+        let freed = participant.fences.take_freed();
         let ids: Vec<_> = freed.iter().map(|deferred| deferred.prepare.id).collect();
         for deferred in freed {
             match replicas.admit(io, &deferred.segment, true) {

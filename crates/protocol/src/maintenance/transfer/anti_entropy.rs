@@ -43,10 +43,8 @@ impl AntiEntropy {
             .map(|(_, heartbeat)| heartbeat.closed_ts)
             .fold(participant.closed_ts(io, &replica.range), Timestamp::min);
         let resolved_ts = whole_buckets(closed_ts);
-        let expired = participant
-            .intents
-            .iter()
-            .filter(|intent| intent.expired && intent.part.scope.overlaps(&replica.range));
+        let expired =
+            participant.intents.expired().filter(|intent| intent.part.scope.overlaps(&replica.range));
         let expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
         let least_gain = if is_quiescent { LEAST_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
         let is_behind = replica.cursor() < (resolved_ts - least_gain).min(replica.last_activity_ts);

@@ -4,6 +4,8 @@
 //! the reader starts again. Fences cannot deadlock: once a fence knows the youngest
 //! writer that was pending, it lets that one and all older ones through, and waits only for those.
 
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use super::waiters::WaitingPrepare;
@@ -12,6 +14,7 @@ use crate::replica::state::Replica;
 use crate::types::{Instant, KeyRange, RefusalReason, Timestamp};
 use crate::wire::{Caller, FenceId, FenceToken, Prepare, TxnId, TxnPart, ViewRef};
 
+/// In transactions.
 const MAX_DEFERRED: usize = 4096;
 
 #[derive(Debug)]
@@ -28,18 +31,19 @@ pub(crate) struct Fence {
 
 /// A prepare that waits behind fences.
 #[derive(Debug)]
-pub(crate) struct Deferred {
-    pub request: WaitingPrepare,
+struct Deferred {
+    request: WaitingPrepare,
     /// Only the fences that stood when it came. Later ones count it as pending, so writers cannot starve.
-    pub behind: Vec<FenceToken>,
+    behind: Vec<FenceToken>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Fences {
     pub active: Vec<Fence>,
-    pub deferred: Vec<Deferred>,
+    /// By transaction, because every decision looks here, and after a stall there are thousands.
+    deferred: BTreeMap<TxnId, Vec<Deferred>>,
     /// Whether some deferred prepare may have come free.
-    pub some_are_free: bool,
+    some_are_free: bool,
     /// A fence that timed out has held the writers back for nothing, so no fence is set for as long again.
     pub backoff_until: Instant,
 }
@@ -54,9 +58,12 @@ impl Fences {
         }
         if self.deferred.len() >= MAX_DEFERRED {
             io.count_refusal(RefusalReason::ReplicaDeferredPrepares);
-        } else if self.deferred.iter().all(|waiting| waiting.request.caller != caller) {
+            return true;
+        }
+        let of_this_txn = self.deferred.entry(prepare.id).or_default();
+        if of_this_txn.iter().all(|waiting| waiting.request.caller != caller) {
             let request = WaitingPrepare { caller, segment: replica.segment(), prepare: prepare.clone() };
-            self.deferred.push(Deferred { request, behind });
+            of_this_txn.push(Deferred { request, behind });
         }
         true
     }
@@ -66,14 +73,38 @@ impl Fences {
     }
 
     pub fn is_deferring(&self, id: TxnId) -> bool {
-        self.deferred.iter().any(|waiting| waiting.request.prepare.id == id)
+        self.deferred.contains_key(&id)
+    }
+
+    pub fn deferred(&self) -> impl Iterator<Item = &Prepare> {
+        self.deferred.values().flatten().map(|waiting| &*waiting.request.prepare)
     }
 
     /// Takes out the deferred prepares of a transaction that has been decided without them.
-    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> impl Iterator<Item = WaitingPrepare> {
-        self.deferred
-            .extract_if(.., move |waiting| waiting.request.is_of(id, scope))
-            .map(|waiting| waiting.request)
+    pub fn withdraw(&mut self, id: TxnId, scope: &KeyRange) -> Vec<WaitingPrepare> {
+        self.take_deferred(id..=id, |waiting| waiting.request.is_of(id, scope))
+    }
+
+    /// Takes out the deferred prepares that no fence holds any more, the oldest first.
+    pub fn take_freed(&mut self) -> Vec<WaitingPrepare> {
+        if !std::mem::take(&mut self.some_are_free) {
+            return Vec::new();
+        }
+        self.take_deferred(.., |waiting| waiting.behind.is_empty())
+    }
+
+    fn take_deferred(
+        &mut self,
+        ids: impl RangeBounds<TxnId>,
+        which: impl Fn(&Deferred) -> bool,
+    ) -> Vec<WaitingPrepare> {
+        let mut taken = Vec::new();
+        let emptied = self.deferred.extract_if(ids, |_, of_one_txn| {
+            taken.extend(of_one_txn.extract_if(.., |waiting| which(waiting)).map(|waiting| waiting.request));
+            of_one_txn.is_empty()
+        });
+        emptied.for_each(drop);
+        taken
     }
 
     /// Drops the fences that `doomed` picks, and returns the token of the first.
@@ -85,7 +116,8 @@ impl Fences {
     }
 
     pub fn let_through(&mut self, token: FenceToken, up_to: Timestamp) {
-        for waiting in self.deferred.iter_mut().filter(|waiting| waiting.request.prepare.id.at <= up_to) {
+        let old_enough = self.deferred.iter_mut().take_while(|(id, _)| id.at <= up_to);
+        for waiting in old_enough.flat_map(|(_, of_one_txn)| of_one_txn) {
             waiting.behind.retain(|&fence| fence != token);
             self.some_are_free = true;
         }

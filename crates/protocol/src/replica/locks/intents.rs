@@ -1,6 +1,6 @@
 //! Prepared transactions and the locks that they hold. An intent is on disk before its vote leaves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
@@ -21,6 +21,8 @@ fn of(id: TxnId) -> Range<IntentKey> {
 #[derive(Debug, Default)]
 pub(crate) struct Intents {
     intents: BTreeMap<IntentKey, Intent>,
+    /// Those of them that have expired, which are seldom any.
+    expired: BTreeSet<IntentKey>,
     write_locks: Locks,
     intention_locks: Locks,
     key_read_locks: Locks,
@@ -55,8 +57,15 @@ impl Intents {
         self.intents.range(of(id)).map(|(_, intent)| intent)
     }
 
+    pub fn expired(&self) -> impl Iterator<Item = &Intent> {
+        self.expired.iter().map(|key| &self.intents[key])
+    }
+
     pub fn mark_expired(&mut self, id: TxnId) {
-        self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.expired = true);
+        for (key, intent) in self.intents.range_mut(of(id)) {
+            intent.expired = true;
+            self.expired.insert(key.clone());
+        }
     }
 
     pub fn note_blocking(&mut self, id: TxnId) {
@@ -180,10 +189,14 @@ impl Intents {
                 None => self.range_read_locks.push((range.clone(), id)),
             }
         }
+        if intent.expired {
+            self.expired.insert(intent.key());
+        }
         self.intents.insert(intent.key(), intent);
     }
 
     fn unindex(&mut self, intent: &Intent) {
+        self.expired.remove(&intent.key());
         let Intent { id, part, .. } = intent;
         for row in &part.writes {
             self.write_locks.release(&row.key, *id);

@@ -6,7 +6,6 @@ use super::parked::PendingReply;
 use crate::io::Io;
 use crate::replica::locks::fences::Fence;
 use crate::replica::locks::table::ids;
-use crate::replica::locks::waiters::WaitingPrepare;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
 use crate::types::{Bug, Event, Instant, KeyRange, RefusalReason, Timestamp};
@@ -88,7 +87,7 @@ impl Participant {
     /// The writers that hold locks in `ranges`, and those that may yet take some without meeting a new fence.
     fn pending_in(&self, ranges: &[KeyRange]) -> Vec<TxnId> {
         let mut pending = ids(ranges.iter().flat_map(|range| self.intents.writers_in(range)));
-        let deferred = self.fences.deferred.iter().map(|waiting| &waiting.request.prepare);
+        let deferred = self.fences.deferred();
         pending.extend(deferred.filter(|prepare| prepare.part.writes_in(ranges)).map(|prepare| prepare.id));
         pending.sort();
         pending.dedup();
@@ -112,17 +111,5 @@ impl Participant {
             self.fences.drop_where(|fence| fence.expires <= io.now);
             io.count(Event::FenceDropped);
         }
-    }
-
-    /// The deferred prepares that no fence holds any more.
-    pub(in crate::replica) fn take_freed(&mut self) -> Vec<WaitingPrepare> {
-        if !std::mem::take(&mut self.fences.some_are_free) {
-            return Vec::new();
-        }
-        self.fences
-            .deferred
-            .extract_if(.., |waiting| waiting.behind.is_empty())
-            .map(|waiting| waiting.request)
-            .collect()
     }
 }

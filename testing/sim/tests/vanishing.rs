@@ -257,3 +257,15 @@ fn a_range_stays_hot_while_it_is_read_at_cuts() {
     assert!(counted(Event::PageShared) > 0 && counted(Event::SnapshotFenced) == 0);
     assert_eq!(counted(Event::CommitStamped), counted(Event::Committed));
 }
+
+#[test]
+fn a_replica_of_a_busy_tail_does_not_stay_the_sequencer() {
+    let mut ring = Scenario::calm(1, Layout::even(15, 5), Tuning::default());
+    let replicas = ring.settle().group_of("tail/").machines();
+    let usurper = *replicas.iter().find(|&&id| ring.site(id) == 0).unwrap();
+    ring.usurp_sequencer(usurper);
+    append_and_read(&mut ring, usurper, 15 * SECOND);
+    let topology = Topology::of(&ring);
+    let sequencer = topology.sequencer().unwrap();
+    assert!(ring.site(sequencer) == 0 && !topology.group_of("tail/~").machines().contains(&sequencer));
+}

@@ -3,13 +3,14 @@
 //! There is no election. A node that has a reason raises the term, and every packet spreads the best appointment. Two
 //! sequencers at once are harmless, except that readers who meet the writers of both have to wait for them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::transitions::{SuccessionCause, Transition};
 use crate::types::{Event, Incarnation, Instant, Sender, Timestamp};
-use crate::wire::{Appointment, Health, Message, Remoteness, StampQuery};
+use crate::wire::{Appointment, Health, Message, NodeDescriptor, Remoteness, StampQuery};
 
 /// A sequencer that still answers is not replaced more often than this, since each change delays some readers.
 const SHORTEST_TENURE: Duration = Duration::from_secs(2);
@@ -119,7 +120,17 @@ fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {
         return Remoteness::UNFIT;
     }
     let millis = u16::try_from(distances.sum::<Duration>().as_millis()).unwrap_or(u16::MAX);
-    Remoteness { millis, sites }
+    let remoteness = Remoteness { millis, sites };
+    if has_hot_spot(cx, ring) { remoteness.when_busy() } else { remoteness }
+}
+
+/// Whether one place gives this node twice the work that most nodes have in all. The replicas of the hottest segment are the first
+/// to notice a silent sequencer, and so take over, but they are the last that should keep the job.
+fn has_hot_spot(cx: &Context, ring: &Ring) -> bool {
+    let spot_work = ring.descriptor.terms.spot_work;
+    let has_far_less = |other: &&Arc<NodeDescriptor>| other.load.work < spot_work / 2;
+    spot_work > cx.io.tuning.light_work
+        && 2 * ring.contacts.all().filter(has_far_less).count() > ring.contacts.all().count()
 }
 
 fn take_over(cx: &mut Context, former: Appointment, remoteness: Remoteness, cause: SuccessionCause) {

@@ -41,8 +41,16 @@ impl Remoteness {
     /// Whether it is lower by more than the noise of the measurements. A node that has yet to time some site only
     /// seems central.
     pub fn is_clearly_below(self, other: Remoteness) -> bool {
-        let with_margin = self.millis.saturating_add(self.millis / 8).saturating_add(8);
-        self.sites >= other.sites && with_margin < other.millis
+        self.sites >= other.sites && self.with_margin().millis < other.millis
+    }
+
+    /// That of a node which has enough to do without stamping. An idle one at its site is clearly below it.
+    pub fn when_busy(self) -> Self {
+        self.with_margin().with_margin()
+    }
+
+    fn with_margin(self) -> Self {
+        Self { millis: self.millis.saturating_add(self.millis / 8).saturating_add(8), ..self }
     }
 }
 

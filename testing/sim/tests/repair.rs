@@ -10,7 +10,7 @@ use torc_checker::{Request, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::{ReplyKind, RequestKind};
-use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Topology};
+use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Topology, script};
 
 const SECOND: Duration = Duration::from_secs(1);
 const KEYS: u64 = 800;
@@ -178,4 +178,56 @@ fn a_newcomer_catches_up_with_a_segment_that_commits_all_the_time() {
     }
     let topology = Topology::of(&ring);
     assert_eq!(topology.demand_replicas(topology.group_of("k"), 5), Ok(()));
+}
+
+/// Hundreds of tiny segments, with the same five members.
+fn fragmented_ring() -> Scenario {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 128, max_segment_bytes: 128, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    for batch in 0..8 {
+        let row = |attempt, n| script::put(&format!("k{batch}/{n}"), format!("{attempt} {batch} {n:070}"));
+        script::write(&mut ring, MachineId(0), |attempt| Request::of((0..40).map(|n| row(attempt, n))));
+    }
+    assert!(ring.settle().groups.len() > 250);
+    ring
+}
+
+/// How long it takes until every segment has five full copies, while `readers` serve clients.
+fn time_to_be_whole(ring: &mut Scenario, readers: &[MachineId]) -> Duration {
+    let began = ring.now();
+    loop {
+        for _ in 0..50 {
+            for &via in readers {
+                ring.submit(via, 0, Request::of([script::get("k0/0")]), SECOND);
+            }
+            ring.run_for(SECOND / 50);
+        }
+        let topology = Topology::of(ring);
+        let is_whole = topology.groups.iter().all(|group| topology.demand_replicas(group, 5).is_ok());
+        if is_whole || ring.now() > began + 100 * SECOND {
+            return ring.now() - began;
+        }
+    }
+}
+
+#[test]
+fn hundreds_of_small_segments_are_repaired_within_seconds() {
+    let mut ring = fragmented_ring();
+    ring.destroy(VICTIM);
+    ring.add_machine();
+    let took = time_to_be_whole(&mut ring, &[]);
+    assert!(took <= 15 * SECOND, "{took:?}");
+}
+
+#[test]
+fn a_holder_has_hundreds_of_seats_back_in_a_quarter_of_a_minute_while_clients_are_served() {
+    let mut ring = fragmented_ring();
+    ring.pause(VICTIM);
+    ring.add_machine();
+    ring.run_for(4 * SECOND);
+    assert!(Topology::of(&ring).groups.iter().all(|group| !group.thin_machines().is_empty()));
+    ring.resume(VICTIM);
+    let took = time_to_be_whole(&mut ring, &[0, 1, 2, 3].map(MachineId));
+    assert!(took <= 15 * SECOND, "{took:?}");
 }

@@ -366,3 +366,42 @@ fn a_tail_that_keeps_splitting_is_filled() {
     }
     assert!(ring.events().get(Event::SegmentSplit) > splits + 2);
 }
+
+fn is_filling(ring: &Scenario) -> bool {
+    ring.running().into_iter().any(|node| ring.report(node).is_some_and(|report| !report.copies.is_empty()))
+}
+
+/// No member remembers when the holder went, but the view does.
+#[test]
+fn a_new_steward_does_not_begin_the_wait_for_a_reboot_anew() {
+    let mut ring = ring();
+    let members = group(&ring).machines();
+    ring.destroy(members[4]);
+    ring.run_for(30 * SECOND);
+    for &member in &members[..4] {
+        ring.kill(member);
+        ring.start(member);
+        ring.run_for(5 * SECOND);
+    }
+    assert!(!is_filling(&ring));
+    ring.run_for(15 * SECOND);
+    assert!(is_filling(&ring));
+}
+
+#[test]
+fn a_seat_that_turns_thin_late_does_not_begin_the_wait_for_its_site_anew() {
+    let mut ring = ring_with(Layout::even(15, 5), Tuning { site_grace: 200 * SECOND, ..Tuning::default() });
+    let site = ring.site(group(&ring).machines()[4]);
+    for node in ring.running() {
+        if ring.site(node) == site {
+            ring.destroy(node);
+        }
+    }
+    lose(&mut ring, |packet| packet.carries(torc_protocol::MessageKind::Invite));
+    ring.run_for(100 * SECOND);
+    heal(&mut ring);
+    ring.run_for(90 * SECOND);
+    assert!(!group(&ring).thin_machines().is_empty() && !is_filling(&ring));
+    ring.run_for(20 * SECOND);
+    assert!(is_filling(&ring));
+}

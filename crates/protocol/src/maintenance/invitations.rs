@@ -31,11 +31,11 @@ impl Maintenance {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
         }
         let others = self.handoffs().map(|handoff| &handoff.invitation);
-        let ahead: Load =
-            others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).sum();
+        let ahead: Vec<Load> =
+            others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).collect();
         let is_thin = invitation.base.is_some();
         let has_bandwidth =
-            self.handoffs().count() < MAX_HANDOFFS && ahead.bytes / QUEUED_SECONDS < io.tuning.copy_bandwidth;
+            ahead.iter().map(|load| load.bytes).sum::<u64>() / QUEUED_SECONDS < io.tuning.copy_bandwidth;
         let is_wanted = (is_thin || has_bandwidth)
             && self.balancer.welcomes(io, &server.replicas, &key, invitation.load, invitation.ceiling)
             && !descriptor.leaving
@@ -52,6 +52,11 @@ impl Maintenance {
             }
             Some(Job::Handoff(handoff)) if is_wanted && handoff.gives_way_to(&invitation) => {
                 handoff.redirect(io.now, invitation.clone())
+            }
+            // So many small copies are soon done, and the invitation will come again. To decline would put off all
+            // the steward's other offers too.
+            None | Some(Job::AntiEntropy(_)) if is_wanted && !is_thin && ahead.len() >= MAX_HANDOFFS => {
+                return;
             }
             None | Some(Job::AntiEntropy(_)) if is_wanted => {
                 reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))

@@ -11,9 +11,9 @@ use super::invitations::MAX_HANDOFFS;
 use super::job::Job;
 use super::placement::candidates::Candidates;
 use super::placement::group::Group;
-use super::placement::seat_offer::{SeatOffer, ThinOffer};
+use super::placement::seat_offer::SeatOffer;
 use super::placement::steward::is_steward;
-use super::reconciler::Offer;
+use super::reconciler::{Offer, Reconciler};
 use super::state::Maintenance;
 use super::transfer::handoff::invitation_lifetime;
 use super::views::change::ViewChange;
@@ -24,15 +24,13 @@ use crate::quorum::Context;
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
 use crate::types::transitions::Transition;
-use crate::types::{Key, NodeId, Sender};
+use crate::types::{Key, NodeId, Peer, Sender};
 use crate::wire::{Invitation, Merging, Message, NodeDescriptor, Reason};
 
 /// In probe intervals: how long a node that has declined gets no other offer.
 const UNWILLING_FOR: u32 = 4;
 /// In probe intervals: how long a silent candidate is waited for, beyond the time that its copy should take.
 const OFFER_TIMEOUT: u32 = 20;
-/// In probe intervals: how long a silent candidate for a thin seat is waited for.
-const THIN_OFFER_TIMEOUT: u32 = 3;
 
 impl Maintenance {
     /// Runs at every tick. This node's own balance is seen to only if its groups need nothing more urgent.
@@ -109,6 +107,7 @@ impl Maintenance {
         let scale = candidates.scale;
         let is_fragmented = scale.is_fragmented(&cx.io, &server.replicas);
         let load = server.replicas.load_of_seats(&cx.io).bytes;
+        let ring_time = cx.io.timestamp();
         let mut offers = Vec::new();
         let mut thin_offers = Vec::new();
         for replica in server.replicas.iter() {
@@ -122,10 +121,8 @@ impl Maintenance {
                 reconciler.offer.is_none() && matches!(reconciler.job, None | Some(Job::AntiEntropy(_)));
             let mut vacancy = None;
             if let Some(group) = Group::of(cx, replica, reconciler, candidates) {
-                vacancy = group.vacancy(load);
-                for offer in group.thin_offers() {
-                    thin_offers.push((replica, offer, group.urgency()));
-                }
+                vacancy = group.vacancy(load, ring_time);
+                thin_offers.extend(group.thin_offers().map(|offer| (replica, offer)));
             }
             // A holder that is back can be invited only once it is a contact.
             for holder in replica.view.holders().filter(|holder| reconciler.is_talking(&cx.io, holder.id)) {
@@ -147,76 +144,8 @@ impl Maintenance {
                 offers.extend(alignment(cx, replica, reconciler, candidates, ring));
             }
         }
-        // When a site is lost, nearly every group wants a thin member. All at once would disturb the clients, so
-        // those with the fewest voters go first.
-        cx.io.rng.shuffle(&mut thin_offers);
-        thin_offers
-            .sort_by_cached_key(|(replica, ..)| self.reconcilers[&replica.range.start].healthy(cx).len());
-        if cx.io.copy_pace.has_clients() {
-            self.hold_back(&mut thin_offers);
-        }
-        let mut is_first = true;
-        for (replica, offer, reason) in thin_offers {
-            if !offer.is_one_of_many || std::mem::take(&mut is_first) {
-                ring.watch(offer.to);
-                self.invite_without_bulk(cx, replica, offer, reason);
-            }
-        }
+        self.make_thin_offers(cx, ring, thin_offers);
         offers
-    }
-
-    /// Leaves most of the seatings for a lost site, and most homecomings, to later ticks. Offers that are out stay.
-    fn hold_back(&mut self, offers: &mut Vec<(&Replica, ThinOffer, Reason)>) {
-        let can_wait = |(replica, offer, _): &(&Replica, ThinOffer, Reason)| {
-            let reconciler = &self.reconcilers[&replica.range.start];
-            match offer.base {
-                Some(_) => offer.is_one_of_many && reconciler.thin_offer.is_none(),
-                None => reconciler.return_offer.is_none(),
-            }
-        };
-        let allowed = self.offer_pace.tick(offers.iter().filter(|offer| can_wait(offer)).count());
-        let mut seen = 0;
-        offers.retain(|offer| {
-            seen += usize::from(can_wait(offer));
-            !can_wait(offer) || seen <= allowed
-        });
-    }
-
-    fn invite_without_bulk(&mut self, cx: &mut Context, replica: &Replica, offer: ThinOffer, reason: Reason) {
-        let ThinOffer { arc, member, to: candidate, cause, base, .. } = offer;
-        let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { return };
-        let last = if base.is_some() { &mut reconciler.thin_offer } else { &mut reconciler.return_offer };
-        match last.filter(|(earlier, _)| earlier.to == candidate && earlier.arc == arc) {
-            None => {
-                cx.io.log(Transition::SeatOffered {
-                    view: view_name(&replica.view),
-                    member,
-                    candidate,
-                    cause,
-                });
-                *last = Some((offer, cx.io.now));
-            }
-            Some((_, since))
-                if base.is_some() && cx.io.now - since > cx.io.tuning.probe_interval * THIN_OFFER_TIMEOUT =>
-            {
-                *last = None;
-                return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
-            }
-            Some(_) => {}
-        }
-        let view = replica.view.clone();
-        let load = replica.load();
-        let invitation = Invitation {
-            promised: replica.promised(),
-            view,
-            arc: arc as u8,
-            reason,
-            load,
-            ceiling: None,
-            source: cx.io.me,
-            base,
-        };
-        cx.io.send(candidate, Message::Invite(invitation));
     }
 
     fn propose(&mut self, cx: &mut Context, server: &Server, replica: &Replica, proposal: ViewProposal) {
@@ -255,35 +184,12 @@ impl Maintenance {
         if has_restarted || is_overdue {
             return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
         }
-        // The source is drawn at random, so that no single survivor has to send everything. For balance it is
-        // this node, whose seat is the only one that is sure to outlast the copy.
-        let mut healthy = reconciler.healthy(cx);
-        healthy.retain(|(member, heartbeat)| {
-            candidates.is_steady(member.peer.id) && !heartbeat.is_thin && member.peer != candidate
-        });
-        if healthy.iter().any(|(member, _)| !cx.avoids(member.peer.id)) {
-            healthy.retain(|(member, _)| !cx.avoids(member.peer.id));
-        }
-        // A copy is lost if its source restarts.
-        let is_lasting = |(member, _): &(Sender, _)| !candidates.restarted.contains(&member.peer.id);
-        if healthy.iter().any(is_lasting) {
-            healthy.retain(is_lasting);
-        }
-        let source = match cx.io.rng.choice(&healthy) {
-            Some(&(source, _)) if reason != Reason::Balance => source,
-            _ => cx.io.me,
+        // For balance the source is this node, whose seat is the only one that is sure to outlast the copy.
+        let source = match reason {
+            Reason::Balance => cx.io.me,
+            _ => choose_source(cx, reconciler, candidates, candidate),
         };
-        let view = replica.view.clone();
-        let invitation = Invitation {
-            promised: replica.promised(),
-            view,
-            arc: arc as u8,
-            reason,
-            load: replica.load(),
-            ceiling,
-            source,
-            base: None,
-        };
+        let invitation = Invitation { ceiling, ..invitation(replica, arc, reason, source) };
         cx.io.send(candidate, Message::Invite(invitation));
     }
 
@@ -311,4 +217,35 @@ impl Maintenance {
         self.balancer.withdraw(key, node);
         self.unwilling.insert(node, io.now + io.tuning.probe_interval * UNWILLING_FOR);
     }
+}
+
+pub(super) fn invitation(replica: &Replica, arc: usize, reason: Reason, source: Sender) -> Invitation {
+    Invitation {
+        view: replica.view.clone(),
+        arc: arc as u8,
+        reason,
+        load: replica.load(),
+        ceiling: None,
+        source,
+        base: None,
+        promised: replica.promised(),
+    }
+}
+
+/// A copy is lost if its source restarts. Among equals the source is drawn at random, so that no single survivor has to
+/// send everything.
+fn choose_source(
+    cx: &mut Context,
+    reconciler: &Reconciler,
+    candidates: &Candidates,
+    candidate: Peer,
+) -> Sender {
+    let mut sources = reconciler.healthy(cx);
+    sources.retain(|(source, heartbeat)| !heartbeat.is_thin && source.peer != candidate);
+    cx.io.rng.shuffle(&mut sources);
+    let best = sources.into_iter().map(|(source, _)| source).min_by_key(|source| {
+        let node = source.peer.id;
+        (!candidates.is_steady(node), cx.avoids(node), candidates.restarted.contains(&node))
+    });
+    best.unwrap_or(cx.io.me)
 }

@@ -63,8 +63,6 @@ pub(super) struct Reconciler {
     /// The highest ballot that has beaten one of this node's.
     pub rival: Ballot,
     pub offer: Option<Offer>,
-    /// Since when the group has had a thin seat, in this epoch and the ones before.
-    pub thin_since: Option<Instant>,
     /// The last offer to a new thin member, and when it was made or its candidate last said that it is at work.
     pub thin_offer: Option<(ThinOffer, Instant)>,
     /// The same for a holder that returns.
@@ -90,8 +88,7 @@ pub(super) struct Reconciler {
 impl Reconciler {
     pub fn new(now: Instant, view: &View) -> Self {
         let last_heard = view.peers().chain(view.holders()).map(|peer| (peer.id, now)).collect();
-        let thin_since = view.has_thin_seat().then_some(now);
-        Self { opened: now, last_busy: now, thin_since, last_heard, ..Self::default() }
+        Self { opened: now, last_busy: now, last_heard, ..Self::default() }
     }
 
     /// Begins the epoch of the view that `replica` has just adopted, and keeps what a repair needs to go on.
@@ -105,9 +102,6 @@ impl Reconciler {
             for (node, heard_at) in &mut self.last_heard {
                 *heard_at = old.last_heard.get(node).copied().unwrap_or(cx.io.now);
             }
-        }
-        if view.has_thin_seat() && old.thin_since.is_some() {
-            self.thin_since = old.thin_since;
         }
         self.evictions = old.evictions;
         self.evictions.note_view(&cx.io, view);
@@ -135,9 +129,6 @@ impl Reconciler {
     /// tail of a listing would begin to wait anew at every split, and might never be repaired.
     pub fn split_off(&self, now: Instant, view: &View) -> Self {
         let mut upper = Self::new(now, view);
-        if view.has_thin_seat() && self.thin_since.is_some() {
-            upper.thin_since = self.thin_since;
-        }
         for (node, heard_at) in &mut upper.last_heard {
             *heard_at = self.last_heard.get(node).copied().unwrap_or(now);
         }

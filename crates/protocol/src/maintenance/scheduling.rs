@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::task::Poll;
 
 use super::job::{Job, JobEnd};
+use super::precedence::Precedence;
 use super::reconciler::Reconciler;
 use super::recovery::recovery;
 use super::state::Maintenance;
@@ -17,56 +18,35 @@ use crate::quorum::Context;
 use crate::replica::{Failed, Server};
 use crate::ring::Ring;
 use crate::types::{Key, NodeId};
-use crate::wire::{Ballot, Reason};
+use crate::wire::Ballot;
 
 /// In probe intervals: how long a new reconciler listens before it draws conclusions from silence.
 const LISTEN_FOR: u32 = 3;
-const FEW_SEGMENTS: usize = 32;
+/// A job has fewer calls out than this.
+const CALLS_PER_JOB: usize = 4;
 
 impl Maintenance {
     /// Moves every job along, and starts those that are due.
     pub(super) fn advance_jobs(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring) {
-        // The weakest groups get all the bandwidth first.
-        let copying = self.handoffs().filter(|handoff| handoff.is_copying());
-        let mut reasons: Vec<_> = copying.map(|handoff| handoff.invitation.reason).collect();
-        // A learner's seat has no vote, so its catch-up goes before any copy that is no repair.
-        let is_catching_up = |job: &Job| matches!(job, Job::CatchUp(catch_up) if catch_up.is_copying());
-        if self.reconcilers.values().filter_map(|reconciler| reconciler.job.as_ref()).any(is_catching_up) {
-            reasons.push(Reason::Repair { healthy: u8::MAX });
-        }
-        let most_urgent = reasons.into_iter().min();
-        for key in self.keys_to_look_after(cx) {
-            while let Poll::Ready(end) = self.advance_job(cx, server, ring, &key, most_urgent) {
-                self.end_job(cx, server, ring, &key, end);
-            }
+        self.precedence = Precedence::among(self.reconcilers.values().filter_map(|it| it.job.as_ref()));
+        for key in self.keys() {
+            self.look_after(cx, server, ring, &key);
         }
     }
 
-    /// A reply concerns only the job that asked for it. On a node with many segments it would cost too much to
-    /// consider a new job for each of the others, so they wait for the next tick, timer or change of view.
-    fn keys_to_look_after(&self, cx: &mut Context) -> Vec<Key> {
-        if cx.io.running.delivery.is_none() || self.reconcilers.len() <= FEW_SEGMENTS {
-            return self.keys();
+    /// The same for one segment. Notes which calls were made for it, so that their replies can go straight there.
+    pub(super) fn look_after(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring, key: &Key) {
+        let first_serial = cx.io.serial + 1;
+        while let Poll::Ready(end) = self.advance_job(cx, server, ring, key) {
+            self.end_job(cx, server, ring, key, end);
         }
-        let mut keys = Vec::new();
-        for (key, reconciler) in &self.reconcilers {
-            if reconciler.job.is_some() {
-                keys.push(key.clone());
-            } else {
-                cx.io.wake_at(reconciler.not_before);
-            }
+        self.callers.extend((first_serial..=cx.io.serial).map(|serial| (serial as u32, key.clone())));
+        while self.callers.len() > CALLS_PER_JOB * self.reconcilers.len() {
+            self.callers.pop_first();
         }
-        keys
     }
 
-    fn advance_job(
-        &mut self,
-        cx: &mut Context,
-        server: &mut Server,
-        ring: &Ring,
-        key: &Key,
-        most_urgent: Option<Reason>,
-    ) -> Poll<JobEnd> {
+    fn advance_job(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring, key: &Key) -> Poll<JobEnd> {
         let Some(reconciler) = self.reconcilers.get_mut(key) else { return Poll::Pending };
         if reconciler.job.is_none() && cx.io.sleep_until(reconciler.not_before).is_ready() {
             reconciler.job = next_job(cx, server, ring, key, reconciler, &self.lost);
@@ -88,7 +68,7 @@ impl Maintenance {
                 })
             }
             Some(Job::Handoff(handoff)) => {
-                advance_handoff(cx, handoff, destination, ring, reconciler.rival, most_urgent)
+                advance_handoff(cx, handoff, destination, ring, reconciler.rival, self.precedence)
             }
         }
     }
@@ -124,12 +104,12 @@ fn advance_handoff(
     destination: &mut Destination,
     ring: &Ring,
     rival: Ballot,
-    most_urgent: Option<Reason>,
+    precedence: Precedence,
 ) -> Poll<JobEnd> {
     if handoff.poll_lapse(&mut cx.io).is_ready() {
         return Poll::Ready(JobEnd::InvitationLapsed);
     }
-    if handoff.is_copying() && Some(handoff.invitation.reason) > most_urgent {
+    if handoff.is_copying() && !precedence.allows(handoff.invitation.reason) {
         return Poll::Pending;
     }
     handoff.advance(cx, destination, &ring.descriptor, rival).map(|end| match end {

@@ -83,6 +83,19 @@ impl Maintenance {
 
     /// The step of the maintenance task.
     pub fn advance(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring) {
+        // A reply concerns only the job that asked for it. If each had to pass all the others, a node with hundreds of
+        // jobs would fall so far behind that they all timed out and began again.
+        let caller = cx.io.running.delivery.as_ref().and_then(|(call, ..)| self.callers.get(&call.serial));
+        match caller.cloned() {
+            Some(key) if cx.io.sleep_until(self.next_review).is_pending() => {
+                self.look_after(cx, server, ring, &key)
+            }
+            _ => self.advance_all(cx, server, ring),
+        }
+        self.next_review = cx.io.running.wake;
+    }
+
+    fn advance_all(&mut self, cx: &mut Context, server: &mut Server, ring: &Ring) {
         self.advance_jobs(cx, server, ring);
         self.covers.advance(cx);
         if cx.io.sleep_until(self.next_collection).is_ready() && self.collect_a_little(&mut cx.io, server) {

@@ -11,6 +11,7 @@ use crate::io::{Io, SyncTicket};
 use crate::types::{Change, Table, Timestamp};
 
 const KEY: &[u8] = b"ceiling";
+const FIRST_TIME_KEY: &[u8] = b"first time";
 const LEAST_HEADROOM: Duration = Duration::from_millis(250);
 pub(super) const MOST_HEADROOM: Duration = Duration::from_secs(2);
 /// A longer time between two runs cannot be told from a wall clock that has been set ahead.
@@ -48,4 +49,16 @@ impl LoggedCeiling {
         }
         self.ceiling.min(self.reached + passed)
     }
+}
+
+/// For a node that adopts a view before it has logged any ceiling. If it restarted without the ring's time on its disk, it
+/// could serve from zero, and lose its history when it heard the true time.
+pub(super) fn log_first_time(io: &mut Io) {
+    let now = io.timestamp();
+    io.disk.write(vec![Change::put(Table::Meta, FIRST_TIME_KEY, &now)]);
+}
+
+pub(super) fn resume_from_first_time(io: &mut Io) {
+    let first_time = io.disk.load(Table::Meta, FIRST_TIME_KEY).unwrap_or_default();
+    io.clock.hear(io.now, first_time);
 }

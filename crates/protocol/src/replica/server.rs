@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::ceiling;
 use super::participant::Participant;
 use super::replicas::Replicas;
 use super::stamps::Stamps;
@@ -10,11 +11,8 @@ use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::replica::mvcc::layout::Timeline;
 use crate::replica::mvcc::versions;
-use crate::types::{Bug, Change, Key, KeyRange, Table, Timestamp};
+use crate::types::{Bug, Key, KeyRange, Table, Timestamp};
 use crate::wire::View;
-
-/// The ring's time when this node last adopted a view without having logged a ceiling yet.
-const FIRST_TIME_KEY: &[u8] = b"first time";
 
 #[derive(Debug)]
 pub(crate) struct Server {
@@ -26,8 +24,7 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn load(io: &mut Io) -> Self {
-        let first_time = io.disk.load(Table::Meta, FIRST_TIME_KEY).unwrap_or_default();
-        io.clock.hear(io.now, first_time);
+        ceiling::resume_from_first_time(io);
         let mut server = Self {
             replicas: Replicas::load(io),
             participant: Participant::load(io),
@@ -40,11 +37,8 @@ impl Server {
 
     /// Moves on to `view`, if it is news. Returns the range of all the replicas that changed.
     pub fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
-        // A member that restarted without the ring's time on its disk could serve from zero, and lose its history when it
-        // heard the true time.
         if self.participant.ceiling == Timestamp::ZERO {
-            let now = io.timestamp();
-            io.disk.write(vec![Change::put(Table::Meta, FIRST_TIME_KEY, &now)]);
+            ceiling::log_first_time(io);
         }
         let touched = self.replicas.adopt(io, view)?;
         if view.covers.clock_floor > Timestamp::ZERO {

@@ -62,6 +62,8 @@ pub(crate) struct Thin {
     /// The last full member in this seat. It keeps its copy, so that it can return without a bulk copy.
     pub holder: Peer,
     pub holder_location: Location,
+    /// When the holder lost the seat. This only tells a steward how much longer to wait for it.
+    pub evicted_at: Timestamp,
 }
 
 /// A former holder of a seat, as the last view that seated it had it.
@@ -142,10 +144,10 @@ impl Member {
     }
 
     /// What a view would say of a thin member that takes this one's seat.
-    pub fn thin_successor(&self, base: Timestamp) -> Thin {
+    pub fn thin_successor(&self, base: Timestamp, now: Timestamp) -> Thin {
         match &self.thin {
             Some(thin) => Thin { base, ..thin.clone() },
-            None => Thin { base, holder: self.peer, holder_location: self.location.clone() },
+            None => Thin { base, holder: self.peer, holder_location: self.location.clone(), evicted_at: now },
         }
     }
 

@@ -209,3 +209,35 @@ fn a_restart_with_a_wall_clock_that_was_set_ahead_does_not_hurry_the_rings_time(
     let now = page(&mut ring, members[0], None).expect("the ring serves");
     assert!(Duration::from_micros((now - before).cast_unsigned()) < ring.now() - began + SECOND);
 }
+
+/// The ring's time may be a little ahead of a client's watch, and so the history has a margin.
+#[test]
+fn a_revision_is_still_readable_when_its_history_has_just_run_out() {
+    let (mut ring, revision) = ring_with_a_revision();
+    let end = ring.now() + Tuning::default().history + 5 * SECOND;
+    while ring.now() < end {
+        let now = ring.now();
+        write(&mut ring, MachineId(0), |attempt| Request::of([put("k", format!("{now:?} {attempt}"))]));
+        ring.run_for(SECOND);
+    }
+    assert!(page(&mut ring, MachineId(0), Some(revision)).is_some());
+}
+
+/// No member has logged a ceiling yet, and the founder, who alone has read its wall clock, stays away.
+#[test]
+fn members_that_restart_just_after_the_founding_keep_the_rings_time() {
+    let mut ring = Scenario::deserted(1, Layout::even(3, 3), Tuning::default());
+    let nodes = [ring.add_machine(), ring.add_machine(), ring.add_machine()];
+    let is_seated = |ring: &Scenario, node| ring.report(node).is_some_and(|report| !report.seats.is_empty());
+    assert!(ring.step_until(PROMISE, |ring| nodes.iter().all(|&node| is_seated(ring, node))));
+    ring.run_for(SECOND / 50);
+    nodes.iter().for_each(|&node| ring.kill(node));
+    nodes[1..].iter().for_each(|&node| ring.start(node));
+    write(&mut ring, nodes[1], |attempt| Request::of([put("k", attempt.to_string())]));
+    let before = page(&mut ring, nodes[1], None).expect("a majority runs");
+
+    ring.start(nodes[0]);
+    ring.settle();
+    let after = page(&mut ring, nodes[1], None).expect("the ring is calm");
+    assert!(after - before < 60_000_000, "the ring's time has leapt from {before} to {after}");
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torc_checker::Request;
+use torc_protocol::ReplyKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
@@ -175,4 +176,45 @@ fn a_member_that_has_kept_restarting_does_not_hold_up_the_repair_of_two_dead_one
         ring.run_for(SECOND);
     }
     assert!(!dead.iter().any(|&node| sits(&ring, node)));
+}
+
+/// The steward's restart makes another member choose between the two seats.
+#[test]
+fn a_thin_seat_is_filled_before_a_member_that_keeps_restarting_is_replaced() {
+    let (mut ring, members) = ring_with_slow_copies();
+    let (steward, looper, dead) = (members[0], members[3], members[4]);
+    ring.destroy(dead);
+    ring.run_for(23 * SECOND);
+    for node in [looper, looper, looper, looper, steward] {
+        ring.kill(node);
+        ring.start(node);
+        ring.run_for(2 * SECOND);
+    }
+    assert!(sits(&ring, dead) && sits(&ring, looper));
+    assert!(ring.step_until(6 * PROMISE, |ring| !sits(ring, dead) || !sits(ring, looper)));
+    assert!(sits(&ring, looper));
+}
+
+#[test]
+fn a_copy_is_made_from_a_member_that_has_not_restarted_lately() {
+    for lasting in 0..4 {
+        let (mut ring, members) = ring_with_slow_copies();
+        for arc in (0..4).filter(|&arc| arc != lasting) {
+            ring.kill(members[arc]);
+            ring.start(members[arc]);
+            ring.run_for(3 * SECOND);
+        }
+        ring.destroy(members[4]);
+        ring.run_for(PROMISE);
+        let source = members[lasting];
+        lose(&mut ring, move |packet| {
+            assert!(
+                packet.from == source || !packet.carries(ReplyKind::Chunk),
+                "{:?} is a source",
+                packet.from
+            );
+            false
+        });
+        ring.run_for(2 * PROMISE);
+    }
 }

@@ -3,7 +3,7 @@
 use torc_checker::Request;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_protocol::report::Purpose;
+use torc_protocol::report::{CopyReport, Purpose};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -42,24 +42,44 @@ fn wrong_suspicions_do_not_make_a_repair_start_again() {
     }
 }
 
-#[test]
-fn a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment() {
-    let tuning = Tuning { copy_bandwidth: 500, chunk_rows: 2, ..small_and_forgetful() };
+/// A newcomer has just begun to copy a segment for balance, at a few rows a second.
+fn ring_that_balances_slowly(chunk_rows: usize) -> (Scenario, MachineId, CopyReport) {
+    let tuning = Tuning { copy_bandwidth: 500, chunk_rows, ..small_and_forgetful() };
     let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
     for batch in 0..4 {
         let row = |attempt, n| put(&format!("k{batch}/{n}"), format!("{attempt} {batch} {n:040}"));
         write(&mut ring, MachineId(0), |attempt| Request::of((0..32).map(|n| row(attempt, n))));
     }
     ring.settle();
-    let spare = ring.add_machine();
-    let copies = |ring: &Scenario| ring.report(spare).expect("it runs").copies;
-    assert!(ring.step_until(6 * PROMISE, |ring| !copies(ring).is_empty()));
-    let first = copies(&ring).remove(0);
-    assert_eq!(first.purpose, Purpose::Balance);
+    let newcomer = ring.add_machine();
+    assert!(ring.step_until(6 * PROMISE, |ring| !copies(ring, newcomer).is_empty()));
+    let copy = copies(&ring, newcomer).remove(0);
+    assert_eq!(copy.purpose, Purpose::Balance);
+    (ring, newcomer, copy)
+}
 
+fn copies(ring: &Scenario, node: MachineId) -> Vec<CopyReport> {
+    ring.report(node).expect("it runs").copies
+}
+
+#[test]
+fn a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment() {
+    let (mut ring, newcomer, first) = ring_that_balances_slowly(2);
     let members = Topology::of(&ring).group_of("k0").machines();
     ring.leave(members[(usize::from(first.arc) + 1) % 5]);
     ring.run_for(3 * SECOND);
-    let copy = copies(&ring).into_iter().find(|copy| copy.start == first.start);
+    let copy = copies(&ring, newcomer).into_iter().find(|copy| copy.start == first.start);
     assert_eq!(copy.map(|copy| copy.purpose), Some(Purpose::Leave));
+}
+
+/// A chunk for balance is charged for its rows too, and the charge holds up the node's other copies.
+#[test]
+fn one_chunk_for_balance_does_not_keep_a_repair_waiting() {
+    let (mut ring, _, first) = ring_that_balances_slowly(16);
+    ring.run_for(SECOND);
+    let members = Topology::of(&ring).group_of("k0").machines();
+    ring.destroy(members[(usize::from(first.arc) + 1) % 5]);
+    let began = ring.now();
+    ring.settle();
+    assert!(ring.now() - began < 60 * SECOND, "the repair took {:?}", ring.now() - began);
 }

@@ -1,6 +1,7 @@
 //! What a steward knows of one group: which members are missing, and who is fittest for a seat.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -10,7 +11,7 @@ use crate::maintenance::reconciler::Reconciler;
 use crate::quorum::Context;
 use crate::replica::Replica;
 use crate::types::transitions::Absence;
-use crate::types::{Instant, Location, NodeId, Peer};
+use crate::types::{Location, NodeId, Peer};
 use crate::wire::{Member, Merging, NodeDescriptor, Reason};
 
 /// In probe intervals: how old a view must be before a suspect that still sends heartbeats is evicted from it.
@@ -62,27 +63,27 @@ impl<'a, 'b> Group<'a, 'b> {
         &self.replica.view.members[arc]
     }
 
-    pub fn urgency(&self) -> Reason {
+    pub(super) fn urgency(&self) -> Reason {
         Reason::Repair { healthy: self.copies() as u8 }
     }
 
-    /// How a member has failed and since when, if that has lasted long enough for a bulk copy.
-    pub(super) fn failure(&self, arc: usize) -> Option<(Absence, Instant)> {
+    /// How a member has failed and for how long, if that is long enough for a bulk copy.
+    pub(super) fn failure(&self, arc: usize) -> Option<(Absence, Duration)> {
         let io = &self.cx.io;
         let member = self.member(arc);
         if member.is_lost() {
-            return Some((Absence::Lost, Instant(0)));
+            return Some((Absence::Lost, Duration::MAX));
         }
         if let Some(since) = self.cx.peers.detector.suspected_since(member.peer.id)
             && io.now - since >= io.tuning.repair_after
             && (self.is_settled_without(member.peer) || !self.reconciler.is_talking(io, member.peer.id))
         {
-            return Some((Absence::Suspected, since));
+            return Some((Absence::Suspected, io.now - since));
         }
         // A member that answers probes but sends no heartbeats has a disk that no longer syncs.
-        let last_heard = self.reconciler.last_heard(member.peer.id);
-        let is_mute = io.now - last_heard >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval;
-        is_mute.then_some((Absence::Silent, last_heard))
+        let unheard_for = io.now - self.reconciler.last_heard(member.peer.id);
+        let is_mute = unheard_for >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval;
+        is_mute.then_some((Absence::Silent, unheard_for))
     }
 
     /// A suspect that still talks may well be alive. Evicting one such after another would cut each newcomer's
@@ -110,11 +111,11 @@ impl<'a, 'b> Group<'a, 'b> {
 
     /// A whole site that is away usually comes back. So its copies are not made again for a while, provided that a
     /// majority of the seats still has one.
-    pub(super) fn waits_for_site(&self, site: &str, absent_since: Instant) -> bool {
+    pub(super) fn waits_for_site(&self, site: &str, absent_for: Duration) -> bool {
         let Some(away_since) = self.cx.peers.detector.site_away_since(site) else { return false };
         // A seat may have become thin long after the site went, and that must not begin the wait anew.
         self.copies() >= self.replica.view.majority()
-            && self.cx.io.now - absent_since.min(away_since) < self.cx.io.tuning.site_grace
+            && absent_for.max(self.cx.io.now - away_since) < self.cx.io.tuning.site_grace
     }
 
     pub(super) fn drawbacks(&self, arc: usize, node: NodeId, location: &Location) -> Drawbacks {

@@ -23,6 +23,7 @@ pub(in crate::maintenance) struct ThinOffer {
     pub arc: usize,
     pub member: Peer,
     pub to: Peer,
+    pub reason: Reason,
     pub cause: OfferCause,
     /// The base of a new thin member, or nothing for a holder that returns.
     pub base: Option<Timestamp>,

@@ -3,6 +3,9 @@
 //! The first healthy member takes this on, and is called the steward. It is not elected and has no special rights:
 //! two stewards only make rival proposals, of which Paxos picks one.
 
+use std::cmp::Reverse;
+use std::time::Duration;
+
 use super::candidates::Candidates;
 use super::group::Group;
 use super::seat_offer::SeatOffer;
@@ -11,7 +14,7 @@ use crate::maintenance::reconciler::Reconciler;
 use crate::quorum::Context;
 use crate::replica::Replica;
 use crate::types::transitions::{Absence, OfferCause};
-use crate::types::{Instant, Peer};
+use crate::types::{Peer, Timestamp};
 use crate::wire::{Member, Reason};
 
 /// A thin member comes last, since it does not know the segment's size. Before it come those that have restarted,
@@ -33,34 +36,43 @@ pub(in crate::maintenance) fn is_steward(
 
 impl<'a> Group<'a, '_> {
     /// The seat that most needs a copy, why, and who should make it. `load` is what this node holds, in bytes.
-    pub fn vacancy(&self, load: u64) -> Option<SeatOffer<'a>> {
-        self.repair(load).or_else(|| self.leave()).or_else(|| self.placement()).or_else(|| self.sickness())
+    pub fn vacancy(&self, load: u64, now: Timestamp) -> Option<SeatOffer<'a>> {
+        self.repair(load, now)
+            .or_else(|| self.leave())
+            .or_else(|| self.placement())
+            .or_else(|| self.sickness())
     }
 
-    fn repair(&self, load: u64) -> Option<SeatOffer<'a>> {
-        let repairs = self.arcs().filter_map(|arc| self.replacement(arc).or_else(|| self.fill(arc, load)));
+    fn repair(&self, load: u64, now: Timestamp) -> Option<SeatOffer<'a>> {
+        let repairs =
+            self.arcs().filter_map(|arc| self.replacement(arc).or_else(|| self.fill(arc, load, now)));
         // The seat that is being copied comes first, so that a second failure does not waste that copy. Then comes a
         // seat without a vote, then one without a copy, and among equals the one that has been in need longest.
-        let (offer, _) = repairs.min_by_key(|(offer, since)| {
+        let (offer, _) = repairs.min_by_key(|(offer, needed_for)| {
             let has_copy = offer.cause == OfferCause::Repair(Absence::Restarting);
-            (!self.is_being_copied(offer.arc), has_copy, offer.cause == OfferCause::Fill, *since)
+            (
+                !self.is_being_copied(offer.arc),
+                has_copy,
+                offer.cause == OfferCause::Fill,
+                Reverse(*needed_for),
+            )
         })?;
         Some(offer)
     }
 
-    /// The offer that replaces a member which has failed or keeps restarting, and since when it is due.
-    fn replacement(&self, arc: usize) -> Option<(SeatOffer<'a>, Instant)> {
-        let (absence, since) = match self.failure(arc) {
+    /// The offer that replaces a member which has failed or keeps restarting, and for how long it has been needed.
+    fn replacement(&self, arc: usize) -> Option<(SeatOffer<'a>, Duration)> {
+        let (absence, absent_for) = match self.failure(arc) {
             Some(failure) => failure,
-            None if self.restarts_too_often(arc) => (Absence::Restarting, self.cx.io.now),
+            None if self.restarts_too_often(arc) => (Absence::Restarting, Duration::ZERO),
             None => return None,
         };
         let is_turning_thin = !self.is_being_copied(arc) && self.seating(arc).is_some();
-        if is_turning_thin || self.waits_for_site(&self.member(arc).location.site, since) {
+        if is_turning_thin || self.waits_for_site(&self.member(arc).location.site, absent_for) {
             return None;
         }
         let candidate = self.candidate_for(arc)?;
-        Some((self.offer(arc, candidate.peer, self.urgency(), OfferCause::Repair(absence)), since))
+        Some((self.offer(arc, candidate.peer, self.urgency(), OfferCause::Repair(absence)), absent_for))
     }
 
     fn restarts_too_often(&self, arc: usize) -> bool {

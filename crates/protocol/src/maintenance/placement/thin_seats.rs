@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::group::Group;
 use super::seat_offer::{SeatOffer, ThinOffer};
 use crate::types::transitions::{Absence, OfferCause};
-use crate::types::{Instant, Peer};
+use crate::types::{Peer, Timestamp};
 use crate::wire::NodeDescriptor;
 
 impl<'a, 'b> Group<'a, 'b> {
@@ -30,7 +30,15 @@ impl<'a, 'b> Group<'a, 'b> {
         let is_one_of_many = self.cx.peers.detector.is_site_away(&self.member(arc).location.site);
         let member = self.member(arc).peer;
         let cause = OfferCause::Thin(absence);
-        Some(ThinOffer { arc, member, to: candidate.peer, cause, base: Some(base), is_one_of_many })
+        Some(ThinOffer {
+            arc,
+            member,
+            to: candidate.peer,
+            reason: self.urgency(),
+            cause,
+            base: Some(base),
+            is_one_of_many,
+        })
     }
 
     /// A view goes on naming a predecessor that has long deleted its copy, and in a small ring nobody else may be free.
@@ -66,6 +74,7 @@ impl<'a, 'b> Group<'a, 'b> {
             arc,
             member,
             to: holder.peer,
+            reason: self.urgency(),
             cause: OfferCause::Return,
             base: None,
             is_one_of_many: false,
@@ -92,18 +101,19 @@ impl<'a, 'b> Group<'a, 'b> {
         !holder.leaving && !is_unfit && self.replica.view.arc_of(holder.peer.id).is_none()
     }
 
-    /// The offer of a bulk copy for a thin seat whose holder is not worth waiting for, and since when that is away.
-    pub(super) fn fill(&self, arc: usize, load: u64) -> Option<(SeatOffer<'a>, Instant)> {
+    /// The offer of a bulk copy for a thin seat whose holder is not worth waiting for, and for how long that has been away.
+    pub(super) fn fill(&self, arc: usize, load: u64, now: Timestamp) -> Option<(SeatOffer<'a>, Duration)> {
         let io = &self.cx.io;
         let thin = self.member(arc).thin.as_ref()?;
-        let since = self.reconciler.last_heard(thin.holder.id).max(self.reconciler.thin_since?);
+        let away_for = Duration::from_micros(now.0.saturating_sub(thin.evicted_at.0));
         let is_due = match self.returned_holder(arc) {
             Some(holder) => !self.is_welcome(arc, holder) || !self.can_spare(arc),
             // A holder that has taken another seat cannot return to this one.
             None if self.is_being_copied(arc) || self.replica.view.arc_of(thin.holder.id).is_some() => true,
             None => {
-                io.now - since >= self.patience(load)
-                    && !self.waits_for_site(&thin.holder_location.site, since)
+                io.now - self.reconciler.last_heard(thin.holder.id) >= io.tuning.repair_after
+                    && away_for >= self.patience(load)
+                    && !self.waits_for_site(&thin.holder_location.site, away_for)
             }
         };
         // A holder that is heard may still be unable to take its seat, for instance for lack of room.
@@ -111,7 +121,7 @@ impl<'a, 'b> Group<'a, 'b> {
         if !is_due && !is_overdue {
             return None;
         }
-        Some((self.offer(arc, self.filler(arc)?, self.urgency(), OfferCause::Fill), since))
+        Some((self.offer(arc, self.filler(arc)?, self.urgency(), OfferCause::Fill), away_for))
     }
 
     /// How long a holder is waited for. If only its copy is missing, that is as long as it would take to send a node's

@@ -149,7 +149,7 @@ impl Handoff {
             return ViewProposal::Fill { arc };
         }
         let mut newcomer = newcomer(io, descriptor, Origin::Excused);
-        newcomer.thin = base.map(|base| incumbent.thin_successor(base));
+        newcomer.thin = base.map(|base| incumbent.thin_successor(base, io.timestamp()));
         ViewProposal::Replace { arc, newcomer, reason: *reason }
     }
 }

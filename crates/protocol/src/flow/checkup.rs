@@ -16,7 +16,7 @@ const MEMORY: Duration = Duration::from_secs(6);
 const LONGEST_TICK: Duration = Duration::from_secs(1);
 /// Likewise for one wait for the disk, so that a single stall is forgiven.
 const LONGEST_DISK_WAIT: Duration = Duration::from_millis(120);
-/// A node is slow if it does this many times worse than its median peer, with a margin on top of that.
+/// A node is slow if it does this many times worse than two thirds of its peers, with a margin on top of that.
 const TIMES_THE_USUAL: u16 = 3;
 /// The margin covers chance, as when many connections are opened at once, and differences too small to matter.
 const MARGIN: Symptoms = Symptoms { late_permille: 12, disk_millis: 15 };
@@ -146,6 +146,7 @@ impl Checkup {
         let Some(beyond_margin) = own.checked_sub(measure(MARGIN)) else { return false };
         let mut others: Vec<u16> = self.lateness.symptoms_of_peers(now, COMPARED_FOR).map(measure).collect();
         others.sort_unstable();
-        others.len() >= FEWEST_PEERS && beyond_margin / TIMES_THE_USUAL >= others[others.len() / 2]
+        // Idle peers show a shared trouble late, and they may be the majority.
+        others.len() >= FEWEST_PEERS && beyond_margin / TIMES_THE_USUAL >= others[2 * others.len() / 3]
     }
 }

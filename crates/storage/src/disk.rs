@@ -40,7 +40,6 @@ pub struct Disk {
     unwritten: Mutex<Unwritten>,
     active: Mutex<ActiveFile>,
     tables: Arc<Tables>,
-    sizes: Sizes,
     pub wal_bytes: AtomicU64,
 }
 
@@ -70,6 +69,7 @@ struct ActiveFile {
 
 struct Tables {
     engine: Engine,
+    sizes: Sizes,
     checkpointed: AtomicU64,
     /// Dropped after `engine`, so that the folder stays locked until that has closed.
     folder: Folder,
@@ -77,7 +77,7 @@ struct Tables {
 
 impl Disk {
     pub fn open(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
-        let (engine, wal) = recovery::open(&folder)?;
+        let (engine, wal) = recovery::open(&folder, sizes)?;
         let checkpointed = AtomicU64::new(wal.start());
         let active = ActiveFile {
             wal,
@@ -88,8 +88,8 @@ impl Disk {
             begun: Instant::now(),
             checkpoint: None,
         };
-        let tables = Arc::new(Tables { engine, checkpointed, folder });
-        Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, sizes, wal_bytes: 0.into() })
+        let tables = Arc::new(Tables { engine, sizes, checkpointed, folder });
+        Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, wal_bytes: 0.into() })
     }
 
     pub fn engine(&self) -> &Engine {
@@ -158,7 +158,8 @@ impl Disk {
     }
 
     fn full_size(&self, is_busy: bool) -> usize {
-        if is_busy { self.sizes.wal_file } else { self.sizes.wal_file / OLD_FILE_DIVISOR }
+        let usual = self.tables.sizes.wal_file;
+        if is_busy { usual } else { usual / OLD_FILE_DIVISOR }
     }
 
     fn write_out(&self, active: &mut ActiveFile) -> io::Result<()> {
@@ -220,7 +221,7 @@ impl Tables {
     ) -> Result<Contents, OpenError> {
         let store = self.folder.store();
         let contents = checkpoint::read_file(&store, file.clone(), buffer)?;
-        checkpoint::run(&self.engine, &contents, values)?;
+        checkpoint::run(&self.engine, self.sizes, &contents, values)?;
         self.checkpointed.store(file.end, Ordering::Release);
         if is_busy {
             files::recycle(&store, file.start)?;

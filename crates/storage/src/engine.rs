@@ -1,29 +1,32 @@
-//! The tables as RocksDB column families. They hold the WAL up to some LSN, and change only in a checkpoint:
-//! in key order, and without the rows that were both created and deleted since the last one.
+//! The tables as RocksDB column families, with their large values in [files of their own](crate::values). They hold the
+//! WAL up to some LSN, and change only in a checkpoint.
 
-use std::mem;
 use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::Bytes;
 use rocksdb::properties::ESTIMATE_PENDING_COMPACTION_BYTES;
-use rocksdb::{Cache, ColumnFamily, DB, Error, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
+use rocksdb::{
+    Cache, ColumnFamily, DB, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind, FlushOptions, ReadOptions,
+    ReadTier, WriteBatch,
+};
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Table, Visitor};
-use torc_wal::{Action, Entry, Lsn};
+use torc_wal::Lsn;
 
+use crate::folder::OpenError;
 use crate::options::{self, BLOCK_CACHE};
 use crate::span::{Key, Span, successor};
+use crate::values::{Ledger, Pointer, Stored, ValueFiles, may_point};
 
 /// Holds the LSN at which the last whole checkpoint ended.
 const CHECKPOINTED_KEY: &[u8] = b"folded";
-/// Holds the LSN at which the last checkpoint to begin will end, and how many tables it is known to have done.
-const PROGRESS_KEY: &[u8] = b"progress";
-const BATCH_BYTES: usize = 256 << 10;
+const LEDGER_KEY: &[u8] = b"values";
 
 pub struct Engine {
     db: DB,
+    pub value_files: ValueFiles,
     block_cache: Cache,
     from_memory: ReadOptions,
 }
@@ -33,7 +36,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors(&options::database()?, path, families)?;
-        Ok(Self { db, block_cache, from_memory: from_memory() })
+        Ok(Self { db, value_files: ValueFiles::new(path), block_cache, from_memory: from_memory() })
     }
 
     /// Changes nothing in the folder, whereas [`open`](Self::open) deletes the files that the manifest does not name.
@@ -41,7 +44,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors_read_only(&options::database()?, path, families, false)?;
-        Ok(Self { db, block_cache, from_memory: from_memory() })
+        Ok(Self { db, value_files: ValueFiles::new(path), block_cache, from_memory: from_memory() })
     }
 
     pub fn empty_block_cache(&self) {
@@ -56,41 +59,112 @@ impl Engine {
         Table::VARIANTS.iter().filter_map(|table| of(table).ok()?).sum()
     }
 
-    pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        Ok(self.db.get_pinned_cf(self.family(table), key)?.map(|value| Bytes::copy_from_slice(&value)))
+    pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, OpenError> {
+        self.value_files.while_kept(|| {
+            let row = self.db.get_pinned_cf(self.family(table), key)?;
+            let value = row.map(|row| match stored(table, &row) {
+                Stored::Inline(value) => Ok(Bytes::copy_from_slice(value)),
+                Stored::Pointer(pointer) => self.value_files.read(pointer),
+            });
+            value.transpose()
+        })
     }
 
     /// Answers from the filters and the block cache alone. Gives `None` if those do not suffice.
     pub fn get_from_memory(&self, table: Table, key: &[u8]) -> Result<Option<Option<Bytes>>, Error> {
         match self.db.get_pinned_cf_opt(self.family(table), key, &self.from_memory) {
-            Ok(value) => Ok(Some(value.map(|value| Bytes::copy_from_slice(&value)))),
+            Ok(None) => Ok(Some(None)),
+            Ok(Some(row)) => match stored(table, &row) {
+                Stored::Inline(value) => Ok(Some(Some(Bytes::copy_from_slice(value)))),
+                Stored::Pointer(_) => Ok(None),
+            },
             Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
             Err(error) => Err(error),
         }
     }
 
-    pub fn scan(&self, table: Table, span: &Span, direction: Direction, visit: Visitor) -> Result<(), Error> {
-        self.scan_with(ReadOptions::default(), table, span, direction, visit)
+    pub fn scan(
+        &self,
+        table: Table,
+        span: &Span,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), OpenError> {
+        let mut failure = None;
+        self.value_files.while_kept(|| {
+            self.scan_stored(ReadOptions::default(), table, span, direction, |key, row| match row {
+                Stored::Inline(value) => visit(key, value),
+                Stored::Pointer(pointer) => match self.value_files.read(pointer) {
+                    Ok(value) => visit(key, &value),
+                    Err(error) => {
+                        failure = Some(error);
+                        ControlFlow::Break(())
+                    }
+                },
+            })
+        })?;
+        failure.map_or(Ok(()), Err)
     }
 
-    /// Fails as `Incomplete` where it would have to read from the disk.
+    /// Stops where it would have to read from the disk, and returns whether it got by without.
     pub fn scan_from_memory(
         &self,
         table: Table,
         span: &Span,
         direction: Direction,
         visit: Visitor,
-    ) -> Result<(), Error> {
-        self.scan_with(from_memory(), table, span, direction, visit)
+    ) -> Result<bool, Error> {
+        let mut is_in_memory = true;
+        let scanned = self.scan_stored(from_memory(), table, span, direction, |key, row| match row {
+            Stored::Inline(value) => visit(key, value),
+            Stored::Pointer(_) => {
+                is_in_memory = false;
+                ControlFlow::Break(())
+            }
+        });
+        match scanned {
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(false),
+            other => other.map(|()| is_in_memory),
+        }
     }
 
-    fn scan_with(
+    /// The pointer that a row has, if it exists and has one.
+    pub fn pointer(&self, table: Table, key: &[u8]) -> Result<Option<Pointer>, Error> {
+        Ok(self.db.get_pinned_cf(self.family(table), key)?.and_then(|row| stored(table, &row).pointer()))
+    }
+
+    /// Visits the pointers of rows that are about to go, and so keeps their blocks out of the cache.
+    pub fn scan_pointers(
+        &self,
+        table: Table,
+        span: &Span,
+        mut visit: impl FnMut(&[u8], Pointer),
+    ) -> Result<(), Error> {
+        let mut uncached = ReadOptions::default();
+        uncached.fill_cache(false);
+        self.scan_stored(uncached, table, span, Direction::Ascending, |key, row| {
+            row.pointer().inspect(|&pointer| visit(key, pointer));
+            ControlFlow::Continue(())
+        })
+    }
+
+    /// The lowest key above all the rows of `span`, if it has any.
+    pub fn end_of_rows(&self, table: Table, span: &Span) -> Result<Option<Key>, Error> {
+        let mut end = None;
+        self.scan_stored(ReadOptions::default(), table, span, Direction::Descending, |key, _| {
+            end = Some(successor(key));
+            ControlFlow::Break(())
+        })?;
+        Ok(end)
+    }
+
+    fn scan_stored(
         &self,
         mut bounds: ReadOptions,
         table: Table,
         span: &Span,
         direction: Direction,
-        visit: Visitor,
+        mut visit: impl FnMut(&[u8], Stored) -> ControlFlow<()>,
     ) -> Result<(), Error> {
         bounds.set_iterate_lower_bound(&span.start[..]);
         if let Some(end) = &span.end {
@@ -101,8 +175,8 @@ impl Engine {
             Direction::Ascending => rows.seek(&span.start),
             Direction::Descending => rows.seek_to_last(),
         }
-        while let Some((key, value)) = rows.item() {
-            if visit(key, value).is_break() {
+        while let Some((key, row)) = rows.item() {
+            if visit(key, stored(table, row)).is_break() {
                 break;
             }
             match direction {
@@ -119,103 +193,28 @@ impl Engine {
         Ok(stored.map_or(0, Lsn::from_le_bytes))
     }
 
-    pub fn set_checkpointed(&self, end: Lsn) -> Result<(), Error> {
-        self.put_durably(CHECKPOINTED_KEY, &end.to_le_bytes())
+    pub fn ledger(&self) -> Result<Ledger, Error> {
+        Ok(Ledger::decode(&self.db.get(LEDGER_KEY)?.unwrap_or_default()))
     }
 
-    /// How many tables the checkpoint that ends at `end` has done.
-    pub fn tables_done(&self, end: Lsn) -> Result<usize, Error> {
-        let progress = self.db.get(PROGRESS_KEY)?.unwrap_or_default();
-        Ok(progress.strip_prefix(&end.to_le_bytes()).map_or(0, |count| count[0].into()))
+    /// Makes the batch durable together with these two records. A crash keeps all of that or none.
+    pub fn commit(&self, mut batch: WriteBatch, ledger: &Ledger, checkpointed: Lsn) -> Result<(), Error> {
+        batch.put(LEDGER_KEY, ledger.encode());
+        batch.put(CHECKPOINTED_KEY, checkpointed.to_le_bytes());
+        self.db.write_without_wal(batch)?;
+        let records = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it is opened with the store");
+        let families: Vec<_> =
+            Table::VARIANTS.iter().map(|&table| self.family(table)).chain([records]).collect();
+        self.db.flush_cfs_opt(&families, &FlushOptions::default())
     }
 
-    pub fn set_tables_done(&self, end: Lsn, count: usize) -> Result<(), Error> {
-        self.put_durably(PROGRESS_KEY, &[&end.to_le_bytes()[..], &[count as u8]].concat())
-    }
-
-    /// Applies one table's entries durably. Each comes with its place in the WAL's order.
-    pub fn write_table(&self, table: Table, mut entries: Vec<(Entry, usize)>) -> Result<(), Error> {
-        let is_range =
-            |(entry, _): &mut (Entry, _)| matches!(entry.action, Action::DeleteRange | Action::DeleteOnward);
-        let ranges: Vec<_> = entries.extract_if(.., is_range).collect();
-        entries.sort_by_key(|(entry, _)| entry.key);
-        self.delete_ranges(table, &ranges, &mut entries)?;
-
-        let family = self.family(table);
-        let mut batch = WriteBatch::default();
-        for changes in entries.chunk_by(|(a, _), (b, _)| a.key == b.key) {
-            let (first, _) = changes[0];
-            let (last, _) = changes[changes.len() - 1];
-            match last.action {
-                Action::Put | Action::Create => batch.put_cf(family, last.key, last.operand),
-                Action::Delete if first.action != Action::Create => batch.delete_cf(family, last.key),
-                _ => {}
-            }
-            if batch.size_in_bytes() >= BATCH_BYTES {
-                self.db.write_opt(mem::take(&mut batch), &without_wal())?;
-            }
-        }
-        self.db.write_opt(batch, &without_wal())?;
-        self.db.flush_cf(family)
-    }
-
-    /// Deletes the ranges from the table, and marks as deleted each of the sorted `entries` that a later range covers.
-    fn delete_ranges(
-        &self,
-        table: Table,
-        ranges: &[(Entry, usize)],
-        entries: &mut [(Entry, usize)],
-    ) -> Result<(), Error> {
-        let family = self.family(table);
-        let mut batch = WriteBatch::default();
-        for &(range, deleted_at) in ranges {
-            let span = Span::new(range.key, (range.action == Action::DeleteRange).then_some(range.operand));
-            let first = entries.partition_point(|(entry, _)| entry.key < range.key);
-            for (entry, order) in entries[first..].iter_mut().take_while(|(entry, _)| span.reaches(entry.key))
-            {
-                if *order < deleted_at {
-                    entry.action = Action::DeleteRange;
-                }
-            }
-            if let Some(end) = self.closed_end(table, &span)? {
-                batch.delete_range_cf(family, &span.start, &end);
-            }
-        }
-        if batch.is_empty() {
-            return Ok(());
-        }
-        // In a table that is ordered by time these lie far below the new rows, and one file for both would overlap all between.
-        self.db.write_opt(batch, &without_wal())?;
-        self.db.flush_cf(family)
-    }
-
-    /// RocksDB deletes only closed ranges, so an open one ends just above its last row, if it has any.
-    fn closed_end(&self, table: Table, span: &Span) -> Result<Option<Key>, Error> {
-        let mut end = span.end.clone();
-        if end.is_none() {
-            self.scan(table, span, Direction::Descending, &mut |key, _| {
-                end = Some(successor(key));
-                ControlFlow::Break(())
-            })?;
-        }
-        Ok(end)
-    }
-
-    fn put_durably(&self, key: &[u8], value: &[u8]) -> Result<(), Error> {
-        self.db.put_opt(key, value, &without_wal())?;
-        self.db.flush()
-    }
-
-    fn family(&self, table: Table) -> &ColumnFamily {
+    pub fn family(&self, table: Table) -> &ColumnFamily {
         self.db.cf_handle(table.into()).expect("every table is opened with the store")
     }
 }
 
-/// RocksDB needs no WAL of its own.
-fn without_wal() -> WriteOptions {
-    let mut options = WriteOptions::default();
-    options.disable_wal(true);
-    options
+fn stored(table: Table, row: &[u8]) -> Stored<'_> {
+    if may_point(table) { Stored::decode(row) } else { Stored::Inline(row) }
 }
 
 fn from_memory() -> ReadOptions {

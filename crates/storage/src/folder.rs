@@ -163,12 +163,12 @@ impl Drop for Folder {
     }
 }
 
-/// Whether RocksDB or the WAL makes files of this name.
+/// Whether the engine or the WAL makes files of this name.
 pub(crate) fn is_store_file(name: &str) -> bool {
     const FIXED: [&str; 7] = ["CURRENT", "IDENTITY", "LOCK", "LOG", "changes.spare", "SYNCED", DAMAGE_NOTE];
     const AROUND_A_NUMBER: [(&str, &str); 9] = [
         ("", ".sst"),
-        ("", ".blob"),
+        ("", ".values"),
         ("", ".log"),
         ("", ".dbtmp"),
         ("changes-", ".log"),

@@ -21,6 +21,7 @@ mod recovery;
 mod span;
 mod store;
 mod value_ref;
+mod values;
 mod wipe;
 
 pub use disk::Syncer;

@@ -4,12 +4,12 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rocksdb::{Error, ErrorKind};
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Loaded, Miss, Table, Visitor};
 
 use crate::disk::Disk;
 use crate::engine::Engine;
+use crate::folder::OpenError;
 use crate::span::{Span, successor};
 
 /// One load of a scan ends after this many bytes.
@@ -27,15 +27,20 @@ impl Loader {
 
 /// Loads the near end of a scan if the engine can do that from its own memory, as it can where a table has no rows yet.
 pub fn scan_from_memory(disk: &Disk, miss: &Miss, most_rows: usize) -> Option<Loaded> {
-    match read(disk, miss.clone(), most_rows, Engine::scan_from_memory) {
-        Err(error) if error.kind() == ErrorKind::Incomplete => None,
-        outcome => Some(disk.or_stop("read", outcome)),
-    }
+    let mut was_in_memory = true;
+    let loaded = read(disk, miss.clone(), most_rows, |engine, table, span, direction, visit| {
+        was_in_memory = engine.scan_from_memory(table, span, direction, visit)?;
+        Ok(())
+    });
+    Some(disk.or_stop("read", loaded)).filter(|_| was_in_memory)
 }
 
-type Scan = fn(&Engine, Table, &Span, Direction, Visitor) -> Result<(), Error>;
-
-fn read(disk: &Disk, mut miss: Miss, most_rows: usize, scan: Scan) -> Result<Loaded, Error> {
+fn read(
+    disk: &Disk,
+    mut miss: Miss,
+    most_rows: usize,
+    scan: impl FnOnce(&Engine, Table, &Span, Direction, Visitor) -> Result<(), OpenError>,
+) -> Result<Loaded, OpenError> {
     let as_of = disk.checkpointed();
     let mut rows = Vec::new();
     match &mut miss {

@@ -29,6 +29,11 @@ impl Default for Sizes {
 }
 
 impl Sizes {
+    /// How much a checkpoint may read of the files of values that it empties.
+    pub(crate) fn emptied_at_once(&self) -> u64 {
+        self.wal_file as u64 / 2
+    }
+
     pub(crate) fn cache_of(&self, table: Table) -> usize {
         match table {
             Table::Current => self.cache,
@@ -44,6 +49,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     // RocksDB would append to its manifest, and so write a block again that holds synced records. With no room
     // to grow, each change makes a new manifest, which takes the place of the old one only once it is synced.
     options.set_max_manifest_file_size(1);
+    // A checkpoint changes several tables, and a crash must keep all of that or none.
+    options.set_atomic_flush(true);
     options.create_if_missing(true);
     options.create_missing_column_families(true);
     options.set_arena_block_size(64 * KIB);
@@ -96,11 +103,6 @@ fn for_table(table: Table, cache: &Cache) -> Options {
         // A checkpoint overlaps the end of a table that is ordered by time, and so has the last file written again.
         options.set_target_file_size_base(2 * MIB as u64);
     }
-    // These values are written once, and their files go whole when they have expired.
-    options.set_enable_blob_files(table == Table::History);
-    options.set_min_blob_size(256);
-    // Or a great delete would fill the disk with its values at their full size.
-    options.set_blob_compression_type(DBCompressionType::Lz4);
     options.set_write_buffer_size(32 * MIB);
     options.set_arena_block_size(64 * KIB);
     options.set_block_based_table_factory(&blocks);

@@ -7,22 +7,23 @@ use torc_wal::{Contents, DirectFile, Lsn, SyncPoint, SyncPointFile, Writer, file
 
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
+use crate::options::Sizes;
 use crate::{checkpoint, manifest};
 
 /// Gives an engine that holds everything, and an empty WAL after it. A damaged store is set aside,
 /// and an empty one takes its place.
-pub fn open(folder: &Folder) -> Result<(Engine, Writer<DirectFile>), OpenError> {
-    match recover(folder) {
+pub fn open(folder: &Folder, sizes: Sizes) -> Result<(Engine, Writer<DirectFile>), OpenError> {
+    match recover(folder, sizes) {
         Err(error) if error.is_damage() => {
             let place = folder.set_store_aside()?;
             tracing::error!("the store is damaged ({error}); moved it to {} to begin empty", place.display());
-            recover(folder)
+            recover(folder, sizes)
         }
         recovered => recovered,
     }
 }
 
-fn recover(folder: &Folder) -> Result<(Engine, Writer<DirectFile>), OpenError> {
+fn recover(folder: &Folder, sizes: Sizes) -> Result<(Engine, Writer<DirectFile>), OpenError> {
     let store = folder.store();
     if let Some(damage) = folder.noted_damage() {
         return Err(OpenError::Damaged(damage));
@@ -32,6 +33,7 @@ fn recover(folder: &Folder) -> Result<(Engine, Writer<DirectFile>), OpenError> {
         return Err(OpenError::Damaged("its CURRENT file is missing".into()));
     }
     let engine = open_engine(&store)?;
+    engine.value_files.check(&engine.ledger()?)?;
     let checkpointed = engine.checkpointed()?;
     let sync_point = SyncPointFile::open(&store)?;
     let starts = files::list(&store)?;
@@ -49,11 +51,12 @@ fn recover(folder: &Folder) -> Result<(Engine, Writer<DirectFile>), OpenError> {
     borders.push(end);
     for file in borders.windows(2) {
         let contents = checkpoint::read_file(&store, file[0]..file[1], Contents::default())?;
-        checkpoint::redo(&engine, &contents)?;
+        checkpoint::redo(&engine, sizes, &contents)?;
     }
     for &start in starts.iter().filter(|&&start| start < end) {
         fs::remove_file(files::path(&store, start))?;
     }
+    engine.value_files.remove_unlisted(&engine.ledger()?)?;
     folder.sync()?;
     Ok((engine, wal))
 }

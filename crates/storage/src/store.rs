@@ -24,6 +24,7 @@ use crate::meter::Meter;
 use crate::options::Sizes;
 use crate::span::Span;
 use crate::value_ref::ValueRef;
+use crate::values::LARGE_BYTES;
 
 /// A scan fetches this many rows at first, and then four times as many each time.
 const FIRST_FETCHED_ROWS: usize = 16;
@@ -270,15 +271,19 @@ fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at:
     | Change::Delete { table, .. }
     | Change::DeleteRange { table, .. }) = change;
     let prefix_length = match &change {
-        Change::Repeat { value, source, .. } => log_value_ref(table, value, source, caches, wal),
+        Change::Repeat { value, source, .. } => log_value_ref(value, source, caches, wal),
         _ => None,
     };
     let cache = caches[table as usize].get_mut();
     let mut log = |action, key: &[u8], operand: &[u8]| wal.frames.add(Entry { action, table, key, operand });
     match change {
         Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => {
-            cache.put(&key, value, at, |value, was_absent| {
-                let action = if was_absent { Action::Create } else { Action::Put };
+            cache.put(&key, value, at, |value, former| {
+                let action = match former {
+                    Row::Absent => Action::Create,
+                    Row::Present(former) if former.len() < LARGE_BYTES => Action::Update,
+                    Row::Present(_) | Row::Unknown => Action::Put,
+                };
                 log(action, &key, &value[..prefix_length.unwrap_or(value.len())]);
             });
         }
@@ -300,14 +305,13 @@ fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at:
 
 /// Logs a reference to the source if that is in memory and as it is said to be. Gives how much of `value` is left to log.
 fn log_value_ref(
-    table: Table,
     value: &Bytes,
     source: &Source,
     caches: &[RefCell<Cache>],
     wal: &mut Unwritten,
 ) -> Option<usize> {
     let Row::Present(row) = caches[source.table as usize].borrow().get(&source.key) else { return None };
-    if !checkpoint::may_refer(table, source.table) {
+    if !checkpoint::SOURCES.contains(&source.table) {
         return None;
     }
     let (prefix, value_ref) = ValueRef::split_suffix(value, &row, source.bytes.clone())?;

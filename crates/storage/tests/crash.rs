@@ -54,7 +54,9 @@ fn batch(number: u64) -> Vec<Change> {
 fn edit(number: u64) -> Vec<Change> {
     const PREPARED_FOR: u64 = 5;
     const KEYS: u64 = 23;
-    let value = |number: u64, head: &[u8]| Bytes::from([head, &number.to_be_bytes().repeat(40)].concat());
+    // Half of them are large enough to lie in the files of values.
+    let body = |number: u64| number.to_be_bytes().repeat([40, 200][number as usize % 2]);
+    let value = |number: u64, head: &[u8]| Bytes::from([head, &body(number)].concat());
     let mut changes = vec![Change::Put {
         table: Table::Intents,
         key: number.to_be_bytes().into(),

@@ -33,6 +33,14 @@ pub enum Action {
     DeleteOnward,
     /// The next entry is a put whose value goes on with some bytes of this row. The operand says which.
     ValueRef,
+    /// A put over a row that was too small to have its value in a file of its own, so nobody need look for one.
+    Update,
+}
+
+impl Action {
+    pub fn is_put(self) -> bool {
+        matches!(self, Self::Put | Self::Create | Self::Update)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -216,10 +216,10 @@ impl Cache {
         });
     }
 
-    /// Shows the value to `log`, with whether the key was known to be absent.
-    pub fn put(&mut self, key: &[u8], value: Bytes, at: Lsn, log: impl FnOnce(&[u8], bool)) {
+    /// Shows the value to `log`, with what was known of the row before.
+    pub fn put(&mut self, key: &[u8], value: Bytes, at: Lsn, log: impl FnOnce(&[u8], &Row)) {
         self.edit(key, |slot| {
-            log(&value, matches!(slot.row, Row::Absent));
+            log(&value, &slot.row);
             slot.changed_at = at;
             slot.replaced_bytes = match &slot.row {
                 Row::Present(old) if old.len() > FAR_LARGER * value.len() => old.len() as u32,

@@ -119,6 +119,8 @@ fn change_of(Entry { action, table, key, operand }: Entry) -> Change {
         Action::Delete => Change::Delete { table, key },
         Action::DeleteRange => Change::DeleteRange { table, start: key, end: Some(operand.to_vec()) },
         Action::DeleteOnward => Change::DeleteRange { table, start: key, end: None },
-        Action::Create | Action::ValueRef => unreachable!("the simulator logs no {action:?}"),
+        Action::Create | Action::Update | Action::ValueRef => {
+            unreachable!("the simulator logs no {action:?}")
+        }
     }
 }

@@ -1,37 +1,31 @@
-//! A checkpoint writes one file of the WAL into the engine, table by table, after which that file can go.
+//! A checkpoint writes one file of the WAL into the engine, after which that file can go.
 //!
 //! A running node keeps the value of each put that has a [`ValueRef`] in memory until then. Only a restart has to look
 //! those up: among the earlier entries of the same file, or else in the engine. The engine still has each such row as it
-//! was when the file began, because a table refers only to those that come after it in [`ORDER`].
+//! was when the file began, because their tables change in the same step that completes the checkpoint.
+
+mod changes;
+mod draft;
 
 use std::collections::HashMap;
-use std::mem;
 use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
-use strum::VariantArray;
 use torc_protocol::store::Table;
-use torc_wal::{Action, Contents, Entry, Lsn, files};
+use torc_wal::{Contents, Entry, Lsn, files};
 
 use crate::engine::Engine;
 use crate::folder::OpenError;
+use crate::options::Sizes;
 use crate::value_ref::{self, LoggedChange, ValueRef};
+use changes::TableChanges;
+use draft::Draft;
 
-/// A value passes from an intent to the newest version, and from there into history. Checkpoints go the other way.
-const ORDER: [Table; Table::VARIANTS.len()] = {
-    use Table::*;
-    [History, Current, Intents, Meta, ChangeIndex, Sample, TxnRecords]
-};
-
-/// Whether a put in `table` may take its value from a row of `source`.
-pub fn may_refer(table: Table, source: Table) -> bool {
-    rank(table) < rank(source)
-}
-
-fn rank(table: Table) -> usize {
-    ORDER.iter().position(|&other| other == table).expect("every table is checkpointed")
-}
+/// A put may take its value from a row of these tables.
+pub const SOURCES: [Table; 2] = [Table::Intents, Table::Current];
+const OTHERS: [Table; <Table as strum::VariantArray>::VARIANTS.len() - SOURCES.len()] =
+    [Table::History, Table::Meta, Table::ChangeIndex, Table::Sample, Table::TxnRecords];
 
 /// Reads the file that is known to hold these LSNs, into the memory of `contents`.
 pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Result<Contents, OpenError> {
@@ -44,35 +38,32 @@ pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Resu
 
 /// The file must be synced, and begin where the last checkpoint ended. `values` has the whole value of each put that
 /// refers to another row. If a crash cuts this short, [`redo`] gives the same tables.
-pub fn run(engine: &Engine, contents: &Contents, values: &[Bytes]) -> Result<(), OpenError> {
-    let mut by_table = vec![Vec::new(); Table::VARIANTS.len()];
-    let mut has_refs = [false; Table::VARIANTS.len()];
-    let mut values = values.iter();
-    for (order, LoggedChange { mut entry, source }) in value_ref::changes(contents).enumerate() {
-        if source.is_some() {
-            entry.operand = values.next().expect("every reference has its value");
-            has_refs[entry.table as usize] = true;
-        }
-        by_table[entry.table as usize].push((entry, order));
+pub fn run(engine: &Engine, sizes: Sizes, contents: &Contents, values: &[Bytes]) -> Result<(), OpenError> {
+    let start = engine.checkpointed()?;
+    let changes = TableChanges::of(contents, values);
+
+    // In a table that is ordered by time these lie far below the new rows, and one file for both would overlap all between.
+    let mut expiry = Draft::new(engine, &changes, start)?;
+    OTHERS.into_iter().try_for_each(|table| expiry.delete_spans(table))?;
+    if !expiry.is_empty() {
+        expiry.commit(start)?;
     }
-    for &table in &ORDER[engine.tables_done(contents.end())?..] {
-        engine.write_table(table, mem::take(&mut by_table[table as usize]))?;
-        // This table could not be written again once the rows that it refers to have changed.
-        if has_refs[table as usize] {
-            engine.set_tables_done(contents.end(), rank(table) + 1)?;
-        }
-    }
-    Ok(engine.set_checkpointed(contents.end())?)
+
+    let mut rest = Draft::new(engine, &changes, start)?;
+    SOURCES.into_iter().try_for_each(|table| rest.delete_spans(table))?;
+    // History comes after the newest versions, so that it can inherit their pointers.
+    SOURCES.into_iter().chain(OTHERS).try_for_each(|table| rest.write_rows(table))?;
+    rest.empty_sparse_files(sizes.emptied_at_once())?;
+    rest.commit(contents.end())
 }
 
 /// Checkpoints a file that an earlier run of the node has left.
-pub fn redo(engine: &Engine, contents: &Contents) -> Result<(), OpenError> {
-    run(engine, contents, &resolve_refs(engine, contents)?)
+pub fn redo(engine: &Engine, sizes: Sizes, contents: &Contents) -> Result<(), OpenError> {
+    run(engine, sizes, contents, &resolve_refs(engine, contents)?)
 }
 
-/// The whole value of each put that refers to another row, or an empty one if its table is done already.
+/// The whole value of each put that refers to another row.
 fn resolve_refs(engine: &Engine, contents: &Contents) -> Result<Vec<Bytes>, OpenError> {
-    let tables_done = engine.tables_done(contents.end())?;
     // Each row that is referred to, as of the change at hand, once it has been put or read.
     let mut rows: HashMap<(Table, &[u8]), Option<Bytes>> = HashMap::new();
     for source in value_ref::changes(contents).filter_map(|change| change.source) {
@@ -83,7 +74,6 @@ fn resolve_refs(engine: &Engine, contents: &Contents) -> Result<Vec<Bytes>, Open
     for LoggedChange { entry, source } in value_ref::changes(contents) {
         let resolved = match source {
             None => None,
-            Some(_) if rank(entry.table) < tables_done => Some(Bytes::new()),
             Some(Entry { table, key, operand, .. }) => {
                 // One intent may be referred to thousands of times, so it is read once.
                 let row = match rows.entry((table, key)).or_default() {
@@ -97,7 +87,7 @@ fn resolve_refs(engine: &Engine, contents: &Contents) -> Result<Vec<Bytes>, Open
             }
         };
         // A row is only referred to while it is there, so its deletions do not matter.
-        if matches!(entry.action, Action::Put | Action::Create)
+        if entry.action.is_put()
             && let Some(row) = rows.get_mut(&(entry.table, entry.key))
         {
             *row = Some(resolved.clone().unwrap_or_else(|| Bytes::copy_from_slice(entry.operand)));

@@ -1,0 +1,80 @@
+//! What one file of the WAL does to each table, in key order.
+
+use bytes::Bytes;
+use strum::VariantArray;
+use torc_protocol::store::Table;
+use torc_wal::{Action, Contents, Entry};
+
+use crate::span::Span;
+use crate::value_ref::{self, LoggedChange};
+
+/// A put or a deletion of one row.
+#[derive(Clone, Copy)]
+pub struct RowChange<'a> {
+    /// It is [`Action::DeleteRange`] if a later deletion of a range has undone the change.
+    pub action: Action,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+    /// The key of the newest version from which it took its value.
+    pub source: Option<&'a [u8]>,
+    /// Its place in the WAL's order.
+    pub order: usize,
+}
+
+#[derive(Default)]
+pub struct TableChanges<'a> {
+    pub deleted_spans: Vec<Span>,
+    /// By key, and then in the WAL's order.
+    rows: Vec<RowChange<'a>>,
+}
+
+impl<'a> TableChanges<'a> {
+    /// One for each table. `values` has the whole value of each put that refers to another row.
+    pub fn of(contents: &'a Contents, values: &'a [Bytes]) -> Vec<Self> {
+        let mut tables: Vec<Self> = Table::VARIANTS.iter().map(|_| Self::default()).collect();
+        let mut ranges = Vec::new();
+        let mut values = values.iter();
+        for (order, LoggedChange { entry, source }) in value_ref::changes(contents).enumerate() {
+            let Entry { action, table, key, operand } = entry;
+            match action {
+                Action::DeleteRange => ranges.push((table, Span::new(key, Some(operand)), order)),
+                Action::DeleteOnward => ranges.push((table, Span::new(key, None), order)),
+                _ => {
+                    let value = match source {
+                        Some(_) => values.next().expect("every reference has its value"),
+                        None => operand,
+                    };
+                    let source = source.filter(|row| row.table == Table::Current).map(|row| row.key);
+                    tables[table as usize].rows.push(RowChange { action, key, value, source, order });
+                }
+            }
+        }
+        for table in &mut tables {
+            table.rows.sort_by_key(|row| row.key);
+        }
+        for (table, span, order) in ranges {
+            tables[table as usize].delete(span, order);
+        }
+        tables
+    }
+
+    /// The first and the last change of each row.
+    pub fn by_row(&self) -> impl Iterator<Item = (&RowChange<'a>, &RowChange<'a>)> {
+        self.rows.chunk_by(|one, next| one.key == next.key).map(|row| (&row[0], &row[row.len() - 1]))
+    }
+
+    /// Deletions of ranges do not count.
+    pub fn first_change_of(&self, key: &[u8]) -> Option<&RowChange<'a>> {
+        self.rows.get(self.rows.partition_point(|row| row.key < key)).filter(|row| row.key == key)
+    }
+
+    fn delete(&mut self, span: Span, order: usize) {
+        let first = self.rows.partition_point(|row| *row.key < *span.start);
+        for row in self.rows[first..].iter_mut().take_while(|row| span.reaches(row.key)) {
+            if row.order < order {
+                row.action = Action::DeleteRange;
+            }
+        }
+        self.deleted_spans.push(span);
+    }
+}

@@ -1,0 +1,161 @@
+//! Gathers a checkpoint's changes in one batch for RocksDB, and keeps count of the pointers that come and go.
+
+use std::collections::HashMap;
+
+use rocksdb::WriteBatch;
+use torc_protocol::store::Table;
+use torc_wal::{Action, Lsn};
+
+use super::changes::{RowChange, TableChanges};
+use crate::engine::Engine;
+use crate::folder::OpenError;
+use crate::span::Span;
+use crate::values::{LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
+
+pub struct Draft<'a> {
+    engine: &'a Engine,
+    changes: &'a [TableChanges<'a>],
+    /// Where the checkpoint begins, which also names its file of values.
+    start: Lsn,
+    batch: WriteBatch,
+    ledger: Ledger,
+    new_values: ValueWriter,
+    /// The pointers that the batch takes from their rows, by table and key.
+    released: Vec<HashMap<Vec<u8>, Pointer>>,
+    row: Vec<u8>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(engine: &'a Engine, changes: &'a [TableChanges], start: Lsn) -> Result<Self, OpenError> {
+        Ok(Self {
+            engine,
+            changes,
+            start,
+            batch: WriteBatch::default(),
+            ledger: engine.ledger()?,
+            new_values: engine.value_files.writer(start),
+            released: vec![HashMap::new(); changes.len()],
+            row: Vec::new(),
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batch.is_empty()
+    }
+
+    pub fn delete_spans(&mut self, table: Table) -> Result<(), OpenError> {
+        let engine = self.engine;
+        for span in &self.changes[table as usize].deleted_spans {
+            if may_point(table) {
+                engine.scan_pointers(table, span, |key, pointer| self.release(table, key, pointer))?;
+            }
+            // RocksDB deletes only closed ranges.
+            let end = if span.end.is_some() { span.end.clone() } else { engine.end_of_rows(table, span)? };
+            if let Some(end) = end {
+                self.batch.delete_range_cf(engine.family(table), &span.start, &end);
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves out the rows that were both created and deleted.
+    pub fn write_rows(&mut self, table: Table) -> Result<(), OpenError> {
+        let family = self.engine.family(table);
+        if may_point(table) {
+            self.release_replaced(table)?;
+        }
+        for (first, last) in self.changes[table as usize].by_row() {
+            if last.action.is_put() && may_point(table) {
+                let stored = self.place_value(table, last)?;
+                self.put(table, last.key, stored);
+            } else if last.action.is_put() {
+                self.batch.put_cf(family, last.key, last.value);
+            } else if last.action == Action::Delete && first.action != Action::Create {
+                self.batch.delete_cf(family, last.key);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the newest versions out of files that hold little else. It must follow the changes to their table.
+    pub fn empty_sparse_files(&mut self, most_bytes: u64) -> Result<(), OpenError> {
+        const TABLE: Table = Table::Current;
+        let mut files = self.ledger.worth_emptying(most_bytes);
+        files.retain(|&file| file != self.start);
+        for file in files {
+            for (offset, key, record) in records(&self.engine.value_files.read_whole(file)?) {
+                let is_changed = self.changes[TABLE as usize].first_change_of(key).is_some()
+                    || self.released[TABLE as usize].contains_key(key);
+                if !is_changed
+                    && let Some(former) = self.engine.pointer(TABLE, key)?
+                    && (former.file, former.offset) == (file, offset)
+                {
+                    let moved = self.new_values.add_copy(record, former)?;
+                    self.release(TABLE, key, former);
+                    self.put(TABLE, key, Stored::Pointer(moved));
+                }
+            }
+            self.ledger.note_emptied(file);
+        }
+        Ok(())
+    }
+
+    /// The values are durable before any row points to them, and their files go only once no durable row does.
+    pub fn commit(mut self, checkpointed: Lsn) -> Result<(), OpenError> {
+        self.new_values.finish()?;
+        let unused = self.ledger.take_unused();
+        self.engine.commit(self.batch, &self.ledger, checkpointed)?;
+        Ok(self.engine.value_files.remove(&unused)?)
+    }
+
+    /// Looks up the rows that are overwritten or deleted, unless it is known that they have no pointers.
+    fn release_replaced(&mut self, table: Table) -> Result<(), OpenError> {
+        let mut rows = Span::new(&[], None);
+        // History grows at its end, where the cache often does not know that there is nothing.
+        if table == Table::History {
+            rows.end = Some(self.engine.end_of_rows(table, &rows)?.unwrap_or_default());
+        }
+        for (first, _) in self.changes[table as usize].by_row().take_while(|(row, _)| rows.reaches(row.key)) {
+            if matches!(first.action, Action::Put | Action::Delete)
+                && let Some(pointer) = self.engine.pointer(table, first.key)?
+            {
+                self.release(table, first.key, pointer);
+            }
+        }
+        Ok(())
+    }
+
+    fn place_value(&mut self, table: Table, put: &RowChange<'a>) -> Result<Stored<'a>, OpenError> {
+        if put.value.len() < LARGE_BYTES {
+            return Ok(Stored::Inline(put.value));
+        }
+        Ok(Stored::Pointer(match self.inherited_by(put).filter(|_| table == Table::History) {
+            Some(pointer) => pointer,
+            None => self.new_values.add(put.key, put.value)?,
+        }))
+    }
+
+    /// The pointer that the source of a put has lost, if the put took all its value from there before that changed.
+    fn inherited_by(&self, put: &RowChange) -> Option<Pointer> {
+        let source = put.source?;
+        let first_change = self.changes[Table::Current as usize].first_change_of(source);
+        let pointer = *self.released[Table::Current as usize].get(source)?;
+        (first_change.is_none_or(|change| change.order > put.order) && pointer.is_to(put.value))
+            .then_some(pointer)
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], stored: Stored) {
+        if let Stored::Pointer(pointer) = stored {
+            self.ledger.hold(table, pointer);
+        }
+        self.row.clear();
+        stored.encode(&mut self.row);
+        self.batch.put_cf(self.engine.family(table), key, &self.row);
+    }
+
+    fn release(&mut self, table: Table, key: &[u8], pointer: Pointer) {
+        if self.released[table as usize].insert(key.to_vec(), pointer).is_none() {
+            self.ledger.release(table, pointer);
+        }
+    }
+}

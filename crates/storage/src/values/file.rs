@@ -1,0 +1,201 @@
+//! The files of values. Each is named for the LSN at which its checkpoint began.
+//!
+//! ```text
+//! record   key length: u32  compressed length: u32  key  the value, compressed with LZ4
+//! ```
+//! The key is that of the row for which the value was written. The value's checksum is in the pointer.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::mem;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress};
+use parking_lot::{Mutex, RwLock};
+use torc_wal::Lsn;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::ledger::Ledger;
+use super::pointer::Pointer;
+use crate::folder::OpenError;
+
+const HEADER_BYTES: usize = 2 * size_of::<u32>();
+const WRITTEN_AT_ONCE: usize = 256 << 10;
+/// A file trickles out, so that a sync of the WAL does not queue behind the whole of it.
+const SYNCED_AT_ONCE: u64 = 4 << 20;
+const COMPRESSION: CompressionMode = CompressionMode::FAST(2);
+
+pub struct ValueFiles {
+    folder: PathBuf,
+    /// Held by whoever has begun to read since files were last removed.
+    readers: Mutex<Arc<RwLock<()>>>,
+}
+
+impl ValueFiles {
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.to_owned(), readers: Mutex::default() }
+    }
+
+    /// No file goes to which `read` may find a pointer.
+    pub fn while_kept<T>(&self, read: impl FnOnce() -> T) -> T {
+        let latest = self.readers.lock();
+        let readers = latest.clone();
+        let _reading = readers.read();
+        drop(latest);
+        read()
+    }
+
+    pub fn read(&self, pointer: Pointer) -> Result<Bytes, OpenError> {
+        let mut record = vec![0; pointer.size as usize];
+        File::open(self.path(pointer.file))
+            .and_then(|file| file.read_exact_at(&mut record, pointer.offset.into()))
+            .map_err(|error| self.explain(pointer.file, error))?;
+        let value = take_record(&mut &record[..])
+            .and_then(|(_, compressed)| decompress(compressed, Some(pointer.length as i32)).ok())
+            .filter(|value| pointer.is_to(value));
+        value.map(Bytes::from).ok_or_else(|| self.damage(pointer.file))
+    }
+
+    pub fn read_whole(&self, file: Lsn) -> Result<Vec<u8>, OpenError> {
+        fs::read(self.path(file)).map_err(|error| self.explain(file, error))
+    }
+
+    /// The file is created with its first value, in place of any that a crash has left.
+    pub fn writer(&self, file: Lsn) -> ValueWriter {
+        ValueWriter { path: self.path(file), id: file, file: None, buffer: Vec::new(), written: 0, synced: 0 }
+    }
+
+    /// Waits for those who are reading, but holds nobody up who begins later. They cannot find these files.
+    pub fn remove(&self, files: &[Lsn]) -> io::Result<()> {
+        if !files.is_empty() {
+            let earlier_readers = mem::take(&mut *self.readers.lock());
+            drop(earlier_readers.write());
+        }
+        files.iter().try_for_each(|&file| fs::remove_file(self.path(file)))
+    }
+
+    pub fn check(&self, ledger: &Ledger) -> Result<(), OpenError> {
+        for (file, size) in ledger.sizes() {
+            if fs::metadata(self.path(file)).map_err(|error| self.explain(file, error))?.len() != size {
+                return Err(self.damage(file));
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the files that a crash has left behind.
+    pub fn remove_unlisted(&self, ledger: &Ledger) -> io::Result<()> {
+        for entry in fs::read_dir(&self.folder)? {
+            let entry = entry?;
+            if entry.file_name().to_str().and_then(file_in_name).is_some_and(|file| !ledger.lists(file)) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn path(&self, file: Lsn) -> PathBuf {
+        self.folder.join(format!("{file:016x}.values"))
+    }
+
+    fn explain(&self, file: Lsn, error: io::Error) -> OpenError {
+        match error.kind() {
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof => self.damage(file),
+            _ => error.into(),
+        }
+    }
+
+    fn damage(&self, file: Lsn) -> OpenError {
+        OpenError::Damaged(format!("{} is missing or has changed", self.path(file).display()))
+    }
+}
+
+fn file_in_name(name: &str) -> Option<Lsn> {
+    Lsn::from_str_radix(name.strip_suffix(".values")?, 16).ok()
+}
+
+/// The offset, the key and the bytes of each record of a file, as far as they can be told apart.
+pub fn records(file: &[u8]) -> impl Iterator<Item = (u32, &[u8], &[u8])> {
+    let mut rest = file;
+    std::iter::from_fn(move || {
+        let offset = file.len() - rest.len();
+        let (key, _) = take_record(&mut rest)?;
+        Some((offset as u32, key, &file[offset..file.len() - rest.len()]))
+    })
+}
+
+fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let key_length = bytes.try_get_u32_le().ok()? as usize;
+    let compressed_length = bytes.try_get_u32_le().ok()? as usize;
+    Some((bytes.split_off(..key_length)?, bytes.split_off(..compressed_length)?))
+}
+
+pub struct ValueWriter {
+    path: PathBuf,
+    id: Lsn,
+    file: Option<File>,
+    buffer: Vec<u8>,
+    written: u64,
+    synced: u64,
+}
+
+impl ValueWriter {
+    pub fn add(&mut self, key: &[u8], value: &[u8]) -> io::Result<Pointer> {
+        let start = self.buffer.len();
+        let value_start = start + HEADER_BYTES + key.len();
+        self.buffer.resize(value_start + compress_bound(value.len())?, 0);
+        let compressed =
+            compress_to_buffer(value, Some(COMPRESSION), false, &mut self.buffer[value_start..])?;
+        self.buffer.truncate(value_start + compressed);
+        let mut front = &mut self.buffer[start..value_start];
+        front.put_u32_le(key.len() as u32);
+        front.put_u32_le(compressed as u32);
+        front.put_slice(key);
+        self.end_record(start, value.len() as u32, xxh3_64(value))
+    }
+
+    /// Takes over a record of another file. Its checksum comes along, so damage does not go unnoticed.
+    pub fn add_copy(&mut self, record: &[u8], former: Pointer) -> io::Result<Pointer> {
+        let start = self.buffer.len();
+        self.buffer.extend_from_slice(record);
+        self.end_record(start, former.length, former.checksum)
+    }
+
+    /// Makes the file durable, and its name.
+    pub fn finish(mut self) -> io::Result<()> {
+        if !self.buffer.is_empty() {
+            self.write_out()?;
+        }
+        let Some(file) = self.file else { return Ok(()) };
+        file.sync_all()?;
+        File::open(self.path.parent().expect("it lies in a folder"))?.sync_all()
+    }
+
+    fn end_record(&mut self, start: usize, length: u32, checksum: u64) -> io::Result<Pointer> {
+        let offset =
+            u32::try_from(self.written + start as u64).expect("a checkpoint is far smaller than 4 GiB");
+        let size = (self.buffer.len() - start) as u32;
+        if self.buffer.len() >= WRITTEN_AT_ONCE {
+            self.write_out()?;
+        }
+        Ok(Pointer { file: self.id, offset, size, length, checksum })
+    }
+
+    fn write_out(&mut self) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            absent => absent.insert(File::create(&self.path)?),
+        };
+        file.write_all(&self.buffer)?;
+        self.written += self.buffer.len() as u64;
+        self.buffer.clear();
+        if self.written - self.synced >= SYNCED_AT_ONCE {
+            file.sync_data()?;
+            self.synced = self.written;
+        }
+        Ok(())
+    }
+}

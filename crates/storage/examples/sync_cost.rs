@@ -22,7 +22,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let written_before = bytes_written()?;
     let mut latencies = Vec::new();
     for number in 0..syncs {
-        let value = vec![1; fastrand::usize(bytes / 2..=bytes * 3 / 2)];
+        let mut value = vec![0; fastrand::usize(bytes / 2..=bytes * 3 / 2)];
+        fastrand::fill(&mut value);
         let key = (number % 1000).to_be_bytes().to_vec();
         store.write(vec![Change::Put { table: Table::Current, key, value: value.into() }]);
         let began = Instant::now();

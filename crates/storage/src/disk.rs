@@ -9,7 +9,7 @@ use std::{fs, io, mem};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use torc_wal::{Contents, DirectFile, FrameBuffer, Lsn, SyncPoint, SyncPointFile, Writer, files};
+use torc_wal::{Contents, DirectFile, EntryBuffer, Lsn, SyncPoint, SyncPointFile, Writer, files};
 
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
@@ -46,7 +46,7 @@ pub struct Disk {
 /// What the node has written since the last sync began.
 #[derive(Default)]
 pub struct Unwritten {
-    pub frames: FrameBuffer,
+    pub entries: EntryBuffer,
     /// The whole value of each put that refers to another row.
     pub values: Vec<Bytes>,
     /// What the changes take in memory until they are checkpointed.
@@ -58,8 +58,8 @@ pub struct Unwritten {
 struct ActiveFile {
     wal: Writer<DirectFile>,
     sync_point: SyncPointFile,
-    /// Changes places with the unwritten frames, so that the node can go on while those are written.
-    frames: FrameBuffer,
+    /// Changes places with the unwritten entries, so that the node can go on while those are written.
+    entries: EntryBuffer,
     values: Vec<Bytes>,
     weight: usize,
     begun: Instant,
@@ -82,7 +82,7 @@ impl Disk {
         let active = ActiveFile {
             wal,
             sync_point: SyncPointFile::open(&folder.store())?,
-            frames: FrameBuffer::default(),
+            entries: EntryBuffer::default(),
             values: Vec::new(),
             weight: 0,
             begun: Instant::now(),
@@ -105,12 +105,12 @@ impl Disk {
         self.tables.checkpointed.load(Ordering::Acquire)
     }
 
-    /// Buffers one frame with the entries that `fill` adds, which take `weight` in memory. Returns the frame's size.
+    /// Buffers the entries that `fill` adds, which take `weight` in memory. Returns their size. No sync divides them.
     pub fn append(&self, weight: usize, fill: impl FnOnce(&mut Unwritten)) -> usize {
         let mut unwritten = self.unwritten.lock();
-        unwritten.frames.begin_frame();
+        let before = unwritten.entries.size();
         fill(&mut unwritten);
-        let size = unwritten.frames.end_frame();
+        let size = unwritten.entries.size() - before;
         unwritten.weight += weight;
         if unwritten.weight > MAX_UNWRITTEN_WEIGHT {
             drop(unwritten);
@@ -150,9 +150,9 @@ impl Disk {
             self.or_stop("write", self.begin_next_file(active, is_busy));
         }
         if wants_checkpoint {
-            active.frames = FrameBuffer::default();
+            active.entries = EntryBuffer::default();
             let mut unwritten = self.unwritten.lock();
-            unwritten.frames.shrink_to_fit();
+            unwritten.entries.shrink_to_fit();
             unwritten.values.shrink_to_fit();
         }
     }
@@ -164,12 +164,12 @@ impl Disk {
 
     fn write_out(&self, active: &mut ActiveFile) -> io::Result<()> {
         let mut unwritten = self.unwritten.lock();
-        mem::swap(&mut unwritten.frames, &mut active.frames);
+        mem::swap(&mut unwritten.entries, &mut active.entries);
         active.values.append(&mut unwritten.values);
         active.weight += mem::take(&mut unwritten.weight);
         drop(unwritten);
         let before = active.wal.offset();
-        active.wal.append(&mut active.frames)?;
+        active.wal.append(&mut active.entries)?;
         self.wal_bytes.fetch_add(active.wal.offset() - before, Ordering::Relaxed);
         Ok(())
     }

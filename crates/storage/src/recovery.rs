@@ -94,7 +94,7 @@ fn find_end(store: &Path, checkpointed: Lsn, starts: &[Lsn], synced: SyncPoint) 
         files::read(store, start, &mut contents)?;
         end = contents.end();
         // A copy that was taken while the node ran is merely old, and the protocol expects old disks.
-        is_old_copy = contents.file_length() < synced.offset_in(start);
+        is_old_copy = fs::metadata(files::path(store, start))?.len() < synced.offset_in(start);
     }
     if end < synced.end && !is_old_copy {
         return Err(OpenError::wal_ends_at(end));

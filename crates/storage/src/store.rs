@@ -237,12 +237,12 @@ impl Store for DiskStore {
         let changed_at = self.written + 1;
         let checkpointed = self.disk.checkpointed();
         let weight = batch.iter().map(|change| change.weight() + SLOT_BYTES).sum();
-        let frame_size = self.disk.append(weight, |wal| {
+        let size = self.disk.append(weight, |wal| {
             for change in batch {
                 apply(change, &mut self.caches, wal, changed_at, checkpointed);
             }
         });
-        self.written += frame_size as u64;
+        self.written += size as u64;
     }
 
     fn tidy(&mut self) -> Tidied {
@@ -275,7 +275,7 @@ fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at:
         _ => None,
     };
     let cache = caches[table as usize].get_mut();
-    let mut log = |action, key: &[u8], operand: &[u8]| wal.frames.add(Entry { action, table, key, operand });
+    let mut log = |action, key: &[u8], operand: &[u8]| wal.entries.add(Entry { action, table, key, operand });
     match change {
         Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => {
             cache.put(&key, value, at, |value, former| {
@@ -315,7 +315,7 @@ fn log_value_ref(
         return None;
     }
     let (prefix, value_ref) = ValueRef::split_suffix(value, &row, source.bytes.clone())?;
-    wal.frames.add(Entry {
+    wal.entries.add(Entry {
         action: Action::ValueRef,
         table: source.table,
         key: &source.key,

@@ -1,6 +1,8 @@
 //! A process is killed at any moment: while it writes, checkpoints, recycles a file, or recovers from the last kill.
 //! Then its unsynced sectors are torn. What it finds next must be a prefix of its batches, with all that were synced.
 
+mod noise;
+
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
@@ -13,6 +15,7 @@ use std::{env, fs, thread};
 
 use bytes::Bytes;
 use fastrand::Rng;
+use noise::noise;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
@@ -43,7 +46,7 @@ fn batch(number: u64) -> Vec<Change> {
         match rng.u8(..) {
             0..2 => Change::DeleteRange { table, start: key, end },
             2..90 => Change::Delete { table, key },
-            90 => Change::Put { table, key, value: vec![rng.u8(..); rng.usize(..20_000)].into() },
+            90 => Change::Put { table, key, value: noise(rng.u64(..), rng.usize(..20_000)) },
             _ => Change::Put { table, key, value: rng.u64(..).to_string().into() },
         }
     });

@@ -1,10 +1,13 @@
 //! Damage is never served, never taken for missing data, and never deleted.
 
+mod noise;
+
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
+use noise::noise;
 use torc_protocol::store::{Change, Store, Table};
 use torc_storage::{DiskStore, Folder};
 
@@ -17,7 +20,7 @@ fn open(path: &Path) -> DiskStore {
 fn put_rows(store: &mut DiskStore, rows: Range<u32>) {
     for row in rows {
         let key = row.to_be_bytes().to_vec();
-        store.write(vec![Change::Put { table: Table::Meta, key, value: vec![7; 200].into() }]);
+        store.write(vec![Change::Put { table: Table::Meta, key, value: noise(row.into(), 200) }]);
     }
 }
 
@@ -95,7 +98,13 @@ fn a_missing_end_of_the_wal_is_noticed_behind_a_recycled_file() {
 
 #[test]
 fn a_write_cut_short_loses_only_itself() {
-    let dir = filled();
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open(dir.path());
+    for write in [0..ROWS - 1, ROWS - 1..ROWS] {
+        put_rows(&mut store, write);
+        store.syncer().sync();
+    }
+    drop(store);
     edit(&largest_file(dir.path(), ".log"), |bytes| bytes.truncate(end_of_frames(bytes) - 50));
     assert_eq!(rows(&open(dir.path())), ROWS - 1);
 }

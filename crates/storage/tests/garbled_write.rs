@@ -1,11 +1,13 @@
 //! A drive may garble any block that it is writing when the power fails. Whichever write of whichever file that is,
 //! the store must open with every batch that it had synced.
 
+mod noise;
 mod power_cut;
 
 use std::path::Path;
 
 use bytes::Bytes;
+use noise::noise;
 use torc_protocol::store::{Change, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
 
@@ -21,7 +23,7 @@ fn open(path: &Path) -> DiskStore {
 }
 
 fn value(batch: usize) -> Bytes {
-    vec![batch as u8 + 1; VALUE_BYTES[batch]].into()
+    noise(batch as u64, VALUE_BYTES[batch])
 }
 
 fn write_and_sync(store: &mut DiskStore, batch: usize) {

@@ -1,11 +1,13 @@
 //! Values that are logged once survive a checkpoint that is cut short at any step.
 
+mod noise;
 mod power_cut;
 
 use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
+use noise::noise;
 use torc_protocol::store::{Change, Source, Store, Table};
 use torc_storage::{DiskStore, Folder};
 
@@ -17,7 +19,7 @@ fn open(path: &Path) -> DiskStore {
 }
 
 fn framed(before: &[u8], edit: u8, after: &[u8]) -> Bytes {
-    [before, &[edit; VALUE_BYTES], after].concat().into()
+    [before, &noise(edit.into(), VALUE_BYTES), after].concat().into()
 }
 
 fn version(edit: u8) -> Bytes {
@@ -134,7 +136,9 @@ fn a_reference_to_a_row_that_has_changed_sets_the_store_aside() {
 /// Reading it again for each reference would make this restart take most of a minute.
 #[test]
 fn one_intent_in_the_engine_may_be_referred_to_thousands_of_times() {
-    let values: Vec<Bytes> = (0..8000u32).map(|number| number.to_be_bytes().repeat(250).into()).collect();
+    let values: Vec<Bytes> = (0..8000u32)
+        .map(|number| [&number.to_be_bytes()[..], &noise(number.into(), 996)].concat().into())
+        .collect();
     let dir = tempfile::tempdir().unwrap();
     let intent = Change::Put { table: Table::Intents, key: KEY.into(), value: values.concat().into() };
     open(dir.path()).write(vec![intent]);

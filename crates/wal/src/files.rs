@@ -2,7 +2,7 @@
 //! before the next one exists, and none is appended to after a restart.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
 use crate::block_file::DirectFile;
@@ -11,8 +11,7 @@ use crate::reader::Contents;
 use crate::writer::Writer;
 
 const SPARE: &str = "changes.spare";
-/// Files differ a little in length. Rounding up to this lets one buffer serve them all.
-const BUFFER_STEP: usize = 8 << 20;
+const READ_AT_ONCE: usize = 256 << 10;
 
 pub fn path(folder: &Path, start: Lsn) -> PathBuf {
     folder.join(format!("changes-{start:016x}.log"))
@@ -43,9 +42,7 @@ pub fn create(folder: &Path, start: Lsn) -> io::Result<Writer<DirectFile>> {
 
 /// Reads a file into the memory of an earlier one, because fresh pages cost more than all the rest of a checkpoint.
 pub fn read(folder: &Path, start: Lsn, into: &mut Contents) -> io::Result<()> {
-    let file = File::open(path(folder, start))?;
-    into.reserve((file.metadata()?.len() as usize).next_multiple_of(BUFFER_STEP));
-    into.read(file, start)
+    into.read(BufReader::with_capacity(READ_AT_ONCE, File::open(path(folder, start))?), start)
 }
 
 /// Keeps a file that is no longer needed, to be written over. Its frames are valid at no later LSN.

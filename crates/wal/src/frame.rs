@@ -1,23 +1,27 @@
-//! The bytes of one batch.
+//! The bytes of one sync.
 //!
 //! ```text
-//! frame   checksum: u64  length: u32  the entries of one batch
+//! frame   checksum: u64  compressed length: u32  length: u32  the entries, compressed with LZ4
 //! entry   action: u8  table: u8  key length: u32  operand length: u32  key  operand
 //! ```
 //! Numbers are little-endian. A checksum covers the rest of its frame and the frame's LSN, so a frame is valid
-//! at only one place in the WAL.
+//! at only one place in the WAL. Compression pays because each key comes up in many rows, and within their values.
+
+use std::io;
 
 use bytes::{Buf, BufMut};
+use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress_to_buffer};
 use strum::{FromRepr, VariantArray};
 use torc_protocol::store::Table;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
-const HEADER_BYTES: usize = CHECKSUM_BYTES + size_of::<u32>();
+const HEADER_BYTES: usize = CHECKSUM_BYTES + 2 * size_of::<u32>();
+const COMPRESSION: CompressionMode = CompressionMode::FAST(8);
 /// An emptied buffer keeps at most this much memory.
 const KEPT_CAPACITY: usize = 1 << 20;
 
-/// A log sequence number: the bytes of all earlier frames. It does not count the padding between writes.
+/// A log sequence number: the bytes of all earlier entries, before they were compressed.
 pub type Lsn = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr)]
@@ -51,53 +55,47 @@ pub struct Entry<'a> {
     pub operand: &'a [u8],
 }
 
-/// Frames that have yet to be written, and still lack their checksums.
+/// The entries of whole batches, which have yet to be written.
 #[derive(Default)]
-pub struct FrameBuffer {
-    pub(crate) bytes: Vec<u8>,
-    last_frame_at: usize,
-}
+pub struct EntryBuffer(Vec<u8>);
 
-impl FrameBuffer {
-    pub fn begin_frame(&mut self) {
-        self.last_frame_at = self.bytes.len();
-        self.bytes.put_bytes(0, HEADER_BYTES);
-    }
-
+impl EntryBuffer {
     pub fn add(&mut self, Entry { action, table, key, operand }: Entry) {
-        self.bytes.put_slice(&[action as u8, table as u8]);
-        self.bytes.put_u32_le(key.len() as u32);
-        self.bytes.put_u32_le(operand.len() as u32);
-        self.bytes.put_slice(key);
-        self.bytes.put_slice(operand);
+        self.0.put_slice(&[action as u8, table as u8]);
+        self.0.put_u32_le(key.len() as u32);
+        self.0.put_u32_le(operand.len() as u32);
+        self.0.put_slice(key);
+        self.0.put_slice(operand);
     }
 
-    /// Returns the frame's size, by which it advances the LSN.
-    pub fn end_frame(&mut self) -> usize {
-        let frame = &mut self.bytes[self.last_frame_at..];
-        let length = u32::try_from(frame.len() - HEADER_BYTES).expect("a batch is far smaller than 4 GiB");
-        frame[CHECKSUM_BYTES..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
-        frame.len()
+    /// By how much they advance the LSN.
+    pub fn size(&self) -> usize {
+        self.0.len()
     }
 
     pub fn shrink_to_fit(&mut self) {
-        self.bytes.shrink_to_fit();
+        self.0.shrink_to_fit();
     }
 
-    pub(crate) fn fill_in_checksums(&mut self, mut lsn: Lsn) {
-        let mut rest = &mut self.bytes[..];
-        while let Some(size) = size_of_frame(rest) {
-            let frame = rest.split_off_mut(..size).expect("frames are whole");
-            let checksum = checksum(frame, lsn);
-            frame[..CHECKSUM_BYTES].copy_from_slice(&checksum);
-            lsn += size as u64;
-        }
+    /// Makes the frame that belongs at `lsn`, and leaves the buffer empty.
+    pub(crate) fn take_frame(&mut self, lsn: Lsn) -> io::Result<Vec<u8>> {
+        let mut frame = vec![0; HEADER_BYTES + compress_bound(self.0.len())?];
+        let compressed = compress_to_buffer(&self.0, Some(COMPRESSION), false, &mut frame[HEADER_BYTES..])?;
+        frame.truncate(HEADER_BYTES + compressed);
+        let mut lengths = &mut frame[CHECKSUM_BYTES..HEADER_BYTES];
+        lengths.put_u32_le(compressed as u32);
+        lengths.put_u32_le(self.0.len() as u32);
+        let checksum = checksum(&frame, lsn);
+        frame[..CHECKSUM_BYTES].copy_from_slice(&checksum);
+        self.0.clear();
+        self.0.shrink_to(KEPT_CAPACITY);
+        Ok(frame)
     }
+}
 
-    pub(crate) fn clear(&mut self) {
-        self.bytes.clear();
-        self.bytes.shrink_to(KEPT_CAPACITY);
-    }
+/// The size that the frame at the front of `bytes` claims to have.
+pub fn size_of_frame(bytes: &[u8]) -> Option<usize> {
+    Some(HEADER_BYTES + bytes.get(CHECKSUM_BYTES..HEADER_BYTES)?.get_u32_le() as usize)
 }
 
 /// The frame with which `bytes` begin, if it is whole and was written at `lsn`.
@@ -106,19 +104,23 @@ pub fn valid_frame(bytes: &[u8], lsn: Lsn) -> Option<&[u8]> {
     frame.starts_with(&checksum(frame, lsn)).then_some(frame)
 }
 
-/// The entries of a valid frame.
-pub fn entries(frame: &[u8]) -> impl Iterator<Item = Entry<'_>> {
-    let mut rest = &frame[HEADER_BYTES..];
-    std::iter::from_fn(move || {
-        if rest.is_empty() {
-            return None;
-        }
-        Some(take_entry(&mut rest).expect("the frame's checksum held"))
-    })
+/// Appends the entries of a valid frame.
+pub fn unpack(frame: &[u8], entries: &mut Vec<u8>) {
+    let (mut length, compressed) = frame[HEADER_BYTES - size_of::<u32>()..].split_at(size_of::<u32>());
+    let start = entries.len();
+    let length = length.get_u32_le();
+    entries.resize(start + length as usize, 0);
+    decompress_to_buffer(compressed, Some(length as i32), &mut entries[start..])
+        .expect("the frame's checksum held");
 }
 
-fn size_of_frame(bytes: &[u8]) -> Option<usize> {
-    Some(HEADER_BYTES + bytes.get(CHECKSUM_BYTES..HEADER_BYTES)?.get_u32_le() as usize)
+pub fn entries(mut unpacked: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || {
+        if unpacked.is_empty() {
+            return None;
+        }
+        Some(take_entry(&mut unpacked).expect("the frame's checksum held"))
+    })
 }
 
 fn checksum(frame: &[u8], lsn: Lsn) -> [u8; CHECKSUM_BYTES] {

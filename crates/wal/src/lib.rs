@@ -1,6 +1,6 @@
 //! The write-ahead log (WAL). Every change is first appended here, and this is all that a sync waits for.
 //!
-//! A batch of changes is one checksummed frame. A [`Writer`] appends the frames of one sync in one write, which begins
+//! The changes of one sync are one frame, which is compressed and has a checksum. A [`Writer`] begins each frame
 //! on a new block, so a block that holds a synced frame is never written again. [`Contents`] reads a file back as far
 //! as its first flaw. Neither touches a file except through [`BlockFile`] and [`std::io::Read`], which lets the simulator
 //! run them over a disk of its own. `docs/storage.md` draws the bytes and argues why a crash is safe.
@@ -13,7 +13,7 @@ mod sync_point;
 mod writer;
 
 pub use block_file::{BLOCK_BYTES, BlockFile, DirectFile};
-pub use frame::{Action, Entry, FrameBuffer, Lsn};
+pub use frame::{Action, Entry, EntryBuffer, Lsn};
 pub use reader::Contents;
 pub use sync_point::{SyncPoint, SyncPointFile};
 pub use writer::Writer;

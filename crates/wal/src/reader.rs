@@ -1,7 +1,6 @@
 //! Finds the frames of a file again.
 
 use std::io::{self, Read};
-use std::ops::Range;
 
 use crate::block_file::BLOCK_BYTES;
 use crate::frame::{self, Entry, Lsn};
@@ -9,55 +8,42 @@ use crate::frame::{self, Entry, Lsn};
 /// One file of the WAL, up to its first flaw.
 #[derive(Default)]
 pub struct Contents {
-    bytes: Vec<u8>,
-    frames: Vec<Range<usize>>,
-    end: Lsn,
+    start: Lsn,
+    entries: Vec<u8>,
 }
 
 impl Contents {
     /// Reads a file that begins at `start`, in place of the one that this held.
     pub fn read(&mut self, mut file: impl Read, start: Lsn) -> io::Result<()> {
-        self.bytes.clear();
-        self.frames.clear();
-        self.end = start;
-        file.read_to_end(&mut self.bytes)?;
-
-        // The next frame follows at once if it was part of the same write, and begins the next block if not.
-        // That cannot skip a damaged frame, since the frames after one are not valid at its LSN.
-        let mut offset = 0;
-        while let Some(frame) =
-            self.next_frame_at(offset).or_else(|| self.next_frame_at(offset.next_multiple_of(BLOCK_BYTES)))
-        {
-            offset = frame.end;
-            self.end += frame.len() as u64;
-            self.frames.push(frame);
+        self.start = start;
+        self.entries.clear();
+        let mut blocks = Vec::new();
+        loop {
+            blocks.clear();
+            file.by_ref().take(BLOCK_BYTES as u64).read_to_end(&mut blocks)?;
+            let size = frame::size_of_frame(&blocks).unwrap_or(0).next_multiple_of(BLOCK_BYTES);
+            file.by_ref().take((size - blocks.len().min(size)) as u64).read_to_end(&mut blocks)?;
+            match frame::valid_frame(&blocks, self.end()) {
+                Some(frame) => frame::unpack(frame, &mut self.entries),
+                None => return Ok(()),
+            }
         }
-        Ok(())
     }
 
     /// The LSN after the last valid frame.
     pub fn end(&self) -> Lsn {
-        self.end
-    }
-
-    /// The length of the file, with whatever follows its valid frames.
-    pub fn file_length(&self) -> u64 {
-        self.bytes.len() as u64
+        self.start + self.entries.len() as u64
     }
 
     pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
-        self.frames.iter().flat_map(|frame| frame::entries(&self.bytes[frame.clone()]))
+        frame::entries(&self.entries)
     }
 
-    /// Empties it, and makes room for a file of this length.
-    pub(crate) fn reserve(&mut self, length: usize) {
-        self.bytes.clear();
-        self.frames.clear();
-        self.bytes.reserve_exact(length);
-    }
-
-    fn next_frame_at(&self, offset: usize) -> Option<Range<usize>> {
-        let frame = frame::valid_frame(self.bytes.get(offset..)?, self.end)?;
-        Some(offset..offset + frame.len())
+    /// Empties it, and makes room for so many bytes of entries.
+    pub fn reserve(&mut self, size: usize) {
+        /// Files differ a little in size. Rounding up to this lets one buffer serve them all.
+        const STEP: usize = 8 << 20;
+        self.entries.clear();
+        self.entries.reserve_exact(size.next_multiple_of(STEP));
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use crate::block_file::{BLOCK_BYTES, BlockFile};
-use crate::frame::{FrameBuffer, Lsn};
+use crate::frame::{EntryBuffer, Lsn};
 
 /// Appends to one file of the WAL.
 pub struct Writer<F> {
@@ -36,18 +36,19 @@ impl<F: BlockFile> Writer<F> {
         &mut self.file
     }
 
-    /// Writes the frames, and leaves the buffer empty.
+    /// Writes the entries as one frame, and leaves the buffer empty.
     ///
     /// The rest of the last block is padded and never used. To fill it later would mean writing that block again, and a
-    /// power cut during that write could destroy the synced frames at its front.
-    pub fn append(&mut self, frames: &mut FrameBuffer) -> io::Result<()> {
-        let size = frames.bytes.len();
-        frames.fill_in_checksums(self.end);
-        frames.bytes.resize(size.next_multiple_of(BLOCK_BYTES), 0);
-        self.file.write_blocks(self.offset, &frames.bytes)?;
-        self.end += size as u64;
-        self.offset += frames.bytes.len() as u64;
-        frames.clear();
+    /// power cut during that write could destroy the synced frame at its front.
+    pub fn append(&mut self, entries: &mut EntryBuffer) -> io::Result<()> {
+        let size = entries.size();
+        if size > 0 {
+            let mut blocks = entries.take_frame(self.end)?;
+            blocks.resize(blocks.len().next_multiple_of(BLOCK_BYTES), 0);
+            self.file.write_blocks(self.offset, &blocks)?;
+            self.end += size as u64;
+            self.offset += blocks.len() as u64;
+        }
         Ok(())
     }
 

@@ -29,6 +29,7 @@ const OTHERS: [Table; <Table as strum::VariantArray>::VARIANTS.len() - SOURCES.l
 
 /// Reads the file that is known to hold these LSNs, into the memory of `contents`.
 pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Result<Contents, OpenError> {
+    contents.reserve((file.end - file.start) as usize);
     files::read(store, file.start, &mut contents)?;
     if contents.end() != file.end {
         return Err(OpenError::wal_ends_at(contents.end()));

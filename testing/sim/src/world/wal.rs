@@ -5,7 +5,7 @@
 use std::{io, mem};
 
 use torc_protocol::store::Change;
-use torc_wal::{Action, BLOCK_BYTES, BlockFile, Contents, Entry, FrameBuffer, Writer};
+use torc_wal::{Action, BLOCK_BYTES, BlockFile, Contents, Entry, EntryBuffer, Writer};
 
 use crate::dice::Dice;
 
@@ -55,15 +55,9 @@ impl Default for Wal {
 impl Wal {
     /// Writes the batches of one sync.
     pub fn append<'a>(&mut self, batches: impl Iterator<Item = &'a Vec<Change>>) {
-        let mut frames = FrameBuffer::default();
-        for batch in batches {
-            frames.begin_frame();
-            for change in batch {
-                frames.add(entry_of(change));
-            }
-            frames.end_frame();
-        }
-        self.0.append(&mut frames).and_then(|()| self.0.sync()).expect("memory does not fail");
+        let mut entries = EntryBuffer::default();
+        batches.flatten().for_each(|change| entries.add(entry_of(change)));
+        self.0.append(&mut entries).and_then(|()| self.0.sync()).expect("memory does not fail");
     }
 
     /// The same, but the power fails meanwhile. Returns the changes that a restart finds in the file.

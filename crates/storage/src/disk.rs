@@ -9,11 +9,13 @@ use std::{fs, io, mem};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use torc_protocol::store::Table;
 use torc_wal::{Contents, DirectFile, EntryBuffer, Lsn, SyncPoint, SyncPointFile, Writer, files};
 
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::options::Sizes;
+use crate::span::Span;
 use crate::{checkpoint, recovery};
 
 /// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
@@ -71,6 +73,8 @@ struct Tables {
     engine: Engine,
     sizes: Sizes,
     checkpointed: AtomicU64,
+    /// Where the engine had no rows after the checkpoint that ended at this LSN.
+    empty_ends: Mutex<(Lsn, Vec<(Table, Span)>)>,
     /// Dropped after `engine`, so that the folder stays locked until that has closed.
     folder: Folder,
 }
@@ -88,7 +92,8 @@ impl Disk {
             begun: Instant::now(),
             checkpoint: None,
         };
-        let tables = Arc::new(Tables { engine, sizes, checkpointed, folder });
+        let empty_ends = Mutex::new((active.wal.start(), engine.empty_ends()?));
+        let tables = Arc::new(Tables { engine, sizes, checkpointed, empty_ends, folder });
         Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, wal_bytes: 0.into() })
     }
 
@@ -103,6 +108,12 @@ impl Disk {
     /// The engine has the WAL up to here.
     pub fn checkpointed(&self) -> Lsn {
         self.tables.checkpointed.load(Ordering::Acquire)
+    }
+
+    /// Spans in which the engine had no rows when it had the WAL up to `checkpointed`, if that is still known.
+    pub fn empty_ends_at(&self, checkpointed: Lsn) -> Vec<(Table, Span)> {
+        let (as_of, ends) = &*self.tables.empty_ends.lock();
+        if *as_of == checkpointed { ends.clone() } else { Vec::new() }
     }
 
     /// Buffers the entries that `fill` adds, which take `weight` in memory. Returns their size. No sync divides them.
@@ -222,6 +233,8 @@ impl Tables {
         let store = self.folder.store();
         let contents = checkpoint::read_file(&store, file.clone(), buffer)?;
         checkpoint::run(&self.engine, self.sizes, &contents, values)?;
+        let empty_ends = self.engine.empty_ends()?;
+        *self.empty_ends.lock() = (file.end, empty_ends);
         self.checkpointed.store(file.end, Ordering::Release);
         if is_busy {
             files::recycle(&store, file.start)?;

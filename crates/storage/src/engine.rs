@@ -148,6 +148,15 @@ impl Engine {
         })
     }
 
+    /// For each table that grows at its end, the keys beyond its last row.
+    pub fn empty_ends(&self) -> Result<Vec<(Table, Span)>, Error> {
+        let beyond = |table| {
+            let end = self.end_of_rows(table, &Span::new(&[], None))?;
+            Ok((table, Span { start: end.unwrap_or_default(), end: None }))
+        };
+        [Table::History, Table::ChangeIndex, Table::TxnRecords].into_iter().map(beyond).collect()
+    }
+
     /// The lowest key above all the rows of `span`, if it has any.
     pub fn end_of_rows(&self, table: Table, span: &Span) -> Result<Option<Key>, Error> {
         let mut end = None;

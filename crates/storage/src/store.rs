@@ -3,6 +3,7 @@
 //! caches do not know.
 
 use std::cell::RefCell;
+use std::mem;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub struct DiskStore {
     caches: Vec<RefCell<Cache>>,
     /// Where the next batch will lie in the WAL.
     written: Lsn,
+    /// The last checkpoint whose empty ends the caches have learned.
+    ends_learned_at: Lsn,
     idleness: IdleDetector,
     blocking_reads: Arc<AtomicU64>,
 }
@@ -53,6 +56,7 @@ impl DiskStore {
             disk,
             caches,
             written,
+            ends_learned_at: 0,
             idleness: IdleDetector::new(written),
             blocking_reads: Arc::default(),
         };
@@ -131,6 +135,14 @@ impl DiskStore {
                 }
                 cache.learn_gaps(&Span::new(&start, end.as_deref()));
             }
+        }
+    }
+
+    /// Eviction makes a cache forget that a table has no rows at its end. Each row that is appended there, and each scan
+    /// for recent ones, would then have to ask the engine.
+    fn learn_empty_ends(&mut self, checkpointed: Lsn) {
+        for (table, span) in self.disk.empty_ends_at(checkpointed) {
+            self.caches[table as usize].get_mut().learn_gaps(&span);
         }
     }
 
@@ -236,6 +248,9 @@ impl Store for DiskStore {
     fn write(&mut self, batch: Vec<Change>) {
         let changed_at = self.written + 1;
         let checkpointed = self.disk.checkpointed();
+        if mem::replace(&mut self.ends_learned_at, checkpointed) != checkpointed {
+            self.learn_empty_ends(checkpointed);
+        }
         let weight = batch.iter().map(|change| change.weight() + SLOT_BYTES).sum();
         let size = self.disk.append(weight, |wal| {
             for change in batch {

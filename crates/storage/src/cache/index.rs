@@ -5,6 +5,8 @@ use super::abbreviation::Abbreviator;
 use crate::span::Key;
 
 const BRANCH_LEAVES: usize = 128;
+/// Abbreviating a branch again costs far more than a search, and does not help if its keys differ in many places.
+const MOST_NEWLY_ALIKE: usize = 16;
 
 /// A branch, and a leaf in it. Adding or removing a leaf makes it invalid.
 pub type LeafId = (usize, usize);
@@ -18,6 +20,8 @@ struct Branch<Leaf> {
     abbreviator: Abbreviator,
     /// Of the first keys.
     abbreviations: Vec<u64>,
+    /// How many leaves have come since those were chosen, with the same one as a neighbour.
+    newly_alike: usize,
     /// The lowest first key once more, so that a search among branches follows no pointer.
     first: Key,
 }
@@ -71,7 +75,10 @@ impl<Leaf> Index<Leaf> {
             branch.abbreviate_again();
             self.0.insert(at + 1, upper);
         } else if is_alike {
-            branch.abbreviate_again();
+            branch.newly_alike += 1;
+            if branch.newly_alike == MOST_NEWLY_ALIKE {
+                branch.abbreviate_again();
+            }
         }
     }
 
@@ -110,12 +117,14 @@ impl<Leaf> Branch<Leaf> {
             leaves,
             abbreviator: Abbreviator::default(),
             abbreviations: Vec::new(),
+            newly_alike: 0,
         };
         branch.abbreviate_again();
         branch
     }
 
     fn abbreviate_again(&mut self) {
+        self.newly_alike = 0;
         self.abbreviator = Abbreviator::telling_apart(&self.first_keys);
         self.abbreviations = self.first_keys.iter().map(|first| self.abbreviator.abbreviate(first)).collect();
     }

@@ -9,7 +9,6 @@ use torc_wal::{Action, Lsn};
 use super::changes::{RowChange, TableChanges};
 use crate::engine::Engine;
 use crate::folder::OpenError;
-use crate::span::Span;
 use crate::values::{LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
 
 pub struct Draft<'a> {
@@ -110,12 +109,7 @@ impl<'a> Draft<'a> {
 
     /// Looks up the rows that are overwritten or deleted, unless it is known that they have no pointers.
     fn release_replaced(&mut self, table: Table) -> Result<(), OpenError> {
-        let mut rows = Span::new(&[], None);
-        // History grows at its end, where the cache often does not know that there is nothing.
-        if table == Table::History {
-            rows.end = Some(self.engine.end_of_rows(table, &rows)?.unwrap_or_default());
-        }
-        for (first, _) in self.changes[table as usize].by_row().take_while(|(row, _)| rows.reaches(row.key)) {
+        for (first, _) in self.changes[table as usize].by_row() {
             if matches!(first.action, Action::Put | Action::Delete)
                 && let Some(pointer) = self.engine.pointer(table, first.key)?
             {

@@ -23,7 +23,8 @@ const EXIT_DELAY: Duration = Duration::from_millis(250);
 /// A writer who is this far ahead of the disk waits for it.
 const MAX_UNWRITTEN_WEIGHT: usize = 64 << 20;
 /// After this long, a file is checkpointed even if it is only a little full, which frees the memory of its changes.
-const OLD_FILE_AGE: Duration = Duration::from_secs(60);
+/// Each file draws its own age, or nodes that share a machine and were loaded together would all checkpoint at once.
+const OLD_FILE_SECONDS: Range<u64> = 60..240;
 /// An old file is full at this fraction of the usual size.
 const OLD_FILE_DIVISOR: usize = 16;
 
@@ -64,7 +65,7 @@ struct ActiveFile {
     entries: EntryBuffer,
     values: Vec<Bytes>,
     weight: usize,
-    begun: Instant,
+    old_at: Instant,
     /// The checkpoint of the file before. It gives back what it has read, whose memory the next one can use.
     checkpoint: Option<JoinHandle<Contents>>,
 }
@@ -89,7 +90,7 @@ impl Disk {
             entries: EntryBuffer::default(),
             values: Vec::new(),
             weight: 0,
-            begun: Instant::now(),
+            old_at: draw_old_age(),
             checkpoint: None,
         };
         let empty_ends = Mutex::new((active.wal.start(), engine.empty_ends()?));
@@ -149,7 +150,7 @@ impl Disk {
         // A sync point that stays behind is still true, and a failing disk will fail the WAL too.
         let _ = active.sync_point.set(synced);
 
-        let is_busy = !wants_checkpoint && active.begun.elapsed() <= OLD_FILE_AGE;
+        let is_busy = !wants_checkpoint && Instant::now() < active.old_at;
         // A node that has gone quiet has no use for the last checkpoint's memory.
         if !is_busy && active.checkpoint.as_ref().is_some_and(JoinHandle::is_finished) {
             drop(active.await_checkpoint());
@@ -193,12 +194,16 @@ impl Disk {
         active.wal = files::create(&self.folder().store(), full_file.end)?;
         // Replicas take the same writes, and should not all checkpoint at the same moment.
         active.weight = fastrand::usize(..=self.full_size(is_busy) / 4);
-        active.begun = Instant::now();
+        active.old_at = draw_old_age();
         let tables = self.tables.clone();
         let work = move || tables.or_stop("write", tables.checkpoint(buffer, full_file, &values, is_busy));
         active.checkpoint = Some(thread::Builder::new().name("checkpoint".into()).spawn(work)?);
         Ok(())
     }
+}
+
+fn draw_old_age() -> Instant {
+    Instant::now() + Duration::from_secs(fastrand::u64(OLD_FILE_SECONDS))
 }
 
 impl Drop for Disk {

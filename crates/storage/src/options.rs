@@ -44,8 +44,9 @@ impl Sizes {
 }
 
 pub fn database() -> Result<Options, rocksdb::Error> {
-    let mut options =
-        Options::default().get_options_from_string("allow_fallocate=false;max_manifest_space_amp_pct=0")?;
+    let mut options = Options::default().get_options_from_string(
+        "allow_fallocate=false;max_manifest_space_amp_pct=0;strict_bytes_per_sync=true",
+    )?;
     // RocksDB would append to its manifest, and so write a block again that holds synced records. With no room
     // to grow, each change makes a new manifest, which takes the place of the old one only once it is synced.
     options.set_max_manifest_file_size(1);
@@ -57,7 +58,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
 
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
-    // Trickles table files out, so that a sync of the WAL does not queue behind a whole one.
+    // Trickles table files out, so that a sync of the WAL does not queue behind a whole one. It is strict, which is to
+    // say that each piece waits for the one before, so the pace is that of the disk.
     options.set_bytes_per_sync(MIB as u64);
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);
@@ -86,22 +88,25 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     blocks.set_block_cache(cache);
     // Whole indexes would stay in memory, and grow with the data. Their parts go through the cache.
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    options.set_compression_type(DBCompressionType::None);
+    options.set_compression_type(DBCompressionType::Lz4);
+    // A negative level is LZ4's acceleration.
+    options.set_compression_options(-14, -4, 0, 0);
     if table == Table::Current {
         blocks.set_bloom_filter(10.0, false);
         // Each checkpoint spans all the keys, so merging more of them at once rewrites the rest less often.
         // Nodes that began together must not compact together: several at once stall a disk that they share.
-        options.set_level_zero_file_num_compaction_trigger(fastrand::i32(10..=20));
-        options.set_level_zero_slowdown_writes_trigger(30);
-        options.set_level_zero_stop_writes_trigger(48);
+        options.set_level_zero_file_num_compaction_trigger(fastrand::i32(26..=38));
+        options.set_level_zero_slowdown_writes_trigger(60);
+        options.set_level_zero_stop_writes_trigger(80);
         // A scan wades through deleted rows until their file is compacted, so a long run of them calls for that.
         options.add_compact_on_deletion_collector_factory(DELETED_RUN, DELETED_RUN * 9 / 10, 0.0);
-        // Only what will stay for a while is worth compressing. A negative level is LZ4's acceleration.
-        options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
-        options.set_compression_options(-14, -4, 0, 0);
     } else {
         // A checkpoint overlaps the end of a table that is ordered by time, and so has the last file written again.
         options.set_target_file_size_base(2 * MIB as u64);
+        options.set_level_zero_file_num_compaction_trigger(8);
+        // If the next level were far larger, RocksDB would first merge the new files with each other. That joins the
+        // new rows to the deletions of the oldest, in one file which overlaps the whole table.
+        options.set_max_bytes_for_level_base(8 * MIB as u64);
     }
     options.set_write_buffer_size(32 * MIB);
     options.set_arena_block_size(64 * KIB);

@@ -96,7 +96,7 @@ fn a_value_is_logged_once() {
 /// Every step of a checkpoint ends with a write to the engine's manifest.
 #[test]
 fn a_checkpoint_can_be_taken_up_after_any_of_its_steps() {
-    /// Three tables, and a record of progress after each.
+    /// Opening RocksDB and the checkpoint each write a whole manifest, record by record.
     const STEPS: usize = 6;
     if let Some(path) = power_cut::child_folder() {
         open(&path);

@@ -25,7 +25,7 @@ use crate::folder::OpenError;
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
 const WRITTEN_AT_ONCE: usize = 256 << 10;
 /// A file trickles out, so that a sync of the WAL does not queue behind the whole of it.
-const SYNCED_AT_ONCE: u64 = 4 << 20;
+const SYNCED_AT_ONCE: u64 = 1 << 20;
 const COMPRESSION: CompressionMode = CompressionMode::FAST(2);
 
 pub struct ValueFiles {

@@ -161,11 +161,6 @@ impl Disk {
         self.load_requests.pop_if(|request| request.ticket == ticket);
     }
 
-    /// Known only until the end of the turn that asked for the load.
-    pub(super) fn misses_of(&self, ticket: LoadTicket) -> Option<&[Miss]> {
-        self.load_requests.iter().find(|request| request.ticket == ticket).map(|request| &request.misses[..])
-    }
-
     pub(super) fn is_loading(&self, ticket: LoadTicket) -> bool {
         self.loading_since.contains_key(&ticket) || self.load_requests.iter().any(|it| it.ticket == ticket)
     }

@@ -36,9 +36,19 @@ impl Store for DryRun<'_> {
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
-        if let Err(miss) = self.store.try_scan(table, start, end, direction, visit) {
-            self.scans.borrow_mut().push(miss);
-        }
+        _ = self.try_scan(table, start, end, direction, visit);
+    }
+
+    fn try_scan(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        let scanned = self.store.try_scan(table, start, end, direction, visit);
+        scanned.inspect_err(|miss| self.scans.borrow_mut().push(miss.clone()))
     }
 
     fn write(&mut self, _: Vec<Change>) {

@@ -6,7 +6,7 @@
 use super::disk::Disk;
 use super::dry_run::DryRun;
 use crate::types::Store;
-use crate::types::store::{LoadTicket, Miss};
+use crate::types::store::LoadTicket;
 
 /// One row may lead to another, as a version does to the one before it. But rows may also be evicted between two
 /// loads, so there has to be an end.
@@ -17,29 +17,9 @@ const MOST_ROWS: usize = 4096;
 pub(crate) struct Prefetch {
     awaited: Option<LoadTicket>,
     loads: u32,
-    /// How far a scan has got, for `poll_patiently`.
-    furthest: Vec<u8>,
 }
 
 impl Prefetch {
-    /// For background work that looks for a table's first row, and may have to pass thousands of deleted runs with one
-    /// load each. The loads do not count for as long as the search moves on.
-    pub fn poll_patiently(
-        &mut self,
-        disk: &mut Disk,
-        rows: usize,
-        reads: impl FnOnce(&dyn Store),
-    ) -> Option<LoadTicket> {
-        let awaited = self.poll(disk, rows, reads)?;
-        if let Some([Miss::Scan { start, .. }]) = disk.misses_of(awaited)
-            && *start > self.furthest
-        {
-            self.furthest = start.clone();
-            self.loads -= 1;
-        }
-        Some(awaited)
-    }
-
     /// Returns the load to wait for, or nothing if the reads should now be made. `reads` is run to no effect, and
     /// `rows` says how far a scan among them is likely to go.
     pub fn poll(

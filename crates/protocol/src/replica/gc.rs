@@ -42,7 +42,7 @@ impl GarbageCollector {
         let samples = io.tuning.chunk_rows;
         let rows = if matches!(wipe, Wipe::NewestFrom(_)) { samples + 1 } else { 1 };
         let step = |store: &dyn Store| wipe.step(store, &replica.range, samples);
-        if self.prefetch.poll_patiently(&mut io.disk, rows, |store| drop(step(store))).is_some() {
+        if self.prefetch.poll(&mut io.disk, rows, |store| drop(step(store))).is_some() {
             return false;
         }
         let (deletions, rest) = step(io.disk.store());
@@ -55,8 +55,7 @@ impl GarbageCollector {
         let mut prefetch = std::mem::take(&mut self.prefetch);
         // Clearing needs only the first row of a run.
         let rows = if self.next_to_clear(replica).is_some() { 1 } else { io.tuning.chunk_rows + 1 };
-        let awaited =
-            prefetch.poll_patiently(&mut io.disk, rows, |store| self.touch_rows(store, replica, rows));
+        let awaited = prefetch.poll(&mut io.disk, rows, |store| self.touch_rows(store, replica, rows));
         self.prefetch = prefetch;
         if awaited.is_some() {
             return false;

@@ -84,12 +84,8 @@ impl Server {
         let is_wiped = replica.poll_wipe(io).is_ready();
         let range = replica.range.clone();
         // These span only a few seconds.
-        let mut txn_records = Timeline::whole(Table::TxnRecords, &range);
-        while txn_records.after < txn_records.until {
-            let (deletions, cleared_to) = txn_records.clear_some(io.disk.store());
-            io.disk.write(deletions);
-            txn_records.after = cleared_to;
-        }
+        let deletions = Timeline::whole(Table::TxnRecords, &range).clear(io.disk.store());
+        io.disk.write(deletions);
         self.manager.discard(&range, Timestamp::MAX);
         self.manager.release(io, |commit| range.contains(&commit.anchor));
         self.participant.discard(io, &mut self.replicas, &range, |_| true);

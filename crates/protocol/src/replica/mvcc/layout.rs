@@ -7,12 +7,13 @@
 
 use std::ops::ControlFlow;
 
+use crate::types::store::Miss;
 use crate::types::{Change, Direction, Key, KeyRange, Store, Table, Timestamp};
 use crate::wire::Version;
 
 const BUCKET_BITS: u32 = 20;
 const BUCKETS_WALKED: u64 = 16;
-const BUCKETS_CLEARED_AT_ONCE: u64 = 8;
+const BUCKETS_CLEARED_AT_ONCE: u64 = 6;
 const TERMINATOR: [u8; 2] = [0, 0];
 
 /// A stored version is its encoded [`Version`], followed by its value.
@@ -147,15 +148,44 @@ impl<'a> Timeline<'a> {
     /// Returns the deletions of its rows in a few buckets, and the timestamp up to which it is then empty. It must begin
     /// and end with whole buckets.
     pub fn clear_some(&self, store: &dyn Store) -> (Vec<Change>, Timestamp) {
-        let Some(first) = self.bucket_from(store, bucket_of(self.after.next())) else {
-            return (Vec::new(), self.until);
-        };
+        let Some(first) = self.skip_known_gaps(store) else { return (Vec::new(), self.until) };
         let last = bucket_of(self.until).min(first + BUCKETS_CLEARED_AT_ONCE - 1);
-        let runs = (first..=last).map(|bucket| self.run_in(bucket));
-        let deletions = runs
-            .filter(|(start, end)| first_row(store, self.table, start, end).is_some())
-            .map(|(start, end)| Change::DeleteRange { table: self.table, start, end: Some(end) });
+        let deletions = (first..=last).filter_map(|bucket| self.deletion_in(store, bucket));
         (deletions.collect(), end_of_bucket(Timestamp(last << BUCKET_BITS)).min(self.until))
+    }
+
+    /// The same for all its rows, which is quick only if the table spans few buckets.
+    pub fn clear(&self, store: &dyn Store) -> Vec<Change> {
+        let first = self.bucket_from(store, bucket_of(self.after.next()));
+        let buckets = std::iter::successors(first, |&last| self.bucket_from(store, last + 1));
+        buckets.filter_map(|bucket| self.deletion_in(store, bucket)).collect()
+    }
+
+    fn deletion_in(&self, store: &dyn Store, bucket: u64) -> Option<Change> {
+        let (start, end) = self.run_in(bucket);
+        first_row(store, self.table, &start, &end)?;
+        Some(Change::DeleteRange { table: self.table, start, end: Some(end) })
+    }
+
+    /// The first bucket that may have rows, as far as memory can tell. The disk may still have thousands of runs that
+    /// were deleted lately, and passing each would take a read.
+    fn skip_known_gaps(&self, store: &dyn Store) -> Option<u64> {
+        let first = bucket_of(self.after.next());
+        let last = bucket_of(self.until);
+        if last.checked_sub(first)? < BUCKETS_WALKED {
+            return Some(first);
+        }
+        let mut found = None;
+        let (start, end) = (first.to_be_bytes(), (last + 1).to_be_bytes());
+        let searched =
+            store.try_scan(self.table, &start, Some(&end), Direction::Ascending, &mut |table_key, _| {
+                found = Some(leading_number(table_key));
+                ControlFlow::Break(())
+            });
+        match searched {
+            Err(Miss::Scan { start, .. }) => Some(leading_number(&start).clamp(first, last)),
+            _ => found,
+        }
     }
 
     /// The first bucket from this one on that may have rows.

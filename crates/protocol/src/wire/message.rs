@@ -74,6 +74,11 @@ impl Packet {
         self.clock = self.clock - by;
     }
 
+    /// Roughly the bytes of the keys and values inside.
+    pub fn weight(&self) -> usize {
+        self.messages.iter().map(Message::weight).sum()
+    }
+
     /// The kinds of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = Kind> {
         self.messages.iter().map(|message| match message {

@@ -6,6 +6,7 @@ use torc_protocol::config::{Bug, Tuning};
 
 use super::site::SHRINKAGE;
 use super::visits::Kind;
+use crate::world::Processor;
 
 /// Peak is 85,000 operations a second on 400 nodes that hold at least 200,000 articles.
 const FLEET_NODES: f64 = 400.0;
@@ -63,6 +64,12 @@ pub enum Day {
     Backup,
     /// Everything is read again and again by several readers, each page as it is now
     Crawl,
+    /// A flood of reads is aimed at a hundred neighbouring articles. This and the next two days imply --cpu
+    ReadFlood,
+    /// A flood of small puts is aimed at the end of one range
+    WriteFlood,
+    /// The whole site gets --rush times its peak
+    Rush,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,6 +140,15 @@ pub struct Setup {
     /// Watchers of the whole site
     #[arg(long, default_value_t = 0)]
     pub watch_everything: usize,
+    /// Gives each node a slow processor, on which its work takes time
+    #[arg(long)]
+    pub cpu: bool,
+    /// The operations a second of a flood
+    #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub flood: u32,
+    /// How many times its peak the site gets in a rush
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(2..))]
+    pub rush: u32,
     /// Plants this bug, to show whether the checks notice it
     #[arg(long)]
     pub bug: Option<Bug>,
@@ -142,6 +158,16 @@ impl Setup {
     /// The share of the whole fleet's traffic that this ring gets.
     pub(super) fn scale(&self) -> f64 {
         f64::from(self.nodes) / FLEET_NODES
+    }
+
+    /// Peak keeps it about a quarter busy, so that little traffic has to be simulated to overload it.
+    pub(super) fn processor(&self, day: Day) -> Option<Processor> {
+        (self.cpu || matches!(day, Day::ReadFlood | Day::WriteFlood | Day::Rush)).then_some(Processor {
+            packet: Duration::from_micros(20),
+            message: Duration::from_micros(60),
+            client_request: Duration::from_micros(60),
+            kilobyte: Duration::from_micros(20) * SHRINKAGE as u32,
+        })
     }
 
     pub(super) fn articles(&self) -> usize {

@@ -86,6 +86,7 @@ impl<'a> Play<'a> {
         if self.day == Day::PowerCut {
             trouble::cut_power(&mut self.ring)?;
         }
+        self.ring.processor = self.setup.processor(self.day);
         self.traffic.open(&self.ring, self.setup.scale());
         self.traffic.add_watchers(&mut self.ring, [self.setup.watch_recent, self.setup.watch_everything]);
         if self.day != Day::PowerCut {
@@ -131,6 +132,7 @@ impl<'a> Play<'a> {
             self.notes.push(format!("The sick machine runs {struck:?}."));
         }
         self.traffic.start(&mut self.ring, Job::of(day, setup));
+        self.traffic.add_overload(&self.ring, setup);
 
         let mut churn = Churn::new(day, setup);
         for elapsed in (0..setup.length(day).as_secs()).map(Duration::from_secs) {

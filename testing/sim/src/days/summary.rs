@@ -76,6 +76,18 @@ impl Summary {
                 write!(f, "Counted apart: {} sent to those nodes, ", apart.offered)?;
                 writeln!(f, "{:.3}% on time. With them the day has {all:.3}%.", apart.percent_on_time())?;
             }
+            if let Some(last) = self.counted.last() {
+                let rate = |visits: &[Visit]| {
+                    let Count { offered, missed, .. } = Count::of(visits);
+                    (offered - missed) as u64 / (last.due.as_secs() + 1)
+                };
+                writeln!(
+                    f,
+                    "On time a second: {} for the site, {} for bots.",
+                    rate(&self.counted),
+                    rate(&self.bots)
+                )?;
+            }
             self.write_sites(f)?;
             causes::write(f, &self.counted, &self.struck)
         })

@@ -6,11 +6,11 @@ use std::time::Duration;
 use rand_distr::Exp1;
 
 use super::client::{Client, Completion, Reply};
-use super::day::Day;
+use super::day::{Day, Setup};
 use super::jobs::{Job, Step};
 use super::keys::SiteKey;
-use super::requests::Query;
-use super::site::Site;
+use super::requests::{Query, Update};
+use super::site::{RECENT_BYTES, Site};
 use super::visits::{Kind, Outcome, Visit};
 use super::watchers::Watchers;
 use crate::dice::Dice;
@@ -23,6 +23,7 @@ const BOT_UPDATES_PER_SECOND: f64 = 500.0;
 const BUSY_PAGE_SHARE: f64 = 0.2;
 const HOT_READ_SHARE: f64 = 0.25;
 const LATER_PAGE_SHARE: f64 = 0.3;
+const FLOODED_ARTICLES: usize = 100;
 const BOOKMARKS: usize = 256;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const NEWS_INTERVAL: Duration = Duration::from_secs(20);
@@ -96,6 +97,20 @@ impl Traffic {
         }
         if self.day == Day::Bots {
             self.schedule.plan(world.now(), Due::Arrival(Kind::Bot, BOT_UPDATES_PER_SECOND * scale));
+        }
+    }
+
+    /// The day's flood or rush begins, if it has one.
+    pub fn add_overload(&mut self, world: &World, setup: &Setup) {
+        let arrivals = match self.day {
+            Day::ReadFlood | Day::WriteFlood => vec![(Kind::Bot, f64::from(setup.flood))],
+            Day::Rush => {
+                PEAK.map(|(kind, rate)| (kind, rate * setup.scale() * f64::from(setup.rush - 1))).into()
+            }
+            _ => Vec::new(),
+        };
+        for (kind, rate) in arrivals {
+            self.schedule.plan(world.now(), Due::Arrival(kind, rate));
         }
     }
 
@@ -201,8 +216,15 @@ impl Traffic {
                 let article = self.site.article_to_edit(dice);
                 self.begin_edit(world, article);
             }
+            Kind::Bot if self.day == Day::ReadFlood => {
+                let article = SiteKey::article(dice.among(1..=FLOODED_ARTICLES));
+                self.begin_read(world, kind, Query::get(article));
+            }
             Kind::Bot => {
-                let update = self.site.bot_update(dice);
+                let update = match self.day {
+                    Day::WriteFlood => Update::of(vec![(SiteKey::imported(self.visits.len()), RECENT_BYTES)]),
+                    _ => self.site.bot_update(dice),
+                };
                 let (visit, via) = self.begin_visit(world, kind);
                 self.client.update(world, via, update, Purpose::Visit(visit));
             }

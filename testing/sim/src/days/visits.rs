@@ -14,7 +14,7 @@ pub enum Kind {
     Page,
     Recent,
     Edit,
-    /// A bot's transaction. It is held to an edit's limit, but is no part of the day's share.
+    /// A bot's transaction, or a request of a flood. It is held to an edit's limit, but is no part of the day's share.
     Bot,
 }
 

@@ -13,6 +13,7 @@ mod lease_host;
 mod machine;
 mod network;
 mod process;
+mod processor;
 mod ring_time;
 mod schedule;
 mod tcp;
@@ -46,6 +47,7 @@ pub use network::{Envelope, Fate};
 pub(crate) use network::{Links, MessageFault, Partition};
 use process::Input;
 pub use process::Turn;
+pub use processor::Processor;
 use ring_time::RingTime;
 pub(crate) use schedule::Schedule;
 pub use trace::Trace;
@@ -122,6 +124,7 @@ pub struct World {
     pub(crate) spec: RingSpec,
     pub(crate) weather: Weather,
     pub(crate) max_packets_a_second: usize,
+    pub processor: Option<Processor>,
     /// For the nodes that start from now on.
     pub lease_settings: torc_leases::Settings,
     now: Duration,
@@ -157,6 +160,7 @@ impl World {
             spec,
             weather: Weather::default(),
             max_packets_a_second: MAX_PACKETS_A_SECOND,
+            processor: None,
             lease_settings: Default::default(),
             now: Duration::ZERO,
             dice,

@@ -16,6 +16,7 @@ use torc_protocol::{Node, Output, Packet, RequestId, Stop, SyncTicket};
 
 use super::clock::Clock;
 use super::lease_host::{Job, LeaseRuntime};
+use super::processor::Processor;
 use super::schedule::Slot;
 use super::trace::Shown;
 use super::{CallId, Envelope, MachineId, World, WorldEvent};
@@ -76,6 +77,8 @@ pub(super) struct Process {
     last_turn: Duration,
     /// How long each turn takes, and until when. Otherwise turns take no time.
     overload: (Duration, Duration),
+    /// How long the last turn keeps the processor busy.
+    work: Duration,
     leaving: bool,
     restless_turns: u32,
     /// The second in which it last sent packets, and how many.
@@ -97,6 +100,7 @@ impl Process {
             paused: false,
             last_turn: started_at,
             overload: Default::default(),
+            work: Duration::ZERO,
             leaving: false,
             restless_turns: 0,
             sent: (0, 0),
@@ -105,13 +109,21 @@ impl Process {
 
     fn turn_length(&self, time: Duration) -> Duration {
         let (length, until) = self.overload;
-        if time < until { length } else { Duration::ZERO }
+        if time < until { length } else { self.work }
     }
 
     /// Gives the node its inputs and takes its outputs; also returns when it next wants a turn.
-    fn run(&mut self, time: Duration, wall: Timestamp) -> (Vec<Output>, Duration) {
+    fn run(
+        &mut self,
+        time: Duration,
+        wall: Timestamp,
+        processor: Option<Processor>,
+    ) -> (Vec<Output>, Duration) {
         let began = (time - self.turn_length(time).min(time)).max(mem::replace(&mut self.last_turn, time));
         let now = self.clock.read(began - self.started_at);
+        if let Some(processor) = processor {
+            self.work = self.inbox.iter().map(|input| processor.time_for_input(input)).sum();
+        }
         for input in mem::take(&mut self.inbox) {
             match input {
                 Input::Packet { packet, .. } => self.node.receive(now, packet),
@@ -144,6 +156,9 @@ impl Process {
         self.leases.run(now, &mut self.node);
         self.node.take_outputs(now, &mut outputs);
         self.leases.take_own(&mut outputs);
+        if let Some(processor) = processor {
+            self.work += outputs.iter().map(|output| processor.time_for_output(output)).sum::<Duration>();
+        }
 
         for output in &outputs {
             if let Output::Answer { request, .. } | Output::Changes { request, .. } = output {
@@ -151,8 +166,11 @@ impl Process {
                 assert!(self.owed.remove(&call).is_some(), "an answer to {call:?}, which was not owed one");
             }
         }
-        for (call, &deadline) in &self.owed {
-            assert!(now <= deadline + ANSWER_SLACK, "no answer to {call:?} by its timeout");
+        // A processor that is short of time may take any time over a turn.
+        if processor.is_none() {
+            for (call, &deadline) in &self.owed {
+                assert!(now <= deadline + ANSWER_SLACK, "no answer to {call:?} by its timeout");
+            }
         }
         let earlier = if self.sent.0 == time.as_secs() { self.sent.1 } else { 0 };
         let packets = outputs.iter().filter(|output| matches!(output, Output::Send { .. })).count();
@@ -271,7 +289,7 @@ impl World {
         let process = self.machines[id.0].process.as_mut().expect("a crash cancels the next turn");
         process.next_turn = None;
         self.acting = Some(id);
-        let (outputs, wake) = process.run(self.now, wall);
+        let (outputs, wake) = process.run(self.now, wall, self.processor);
         assert!(process.sent.1 <= self.max_packets_a_second, "the node sends as fast as the network answers");
         if let Some(ring_time) = &mut self.ring_time {
             if let Some(ring) = process.node.ring_id() {

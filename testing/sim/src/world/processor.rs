@@ -1,0 +1,35 @@
+//! How long a node's turn takes on a processor of limited speed. Without one, turns take no time.
+
+use std::time::Duration;
+
+use torc_protocol::Output;
+
+use super::process::Input;
+
+/// What each thing costs that a node takes in or sends.
+#[derive(Clone, Copy, Debug)]
+pub struct Processor {
+    pub packet: Duration,
+    /// Only the receiver pays this.
+    pub message: Duration,
+    pub client_request: Duration,
+    /// For the keys and values in a packet.
+    pub kilobyte: Duration,
+}
+
+impl Processor {
+    pub(super) fn time_for_input(&self, input: &Input) -> Duration {
+        match input {
+            Input::Packet { packet, .. } => {
+                let bytes = self.kilobyte * packet.weight() as u32 / 1000;
+                self.packet + self.message * packet.kinds().count() as u32 + bytes
+            }
+            Input::Request { .. } => self.client_request,
+            _ => Duration::ZERO,
+        }
+    }
+
+    pub(super) fn time_for_output(&self, output: &Output) -> Duration {
+        if matches!(output, Output::Send { .. }) { self.packet } else { Duration::ZERO }
+    }
+}

@@ -44,6 +44,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [One node's hiccup](hiccups.md) | Keeping rare delays out of reads and the newest page |
 | [Why a request was late](late-requests.md) | Accounting for each request's time, and inferring a peer's reasons without asking it |
 | [Overload and pacing](overload-and-pacing.md) | Refusing early, and working in batches |
+| [Windows](windows.md) | One control for overload, which holds back only the segments that cause it |
 | [A log and a cache in front of RocksDB](storage.md) | Why half of the CPU was storage, and what took its place |
 | [Large values and wide transactions](large-and-wide.md) | Logging a value once, and whether the gains hold beyond the usual mix |
 | [A node of 25 million keys](full-size.md) | Where its memory and the seconds of its restart went |

@@ -4,6 +4,7 @@
 //! every packet at once spends most of its time on those, and makes its peers do the same. A node
 //! with little to do is never held up.
 
+use std::cell::Cell;
 use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,6 +21,15 @@ const WHEN_CROWDED: Ramp = Ramp { over: 0.15..0.65, to: Duration::from_millis(10
 /// But no further than this, by its share of a core: a nearly idle node has nothing to gather.
 const WORTH_GATHERING: Ramp = Ramp { over: 0.02..0.12, to: WHEN_CROWDED.to };
 const MEASURED_OVER: Duration = Duration::from_millis(200);
+
+thread_local! {
+    static REST_ENDED: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// When this thread was to wake from its last rest, if it has had one since the last call.
+pub fn take_end_of_rest() -> Option<Instant> {
+    REST_ENDED.take()
+}
 
 struct Ramp {
     over: Range<f64>,
@@ -61,7 +71,11 @@ impl Pace {
             self.period = WHEN_BUSY.at(busy).max(WHEN_CROWDED.at(crowding).min(worthwhile));
             (self.measuring_since, self.worked) = (now, Duration::ZERO);
         }
-        self.period.saturating_sub(now - self.woke)
+        let rest = self.period.saturating_sub(now - self.woke);
+        if !rest.is_zero() {
+            REST_ENDED.set(Some(now + rest));
+        }
+        rest
     }
 }
 

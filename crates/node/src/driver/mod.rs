@@ -32,9 +32,9 @@ use torc_protocol::report::{Ailment, Report, Vitals};
 use torc_protocol::{Node, Output, Packet, RequestId, Stop};
 use torc_storage::{DiskStore, Meter};
 
-use crate::expiry;
 use crate::meters::Meters;
 use crate::transport::{Route, Transport};
+use crate::{expiry, pace};
 use boot_token::TokenFile;
 use disk::Disk;
 use followers::Followers;
@@ -150,6 +150,9 @@ impl Driver {
         let mut outputs = Vec::new();
         loop {
             let now = self.timer.now();
+            if let Some(ended) = pace::take_end_of_rest() {
+                self.node.note_rest(self.timer.reading_at(ended));
+            }
             self.node.take_outputs(now, &mut outputs);
             self.transition_log.end_periods(now);
             self.followers.recall_loans(now);

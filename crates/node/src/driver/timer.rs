@@ -23,6 +23,10 @@ impl Timer {
         Instant::default() + self.origin.elapsed()
     }
 
+    pub fn reading_at(&self, moment: std::time::Instant) -> Instant {
+        Instant::default() + moment.saturating_duration_since(self.origin.into_std())
+    }
+
     /// Cheap to cancel and call again: the alarm is set anew only when `wake` has changed.
     pub async fn reach(&mut self, wake: Instant) {
         let now = self.now();

@@ -5,15 +5,16 @@
 //! served too.
 //!
 //! Once the import has spread, a few writes at every member may still be too many for what the members share, such
-//! as a disk or a link. So the limit widens only while permits come back in time, and a late one causes a pause.
+//! as a disk or a link. So the limit widens only while permits come back in time, and a late one causes a pause. So does
+//! one that has made this node lag. A single sample is enough for that, so bulk writes give way before the window narrows.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::load_shedder::LoadShedder;
+use super::window::TARGET_LAG;
 use crate::io::Io;
 use crate::types::{Instant, RefusalReason};
-use crate::wire::{Caller, Reply, Shed, TxnId};
+use crate::wire::{Caller, Reply, TxnId};
 
 /// A write that has waited this long is turned away at the next tick, so that it asks again in the current view.
 pub(crate) const LONGEST_STAY: Duration = Duration::from_millis(500);
@@ -41,7 +42,9 @@ pub(crate) struct BulkLimiter {
     granted: BTreeMap<TxnId, Claim>,
     /// The limit on the total cost of the granted permits. One permit may be out however low it is.
     width: usize,
-    paused_until: Instant,
+    paused_until: Option<Instant>,
+    /// The longest lag since a permit last came back.
+    worst_lag: Duration,
 }
 
 impl Default for BulkLimiter {
@@ -51,25 +54,18 @@ impl Default for BulkLimiter {
             waiting: BTreeMap::new(),
             granted: BTreeMap::new(),
             width: WIDEST / 2 + 1,
-            paused_until: Instant(0),
+            paused_until: None,
+            worst_lag: Duration::ZERO,
         }
     }
 }
 
 impl BulkLimiter {
-    pub fn on_permit_wanted(
-        &mut self,
-        io: &mut Io,
-        load_shedder: &LoadShedder,
-        caller: Caller,
-        id: TxnId,
-        bytes: usize,
-        stay: Duration,
-    ) {
+    pub fn on_permit_wanted(&mut self, io: &mut Io, caller: Caller, id: TxnId, bytes: usize, stay: Duration) {
         let cost = (bytes / io.tuning.bulk_write_bytes.max(1)).clamp(1, HIGHEST_COST);
         self.granted.remove(&id);
         self.waiting.insert(id, Claim { caller, cost, until: io.now + stay.min(LONGEST_STAY) });
-        self.issue_permits(io, load_shedder);
+        self.issue_permits(io);
         let is_full = self.waiting.len() > MOST_WAITING;
         if (stay.is_zero() || is_full) && self.waiting.remove(&id).is_some() {
             if is_full {
@@ -79,33 +75,47 @@ impl BulkLimiter {
         }
     }
 
-    pub fn on_permit_returned(&mut self, io: &mut Io, load_shedder: &LoadShedder, id: TxnId) {
+    pub fn on_permit_returned(&mut self, io: &mut Io, id: TxnId) {
         let now = io.now;
         self.waiting.remove(&id);
-        match self.granted.remove(&id) {
-            Some(Claim { until, .. }) if now > until => {
+        if let Some(Claim { until, .. }) = self.granted.remove(&id) {
+            let lag = std::mem::take(&mut self.worst_lag);
+            if now > until || lag > 2 * TARGET_LAG {
+                let pause = LONGEST_PAUSE.min((2 * (now - until)).max(8 * lag));
+                self.paused_until = self.paused_until.max(Some(now + pause));
                 self.width /= 2;
-                self.paused_until = self.paused_until.max(now + LONGEST_PAUSE.min(2 * (now - until)));
+            } else {
+                self.width = WIDEST.min(self.width + 1);
             }
-            Some(_) => self.width = WIDEST.min(self.width + 1),
-            None => {}
         }
-        self.issue_permits(io, load_shedder);
+        self.issue_permits(io);
     }
 
     /// Forgets lost permits, and turns away the writes that have waited too long.
-    pub fn tick(&mut self, io: &mut Io, load_shedder: &LoadShedder) {
+    pub fn tick(&mut self, io: &mut Io) {
         let now = io.now;
         self.granted.retain(|_, claim| now < claim.until + LONGEST_PAUSE);
-        self.issue_permits(io, load_shedder);
+        self.issue_permits(io);
         let overdue = self.waiting.extract_if(.., |_, claim| now > claim.until);
         for (_, claim) in overdue.collect::<Vec<_>>() {
             io.reply(claim.caller, Reply::Permit { is_granted: false });
         }
     }
 
-    fn issue_permits(&mut self, io: &mut Io, load_shedder: &LoadShedder) {
-        while self.has_room(io.now, load_shedder.shed() > Shed(0))
+    pub fn note_lag(&mut self, lag: Duration) {
+        if !self.granted.is_empty() {
+            self.worst_lag = self.worst_lag.max(lag);
+        }
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.paused_until.unwrap_or(Instant::NEVER)
+    }
+
+    pub fn issue_permits(&mut self, io: &mut Io) {
+        self.paused_until.take_if(|until| *until <= io.now);
+        while !self.waiting.is_empty()
+            && self.has_room(io.now)
             && let Some((id, claim)) = self.waiting.pop_first()
         {
             let is_granted = io.now <= claim.until;
@@ -117,9 +127,9 @@ impl BulkLimiter {
         }
     }
 
-    fn has_room(&self, now: Instant, is_overloaded: bool) -> bool {
+    fn has_room(&self, now: Instant) -> bool {
         let out = self.granted.values().filter(|claim| now < claim.until + GRACE);
         let taken: usize = out.map(|claim| claim.cost.min(WIDEST / 2)).sum();
-        now >= self.paused_until && (taken == 0 || taken < self.width && !is_overloaded)
+        self.paused_until.is_none() && taken < self.width.max(1)
     }
 }

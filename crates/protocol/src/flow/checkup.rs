@@ -29,7 +29,7 @@ const DAZED_FOR: Duration = Duration::from_secs(2);
 const FEWEST_PEERS: usize = 2;
 /// Older symptoms of a peer may be from before a trouble that it shares.
 const COMPARED_FOR: Duration = Duration::from_secs(3);
-/// A node that uses this much of a core is late through its own work, which is the load shedder's business.
+/// A node that uses this much of a core is late through its own work, which its window deals with.
 const BUSY_SHARE: f32 = 0.6;
 /// Nobody asks a slow peer, so its packets are rare, and what they say has to be believed for a while.
 const BELIEVED_FOR: Duration = Duration::from_secs(10);

@@ -53,9 +53,7 @@ impl Node {
             Message::SequencerSilent(run) => self.succession.on_silence_reported(cx, run),
             Message::Overdue => self.on_overdue(from.peer),
             Message::DoneBelow(at) => self.watchdog.on_done_below(&cx.io, server, from.peer, at),
-            Message::PermitReturned(id) => {
-                cx.flow.bulk_limiter.on_permit_returned(&mut cx.io, &cx.flow.load_shedder, id)
-            }
+            Message::PermitReturned(id) => cx.flow.bulk_limiter.on_permit_returned(&mut cx.io, id),
 
             Message::Probe(probe) => ring.on_probe(cx, probe),
             Message::ProbeReply(reply) => ring.on_probe_reply(cx, reply),
@@ -178,21 +176,16 @@ impl Node {
 
     fn serve(&mut self, caller: Caller, segment: &ViewRef, request: Request) {
         let Self { cx, server, .. } = self;
-        let is_overloaded = cx.flow.load_shedder.is_far_behind();
+        let is_overloaded = cx.flow.window.is_far_behind();
         match server.serve(&mut cx.io, caller, segment, request, is_overloaded) {
             None => {}
             Some(PassedOn::SharePage(read)) => self.share_page(caller, read),
             Some(PassedOn::Establish { ranges, failures }) => {
                 self.add_fenced_reader(caller, segment, ranges, failures)
             }
-            Some(PassedOn::Permit { id, cost, stay }) => cx.flow.bulk_limiter.on_permit_wanted(
-                &mut cx.io,
-                &cx.flow.load_shedder,
-                caller,
-                id,
-                cost,
-                stay,
-            ),
+            Some(PassedOn::Permit { id, cost, stay }) => {
+                cx.flow.bulk_limiter.on_permit_wanted(&mut cx.io, caller, id, cost, stay)
+            }
             Some(PassedOn::Pull(cursor)) => {
                 let Some(replica) = server.replicas.get(&segment.key) else { return };
                 let reply = self.maintenance.on_pull(&mut cx.io, replica, caller.peer.id, &cursor);

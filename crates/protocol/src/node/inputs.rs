@@ -15,7 +15,7 @@ use crate::wire::{Message, Packet};
 impl Node {
     pub fn receive(&mut self, now: Instant, packet: Packet) {
         self.cx.io.now = now;
-        self.cx.flow.load_shedder.note_input(now);
+        self.cx.flow.lag_meter.note_inputs(packet.messages.len());
         self.unpack(packet, None);
     }
 
@@ -52,7 +52,7 @@ impl Node {
 
     pub fn submit(&mut self, now: Instant, request: RequestId, transaction: Transaction, timeout: Duration) {
         self.cx.io.now = now;
-        self.cx.flow.load_shedder.note_input(now);
+        self.cx.flow.lag_meter.note_inputs(1);
         self.admission_queue.submit(&mut self.cx, request, transaction, timeout, &mut self.answers);
     }
 
@@ -60,7 +60,7 @@ impl Node {
     /// just before, which shows that it does not lie in the future.
     pub fn compact(&mut self, now: Instant, request: RequestId, at: Timestamp, timeout: Duration) {
         self.cx.io.now = now;
-        self.cx.flow.stall_breaker.begin(now, request);
+        self.cx.flow.open_requests.begin(now, request);
         let compaction = Compaction::begin(&mut self.cx, request, at, now + timeout);
         self.tasks.spawn(Task::Compaction(compaction));
     }
@@ -105,6 +105,11 @@ impl Node {
         if is_alone && self.cx.io.disk.is_synced(self.started) {
             self.next_tick = now;
         }
+    }
+
+    /// Says that the driver had nothing to do, and chose to let input gather until then. That does not count as lag.
+    pub fn note_rest(&mut self, until: Instant) {
+        self.cx.flow.lag_meter.note_rest(until);
     }
 
     /// Says what the wall clock shows now. It may show anything: this moves no timestamp.

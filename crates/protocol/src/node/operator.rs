@@ -57,7 +57,7 @@ impl Node {
 
     /// Whether it could vanish now without leaving a request unanswered or a commit for others to finish.
     pub fn is_idle(&self) -> bool {
-        self.cx.flow.stall_breaker.len() == 0 && self.finishing.is_empty()
+        self.cx.flow.open_requests.len() == 0 && self.finishing.is_empty()
     }
 
     /// Copies that are under way go on at the new rate.

@@ -30,8 +30,7 @@ impl Node {
         ring.probe_seeds_while_new(cx, &self.unconfirmed_seeds);
         self.relays.tick(cx, ring);
         cx.io.copy_pace.tick(cx.io.tuning.probe_interval);
-        cx.flow.stall_breaker.tick(cx.io.now);
-        cx.flow.bulk_limiter.tick(&mut cx.io, &cx.flow.load_shedder);
+        cx.flow.tick(&mut cx.io);
         cx.peers.views.forget_old_lookups(cx.io.now);
         cx.peers.wide_pages.report(&mut cx.io, &mut cx.peers.views);
         server.participant.forget_stale_readers(&mut cx.io);

@@ -16,7 +16,7 @@ impl Node {
     /// Ends a turn: runs whatever is due, and appends what the driver must do.
     pub fn take_outputs(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         self.cx.io.now = now;
-        self.cx.flow.load_shedder.end_turn(now);
+        self.cx.flow.begin_turn(&mut self.cx.io, &self.cx.peers.detector);
         // The tick, the expiry of fences and admission only make work runnable, so they come first.
         if self.next_tick <= now {
             self.tick();
@@ -49,6 +49,8 @@ impl Node {
         outputs.append(&mut self.shared_by_feeds.answers);
         outputs.extend(self.cx.io.transitions.drain(..).map(Output::Transition));
         outputs.append(&mut self.notices);
+        let next_wake = self.next_wake();
+        self.cx.flow.lag_meter.end_turn(now, next_wake);
     }
 
     /// Calls that are waiting for a peer which has just become doubtful need not wait until it is overdue.
@@ -99,7 +101,6 @@ impl Node {
     fn take_answers(&mut self, outputs: &mut Vec<Output>) {
         let cx = &mut self.cx;
         for Ended { request, result, trace } in self.answers.drain(..) {
-            cx.flow.stall_breaker.end(request);
             cx.io.count(match result {
                 Ok(_) => Event::RequestAnswered,
                 Err(Refusal::Overloaded) => Event::RequestShed,
@@ -117,7 +118,8 @@ impl Node {
             .min(self.server.participant.stamp_queries.next_due())
             .min(self.ring.inquiries.next_due())
             .min(self.ring.alerts.next_due())
-            .min(self.admission_queue.next_due(&self.cx.io))
+            .min(self.admission_queue.next_due(&self.cx))
+            .min(self.cx.flow.next_due())
             .min(self.cx.io.disk.sync_due())
             .min(self.cx.io.outbox.next_due());
         own.min(self.tasks.next_wake()).min(self.server.participant.next_fence_expiry())
@@ -142,6 +144,7 @@ impl Node {
         let Some(task) = self.tasks.get_mut(id) else { return };
         cx.io.running = RunningTask { task: id, delivery, wake: Instant::NEVER };
         let mut finishers = Vec::new();
+        let answered = self.answers.len();
         let polled = match task {
             Task::Fetch(fetch) => fetch.advance(cx, &mut self.answers),
             Task::ClientRequest(client_request) => {
@@ -166,6 +169,7 @@ impl Node {
                 Poll::Pending
             }
         };
+        self.answers[answered..].iter().for_each(|ended| self.cx.flow.open_requests.end(ended.request));
         match polled {
             Poll::Ready(()) => {
                 self.tasks.end(id);

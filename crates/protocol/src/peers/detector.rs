@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::doubt::Doubt;
 use super::silences::Silences;
 use crate::types::{Incarnation, Instant, NodeId, Peer, Sender, Timestamp};
-use crate::wire::{Health, Member, Shed};
+use crate::wire::{Health, Member};
 
 /// Silence is counted in probes and not in time, so that a node which was paused does not suspect everyone else.
 const MISSED_PROBES: u32 = 3;
@@ -115,7 +115,7 @@ impl Detector {
         peer.health = health;
         peer.silences.note_packet(now);
         self.silences.note_packet(now);
-        if health.shed > Shed(0) {
+        if health.is_overloaded() {
             self.overloads_until = now + LATE_FOR;
         }
         if peer.clock.0 != from.incarnation || peer.clock.1 < clock {
@@ -353,7 +353,7 @@ impl Detector {
     pub fn timeout(&self, now: Instant, node: NodeId) -> Duration {
         let peak = self.round_trip(node).map_or(self.slow_round_trip, |round_trip| round_trip.peak);
         // Asking more replicas only adds to an overload.
-        (peak * 3 / 2 + LEAST_TIMEOUT) * if self.knows_of_overload(now) { 3 } else { 1 }
+        (peak * 3 / 2 + LEAST_TIMEOUT) * if self.health_of(now, node).is_overloaded() { 3 } else { 1 }
     }
 
     /// The part of the peer's timeout that allows for queueing, as opposed to distance.

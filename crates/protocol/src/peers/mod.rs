@@ -8,5 +8,6 @@ mod silences;
 mod view_cache;
 mod wide_pages;
 
+pub(crate) use detector::Detector;
 pub(crate) use knowledge::Peers;
 pub(crate) use view_cache::Tile;

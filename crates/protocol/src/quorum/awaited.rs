@@ -3,7 +3,7 @@
 use super::context::Context;
 use crate::types::trace::{Delay, Resend, Wait};
 use crate::types::{Instant, Peer};
-use crate::wire::{Request, Shed};
+use crate::wire::Request;
 
 /// A wait that is shorter than this part of the time after which requests are traced explains nothing.
 const NEGLIGIBLE: u32 = 16;
@@ -47,7 +47,7 @@ impl AwaitedReply {
         let detector = &cx.peers.detector;
         let is_local = node == cx.io.me.peer.id;
         let health = cx.health_of(node);
-        if health.shed > Shed(0) {
+        if health.is_overloaded() {
             return Delay::PeerOverloaded;
         }
         let is_prompt = |asked_at| !is_local && now - asked_at <= detector.timeout(now, node);

@@ -13,7 +13,7 @@ use super::context::Context;
 use crate::io::Io;
 use crate::types::trace::Resend;
 use crate::types::{Event, Instant, Key, Peer, Sender};
-use crate::wire::{CallId, Message, Reply, Request, Shed, View, ViewRef};
+use crate::wire::{CallId, Message, Reply, Request, View, ViewRef};
 
 const FIRST_REPEAT: Duration = Duration::from_millis(250);
 const SLOWEST_REPEAT: Duration = Duration::from_secs(1);
@@ -67,8 +67,6 @@ pub(crate) struct Call {
     pub(super) next_check: Instant,
     /// Whether reply times still say something about the network.
     measures_round_trips: bool,
-    /// Whether the time that its majority takes has yet to be reported to the concurrency limit.
-    measures_queues: bool,
     /// Whether it has started a lookup, because the members may all have been replaced.
     doubts_view: bool,
     is_superseded: bool,
@@ -124,7 +122,6 @@ impl Call {
     ) -> Self {
         let mut call = Self::unsent(&mut cx.io, view, key, targets);
         call.measures_round_trips = true;
-        call.measures_queues = true;
         let first = call.targets.iter().take(count).map(|target| target.peer.id);
         call.allowance =
             first.map(|node| cx.peers.detector.queueing_allowance(cx.io.now, node)).max().unwrap_or_default();
@@ -162,7 +159,6 @@ impl Call {
         self.repeat_after = self.repeat_after.max(timeout);
         self.next_check = Instant::NEVER;
         self.measures_round_trips = false;
-        self.measures_queues = false;
         self
     }
 
@@ -194,7 +190,6 @@ impl Call {
             doubts_seen: None,
             next_check: Instant::NEVER,
             measures_round_trips: false,
-            measures_queues: false,
             doubts_view: false,
             is_superseded: false,
             has_hedged_early: false,
@@ -277,13 +272,7 @@ impl Call {
             return Poll::Pending;
         }
         if count >= self.view.majority() {
-            cx.flow.stall_breaker.note_majority(&self.view);
-        }
-        if std::mem::take(&mut self.measures_queues) {
-            let distances = self.answers().map(|answered| cx.peers.detector.distance(answered.from.peer.id));
-            let distance = distances.max().unwrap_or_default();
-            let is_overloaded = cx.knows_of_overload();
-            cx.flow.concurrency_limit.note_round(self.began, distance, cx.io.now, is_overloaded);
+            cx.flow.open_requests.note_majority(&self.view);
         }
         Poll::Ready(Ok(()))
     }
@@ -390,7 +379,7 @@ impl Call {
         cx.io.wake_at(self.next_resend);
     }
 
-    /// Tells the failure detector who is overdue, and the stall breaker if that leaves no majority.
+    /// Tells the failure detector who is overdue, and admission control if that leaves no majority.
     fn report_silent_members(&self, cx: &mut Context) {
         for peer in self.awaited() {
             // If this node's own reply is late, it is waiting for a writer. That is no reason to avoid this node.
@@ -404,7 +393,7 @@ impl Call {
             State::InReserve | State::Answered(_) => false,
         };
         if self.targets.iter().filter(is_missing).count() > self.view.slack() {
-            cx.flow.stall_breaker.note_stall(cx.io.now, &self.view);
+            cx.flow.open_requests.note_stall(cx.io.now, &self.view);
         }
     }
 
@@ -455,7 +444,7 @@ impl Call {
             // An overloaded member has most likely just not got to the request, and repeats would add to its queue.
             let is_due = match state {
                 State::Answered(_) => false,
-                State::Asked if cx.health_of(peer.id).shed > Shed(0) => cx.io.rng.u8(..4) == 0,
+                State::Asked if cx.health_of(peer.id).is_overloaded() => cx.io.rng.u8(..4) == 0,
                 _ => true,
             };
             if is_due {

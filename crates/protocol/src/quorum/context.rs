@@ -4,12 +4,14 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use smallvec::SmallVec;
+
 use crate::flow::Flow;
 use crate::io::Io;
 use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
 use crate::types::{Direction, Key, KeyRange, NodeId, Transaction};
-use crate::wire::{Health, Member, Shed, View};
+use crate::wire::{Health, Member, View};
 
 pub(crate) struct Context {
     pub io: Io,
@@ -27,15 +29,17 @@ impl Context {
     pub fn health(&self) -> Health {
         Health {
             is_stopping: self.flow.is_stopping,
-            shed: self.flow.load_shedder.shed(),
+            pressure: self.flow.window.pressure(),
             has_slow_disk: self.io.disk.is_slow(self.io.now),
             is_slow: self.flow.checkup.ailment().is_some(),
         }
     }
 
-    /// Whether this node, or one that it has lately heard from, has more work than it can do.
-    pub fn knows_of_overload(&self) -> bool {
-        self.flow.load_shedder.shed() > Shed(0) || self.peers.detector.knows_of_overload(self.io.now)
+    /// Whether this node or a member of `view` has more work than it can do. Extra messages would then do more harm than good.
+    pub fn is_overloaded(&self, view: &View) -> bool {
+        self.health().is_overloaded()
+            || self.peers.detector.knows_of_overload(self.io.now)
+                && view.peers().any(|peer| self.health_of(peer.id).is_overloaded())
     }
 
     pub fn health_of(&self, node: NodeId) -> Health {
@@ -57,6 +61,8 @@ impl Context {
     pub fn nearest_first<'a>(&self, view: &'a View, rotation: usize) -> Vec<&'a Member> {
         let size = view.members.len();
         let mut members: Vec<&Member> = (0..size).map(|arc| &view.members[(arc + rotation) % size]).collect();
+        let in_progress = self.flow.open_requests.in_segment(&view.range.start).max(1) as f32;
+        let bearable = 2.0 - (rotation % 64) as f32 / 32.0;
         members.sort_by_cached_key(|member| {
             let node = member.peer.id;
             let is_other = node != self.io.me.peer.id;
@@ -65,7 +71,17 @@ impl Context {
                 member,
                 member.location.site == self.io.location.site,
             );
-            (self.peers.detector.is_doubtful(node), self.health_of(node), is_other, distance)
+            let Health { is_stopping, has_slow_disk, is_slow, pressure } = self.health_of(node);
+            let is_spared = in_progress > bearable * pressure.window();
+            (
+                self.peers.detector.is_doubtful(node),
+                is_stopping,
+                has_slow_disk,
+                is_slow,
+                is_spared,
+                is_other,
+                distance,
+            )
         });
         let is_up_to_date = |member: &&Member| {
             member.thin.is_none() && !self.peers.detector.is_on_probation(self.io.now, member.peer.id)
@@ -96,32 +112,30 @@ impl Context {
         }
     }
 
-    /// Draws whether load shedding refuses a new request for this transaction. A segment counts as overloaded only as
-    /// far as its least loaded majority is.
-    pub fn sheds(&mut self, transaction: &Transaction) -> bool {
-        if !self.knows_of_overload() {
-            return false;
+    /// How many requests this node may have in progress in the segment, which is only as overloaded as its least loaded
+    /// majority.
+    pub fn window_of(&self, view: &View) -> f32 {
+        let own = self.flow.window.for_own_clients();
+        if !self.peers.detector.knows_of_overload(self.io.now) {
+            return own;
         }
-        let shed_of = |view: &View| {
-            let mut sheds: Vec<Shed> = view.peers().map(|peer| self.health_of(peer.id).shed).collect();
-            *sheds.select_nth_unstable(view.majority() - 1).1
-        };
-        let worst = self
-            .ranges_asked(transaction)
-            .into_iter()
-            .filter_map(|range| self.peers.views.views_in(&range).map(shed_of).max())
-            .fold(self.flow.load_shedder.shed(), Shed::max);
-        Shed(self.io.rng.u8(..)) < worst
+        let mut members: SmallVec<[_; 5]> =
+            view.peers().map(|peer| self.health_of(peer.id).pressure).collect();
+        members.select_nth_unstable(view.majority() - 1).1.window().min(own)
     }
 
-    /// Whether the stall breaker refuses a new request for this transaction, because enough others are stuck already.
-    pub fn waits_for_stalled_segment(&self, transaction: &Transaction) -> bool {
-        let stall_breaker = &self.flow.stall_breaker;
-        stall_breaker.has_too_many_stuck()
+    /// The cached view at the front of each range in the transaction.
+    pub fn views_asked_first(&self, transaction: &Transaction) -> impl Iterator<Item = &View> {
+        transaction.fronts().filter_map(|key| self.peers.views.view_at(&key).map(|view| &**view))
+    }
+
+    pub fn needs_stalled_segment(&self, transaction: &Transaction) -> bool {
+        let open_requests = &self.flow.open_requests;
+        open_requests.has_too_many_stuck()
             && self
                 .ranges_asked(transaction)
                 .into_iter()
-                .any(|range| self.peers.views.views_in(&range).any(|view| stall_breaker.is_stalled(view)))
+                .any(|range| self.peers.views.views_in(&range).any(|view| open_requests.is_stalled(view)))
     }
 
     /// Roughly where a transaction will ask. A page that needs no snapshot of its whole range asks only where it begins.

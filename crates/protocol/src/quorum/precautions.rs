@@ -13,7 +13,7 @@ impl Call {
             if matches!(state, State::Asked)
                 && *peer != cx.io.me.peer
                 && is_unreliable(cx, *peer)
-                && !cx.knows_of_overload()
+                && !cx.is_overloaded(self.view())
                 && self.has_trusted_reserve(cx)
             {
                 self.ask_reserve(cx);
@@ -44,7 +44,7 @@ impl Call {
             let is_worth_a_try = if cx.peers.detector.is_doubtful(peer.id) {
                 cx.peers.detector.take_try(cx.io.now, peer.id)
             } else {
-                cx.peers.detector.is_clearly_nearer(peer.id, farthest) && !cx.knows_of_overload()
+                cx.peers.detector.is_clearly_nearer(peer.id, farthest) && !cx.is_overloaded(self.view())
             };
             if is_worth_a_try {
                 self.ask(cx, index);

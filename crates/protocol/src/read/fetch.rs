@@ -158,7 +158,7 @@ impl Fetch {
         // A distant member that has to ask the sequencer takes two long trips, so even a slow one nearby may be sooner.
         let has_slow_member = || view.peers().any(|peer| cx.health_of(peer.id).is_slow);
         let asks_all =
-            cx.peers.views.heat_at(&self.key).is_some() && has_slow_member() && !cx.knows_of_overload();
+            cx.peers.views.heat_at(&self.key).is_some() && has_slow_member() && !cx.is_overloaded(&view);
         let count = if asks_all { view.members.len() } else { majority };
         Poll::Ready((Call::hedged(cx, &view, &self.key, targets, count), at))
     }

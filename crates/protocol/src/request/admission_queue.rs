@@ -1,22 +1,30 @@
-//! Admits clients' requests, has them wait a moment, or refuses them before anything is spent on them.
+//! Admits a client's request once each of its segments has room in its window, or refuses it before anything is spent
+//! on it.
 //!
-//! Waiting helps with a burst, and with a client that keeps a fixed number of requests open. But once a request has
-//! waited in vain, the ring is offered more than it will ever catch up on, and waiting would only make every answer
-//! late.
+//! Each segment has a queue of its own, so a request never waits for a segment that it does not need. The newest request
+//! in a queue goes first. After a burst all get their turn anyway, and under lasting overload those that are served have
+//! hardly waited.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
 
 use super::client_request::ClientRequest;
-use crate::io::{Io, RequestId};
+use super::permit::Permit;
+use crate::flow::Segments;
+use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::Fetch;
 use crate::types::trace::Stage;
-use crate::types::{Instant, RefusalReason, Transaction};
+use crate::types::{Instant, Key, RefusalReason, Transaction};
 
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
-/// For this long after a request has waited in vain, any that finds no room is refused at once.
-const FLOOD_LASTS: Duration = Duration::from_secs(3);
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// Once a request has waited in vain, its segment is offered more than it will catch up on. For a while, others then
+/// wait only long enough to keep the window full.
+const WAIT_IN_A_FLOOD: Duration = Duration::from_millis(15);
+const FLOOD_LASTS: Duration = Duration::from_millis(200);
+/// A node's only request is not the cause of any overload. It is never refused, and goes ahead after this long.
+const LONE_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 struct Arrival {
@@ -24,7 +32,11 @@ struct Arrival {
     transaction: Transaction,
     arrived: Instant,
     deadline: Instant,
-    waits_until: Instant,
+    /// What it was last left waiting for.
+    waited_for: Stage,
+    /// Drawn between 0 and 1. It has room while this and the requests in progress are together below the window, so a
+    /// window of a quarter admits one request in four.
+    draw: f32,
 }
 
 /// The requests that have ended in this turn.
@@ -39,18 +51,23 @@ pub(crate) struct Admitted {
 
 #[derive(Debug, Default)]
 pub(crate) struct AdmissionQueue {
+    /// Those that have come in this turn, or while the clock was behind.
+    arrivals: Vec<Arrival>,
+    /// By the first key of the segment that had no room.
+    queues: BTreeMap<Key, Queue>,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    /// The oldest is first.
     waiting: VecDeque<Arrival>,
     flooded_until: Instant,
-    /// When requests were last left waiting, and for what.
-    last_held: Option<(Instant, Stage)>,
 }
 
 impl AdmissionQueue {
-    pub fn next_due(&self, io: &Io) -> Instant {
-        if io.clock.may_be_behind(io.now) {
-            return self.waiting.iter().map(|arrival| arrival.deadline).min().unwrap_or(Instant::NEVER);
-        }
-        self.waiting.front().map_or(Instant::NEVER, |first| first.waits_until)
+    pub fn next_due(&self, cx: &Context) -> Instant {
+        let oldest = self.queues.values().map(|queue| queue.next_due(cx));
+        oldest.chain(self.arrivals.iter().map(|arrival| arrival.deadline)).min().unwrap_or(Instant::NEVER)
     }
 
     pub fn submit(
@@ -61,103 +78,162 @@ impl AdmissionQueue {
         timeout: Duration,
         answers: &mut Answers,
     ) {
-        cx.flow.stall_breaker.begin(cx.io.now, request);
-        if cx.flow.stall_breaker.len() - answers.len() > cx.io.tuning.max_requests {
-            return refuse(&mut cx.io, request, Queued::NOT_AT_ALL, RefusalReason::MaxRequests, answers);
+        let now = cx.io.now;
+        // Multiples of the golden ratio are spread more evenly than random numbers.
+        let draw = (request.0 as f64 * GOLDEN_RATIO).fract() as f32;
+        let arrival = Arrival {
+            request,
+            transaction,
+            arrived: now,
+            deadline: now + timeout,
+            waited_for: Stage::NodeBusy,
+            draw,
+        };
+        cx.flow.open_requests.begin(now, request);
+        if cx.flow.open_requests.len() > cx.io.tuning.max_requests {
+            // Those that wait for a full window must not crowd out the requests for other segments.
+            let longest =
+                self.queues.values_mut().map(|queue| &mut queue.waiting).max_by_key(|waiting| waiting.len());
+            let Some(oldest) = longest.and_then(VecDeque::pop_front) else {
+                return arrival.refuse(cx, RefusalReason::MaxRequests, answers);
+            };
+            oldest.refuse(cx, RefusalReason::WindowFull, answers);
         }
-        let deadline = cx.io.now + timeout;
-        let waits_until = cx.io.now + LONGEST_WAIT.min(timeout);
-        self.waiting.push_back(Arrival { request, transaction, arrived: cx.io.now, deadline, waits_until });
+        self.arrivals.push(arrival);
     }
 
     /// Admits the requests for which there is room, and refuses those that cannot wait for it.
     pub fn admit(&mut self, cx: &mut Context, is_stopping: bool, answers: &mut Answers) -> Admitted {
         let mut admitted = Admitted::default();
+        let now = cx.io.now;
         // With a clock that is behind, a read would get an old revision, and the managers would refuse a commit as
         // too late.
-        if cx.io.clock.may_be_behind(cx.io.now) {
-            self.last_held = Some((cx.io.now, Stage::Clock));
-            self.refuse_expired(&mut cx.io, answers);
+        if cx.io.clock.may_be_behind(now) {
+            self.arrivals
+                .extend(std::mem::take(&mut self.queues).into_values().flat_map(|queue| queue.waiting));
+            self.arrivals.iter_mut().for_each(|arrival| arrival.waited_for = Stage::Clock);
+            for expired in self.arrivals.extract_if(.., |arrival| arrival.deadline <= now) {
+                expired.refuse(cx, RefusalReason::Deadline, answers);
+            }
             return admitted;
         }
-        while let Some(first) = self.waiting.front() {
-            let open = cx.flow.stall_breaker.len() - answers.len() - self.waiting.len();
-            let has_room = cx
-                .flow
-                .concurrency_limit
-                .admits(cx.io.now, open.saturating_sub(cx.flow.stall_breaker.stuck()));
-            let is_flooded = cx.io.now < self.flooded_until;
-            let may_wait = cx.io.now < first.waits_until && !is_flooded;
-            if !has_room && may_wait {
-                self.last_held = Some((cx.io.now, Stage::AdmissionQueue));
-                break;
-            }
-            let Some(arrival) = self.waiting.pop_front() else { break };
-            let request = arrival.request;
-            let queued = self.queued(cx.io.now, &arrival);
-            if !has_room {
-                if !is_flooded {
-                    self.flooded_until = cx.io.now + FLOOD_LASTS;
+        for mut arrival in self.arrivals.drain(..) {
+            if is_stopping {
+                arrival.refuse(cx, RefusalReason::Stopping, answers);
+            } else if cx.needs_stalled_segment(&arrival.transaction) {
+                arrival.refuse(cx, RefusalReason::StalledSegment, answers);
+            } else if let Some(permit) = Permit::for_bulk(&mut cx.io, &arrival.transaction, arrival.deadline)
+            {
+                admitted.add_bulk(cx, arrival, permit, answers);
+            } else {
+                match arrival.find_room(cx) {
+                    Ok(segments) => admitted.add(cx, arrival, segments),
+                    // A queue looks only at its oldest request's deadline.
+                    Err(_) if arrival.deadline < now + LONGEST_WAIT => {
+                        arrival.refuse(cx, RefusalReason::WindowFull, answers)
+                    }
+                    Err(full) => {
+                        arrival.waited_for = Stage::AdmissionQueue;
+                        self.queues.entry(full).or_default().waiting.push_back(arrival);
+                    }
                 }
-                refuse(&mut cx.io, request, queued, RefusalReason::ConcurrencyLimit, answers);
-            } else if is_stopping {
-                refuse(&mut cx.io, request, queued, RefusalReason::Stopping, answers);
-            } else if let Err(reason) = admitted.add(cx, arrival, queued, open == 0) {
-                refuse(&mut cx.io, request, queued, reason, answers);
             }
         }
+        self.queues.retain(|_, queue| {
+            queue.serve(cx, &mut admitted, answers);
+            !queue.waiting.is_empty() || now < queue.flooded_until
+        });
         Fetch::coalesce(&mut cx.io, &mut admitted.fetches);
         admitted
     }
+}
 
-    /// A request that was never left waiting has only waited for the end of the turn in which it came.
-    fn queued(&self, now: Instant, arrival: &Arrival) -> Queued {
-        let stage = match self.last_held {
-            Some((at, stage)) if at >= arrival.arrived => stage,
-            _ => Stage::NodeBusy,
-        };
-        Queued { stage, time: now - arrival.arrived }
+impl Arrival {
+    /// Returns its segments if all of them have room, and otherwise one that has none.
+    fn find_room(&self, cx: &Context) -> Result<Segments, Key> {
+        let mut segments = Segments::new();
+        for view in cx.views_asked_first(&self.transaction) {
+            let segment = &view.range.start;
+            if cx.flow.open_requests.in_segment(segment) as f32 + self.draw >= cx.window_of(view) {
+                return Err(segment.clone());
+            }
+            if !segments.contains(segment) {
+                segments.push(segment.clone());
+            }
+        }
+        Ok(segments)
     }
 
-    fn refuse_expired(&mut self, io: &mut Io, answers: &mut Answers) {
-        for arrival in std::mem::take(&mut self.waiting) {
-            if arrival.deadline <= io.now {
-                let queued = self.queued(io.now, &arrival);
-                refuse(io, arrival.request, queued, RefusalReason::Deadline, answers);
+    fn queued(&self, now: Instant) -> Queued {
+        Queued { stage: self.waited_for, time: now - self.arrived }
+    }
+
+    fn refuse(self, cx: &mut Context, reason: RefusalReason, answers: &mut Answers) {
+        let queued = self.queued(cx.io.now);
+        cx.flow.open_requests.end(self.request);
+        answers.push(Tracer::refuse_queued(&mut cx.io, self.request, queued, reason));
+    }
+}
+
+impl Queue {
+    /// When the oldest request has waited long enough.
+    fn next_due(&self, cx: &Context) -> Instant {
+        let wait = if is_alone(cx) {
+            LONE_WAIT
+        } else if cx.io.now < self.flooded_until {
+            WAIT_IN_A_FLOOD
+        } else {
+            LONGEST_WAIT
+        };
+        self.waiting.front().map_or(Instant::NEVER, |oldest| oldest.deadline.min(oldest.arrived + wait))
+    }
+
+    fn serve(&mut self, cx: &mut Context, admitted: &mut Admitted, answers: &mut Answers) {
+        while let Some(Ok(segments)) = self.waiting.back().map(|newest| newest.find_room(cx))
+            && let Some(newest) = self.waiting.pop_back()
+        {
+            admitted.add(cx, newest, segments);
+        }
+        while self.next_due(cx) <= cx.io.now
+            && let Some(oldest) = self.waiting.pop_front()
+        {
+            if is_alone(cx) && cx.io.now >= oldest.arrived + LONE_WAIT {
+                admitted.add(cx, oldest, Segments::new());
             } else {
-                self.waiting.push_back(arrival);
+                self.flooded_until = cx.io.now + FLOOD_LASTS;
+                oldest.refuse(cx, RefusalReason::WindowFull, answers);
             }
         }
     }
 }
 
 impl Admitted {
-    /// Decides on a request for which the concurrency limit has room.
-    fn add(
-        &mut self,
-        cx: &mut Context,
-        arrival: Arrival,
-        queued: Queued,
-        is_alone: bool,
-    ) -> Result<(), RefusalReason> {
-        let Arrival { request, transaction, deadline, .. } = arrival;
-        if cx.waits_for_stalled_segment(&transaction) {
-            return Err(RefusalReason::StalledSegment);
-        }
-        match Fetch::of(cx.io.now, request, &transaction, deadline, queued) {
-            None => {
-                let admitted = ClientRequest::admit(cx, request, transaction, deadline, queued, is_alone)?;
-                self.client_requests.push(Box::new(admitted));
-            }
-            Some(_) if !is_alone && cx.sheds(&transaction) => {
-                return Err(RefusalReason::LoadShedding);
-            }
+    fn add(&mut self, cx: &mut Context, arrival: Arrival, segments: Segments) {
+        cx.flow.open_requests.enter(arrival.request, segments);
+        let (now, queued) = (cx.io.now, arrival.queued(cx.io.now));
+        match Fetch::of(now, arrival.request, &arrival.transaction, arrival.deadline, queued) {
             Some(fetch) => self.fetches.push(fetch),
+            None => self.add_client_request(now, arrival, None),
         }
-        Ok(())
+    }
+
+    /// A bulk write takes no place in a window. It waits for its permit instead.
+    fn add_bulk(&mut self, cx: &mut Context, arrival: Arrival, permit: Permit, answers: &mut Answers) {
+        if cx.flow.open_requests.reserve_bulk(arrival.request, permit.cost) {
+            self.add_client_request(cx.io.now, arrival, Some(permit));
+        } else {
+            arrival.refuse(cx, RefusalReason::BulkMemory, answers);
+        }
+    }
+
+    fn add_client_request(&mut self, now: Instant, arrival: Arrival, permit: Option<Permit>) {
+        let queued = arrival.queued(now);
+        let Arrival { request, transaction, deadline, .. } = arrival;
+        let admitted = ClientRequest::for_client(now, request, transaction, deadline, queued, permit);
+        self.client_requests.push(Box::new(admitted));
     }
 }
 
-fn refuse(io: &mut Io, request: RequestId, queued: Queued, reason: RefusalReason, answers: &mut Answers) {
-    answers.push(Tracer::refuse_queued(io, request, queued, reason));
+fn is_alone(cx: &Context) -> bool {
+    cx.flow.open_requests.len() == 1
 }

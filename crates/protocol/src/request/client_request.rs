@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use super::permit::Permit;
 use super::planner::{Effects, Plan, Planner, blind_effects};
-use super::shed_gate::ShedGate;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Audience, Consistency, Findings, Reading, SharedPageCall, only_page};
@@ -21,7 +20,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 enum Stage {
-    Admitting(ShedGate),
+    Starting,
     Sharing(SharedPageCall),
     Evaluating,
     SyncingClock(Reading),
@@ -76,28 +75,19 @@ pub(crate) struct ClientRequest {
 }
 
 impl ClientRequest {
-    pub fn admit(
-        cx: &mut Context,
+    pub(super) fn for_client(
+        now: Instant,
         request: RequestId,
         transaction: Transaction,
         deadline: Instant,
         queued: Queued,
-        is_alone: bool,
-    ) -> Result<Self, RefusalReason> {
-        let permit = Permit::for_bulk(&mut cx.io, &transaction, deadline);
-        if let Some(permit) = &permit
-            && !cx.flow.stall_breaker.reserve_bulk(request, permit.cost)
-        {
-            return Err(RefusalReason::BulkMemory);
-        }
-        // Under overload, a node's only request waits where others are refused, since its client is not the cause.
-        // So does a bulk write, which is costly to send again.
-        let stage = Stage::Admitting(ShedGate::new(is_alone || permit.is_some()));
-        Ok(Self {
+        permit: Option<Permit>,
+    ) -> Self {
+        Self {
             permit,
             queued,
-            ..Self::new(cx.io.now, request, transaction, Audience::OneClient, deadline, stage)
-        })
+            ..Self::new(now, request, transaction, Audience::OneClient, deadline, Stage::Starting)
+        }
     }
 
     /// A read that other nodes have admitted already. Its answer goes to them, so it needs no id.
@@ -170,7 +160,7 @@ impl ClientRequest {
 
     fn waits_in(&self) -> trace::Stage {
         match &self.stage {
-            Stage::Admitting(_) => trace::Stage::ShedWait,
+            Stage::Starting => trace::Stage::NodeBusy,
             Stage::Sharing(_) => trace::Stage::SharedPage,
             Stage::Evaluating if self.permit.as_ref().is_some_and(Permit::is_awaited) => trace::Stage::Permit,
             Stage::Evaluating => trace::Stage::ViewLookup,
@@ -199,12 +189,9 @@ impl ClientRequest {
 
     fn poll_stage(&mut self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> Poll<Next> {
         Poll::Ready(match &mut self.stage {
-            Stage::Admitting(gate) => match ready!(gate.poll(cx, &self.transaction)) {
-                Ok(()) => Next::To(
-                    SharedPageCall::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing),
-                ),
-                Err(reason) => Next::End(Ending::Refuse(reason)),
-            },
+            Stage::Starting => Next::To(
+                SharedPageCall::begin(cx, &self.transaction).map_or(Stage::Evaluating, Stage::Sharing),
+            ),
             Stage::Sharing(call) => match ready!(call.advance(cx)) {
                 Some(answer) => Next::End(Ending::Answer(answer)),
                 None => Next::To(Stage::Evaluating),
@@ -258,8 +245,7 @@ impl ClientRequest {
             }
             Stage::BackingOff(until) => {
                 ready!(cx.io.sleep_until(*until));
-                // Another attempt costs as much as a new request, so it may be shed like one.
-                Next::To(Stage::Admitting(ShedGate::new(true)))
+                Next::To(Stage::Starting)
             }
         })
     }
@@ -392,7 +378,6 @@ impl ClientRequest {
     /// At the deadline: lets go of whatever the present stage holds.
     fn give_up(&self, cx: &mut Context, finishers: &mut Vec<Finisher>) -> RefusalReason {
         match &self.stage {
-            Stage::Admitting(gate) if gate.has_shed() => RefusalReason::LoadShedding,
             Stage::Evaluating if self.permit.as_ref().is_some_and(Permit::is_queued) => {
                 RefusalReason::BulkQueue
             }

@@ -7,7 +7,6 @@ mod evaluate;
 mod permit;
 mod planner;
 mod shared_page;
-mod shed_gate;
 
 pub(crate) use admission_queue::{AdmissionQueue, Admitted, Answers};
 pub(crate) use client_request::ClientRequest;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::chord::Ring;
 use super::inquiries::Inquiry;
 use crate::quorum::Context;
-use crate::wire::{Alert, Reach, Shed};
+use crate::wire::{Alert, Reach};
 
 const PROBES: u32 = 3;
 /// A peer that has not been heard for this long may only be waiting for a new connection.
@@ -45,7 +45,7 @@ impl Ring {
         let node = inquiry.peer.id;
         let is_credible = cx.peers.detector.heard_within(now, node, CONNECTED_FOR)
             && cx.peers.detector.has_heard_anyone_since(inquiry.began)
-            && cx.health().shed == Shed(0);
+            && !cx.health().is_overloaded();
         let doubt = cx.peers.detector.doubt(now, node);
         if inquiry.probes == PROBES {
             doubt.unanswered_since = Some(inquiry.began);

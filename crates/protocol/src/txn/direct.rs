@@ -57,7 +57,8 @@ impl DirectCommit {
     pub fn suits(cx: &Context, attempt: &Attempt) -> bool {
         let writes: usize = attempt.parts.iter().map(|(_, prepare)| prepare.part.writes.len()).sum();
         let is_small = attempt.parts.len() <= MAX_PARTS && writes <= cx.io.tuning.max_direct_writes;
-        if !is_small || attempt.parts[0].1.stamper.is_some() || cx.knows_of_overload() {
+        let is_overloaded = attempt.parts.iter().any(|(tile, _)| cx.is_overloaded(&tile.view));
+        if !is_small || attempt.parts[0].1.stamper.is_some() || is_overloaded {
             return false;
         }
         let voters: Vec<_> = attempt.parts.iter().flat_map(|(tile, _)| voters_of(cx, &tile.view)).collect();

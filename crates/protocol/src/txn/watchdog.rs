@@ -132,7 +132,7 @@ impl Watchdog {
         let now = cx.io.now;
         let timeout = cx.io.tuning.commit_timeout;
         // Under overload everything is late, and reminders would add to it.
-        if self.next_reminder > now || cx.knows_of_overload() {
+        if self.next_reminder > now || cx.health().is_overloaded() {
             return;
         }
         self.next_reminder = now + timeout / 2;

@@ -46,6 +46,17 @@ impl Transaction {
         self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
     }
 
+    /// The key at which each of its operations begins.
+    pub(crate) fn fronts(&self) -> impl Iterator<Item = Key> {
+        self.then.iter().filter_map(|operation| match operation {
+            Operation::Read(read) => Some(read.range.front(read.direction)),
+            Operation::Delete { range } => Some(range.start.clone()),
+            Operation::Put { key, .. } | Operation::Update { key, .. } => Some(key.clone()),
+            Operation::Nested(nested) => nested.fronts().next(),
+            Operation::Record { .. } => None,
+        })
+    }
+
     /// A write counts even in a branch that would not run.
     pub fn may_write(&self) -> bool {
         self.then.iter().chain(&self.otherwise).any(|operation| match operation {

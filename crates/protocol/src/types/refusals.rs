@@ -13,10 +13,8 @@ use super::api::Refusal;
 pub enum RefusalReason {
     /// The node has as many requests in progress as its settings allow.
     MaxRequests,
-    /// The adaptive limit on requests in progress had no room.
-    ConcurrencyLimit,
-    /// This node, or a majority of a segment in the request, is overloaded.
-    LoadShedding,
+    /// The window of one of the request's segments had no room for it.
+    WindowFull,
     /// The node holds too many bytes of bulk writes already.
     BulkMemory,
     /// A bulk write was still queued for its permit when its time ran out.
@@ -67,9 +65,7 @@ impl From<RefusalReason> for Refusal {
             NoSpace => Refusal::NoRoom,
             // A node that is cut off must not pass for a busy one, or its clients would stay.
             StalledSegment | Stopping | Deadline | SlowRequest | UnexpectedReply => Refusal::Unavailable,
-            MaxRequests | ConcurrencyLimit | LoadShedding | BulkMemory | BulkQueue | ClientMemory => {
-                Refusal::Overloaded
-            }
+            MaxRequests | WindowFull | BulkMemory | BulkQueue | ClientMemory => Refusal::Overloaded,
             ReplicaLoadShedding
             | ReplicaParkedReads
             | ReplicaColdRows

@@ -16,12 +16,10 @@ use super::refusals::RefusalReason;
 pub enum Stage {
     /// It could have gone on, but this node was at other work or was not running.
     NodeBusy,
-    /// The concurrency limit had no room for it.
+    /// The window of one of its segments had no room for it.
     AdmissionQueue,
     /// This node's clock had to catch up with the ring's, as after a start or a pause.
     Clock,
-    /// Load shedding made it wait.
-    ShedWait,
     /// The ring was being asked which nodes hold its keys.
     ViewLookup,
     /// A bulk write was waiting for its permit.

@@ -101,9 +101,25 @@ impl Lookup {
     }
 }
 
-/// The fraction of new requests to refuse, in 256ths.
+/// How far a node has narrowed its window, in sixteenths of a halving.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Shed(pub u8);
+pub(crate) struct Pressure(u8);
+
+impl Pressure {
+    /// The window of a node that is not overloaded. It keeps one segment from using up a coordinator's `max_requests`.
+    pub const OPEN_WINDOW: f32 = 2048.0;
+    pub const MOST_HALVINGS: f32 = u8::MAX as f32 / Self::STEPS;
+    const STEPS: f32 = 16.0;
+
+    pub fn of_halvings(halvings: f32) -> Self {
+        Self((halvings * Self::STEPS) as u8)
+    }
+
+    /// How many requests each coordinator may have in progress in each of the node's segments.
+    pub fn window(self) -> f32 {
+        Self::OPEN_WINDOW / (f32::from(self.0) / Self::STEPS).exp2()
+    }
+}
 
 /// What a node says of itself in every packet. Lower is healthier, and readers prefer the healthier replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -112,7 +128,13 @@ pub(crate) struct Health {
     pub has_slow_disk: bool,
     /// Its symptoms are much worse than its peers'.
     pub is_slow: bool,
-    pub shed: Shed,
+    pub pressure: Pressure,
+}
+
+impl Health {
+    pub fn is_overloaded(self) -> bool {
+        self.pressure > Pressure::default()
+    }
 }
 
 /// How a node has fared in the last few seconds. Each node compares its own with its peers'.

@@ -27,7 +27,7 @@ pub(crate) use cover::{Cover, Covers, PageCounts, RangeActivity};
 pub(crate) use direct::DirectVote;
 pub(crate) use epoch::Epoch;
 pub(crate) use gossip::{
-    Health, Lookup, NodeDescriptor, Position, Probe, ProbeReply, Pulse, RingPlace, Shed, Symptoms,
+    Health, Lookup, NodeDescriptor, Position, Pressure, Probe, ProbeReply, Pulse, RingPlace, Symptoms,
 };
 pub(crate) use heartbeat::{Heartbeat, Watermarks};
 pub(crate) use holds::{Hold, Holds};

@@ -64,11 +64,11 @@ pub enum Day {
     Backup,
     /// Everything is read again and again by several readers, each page as it is now
     Crawl,
-    /// A flood of reads is aimed at a hundred neighbouring articles. This and the next two days imply --cpu
+    /// A flood of reads is aimed at a hundred neighbouring keys that are not the site's. This and the next two days imply --cpu
     ReadFlood,
     /// A flood of small puts is aimed at the end of one range
     WriteFlood,
-    /// The whole site gets --rush times its peak
+    /// The whole site gets more traffic than the ring can take
     Rush,
 }
 
@@ -89,6 +89,10 @@ impl Day {
             Self::PowerLoss | Self::PowerLossTail | Self::PowerLossSequencer => Some(Sickness::PowerLoss),
             _ => None,
         }
+    }
+
+    pub(super) fn has_flood(self) -> bool {
+        matches!(self, Self::ReadFlood | Self::WriteFlood)
     }
 
     pub(super) fn strikes_the_tail(self) -> bool {
@@ -143,12 +147,9 @@ pub struct Setup {
     /// Gives each node a slow processor, on which its work takes time
     #[arg(long)]
     pub cpu: bool,
-    /// The operations a second of a flood
-    #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..))]
-    pub flood: u32,
-    /// How many times its peak the site gets in a rush
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(2..))]
-    pub rush: u32,
+    /// How many times what the ring or the range can take is offered in a flood or a rush
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    pub overload: u32,
     /// Plants this bug, to show whether the checks notice it
     #[arg(long)]
     pub bug: Option<Bug>,
@@ -160,9 +161,9 @@ impl Setup {
         f64::from(self.nodes) / FLEET_NODES
     }
 
-    /// Peak keeps it about a quarter busy, so that little traffic has to be simulated to overload it.
+    /// Peak keeps it almost half busy, so that little traffic has to be simulated to overload it.
     pub(super) fn processor(&self, day: Day) -> Option<Processor> {
-        (self.cpu || matches!(day, Day::ReadFlood | Day::WriteFlood | Day::Rush)).then_some(Processor {
+        (self.cpu || day.has_flood() || day == Day::Rush).then_some(Processor {
             packet: Duration::from_micros(20),
             message: Duration::from_micros(60),
             client_request: Duration::from_micros(60),

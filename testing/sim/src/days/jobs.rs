@@ -24,6 +24,10 @@ const OLD_CHANGE_BYTES: usize = 4 << 10;
 /// Segments that split in half at their limit end up about two thirds full.
 const OLD_CHANGES_PER_SEGMENT: usize = OLD_SEGMENT_BYTES / OLD_CHANGE_BYTES * 2 / 3;
 
+/// A flood is aimed between two runs of so many items, which keep the site's own keys out of its segment.
+pub const FLOOD_MARGIN: usize = 4000;
+const FLOOD_END: usize = 1 << 30;
+
 #[derive(Clone)]
 pub enum Step {
     Read(Query),
@@ -71,7 +75,10 @@ impl Job {
     pub fn load(site: &Site, day: Day, setup: &Setup, dice: &mut Dice) -> Self {
         let change_bytes = if day == Day::OldRing { OLD_CHANGE_BYTES } else { RECENT_BYTES };
         let past = (0..past_changes(day, setup)).map(|number| (SiteKey::recent(number), change_bytes));
-        let batches = batches(site.contents().into_iter().chain(past)).collect();
+        let margins =
+            (0..FLOOD_MARGIN).chain(FLOOD_END..FLOOD_END + FLOOD_MARGIN).filter(|_| day.has_flood());
+        let margins = margins.map(|number| (SiteKey::imported(number), ARTICLE_BYTES));
+        let batches = batches(site.contents().into_iter().chain(margins).chain(past)).collect();
         Self::new(WRITERS, dice.shuffled(batches).into_iter())
     }
 

@@ -7,7 +7,7 @@ use rand_distr::Exp1;
 
 use super::client::{Client, Completion, Reply};
 use super::day::{Day, Setup};
-use super::jobs::{Job, Step};
+use super::jobs::{FLOOD_MARGIN, Job, Step};
 use super::keys::SiteKey;
 use super::requests::{Query, Update};
 use super::site::{RECENT_BYTES, Site};
@@ -23,7 +23,11 @@ const BOT_UPDATES_PER_SECOND: f64 = 500.0;
 const BUSY_PAGE_SHARE: f64 = 0.2;
 const HOT_READ_SHARE: f64 = 0.25;
 const LATER_PAGE_SHARE: f64 = 0.3;
-const FLOODED_ARTICLES: usize = 100;
+const FLOODED_KEYS: usize = 100;
+/// What slow processors were measured to take in a second, the first two beside the site's peak.
+const READS_OF_A_SEGMENT: f64 = 5000.0;
+const PUTS_OF_A_SEGMENT: f64 = 1200.0;
+const PEAKS_OF_A_RING: f64 = 2.0;
 const BOOKMARKS: usize = 256;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const NEWS_INTERVAL: Duration = Duration::from_secs(20);
@@ -102,10 +106,12 @@ impl Traffic {
 
     /// The day's flood or rush begins, if it has one.
     pub fn add_overload(&mut self, world: &World, setup: &Setup) {
+        let times = f64::from(setup.overload);
         let arrivals = match self.day {
-            Day::ReadFlood | Day::WriteFlood => vec![(Kind::Bot, f64::from(setup.flood))],
+            Day::ReadFlood => vec![(Kind::Bot, times * READS_OF_A_SEGMENT)],
+            Day::WriteFlood => vec![(Kind::Bot, times * PUTS_OF_A_SEGMENT)],
             Day::Rush => {
-                PEAK.map(|(kind, rate)| (kind, rate * setup.scale() * f64::from(setup.rush - 1))).into()
+                PEAK.map(|(kind, rate)| (kind, rate * setup.scale() * (times * PEAKS_OF_A_RING - 1.0))).into()
             }
             _ => Vec::new(),
         };
@@ -217,12 +223,14 @@ impl Traffic {
                 self.begin_edit(world, article);
             }
             Kind::Bot if self.day == Day::ReadFlood => {
-                let article = SiteKey::article(dice.among(1..=FLOODED_ARTICLES));
-                self.begin_read(world, kind, Query::get(article));
+                let key = SiteKey::imported(FLOOD_MARGIN - dice.among(1..=FLOODED_KEYS));
+                self.begin_read(world, kind, Query::get(key));
             }
             Kind::Bot => {
                 let update = match self.day {
-                    Day::WriteFlood => Update::of(vec![(SiteKey::imported(self.visits.len()), RECENT_BYTES)]),
+                    Day::WriteFlood => {
+                        Update::of(vec![(SiteKey::imported(FLOOD_MARGIN + self.visits.len()), RECENT_BYTES)])
+                    }
                     _ => self.site.bot_update(dice),
                 };
                 let (visit, via) = self.begin_visit(world, kind);

@@ -109,7 +109,7 @@ impl Process {
 
     fn turn_length(&self, time: Duration) -> Duration {
         let (length, until) = self.overload;
-        if time < until { length } else { self.work }
+        if time < until { length } else { Duration::ZERO }
     }
 
     /// Gives the node its inputs and takes its outputs; also returns when it next wants a turn.
@@ -274,7 +274,7 @@ impl World {
     /// Makes sure of a turn no later than `at`, unless the node is paused.
     pub(super) fn plan_turn(&mut self, id: MachineId, at: Duration) {
         let Some(process) = &mut self.machines[id.0].process else { return };
-        let at = at.max(process.last_turn + process.turn_length(at));
+        let at = at.max(process.last_turn + process.turn_length(at).max(process.work));
         if !process.paused
             && process.next_turn.is_none_or(|planned| at < planned.at)
             && let Some(later) = process.next_turn.replace(self.schedule.plan(at, WorldEvent::Turn(id)))

@@ -20,13 +20,13 @@ use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::OfferCause;
 use crate::types::{Instant, Key, KeyRange, NodeId, Peer};
-use crate::wire::{BalanceHints, Load, NodeDescriptor, Reason, Shed};
+use crate::wire::{BalanceHints, Load, NodeDescriptor, Reason};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
 const MOVES_AT_ONCE: RangeInclusive<usize> = 3..=16;
 /// In probe intervals: how long a move waits for its segment to be calm.
 const MOVE_TIMEOUT: u32 = 16;
-/// In probe intervals: how long after shedding requests a node takes no seats for balance.
+/// In probe intervals: how long after an overload a node takes no seats for balance.
 const COOL_DOWN: u32 = 10;
 /// In seconds of light work: what a move costs for its change of view, and for each second of copying.
 const PRICE_OF_CHANGE: f64 = 1.0;
@@ -60,7 +60,7 @@ pub(in crate::maintenance) struct Balancer {
 impl Balancer {
     /// Runs at every tick. Forgets the moves that are over, and returns what others need to know of this node.
     pub fn terms(&mut self, cx: &Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
-        if cx.flow.load_shedder.shed() > Shed(0) {
+        if cx.health().is_overloaded() {
             self.strained_until = cx.io.now + cx.io.tuning.probe_interval * COOL_DOWN;
         }
         self.moves.retain(|planned| {

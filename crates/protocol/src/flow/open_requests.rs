@@ -1,0 +1,119 @@
+//! The clients' requests that this node has yet to answer, and how many of them are in progress in each segment.
+//!
+//! It also notes which segments have lost their majorities. Requests for those wait until their deadlines. Under load
+//! there would be thousands, which would all fall on the segment together when it is back. So once a few are stuck,
+//! such a segment gets no more. Those few find out when it serves again.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::io::RequestId;
+use crate::types::{Instant, Key};
+use crate::wire::{View, ViewRef};
+
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+const MOST_STUCK: usize = 16;
+/// Longer than a call waits between its repeats.
+const STALLED_FOR: Duration = Duration::from_secs(2);
+const MOST_BULK_BYTES: usize = 256 << 20;
+
+/// Segments, by their first keys.
+pub(crate) type Segments = SmallVec<[Key; 1]>;
+
+#[derive(Debug, Default)]
+struct OpenRequest {
+    came: Instant,
+    is_stuck: bool,
+    segments: Segments,
+    bulk_bytes: usize,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct OpenRequests {
+    requests: FxHashMap<RequestId, OpenRequest>,
+    in_segment: FxHashMap<Key, usize>,
+    stuck: usize,
+    /// Bulk writes wait where others are refused, so their memory needs a bound of its own.
+    bulk_bytes: usize,
+    /// The segments in which a call has lately failed to reach a majority, and when.
+    stalled: BTreeMap<ViewRef, Instant>,
+}
+
+impl OpenRequests {
+    pub fn begin(&mut self, now: Instant, request: RequestId) {
+        self.requests.insert(request, OpenRequest { came: now, ..OpenRequest::default() });
+    }
+
+    /// The request takes a place in the window of each of these segments.
+    pub fn enter(&mut self, request: RequestId, segments: Segments) {
+        let Some(open) = self.requests.get_mut(&request) else { return };
+        for segment in &segments {
+            *self.in_segment.entry(segment.clone()).or_default() += 1;
+        }
+        open.segments = segments;
+    }
+
+    /// Counts a request as a bulk write, if there is room for it.
+    pub fn reserve_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
+        let has_room = self.bulk_bytes < MOST_BULK_BYTES;
+        if has_room && let Some(open) = self.requests.get_mut(&request) {
+            open.bulk_bytes = bytes;
+            self.bulk_bytes += bytes;
+        }
+        has_room
+    }
+
+    pub fn end(&mut self, request: RequestId) {
+        let Some(open) = self.requests.remove(&request) else { return };
+        self.stuck -= usize::from(open.is_stuck);
+        self.bulk_bytes -= open.bulk_bytes;
+        for segment in open.segments {
+            if let Entry::Occupied(mut count) = self.in_segment.entry(segment) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn in_segment(&self, segment: &Key) -> usize {
+        self.in_segment.get(segment).copied().unwrap_or(0)
+    }
+
+    pub fn has_too_many_stuck(&self) -> bool {
+        self.stuck >= MOST_STUCK
+    }
+
+    pub fn is_stalled(&self, view: &View) -> bool {
+        self.stalled.contains_key(&view.name())
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "the requests are only counted")]
+    pub fn tick(&mut self, now: Instant) {
+        for open in self.requests.values_mut().filter(|open| !open.is_stuck && now - open.came >= STUCK_AFTER)
+        {
+            open.is_stuck = true;
+            self.stuck += 1;
+        }
+        self.stalled.retain(|_, noted| now - *noted < STALLED_FOR);
+    }
+
+    pub fn note_stall(&mut self, now: Instant, view: &View) {
+        self.stalled.insert(view.name(), now);
+    }
+
+    pub fn note_majority(&mut self, view: &View) {
+        if !self.stalled.is_empty() {
+            self.stalled.remove(&view.name());
+        }
+    }
+}

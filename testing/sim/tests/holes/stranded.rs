@@ -76,9 +76,11 @@ fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
     // The coordinator is the first manager. It reaches only the keeper, and so do the recoveries.
     lose_besides(&mut ring, |it| carries_any(it, &[RequestKind::Retain, RequestKind::PromiseVotes]));
     ring.run_for(2 * PROMISE);
-    assert!(ring.report(keeper).is_some_and(|report| report.retained_commits > 0));
+    // A seat may have been moved for balance meanwhile, and what it has retained goes with it.
+    let managers = Topology::of(&ring).group_of("a").machines();
+    assert!(ring.report(managers[4]).is_some_and(|report| report.retained_commits > 0));
     ring.destroy(managers[0]);
-    ring.destroy(keeper);
+    ring.destroy(managers[4]);
     lose_besides(&mut ring, |_| false);
     ring.run_for(2 * PROMISE);
 

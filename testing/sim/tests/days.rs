@@ -20,3 +20,11 @@ fn the_command_plays_every_day_without_a_wrong_answer() {
     assert!(output.status.success(), "{printed}{}", String::from_utf8_lossy(&output.stderr));
     assert!(printed.lines().any(|line| line.starts_with("lost-site-c")), "{printed}");
 }
+
+#[test]
+fn a_flood_of_one_range_leaves_the_site_on_time() {
+    let setup = Setup::parse_from("days --nodes 24 --seconds 8 --warm-up 4 --churn 0".split(' '));
+    let summary = days::play(Day::WriteFlood, &setup).unwrap();
+    // The flood's first moments can cost a percent of so short a day. Without windows a sixth of it was missed.
+    assert!(summary.percent_on_time() > 98.0, "{}", summary.details());
+}

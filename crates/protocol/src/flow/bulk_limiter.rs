@@ -80,7 +80,7 @@ impl BulkLimiter {
         self.waiting.remove(&id);
         if let Some(Claim { until, .. }) = self.granted.remove(&id) {
             let lag = std::mem::take(&mut self.worst_lag);
-            if now > until || lag > 2 * TARGET_LAG {
+            if now > until || lag > TARGET_LAG {
                 let pause = LONGEST_PAUSE.min((2 * (now - until)).max(8 * lag));
                 self.paused_until = self.paused_until.max(Some(now + pause));
                 self.width /= 2;

@@ -9,9 +9,9 @@ use crate::types::Instant;
 use crate::wire::Pressure;
 
 /// A node that lags by more than this is overloaded.
-const TOLERABLE_LAG: Duration = Duration::from_millis(12);
-/// It then aims lower, since a request waits for several nodes in turn.
-pub(super) const TARGET_LAG: Duration = Duration::from_millis(4);
+const TOLERABLE_LAG: Duration = Duration::from_millis(15);
+/// It then aims lower, since a request waits for several nodes in turn. A busy but healthy node must stay below this.
+pub(super) const TARGET_LAG: Duration = Duration::from_millis(7);
 /// A node that lags by this much declines new work as a replica too, and leaves it to the other members.
 const FAR_BEHIND: Duration = Duration::from_millis(150);
 /// The lag is averaged over about this long.
@@ -137,7 +137,7 @@ mod tests {
             for _ in 0..5000 {
                 millis = 1 + (trial.turns(1, millis) * millis_a_request) as u64;
             }
-            assert!((3..=14).contains(&millis), "{millis} ms at {millis_a_request} ms a request");
+            assert!((5..=17).contains(&millis), "{millis} ms at {millis_a_request} ms a request");
         }
     }
 }

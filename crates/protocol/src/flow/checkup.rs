@@ -39,6 +39,8 @@ pub(crate) struct Checkup {
     pub lateness: Lateness,
     /// The share of a core that the node's thread has used lately.
     pub cpu_share: f32,
+    /// Whether this node lags, and most of its peers do too.
+    pub shares_an_overload: bool,
     last_tick: Option<Instant>,
     /// A moving average of the share of the time for which this node did not run although it was due to.
     stalled_share: f32,
@@ -126,7 +128,7 @@ impl Checkup {
     }
 
     fn diagnose(&self, now: Instant) -> Option<Ailment> {
-        if self.cpu_share > BUSY_SHARE {
+        if self.cpu_share > BUSY_SHARE || self.shares_an_overload {
             None
         } else if self.stands_out(now, |symptoms| symptoms.late_permille) {
             Some(Ailment::LatePackets)

@@ -43,6 +43,8 @@ impl Node {
 
     /// Must run before the next tick is scheduled.
     pub(super) fn check_own_health(&mut self) {
+        self.cx.flow.checkup.shares_an_overload =
+            self.cx.health().is_overloaded() && self.cx.peers.detector.are_most_overloaded(self.cx.io.now);
         let io = &mut self.cx.io;
         let checkup = &mut self.cx.flow.checkup;
         let disk_wait = io.disk.take_mean_wait(io.now);

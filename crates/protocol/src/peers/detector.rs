@@ -318,6 +318,13 @@ impl Detector {
         now < self.overloads_until
     }
 
+    /// Of the peers that have been heard lately.
+    #[expect(clippy::disallowed_methods, reason = "a count is the same in any order")]
+    pub fn are_most_overloaded(&self, now: Instant) -> bool {
+        let overloaded = self.peers.keys().filter(|&&node| self.health_of(now, node).is_overloaded());
+        2 * overloaded.count() as u64 > self.count_heard_within(now, LATE_FOR)
+    }
+
     pub fn health_of(&self, now: Instant, node: NodeId) -> Health {
         let is_fresh = |peer: &&Observations| peer.heard_at.is_some_and(|heard_at| now - heard_at < LATE_FOR);
         self.peers.get(&node).filter(is_fresh).map(|peer| peer.health).unwrap_or_default()

@@ -14,8 +14,8 @@ use crate::wire::{Alert, Message, Reach};
 
 /// Each node adds an alert for busy nodes to this many of its packets.
 const PACKETS: u32 = 16;
-/// Each node sends an alert for all nodes to this many contacts, so about one node in e^7 is left out.
-const FANOUT: usize = 7;
+/// Each node sends an alert for all nodes to this many contacts, so about one node in e^10 is left out.
+const FANOUT: usize = 10;
 /// In probe intervals. Older alerts are dropped, such as those of a site that has just come back.
 const LIFETIME: u32 = 2;
 /// A node raises no alert for busy nodes while it has lately passed on more than one in this time. Since all hear

@@ -91,8 +91,11 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     options.set_compression_type(DBCompressionType::Lz4);
     // A negative level is LZ4's acceleration.
     options.set_compression_options(-14, -4, 0, 0);
-    if table == Table::Current {
+    // A copy asks the history about every young key, and most have no older version.
+    if matches!(table, Table::Current | Table::History) {
         blocks.set_bloom_filter(10.0, false);
+    }
+    if table == Table::Current {
         // Each checkpoint spans all the keys, so merging more of them at once rewrites the rest less often.
         // Nodes that began together must not compact together: several at once stall a disk that they share.
         options.set_level_zero_file_num_compaction_trigger(fastrand::i32(26..=38));

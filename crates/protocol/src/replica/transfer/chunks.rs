@@ -15,6 +15,19 @@ use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row, size_o
 
 /// A leisurely copy counts so many more bytes for each row that is sent.
 const LEISURE_PER_ROW_SENT: u64 = 200;
+/// And so many for each search for an older version, which keeps those to about a fifth of the source's time.
+const LEISURE_PER_LOOKUP: u64 = 5000;
+/// Such a search is as much work as sending so many rows.
+const ROWS_PER_LOOKUP: usize = 4;
+
+/// What a chunk is made of.
+struct Found {
+    rows: Vec<Row>,
+    /// Where to go on.
+    next: Option<PullPosition>,
+    /// How often the history was searched.
+    lookups: usize,
+}
 
 impl PullCursor {
     fn is_full(&self, tuning: &Tuning, rows: usize, bytes: usize) -> bool {
@@ -32,14 +45,16 @@ pub(crate) fn next_chunk(
     if !replica.is_source(io.me) {
         return Reply::NotServing;
     }
-    let Some((rows, next)) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor) else {
+    let Some(Found { rows, next, lookups }) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor)
+    else {
         return Reply::Truncated;
     };
     let bytes = Row::weigh(&rows) as u64;
     if cursor.is_leisurely {
-        uplink.spend_on_balance(io, io.now, bytes + LEISURE_PER_ROW_SENT * rows.len() as u64);
+        let leisure = LEISURE_PER_ROW_SENT * rows.len() as u64 + LEISURE_PER_LOOKUP * lookups as u64;
+        uplink.spend_on_balance(io, io.now, bytes + leisure);
     } else {
-        uplink.spend(io, io.now, bytes, rows.len());
+        uplink.spend(io, io.now, bytes, rows.len() + ROWS_PER_LOOKUP * lookups);
     }
     let pause = uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
@@ -82,13 +97,13 @@ pub(in crate::replica) fn touch_chunk(
     }
 }
 
-/// Returns the rows and where to go on, or nothing if the change index no longer reaches back to the cursor.
+/// Returns nothing if the change index no longer reaches back to the cursor.
 fn rows_of_chunk(
     store: &dyn Store,
     tuning: &Tuning,
     replica: &Replica,
     cursor: &PullCursor,
-) -> Option<(Vec<Row>, Option<PullPosition>)> {
+) -> Option<Found> {
     match &cursor.from {
         PullPosition::ChangeIndex(_) if cursor.after < replica.watermarks.tombstone_gc_ts => None,
         PullPosition::ChangeIndex(start) => {
@@ -104,7 +119,7 @@ fn missing_from_change_index(
     replica: &Replica,
     cursor: &PullCursor,
     start: &[u8],
-) -> (Vec<Row>, Option<PullPosition>) {
+) -> Found {
     let have: BTreeSet<u64> = cursor.have.iter().copied().collect();
     let mut rows = Vec::new();
     let mut bytes = 0;
@@ -129,7 +144,7 @@ fn missing_from_change_index(
         }
         ControlFlow::Continue(())
     });
-    (rows, stopped_at.map(PullPosition::ChangeIndex))
+    Found { rows, next: stopped_at.map(PullPosition::ChangeIndex), lookups: 0 }
 }
 
 /// One chunk of a full copy. It leaves out what garbage collection would delete, since the copy gets no change index
@@ -141,7 +156,7 @@ fn all_versions(
     cursor: &PullCursor,
     first: &Key,
     first_at: Timestamp,
-) -> (Vec<Row>, Option<PullPosition>) {
+) -> Found {
     let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
     let mut rows = Vec::new();
     let mut visited = 0;
@@ -180,5 +195,5 @@ fn all_versions(
         }
         if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    (rows, next)
+    Found { rows, next, lookups: first_versions.unknown }
 }

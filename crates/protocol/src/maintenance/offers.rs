@@ -54,7 +54,7 @@ impl Maintenance {
         }
         for offer in offers {
             ring.watch(offer.to);
-            self.invite(cx, offer, &candidates);
+            self.invite(cx, offer, &ring.descriptor, &candidates);
         }
     }
 
@@ -157,7 +157,13 @@ impl Maintenance {
         }
     }
 
-    fn invite(&mut self, cx: &mut Context, seat_offer: SeatOffer, candidates: &Candidates) {
+    fn invite(
+        &mut self,
+        cx: &mut Context,
+        seat_offer: SeatOffer,
+        me: &NodeDescriptor,
+        candidates: &Candidates,
+    ) {
         let SeatOffer { replica, arc, to: candidate, reason, cause, ceiling } = seat_offer;
         let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { return };
         let member = replica.view.members[arc].peer;
@@ -184,8 +190,12 @@ impl Maintenance {
         if has_restarted || is_overdue {
             return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
         }
-        // For balance the source is this node, whose seat is the only one that is sure to outlast the copy.
+        // For balance the source is this node, whose seat is the only one that is sure to outlast the copy. But a node
+        // that is making room for a hot spot has no time to spare.
         let source = match reason {
+            Reason::Balance if candidates.scale.is_saturated(me) => {
+                unhurried_source(cx, reconciler, candidates).unwrap_or(cx.io.me)
+            }
             Reason::Balance => cx.io.me,
             _ => choose_source(cx, reconciler, candidates, candidate),
         };
@@ -230,6 +240,21 @@ pub(super) fn invitation(replica: &Replica, arc: usize, reason: Reason, source: 
         base: None,
         promised: replica.promised(),
     }
+}
+
+/// A full member that has no hot spot, and is not about to give its own seat away.
+fn unhurried_source(cx: &mut Context, reconciler: &Reconciler, candidates: &Candidates) -> Option<Sender> {
+    let mut sources = reconciler.healthy(cx);
+    sources.retain(|(source, heartbeat)| {
+        let is_steady = |descriptor: &Arc<NodeDescriptor>| {
+            !descriptor.keeps_restarting && !candidates.scale.is_saturated(descriptor)
+        };
+        let is_staying = !heartbeat.is_thin && !heartbeat.is_offering;
+        is_staying
+            && !cx.avoids(source.peer.id)
+            && candidates.descriptor_of(source.peer).is_some_and(is_steady)
+    });
+    cx.io.rng.choice(sources).map(|(source, _)| source)
 }
 
 /// A copy is lost if its source restarts. Among equals the source is drawn at random, so that no single survivor has to

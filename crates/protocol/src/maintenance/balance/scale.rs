@@ -76,7 +76,7 @@ impl Scale {
     }
 
     /// Whether one hot spot gives the node all the work that it should have.
-    pub(super) fn is_saturated(&self, descriptor: &NodeDescriptor) -> bool {
+    pub fn is_saturated(&self, descriptor: &NodeDescriptor) -> bool {
         descriptor.terms.spot_work > self.mean_work
     }
 

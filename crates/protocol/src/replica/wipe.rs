@@ -73,3 +73,39 @@ impl Replica {
         self.wipe.as_ref().is_some_and(|wipe| *wipe != Wipe::Done)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::mvcc::layout::timeline_key;
+    use crate::types::Value;
+    use crate::types::memory_store::Memory;
+
+    #[test]
+    fn no_step_grows_with_the_age_of_a_replica_and_the_neighbours_are_spared() {
+        let mut store = Memory::default();
+        let put = |table, key| Change::Put { table, key, value: Value::new() };
+        let mut rows = Vec::new();
+        for second in 1..1000 {
+            for key in [format!("a{second}"), format!("b{second}"), format!("c{second}")] {
+                let in_time = timeline_key(key.as_bytes(), Timestamp(second << 20));
+                rows.extend([(Table::History, in_time.clone()), (Table::ChangeIndex, in_time)]);
+                rows.push((Table::Current, key.clone().into_bytes()));
+                store.write(vec![Change::put(Table::Sample, key.as_bytes(), &1_u64)]);
+            }
+        }
+        store.write(rows.iter().map(|(table, key)| put(*table, key.clone())).collect());
+
+        let range = KeyRange::new(Key::from("b"), Key::from("c"));
+        let mut wipe = Wipe::NewestFrom(Key::new());
+        while wipe != Wipe::Done {
+            store.reads.set(0);
+            let (deletions, rest) = wipe.step(&store, &range, 10);
+            assert!(store.reads.get() < 30, "{wipe:?} took {} reads", store.reads.get());
+            store.write(deletions);
+            wipe = rest;
+        }
+        let left = rows.iter().filter(|(table, key)| store.get(*table, key).is_some());
+        assert_eq!(left.count(), rows.len() * 2 / 3);
+    }
+}

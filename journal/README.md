@@ -73,6 +73,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Watches](watches.md) | Gathering changes from majorities without a log, and sharing them through a tree |
 | [Backups](backup.md) | A hold on the past that every packet repeats, and a restore that can put one prefix back |
 | [Rolling restarts](rolling-restarts.md) | Agreeing on a version without a round trip, and what a restart costs |
+| [Holding a release to the one before](upgrades.md) | What is kept from each release, and the mistakes that the tests were seen to catch |
 | [Packages and joining](joining.md) | What a release holds, what `torc join` does, and why a node must name its site |
 | [A newcomer's trial](newcomer.md) | From the package to a node behind a router, undoing a bot, and what tripped them |
 | [The project's checks](checks.md) | Pinning Rust without a toolchain file, and keeping RocksDB from being compiled twice |

@@ -34,8 +34,8 @@ pub enum OpenError {
     )]
     TooNew(u32),
     #[error(
-        "it is in format {0}, too old for this release, which reads format {FORMAT}; run the release that wrote \
-         it, hand its ranges over with SIGTERM, and then join with an empty folder"
+        "it is in format {0}, too old for this release, which reads format {FORMAT}; upgrade one release at a \
+         time, or join with an empty folder"
     )]
     TooOld(u32),
     #[error(transparent)]

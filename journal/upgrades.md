@@ -13,7 +13,7 @@ could record that file again without raising a version, and it knew nothing of t
 | Build the last release in every run of the tests | It is the real thing, but compiles RocksDB a second time. Sharing a target folder would avoid that, but Cargo goes by the times of files, and could hand the test the same binary twice. |
 | Keep a binary in the repository | It has 25 MB, and suits one kind of machine. |
 | Keep only files that the release wrote | They cost nothing to check, but cannot show that two releases understand each other. |
-| **Files in every run, and the real binary at each release** | Chosen. Five folders take 150 to 230 KB, and 117 packets with every shape take 20 KB. |
+| **Files in every run, and the real binary at each release** | Chosen. Five folders take 120 to 230 KB, and 117 packets with every shape take 20 KB. |
 
 [Restarts and upgrades](../docs/upgrades.md#how-a-release-is-held-to-that) describes the three tests. The mixed ring demands that each node keeps its
 identity and its store. Right answers alone would prove little, since a ring that is upgraded node by node repairs each folder that the new release

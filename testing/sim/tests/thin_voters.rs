@@ -405,3 +405,37 @@ fn a_seat_that_turns_thin_late_does_not_begin_the_wait_for_its_site_anew() {
     ring.run_for(20 * SECOND);
     assert!(is_filling(&ring));
 }
+
+/// Its copy from the first stay has to be wiped first, by the garbage collector, which has much else to do.
+#[test]
+fn a_thin_member_votes_at_once_in_a_second_stay_while_it_collects_garbage() {
+    let tuning = Tuning { min_segment_bytes: 32 << 10, max_segment_bytes: 32 << 10, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    for batch in 0..240 {
+        let row = |attempt, n| put(&format!("a{batch:03}/{n}"), format!("{attempt} {batch} {n}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((0..100).map(|n| row(attempt, n))));
+    }
+    // Two newcomers share the seats of the leaver, so each has garbage of its own.
+    let first = ring.settle().groups[0].machines()[0];
+    ring.leave(first);
+    ring.add_machine();
+    ring.add_machine();
+    ring.run_for(30 * SECOND);
+    let members = ring.settle().group_of("m").machines();
+    ring.retune(|tuning| tuning.chunk_rows = 1);
+    for batch in 0..200 {
+        let keys = Span::new(format!("a{batch:03}/"), format!("a{batch:03}0"));
+        ring.submit(members[0], batch, Request::of([Step::Delete(keys)]), PROMISE);
+    }
+    ring.run_for(8 * SECOND);
+    for stay in 0..2 {
+        ring.pause(members[4]);
+        ring.run_for(3 * SECOND);
+        assert_eq!(voters(&ring), 5, "stay {stay}");
+        ring.resume(members[4]);
+        while !group(&ring).thin_machines().is_empty() {
+            ring.run_for(SECOND / 2);
+        }
+        ring.run_for(2 * SECOND);
+    }
+}

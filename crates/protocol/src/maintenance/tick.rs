@@ -8,7 +8,7 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Contents, Replica, Server, next_chunk};
 use crate::ring::Ring;
-use crate::types::{Bug, KeyRange, NodeId, Timestamp};
+use crate::types::{Bug, Key, KeyRange, NodeId, Timestamp};
 use crate::wire::{PullCursor, Reply};
 
 /// Garbage is collected in small steps with this pause between them, so that requests are not held up.
@@ -88,7 +88,10 @@ impl Maintenance {
         let caller = cx.io.running.delivery.as_ref().and_then(|(call, ..)| self.callers.get(&call.serial));
         match caller.cloned() {
             Some(key) if cx.io.sleep_until(self.next_review).is_pending() => {
-                self.look_after(cx, server, ring, &key)
+                self.look_after(cx, server, ring, &key);
+                if is_being_wiped(server, &key) {
+                    cx.io.wake_at(cx.io.now + GC_PAUSE);
+                }
             }
             _ => self.advance_all(cx, server, ring),
         }
@@ -121,9 +124,15 @@ impl Maintenance {
 
     /// Returns whether there was anything to do.
     fn collect_a_little(&mut self, io: &mut Io, server: &mut Server) -> bool {
-        self.reconcilers
-            .iter_mut()
-            .any(|(key, reconciler)| reconciler.collector.step(io, &mut server.replicas, key))
+        // A learner may be waiting for a wipe, and its seat has no vote meanwhile. So every such wipe takes a step first.
+        let mut has_wiped = false;
+        for (key, reconciler) in &mut self.reconcilers {
+            if reconciler.job.is_some() && is_being_wiped(server, key) {
+                has_wiped |= reconciler.collector.step(io, &mut server.replicas, key);
+            }
+        }
+        let mut all = self.reconcilers.iter_mut();
+        has_wiped || all.any(|(key, reconciler)| reconciler.collector.step(io, &mut server.replicas, key))
     }
 
     fn measure_traffic(&mut self, io: &Io, server: &mut Server) {
@@ -133,4 +142,8 @@ impl Maintenance {
             server.replicas.measure_traffic(io, key, elapsed);
         }
     }
+}
+
+fn is_being_wiped(server: &Server, key: &Key) -> bool {
+    server.replicas.get(key).is_some_and(Replica::is_being_wiped)
 }

@@ -154,7 +154,10 @@ impl Engine {
             let end = self.end_of_rows(table, &Span::new(&[], None))?;
             Ok((table, Span { start: end.unwrap_or_default(), end: None }))
         };
-        [Table::History, Table::ChangeIndex, Table::TxnRecords].into_iter().map(beyond).collect()
+        [Table::History, Table::ChangeIndex, Table::Deletions, Table::TxnRecords]
+            .into_iter()
+            .map(beyond)
+            .collect()
     }
 
     /// The lowest key above all the rows of `span`, if it has any.

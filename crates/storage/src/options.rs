@@ -38,7 +38,7 @@ impl Sizes {
         match table {
             Table::Current => self.cache,
             Table::TxnRecords | Table::ChangeIndex | Table::Sample => self.cache / 32,
-            Table::History | Table::Intents | Table::Meta => self.cache / 256,
+            Table::History | Table::Deletions | Table::Intents | Table::Meta => self.cache / 256,
         }
     }
 }

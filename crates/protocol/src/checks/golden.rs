@@ -15,7 +15,7 @@ use strum::VariantArray;
 use super::shapes::Shapes;
 use crate::io::Runs;
 use crate::node::Identity;
-use crate::replica::{INDEXED_DELETION, LoggedCeiling, Replica, timeline_key};
+use crate::replica::{LoggedCeiling, Replica, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{Intent, Packer, Packet, Retained, TxnRecordRow, Version};
@@ -125,7 +125,6 @@ fn records_are_as_their_version_says() {
         format!("a version: {:02x?}", &VERSION.record(&[])[..]),
         format!("a version with a lease: {:02x?}", &Version { lease: LeaseId(9), ..VERSION }.record(&[])[..]),
         format!("a key in a timeline: {:02x?}", timeline_key(b"a\0b", VERSION.at)),
-        format!("a deletion in the change index: {INDEXED_DELETION:02x?}"),
     ];
     check("disk", DISK, shapes.into_lines().chain(examples));
 }

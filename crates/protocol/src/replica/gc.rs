@@ -10,7 +10,7 @@ use super::replicas::Replicas;
 use super::state::{Contents, Replica, Wipe};
 use crate::io::{Io, Prefetch};
 use crate::replica::mvcc::layout::{Timeline, whole_buckets};
-use crate::replica::mvcc::versions::{INDEXED_DELETION, collect_tombstone};
+use crate::replica::mvcc::versions::collect_tombstone;
 use crate::types::{Event, Key, Store, Table, Timestamp};
 use crate::wire::Watermarks;
 
@@ -19,9 +19,10 @@ use crate::wire::Watermarks;
 pub(crate) struct GarbageCollector {
     txn_records: Timestamp,
     history: Timestamp,
-    /// The change index says where the tombstones are, so its entries go after them.
+    /// The list of deletions says where the tombstones are, so it goes after them, and the change index with it.
     tombstones: Timestamp,
     change_index: Timestamp,
+    deletions: Timestamp,
     /// The goal of the search for tombstones that is under way, and its cursor.
     search: Option<(Timestamp, Vec<u8>)>,
     prefetch: Prefetch,
@@ -65,7 +66,9 @@ impl GarbageCollector {
             io.events.add(Event::DecisionsForgotten, runs);
         } else if let Some(runs) = clear(io, replica, Table::History, &mut self.history, history_gc_ts) {
             io.events.add(Event::VersionsCollected, runs);
-        } else if clear(io, replica, Table::ChangeIndex, &mut self.change_index, self.tombstones).is_none() {
+        } else if clear(io, replica, Table::ChangeIndex, &mut self.change_index, self.tombstones).is_none()
+            && clear(io, replica, Table::Deletions, &mut self.deletions, self.tombstones).is_none()
+        {
             return self.collect_tombstones(io, replica);
         }
         true
@@ -77,6 +80,7 @@ impl GarbageCollector {
             (Table::TxnRecords, self.txn_records, replica.watermarks.txn_gc_ts),
             (Table::History, self.history, replica.watermarks.history_gc_ts),
             (Table::ChangeIndex, self.change_index, self.tombstones),
+            (Table::Deletions, self.deletions, self.tombstones),
         ];
         let mut timelines = goals.into_iter().map(|(table, after, gc_ts)| Timeline {
             table,
@@ -92,9 +96,9 @@ impl GarbageCollector {
         if let Some(timeline) = self.next_to_clear(replica) {
             timeline.clear_some(store);
         } else if let Some((until, cursor)) = self.next_search(replica) {
-            let change_index =
-                Timeline { table: Table::ChangeIndex, range: &replica.range, after: self.tombstones, until };
-            for (key, _) in deletions_in(store, change_index, cursor, most_rows - 1).0 {
+            let deletions =
+                Timeline { table: Table::Deletions, range: &replica.range, after: self.tombstones, until };
+            for (key, _) in deletions_in(store, deletions, cursor, most_rows - 1).0 {
                 store.get(Table::Current, &key);
             }
         }
@@ -113,9 +117,9 @@ impl GarbageCollector {
     /// Returns whether there was anything to search.
     fn collect_tombstones(&mut self, io: &mut Io, replica: &mut Replica) -> bool {
         let Some((until, cursor)) = self.next_search(replica) else { return false };
-        let change_index =
-            Timeline { table: Table::ChangeIndex, range: &replica.range, after: self.tombstones, until };
-        let (deleted, stopped_at) = deletions_in(io.disk.store(), change_index, cursor, io.tuning.chunk_rows);
+        let deletions =
+            Timeline { table: Table::Deletions, range: &replica.range, after: self.tombstones, until };
+        let (deleted, stopped_at) = deletions_in(io.disk.store(), deletions, cursor, io.tuning.chunk_rows);
         self.search = stopped_at.map(|cursor| (until, cursor));
         if self.search.is_none() {
             self.tombstones = until;
@@ -131,23 +135,19 @@ impl GarbageCollector {
     }
 }
 
-/// The deletions among the next entries of the change index, and a cursor if there are more entries.
+/// The next deletions, and a cursor if there are more.
 fn deletions_in(
     store: &dyn Store,
-    change_index: Timeline,
+    deletions: Timeline,
     cursor: &[u8],
     most_rows: usize,
 ) -> (Vec<(Key, Timestamp)>, Option<Vec<u8>>) {
-    let mut visited = 0;
     let mut deleted = Vec::new();
-    let stopped_at = change_index.scan(store, cursor, |row| {
-        if visited == most_rows {
+    let stopped_at = deletions.scan(store, cursor, |row| {
+        if deleted.len() == most_rows {
             return ControlFlow::Break(());
         }
-        visited += 1;
-        if row.value == INDEXED_DELETION {
-            deleted.push((row.key(), row.at));
-        }
+        deleted.push((row.key(), row.at));
         ControlFlow::Continue(())
     });
     (deleted, stopped_at)

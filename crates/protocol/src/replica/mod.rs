@@ -33,12 +33,12 @@ pub(crate) use ceiling::LoggedCeiling;
 pub(crate) use gc::GarbageCollector;
 #[cfg(feature = "invariants")]
 pub(crate) use locks::intents::Intents;
+#[cfg(test)]
+pub(crate) use mvcc::layout::timeline_key;
 pub(crate) use mvcc::layout::whole_buckets;
 #[cfg(feature = "invariants")]
 pub(crate) use mvcc::versions;
 pub(crate) use mvcc::versions::scan_sample;
-#[cfg(test)]
-pub(crate) use mvcc::{layout::timeline_key, versions::INDEXED_DELETION};
 pub(crate) use participant::Participant;
 pub(crate) use reads::sleepers::LONGEST_SLEEP;
 pub(crate) use replicas::Replicas;

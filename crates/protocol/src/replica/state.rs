@@ -32,6 +32,7 @@ pub(super) enum Wipe {
     NewestFrom(Key),
     HistoryAfter(Timestamp),
     ChangeIndexAfter(Timestamp),
+    DeletionsAfter(Timestamp),
     Done,
 }
 

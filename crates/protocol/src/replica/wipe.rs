@@ -34,8 +34,12 @@ impl Wipe {
                 (deletions, done_to) => (deletions, Self::HistoryAfter(done_to)),
             },
             Self::ChangeIndexAfter(after) => match clear(Table::ChangeIndex, *after) {
-                (deletions, Timestamp::MAX) => (deletions, Self::Done),
+                (deletions, Timestamp::MAX) => (deletions, Self::DeletionsAfter(Timestamp::ZERO)),
                 (deletions, done_to) => (deletions, Self::ChangeIndexAfter(done_to)),
+            },
+            Self::DeletionsAfter(after) => match clear(Table::Deletions, *after) {
+                (deletions, Timestamp::MAX) => (deletions, Self::Done),
+                (deletions, done_to) => (deletions, Self::DeletionsAfter(done_to)),
             },
             Self::Done => (Vec::new(), Self::Done),
         }

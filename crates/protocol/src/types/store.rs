@@ -34,6 +34,8 @@ pub enum Table {
     /// Commit managers' acceptor state. Rows live for seconds.
     #[strum(serialize = "dockets")]
     TxnRecords,
+    /// The part of the change index that lists deletions, so that garbage collection need not read the rest.
+    Deletions,
 }
 
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;

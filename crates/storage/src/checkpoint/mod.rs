@@ -25,7 +25,7 @@ use draft::Draft;
 /// A put may take its value from a row of these tables.
 pub const SOURCES: [Table; 2] = [Table::Intents, Table::Current];
 const OTHERS: [Table; <Table as strum::VariantArray>::VARIANTS.len() - SOURCES.len()] =
-    [Table::History, Table::Meta, Table::ChangeIndex, Table::Sample, Table::TxnRecords];
+    [Table::History, Table::Meta, Table::ChangeIndex, Table::Deletions, Table::Sample, Table::TxnRecords];
 
 /// Reads the file that is known to hold these LSNs, into the memory of `contents`.
 pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Result<Contents, OpenError> {

@@ -1,8 +1,8 @@
 //! How keys and timestamps are laid out in the store's tables.
 //!
 //! - `Current` and `Sample`: the key itself.
-//! - `History`, `ChangeIndex` and `TxnRecords` are timelines: a bucket of about a second, the escaped key, the
-//!   timestamp, and any suffix. One segment's recent rows are then a few short runs, wherever its
+//! - `History`, `ChangeIndex`, `Deletions` and `TxnRecords` are timelines: a bucket of about a second, the escaped key,
+//!   the timestamp, and any suffix. One segment's recent rows are then a few short runs, wherever its
 //!   borders come to lie.
 
 use std::ops::ControlFlow;

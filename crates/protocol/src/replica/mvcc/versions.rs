@@ -14,9 +14,6 @@ use crate::replica::state::Replica;
 use crate::types::{Change, Direction, Key, KeyRange, Source, Store, Table, Timestamp, Value, decode};
 use crate::wire::{Row, Version, size_of_row};
 
-/// The change index's entry for a write that has left a tombstone to collect. Other entries are empty.
-pub(crate) const INDEXED_DELETION: &[u8] = b"-";
-
 pub(crate) fn row_of(key: Key, record: &[u8]) -> Row {
     let (version, value) = parse(record);
     Row { key, version, value: Value::copy_from_slice(value) }
@@ -103,8 +100,11 @@ pub(crate) fn store(
         }
     }
     if version.at > replica.watermarks.tombstone_gc_ts {
-        let value = Value::from_static(if version.is_live() { b"" } else { INDEXED_DELETION });
-        batch.push(Change::Put { table: Table::ChangeIndex, key: timeline_key(key, version.at), value });
+        let entry_in = |table| Change::Put { table, key: timeline_key(key, version.at), value: Value::new() };
+        batch.push(entry_in(Table::ChangeIndex));
+        if !version.is_live() {
+            batch.push(entry_in(Table::Deletions));
+        }
     }
     replica.last_activity_ts = replica.last_activity_ts.max(version.at);
 }

@@ -304,7 +304,8 @@ impl Group {
             assert_eq!(node.keys_in(Table::Current), live);
             assert!(live.iter().all(|key| node.read(key, self.now).unwrap().version == last[key]));
             assert!(node.keys_in(Table::Sample).iter().all(|key| live.contains(key)));
-            assert_eq!([Table::History, Table::ChangeIndex].map(|table| node.keys_in(table).len()), [0, 0]);
+            let timelines = [Table::History, Table::ChangeIndex, Table::Deletions];
+            assert_eq!(timelines.map(|table| node.keys_in(table).len()), [0; _]);
         }
     }
 }

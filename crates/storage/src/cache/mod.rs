@@ -5,6 +5,7 @@
 
 mod abbreviation;
 mod index;
+mod leaf;
 
 use std::cell::Cell;
 use std::hint::black_box;
@@ -17,8 +18,8 @@ use torc_wal::Lsn;
 
 use crate::span::{Key, Span, successor};
 use index::Index;
+use leaf::{LEAF_SLOTS, Leaf};
 
-const LEAF_SLOTS: usize = 32;
 /// Shrinking holds the node up, so a large cache goes in several steps.
 const LEAVES_SHRUNK_AT_ONCE: usize = 4096;
 const PREFETCHED_SLOTS: usize = 16;
@@ -56,7 +57,7 @@ enum Offered {
 }
 
 pub struct Cache {
-    leaves: Index<Vec<Slot>>,
+    leaves: Index<Leaf>,
     bytes: usize,
     capacity: usize,
     /// Eviction follows the CLOCK algorithm, and goes on in the leaf of this key.
@@ -117,7 +118,7 @@ impl Cache {
             replaced_bytes: 0,
         };
         let bytes = first.bytes();
-        let leaves = Index::new(vec![first]);
+        let leaves = Index::new(Leaf::new(vec![first]));
         Self { leaves, bytes, capacity, hand: Key::new(), rounds: 0, checkpointed: 0, learned: 0 }
     }
 
@@ -127,7 +128,7 @@ impl Cache {
 
     pub fn get(&self, key: &[u8]) -> Row {
         let leaf = &self.leaves[self.leaves.find(key)];
-        let slot = &leaf[floor(leaf, key)];
+        let slot = &leaf[leaf.floor(key)];
         if slot.key[..] == *key {
             slot.was_read.set(true);
             slot.row.clone()
@@ -151,7 +152,7 @@ impl Cache {
         let first = self.leaves.find(&span.start);
         let leaf = &self.leaves[first];
         let later = successors(self.leaves.after(first), |&id| self.leaves.after(id));
-        let slots = once(&leaf[floor(leaf, &span.start)..])
+        let slots = once(&leaf[leaf.floor(&span.start)..])
             .chain(later.map(|id| &self.leaves[id][..]))
             .flat_map(|slots| slots.chunks(PREFETCHED_SLOTS))
             .flat_map(prefetch);
@@ -175,7 +176,7 @@ impl Cache {
         let last = span.end.as_ref().map_or(self.leaves.last(), |end| self.leaves.find(end));
         let leaf = &self.leaves[last];
         let earlier = successors(self.leaves.before(last), |&id| self.leaves.before(id));
-        let slots = once(&leaf[..=span.end.as_ref().map_or(leaf.len() - 1, |end| floor(leaf, end))])
+        let slots = once(&leaf[..=span.end.as_ref().map_or(leaf.len() - 1, |end| leaf.floor(end))])
             .chain(earlier.map(|id| &self.leaves[id][..]))
             .flat_map(|slots| slots.rchunks(PREFETCHED_SLOTS))
             .flat_map(|slots| prefetch(slots).iter().rev());
@@ -232,7 +233,7 @@ impl Cache {
     pub fn delete(&mut self, key: &[u8], at: Lsn) {
         let id = self.leaves.find(key);
         let leaf = &mut self.leaves[id];
-        let index = floor(leaf, key);
+        let index = leaf.floor(key);
         if let [.., before, slot] = &mut leaf[..=index]
             && slot.key[..] == *key
             && before.is_gap_known
@@ -240,10 +241,6 @@ impl Cache {
         {
             before.changed_at = at;
             self.bytes -= leaf.remove(index).bytes();
-            // Only slots are counted, so the room of those that have gone must go too.
-            if leaf.capacity() > 4 * leaf.len() {
-                leaf.shrink_to(leaf.len());
-            }
         } else {
             self.edit(key, |slot| slot.delete(at));
         }
@@ -293,7 +290,7 @@ impl Cache {
             self.bytes -= value.len();
             first.row = Row::Unknown;
         }
-        leaf.dedup_by(|slot, before| {
+        let goes = |slot: &mut Slot, before: &mut Slot| {
             let is_needless = before.is_gap_known && slot.is_known_empty();
             if is_needless {
                 before.changed_at = before.changed_at.max(slot.changed_at);
@@ -306,14 +303,17 @@ impl Cache {
             before.is_gap_known = is_needless;
             self.bytes -= slot.bytes();
             true
+        };
+        leaf.rearrange(|slots| {
+            slots.dedup_by(goes);
+            slots.shrink_to(slots.len() + LEAF_SLOTS / 4);
         });
-        leaf.shrink_to(leaf.len() + LEAF_SLOTS / 4);
         // Only by joining the one before can a leaf give up its first slot.
         if let Some(before) = self.leaves.before(id)
             && self.leaves[before].len() + self.leaves[id].len() <= LEAF_SLOTS / 2
         {
-            let mut leaf = self.leaves.remove(id);
-            self.leaves[before].append(&mut leaf);
+            let leaf = self.leaves.remove(id);
+            self.leaves[before].rearrange(|slots| slots.extend(leaf.into_slots()));
         }
         self.hand.is_empty()
     }
@@ -342,35 +342,23 @@ impl Cache {
     fn edit<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Slot) -> T) -> T {
         let id = self.leaves.find(key);
         let leaf = &mut self.leaves[id];
-        let mut index = floor(leaf, key);
+        let mut index = leaf.floor(key);
         if leaf[index].key[..] == *key {
             self.bytes -= leaf[index].bytes();
         } else {
             index += 1;
-            // Doubling could give it twice the room that a leaf ever needs.
-            if leaf.len() == leaf.capacity() {
-                leaf.reserve_exact(leaf.len().min(LEAF_SLOTS - leaf.len()));
-            }
-            leaf.insert(index, leaf[index - 1].followed_by(key));
+            let slot = leaf[index - 1].followed_by(key);
+            leaf.insert(index, slot);
         }
         let outcome = change(&mut leaf[index]);
         self.bytes += leaf[index].bytes();
         if leaf.len() >= LEAF_SLOTS {
             // Keys that come in order leave full leaves behind.
-            let upper = leaf.split_off(index.max(LEAF_SLOTS / 2));
+            let upper = Leaf::new(leaf.rearrange(|slots| slots.split_off(index.max(LEAF_SLOTS / 2))));
             self.leaves.insert_after(id, upper[0].key.clone(), upper);
         }
         outcome
     }
-}
-
-/// The last slot at or below `key`.
-fn floor(leaf: &[Slot], key: &[u8]) -> usize {
-    // Slots are seldom in the processor's cache. In strides their loads overlap; in a binary search they cannot.
-    const STRIDE: usize = 5;
-    let is_reached = |slot: &&Slot| slot.key[..] <= *key;
-    let near = STRIDE * leaf.iter().step_by(STRIDE).skip(1).take_while(is_reached).count();
-    near + leaf[near + 1..].iter().take_while(is_reached).count()
 }
 
 /// Touches the start of each value. These loads overlap, whereas a visitor would wait for one after another.

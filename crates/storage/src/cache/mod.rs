@@ -5,7 +5,6 @@
 
 mod abbreviation;
 mod index;
-mod leaf;
 
 use std::cell::Cell;
 use std::hint::black_box;
@@ -18,8 +17,8 @@ use torc_wal::Lsn;
 
 use crate::span::{Key, Span, successor};
 use index::Index;
-use leaf::{LEAF_SLOTS, Leaf};
 
+const LEAF_SLOTS: usize = 32;
 /// Shrinking holds the node up, so a large cache goes in several steps.
 const LEAVES_SHRUNK_AT_ONCE: usize = 4096;
 const PREFETCHED_SLOTS: usize = 16;
@@ -57,7 +56,7 @@ enum Offered {
 }
 
 pub struct Cache {
-    leaves: Index<Leaf>,
+    leaves: Index<Vec<Slot>>,
     bytes: usize,
     capacity: usize,
     /// Eviction follows the CLOCK algorithm, and goes on in the leaf of this key.
@@ -118,7 +117,7 @@ impl Cache {
             replaced_bytes: 0,
         };
         let bytes = first.bytes();
-        let leaves = Index::new(Leaf::new(vec![first]));
+        let leaves = Index::new(vec![first]);
         Self { leaves, bytes, capacity, hand: Key::new(), rounds: 0, checkpointed: 0, learned: 0 }
     }
 
@@ -128,7 +127,7 @@ impl Cache {
 
     pub fn get(&self, key: &[u8]) -> Row {
         let leaf = &self.leaves[self.leaves.find(key)];
-        let slot = &leaf[leaf.floor(key)];
+        let slot = &leaf[floor(leaf, key)];
         if slot.key[..] == *key {
             slot.was_read.set(true);
             slot.row.clone()
@@ -152,7 +151,7 @@ impl Cache {
         let first = self.leaves.find(&span.start);
         let leaf = &self.leaves[first];
         let later = successors(self.leaves.after(first), |&id| self.leaves.after(id));
-        let slots = once(&leaf[leaf.floor(&span.start)..])
+        let slots = once(&leaf[floor(leaf, &span.start)..])
             .chain(later.map(|id| &self.leaves[id][..]))
             .flat_map(|slots| slots.chunks(PREFETCHED_SLOTS))
             .flat_map(prefetch);
@@ -176,7 +175,7 @@ impl Cache {
         let last = span.end.as_ref().map_or(self.leaves.last(), |end| self.leaves.find(end));
         let leaf = &self.leaves[last];
         let earlier = successors(self.leaves.before(last), |&id| self.leaves.before(id));
-        let slots = once(&leaf[..=span.end.as_ref().map_or(leaf.len() - 1, |end| leaf.floor(end))])
+        let slots = once(&leaf[..=span.end.as_ref().map_or(leaf.len() - 1, |end| floor(leaf, end))])
             .chain(earlier.map(|id| &self.leaves[id][..]))
             .flat_map(|slots| slots.rchunks(PREFETCHED_SLOTS))
             .flat_map(|slots| prefetch(slots).iter().rev());
@@ -233,7 +232,7 @@ impl Cache {
     pub fn delete(&mut self, key: &[u8], at: Lsn) {
         let id = self.leaves.find(key);
         let leaf = &mut self.leaves[id];
-        let index = leaf.floor(key);
+        let index = floor(leaf, key);
         if let [.., before, slot] = &mut leaf[..=index]
             && slot.key[..] == *key
             && before.is_gap_known
@@ -241,6 +240,10 @@ impl Cache {
         {
             before.changed_at = at;
             self.bytes -= leaf.remove(index).bytes();
+            // Only slots are counted, so the room of those that have gone must go too.
+            if leaf.capacity() > 4 * leaf.len() {
+                leaf.shrink_to(leaf.len());
+            }
         } else {
             self.edit(key, |slot| slot.delete(at));
         }
@@ -290,7 +293,7 @@ impl Cache {
             self.bytes -= value.len();
             first.row = Row::Unknown;
         }
-        let goes = |slot: &mut Slot, before: &mut Slot| {
+        leaf.dedup_by(|slot, before| {
             let is_needless = before.is_gap_known && slot.is_known_empty();
             if is_needless {
                 before.changed_at = before.changed_at.max(slot.changed_at);
@@ -303,17 +306,14 @@ impl Cache {
             before.is_gap_known = is_needless;
             self.bytes -= slot.bytes();
             true
-        };
-        leaf.rearrange(|slots| {
-            slots.dedup_by(goes);
-            slots.shrink_to(slots.len() + LEAF_SLOTS / 4);
         });
+        leaf.shrink_to(leaf.len() + LEAF_SLOTS / 4);
         // Only by joining the one before can a leaf give up its first slot.
         if let Some(before) = self.leaves.before(id)
             && self.leaves[before].len() + self.leaves[id].len() <= LEAF_SLOTS / 2
         {
-            let leaf = self.leaves.remove(id);
-            self.leaves[before].rearrange(|slots| slots.extend(leaf.into_slots()));
+            let mut leaf = self.leaves.remove(id);
+            self.leaves[before].append(&mut leaf);
         }
         self.hand.is_empty()
     }
@@ -342,23 +342,35 @@ impl Cache {
     fn edit<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Slot) -> T) -> T {
         let id = self.leaves.find(key);
         let leaf = &mut self.leaves[id];
-        let mut index = leaf.floor(key);
+        let mut index = floor(leaf, key);
         if leaf[index].key[..] == *key {
             self.bytes -= leaf[index].bytes();
         } else {
             index += 1;
-            let slot = leaf[index - 1].followed_by(key);
-            leaf.insert(index, slot);
+            // Doubling could give it twice the room that a leaf ever needs.
+            if leaf.len() == leaf.capacity() {
+                leaf.reserve_exact(leaf.len().min(LEAF_SLOTS - leaf.len()));
+            }
+            leaf.insert(index, leaf[index - 1].followed_by(key));
         }
         let outcome = change(&mut leaf[index]);
         self.bytes += leaf[index].bytes();
         if leaf.len() >= LEAF_SLOTS {
             // Keys that come in order leave full leaves behind.
-            let upper = Leaf::new(leaf.rearrange(|slots| slots.split_off(index.max(LEAF_SLOTS / 2))));
+            let upper = leaf.split_off(index.max(LEAF_SLOTS / 2));
             self.leaves.insert_after(id, upper[0].key.clone(), upper);
         }
         outcome
     }
+}
+
+/// The last slot at or below `key`.
+fn floor(leaf: &[Slot], key: &[u8]) -> usize {
+    // Slots are seldom in the processor's cache. In strides their loads overlap; in a binary search they cannot.
+    const STRIDE: usize = 5;
+    let is_reached = |slot: &&Slot| slot.key[..] <= *key;
+    let near = STRIDE * leaf.iter().step_by(STRIDE).skip(1).take_while(is_reached).count();
+    near + leaf[near + 1..].iter().take_while(is_reached).count()
 }
 
 /// Touches the start of each value. These loads overlap, whereas a visitor would wait for one after another.

@@ -52,7 +52,7 @@ pub struct Unwritten {
     pub entries: EntryBuffer,
     /// The whole value of each put that refers to another row.
     pub values: Vec<Bytes>,
-    /// What the changes take in memory until they are checkpointed.
+    /// What the changes take in memory until they are checkpointed, as entries and as rows.
     weight: usize,
     wants_checkpoint: bool,
 }
@@ -117,13 +117,13 @@ impl Disk {
         if *as_of == checkpointed { ends.clone() } else { Vec::new() }
     }
 
-    /// Buffers the entries that `fill` adds, which take `weight` in memory. Returns their size. No sync divides them.
+    /// Buffers the entries that `fill` adds, whose rows take `weight` in memory. Returns their size. No sync divides them.
     pub fn append(&self, weight: usize, fill: impl FnOnce(&mut Unwritten)) -> usize {
         let mut unwritten = self.unwritten.lock();
         let before = unwritten.entries.size();
         fill(&mut unwritten);
         let size = unwritten.entries.size() - before;
-        unwritten.weight += weight;
+        unwritten.weight += size + weight;
         if unwritten.weight > MAX_UNWRITTEN_WEIGHT {
             drop(unwritten);
             self.sync();

@@ -251,7 +251,9 @@ impl Store for DiskStore {
         if mem::replace(&mut self.ends_learned_at, checkpointed) != checkpointed {
             self.learn_empty_ends(checkpointed);
         }
-        let weight = batch.iter().map(|change| change.weight() + SLOT_BYTES).sum();
+        // Intents are gone by the time of their checkpoint.
+        let lasting = batch.iter().filter(|change| table_of(change) != Table::Intents);
+        let weight = lasting.map(|change| change.weight() + SLOT_BYTES).sum();
         let size = self.disk.append(weight, |wal| {
             for change in batch {
                 apply(change, &mut self.caches, wal, changed_at, checkpointed);
@@ -280,11 +282,16 @@ impl Store for DiskStore {
     }
 }
 
-fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at: Lsn, checkpointed: Lsn) {
+fn table_of(change: &Change) -> Table {
     let (Change::Put { table, .. }
     | Change::Repeat { table, .. }
     | Change::Delete { table, .. }
     | Change::DeleteRange { table, .. }) = change;
+    *table
+}
+
+fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at: Lsn, checkpointed: Lsn) {
+    let table = table_of(&change);
     let prefix_length = match &change {
         Change::Repeat { value, source, .. } => log_value_ref(value, source, caches, wal),
         _ => None,

@@ -12,7 +12,7 @@ use super::awaited::{AwaitedReply, ReplyState, delay_if_held};
 use super::context::Context;
 use crate::io::Io;
 use crate::types::trace::Resend;
-use crate::types::{Event, Instant, Key, Peer, Sender};
+use crate::types::{Event, Instant, Key, NodeId, Peer, Sender};
 use crate::wire::{CallId, Message, Reply, Request, View, ViewRef};
 
 const FIRST_REPEAT: Duration = Duration::from_millis(250);
@@ -67,6 +67,8 @@ pub(crate) struct Call {
     pub(super) next_check: Instant,
     /// Whether reply times still say something about the network.
     measures_round_trips: bool,
+    /// Whether the members sync before they reply, so that a late reply is no sign of a slow network or a silent peer.
+    waits_for_disks: bool,
     /// Whether it has started a lookup, because the members may all have been replaced.
     doubts_view: bool,
     is_superseded: bool,
@@ -83,7 +85,7 @@ impl Call {
         targets: impl IntoIterator<Item = (Peer, Request)>,
     ) -> Self {
         let mut call = Self::unsent(&mut cx.io, view, key, targets);
-        while call.ask_reserve(cx) {}
+        call.ask_all_reserves(cx);
         call
     }
 
@@ -99,14 +101,19 @@ impl Call {
         if let Some(id) = self.id.moved(self.view.epoch, view.epoch) {
             call.id = id;
         }
-        while call.ask_reserve(cx) {}
+        call.ask_all_reserves(cx);
         call
     }
 
     /// Sends `request` to every member once. Nothing is repeated, and the replies are ignored.
-    pub fn broadcast(io: &mut Io, view: &Arc<View>, key: &Key, request: Request) {
+    pub fn broadcast(io: &mut Io, view: &View, key: &Key, request: Request) {
+        Self::tell(io, view, key, view.peers(), request);
+    }
+
+    /// Does the same for some of the members.
+    pub fn tell(io: &mut Io, view: &View, key: &Key, members: impl Iterator<Item = Peer>, request: Request) {
         let call = io.new_call_id();
-        for peer in view.peers() {
+        for peer in members {
             let segment = ViewRef { key: key.clone(), epoch: view.epoch };
             io.send(peer, Message::Request { call, segment, request: request.clone() });
         }
@@ -137,12 +144,56 @@ impl Call {
         call
     }
 
+    /// For a request that the members log: asks a majority, and the others only if those decline or are slow. It takes
+    /// the nearest members that are not among `last`, and repeats the request after `timeout`.
+    pub fn thrifty(
+        cx: &mut Context,
+        view: &Arc<View>,
+        key: &Key,
+        request: Request,
+        last: &[NodeId],
+        timeout: Duration,
+    ) -> Self {
+        let rotation = cx.io.rng.usize(..view.members.len());
+        let mut members = cx.nearest_first(view, rotation);
+        members.sort_by_key(|member| last.contains(&member.peer.id));
+        let targets = members.into_iter().map(|member| (member.peer, request.clone()));
+        let mut call = Self::hedged(cx, view, key, targets, view.majority());
+        call.waits_for_disks = true;
+        call.repeat_after = timeout;
+        // A request may find a sync under way, and then waits for two. This node's disk stands for the members'.
+        call.allowance += 2 * cx.io.disk.last_wait;
+        call.schedule_hedge(cx);
+        call
+    }
+
+    /// Asks `targets` at once, except for the reserves, which are asked if another declines or the call times out.
+    pub fn with_reserves(
+        cx: &mut Context,
+        view: &Arc<View>,
+        key: &Key,
+        targets: impl IntoIterator<Item = (Peer, Request)>,
+        is_reserve: impl Fn(Peer) -> bool,
+    ) -> Self {
+        let mut call = Self::unsent(&mut cx.io, view, key, targets);
+        for index in 0..call.targets.len() {
+            if !is_reserve(call.targets[index].peer) {
+                call.ask(cx, index);
+            }
+        }
+        call
+    }
+
     /// Times the hedge by the nearest member that has yet to reply. Its silence shows long before a distant
     /// member's reply is due, so a reserve can still be in time.
     fn schedule_hedge(&mut self, cx: &Context) {
         self.next_resend =
             self.awaited().map(|peer| self.due_from(cx, peer)).min().unwrap_or(self.next_resend);
-        self.schedule_check(cx);
+        if self.waits_for_disks {
+            self.next_check = Instant::NEVER;
+        } else {
+            self.schedule_check(cx);
+        }
     }
 
     fn due_from(&self, cx: &Context, peer: Peer) -> Instant {
@@ -190,6 +241,7 @@ impl Call {
             doubts_seen: None,
             next_check: Instant::NEVER,
             measures_round_trips: false,
+            waits_for_disks: false,
             doubts_view: false,
             is_superseded: false,
             has_hedged_early: false,
@@ -220,6 +272,12 @@ impl Call {
             State::Answered(answered) => Some(answered),
             _ => None,
         })
+    }
+
+    /// The members that have not been asked, or have only turned the request away.
+    pub fn reserves(&self) -> impl Iterator<Item = Peer> {
+        let is_reserve = |target: &&Target| matches!(target.state, State::InReserve);
+        self.targets.iter().filter(is_reserve).map(|target| target.peer)
     }
 
     /// The members that have answered or declined.
@@ -339,11 +397,13 @@ impl Call {
             reply => {
                 self.targets[index].state = State::Answered(Answered { from, reply });
                 self.report_answer(cx, index);
-                if self.measures_round_trips {
+                if self.measures_round_trips && !self.waits_for_disks {
                     let asked_at = self.targets[index].asked_at;
                     cx.peers.detector.note_round_trip(cx.io.now, from.peer.id, asked_at);
                     let distance = cx.peers.detector.distance(from.peer.id);
                     cx.io.copy_pace.note_reply((cx.io.now - asked_at).saturating_sub(distance));
+                }
+                if self.measures_round_trips {
                     self.schedule_hedge(cx);
                 }
             }
@@ -355,7 +415,9 @@ impl Call {
     fn resend(&mut self, cx: &mut Context) {
         self.measures_round_trips = false;
         self.next_check = Instant::NEVER;
-        self.report_silent_members(cx);
+        if !self.waits_for_disks || self.last_resend.is_some() {
+            self.report_silent_members(cx);
+        }
         let are_all_silent = self.targets.iter().all(|target| {
             cx.peers.detector.is_doubtful(target.peer.id) || matches!(target.state, State::InReserve)
         });
@@ -371,7 +433,7 @@ impl Call {
         }
         if is_hedge {
             cx.io.count(Event::Hedged);
-            while self.ask_reserve(cx) {}
+            self.ask_all_reserves(cx);
         } else {
             self.repeat(cx);
         }
@@ -452,6 +514,10 @@ impl Call {
             }
         }
         self.repeat_after = (2 * self.repeat_after).min(SLOWEST_REPEAT).max(self.repeat_after);
+    }
+
+    pub fn ask_all_reserves(&mut self, cx: &mut Context) {
+        while self.ask_reserve(cx) {}
     }
 
     pub(super) fn ask_reserve(&mut self, cx: &mut Context) -> bool {

@@ -13,8 +13,8 @@ use crate::replica::mvcc::layout::parse;
 use crate::replica::reads::changes::read_changes;
 use crate::replica::transfer::chunks::touch_chunk;
 use crate::types::store::LoadTicket;
-use crate::types::{Direction, Store, Table, Timestamp, Tuning};
-use crate::wire::{Query, ReadMode, Request, TxnPart, ViewRef, Write, size_of_row};
+use crate::types::{Direction, Key, Store, Table, Timestamp, Tuning};
+use crate::wire::{Query, ReadMode, Request, TxnPart, ViewRef, size_of_row};
 
 impl Server {
     /// Returns the load that the request should wait for, if any of its rows are not in memory.
@@ -45,7 +45,10 @@ impl Server {
                 prefetch.poll(disk, rows, |store| participant.touch_part(store, &prepare.part))
             }
             Request::Decide { writes: Some(writes), .. } => {
-                prefetch.poll(disk, 1, |store| touch_keys(store, writes))
+                prefetch.poll(disk, 1, |store| touch_keys(store, writes.iter().map(|write| &write.key)))
+            }
+            Request::Apply(rows) => {
+                prefetch.poll(disk, 1, |store| touch_keys(store, rows.iter().map(|row| &row.key)))
             }
             Request::Pull(cursor) => {
                 let replica = replica().filter(|replica| replica.is_source(*me))?;
@@ -96,7 +99,7 @@ impl Participant {
 
     /// The written keys are needed even if the locks can be granted without them, since the commit will replace them.
     fn touch_part(&self, store: &dyn Store, part: &TxnPart) {
-        touch_keys(store, &part.writes);
+        touch_keys(store, part.writes.iter().map(|write| &write.key));
         for read in &part.reads {
             let go_on = |_: &[u8], _: &[u8]| ControlFlow::Continue(());
             self.tombstone_runs.preview(store, &read.range, Direction::Ascending, Timestamp::MAX, go_on);
@@ -104,8 +107,8 @@ impl Participant {
     }
 }
 
-fn touch_keys(store: &dyn Store, writes: &[Write]) {
-    for write in writes {
-        store.get(Table::Current, &write.key);
+fn touch_keys<'a>(store: &dyn Store, keys: impl Iterator<Item = &'a Key>) {
+    for key in keys {
+        store.get(Table::Current, key);
     }
 }

@@ -153,6 +153,17 @@ impl Participant {
         intents.iter().map(|intent| &intent.part).chain(&unlocked).any(|part| part.scope.covers(scope))
     }
 
+    /// Stores the versions of a commit that a majority has locked without this replica.
+    pub(super) fn apply_unlocked(&mut self, io: &mut Io, replicas: &mut Replicas, rows: &[Row]) {
+        for row in rows {
+            self.apply_row(io, replicas, row, None);
+            // The members go by their own counts when they split the segment or move their seats.
+            if let Some(replica) = replicas.get_mut(&row.key) {
+                replica.stats.traffic.note_write(&row.key);
+            }
+        }
+    }
+
     pub(super) fn apply_writes(
         &mut self,
         io: &mut Io,
@@ -173,13 +184,17 @@ impl Participant {
         source: Option<Source>,
         decision: &Decision,
     ) {
-        if let Some(row) = decision.row(write)
-            && let Some(replica) = replicas.get_mut(&write.key)
-        {
+        if let Some(row) = decision.row(write) {
+            self.apply_row(io, replicas, &row, source);
+        }
+    }
+
+    fn apply_row(&mut self, io: &mut Io, replicas: &mut Replicas, row: &Row, source: Option<Source>) {
+        if let Some(replica) = replicas.get_mut(&row.key) {
             #[cfg(feature = "invariants")]
-            io.facts.committed(&row);
+            io.facts.committed(row);
             io.events.add(Event::BytesCommitted, (row.key.len() + row.value.len()) as u64);
-            self.apply(io, replica, &row, source);
+            self.apply(io, replica, row, source);
         }
     }
 }

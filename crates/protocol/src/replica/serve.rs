@@ -81,6 +81,10 @@ impl Server {
                 has_applied =
                     had_writes || writes.is_some() || self.participant.stamp_queries.take_applied(*id, scope);
             }
+            Request::Apply(rows) => {
+                self.participant.apply_unlocked(io, &mut self.replicas, rows);
+                return None;
+            }
             Request::Settle { id, up_to, .. } => {
                 self.participant.open_fence(io, *id, *up_to);
                 self.lock_for_freed(io);
@@ -113,9 +117,11 @@ impl Server {
         passed_on
     }
 
+    /// A manager that was never asked needs no record.
     pub fn on_finished(&mut self, io: &mut Io, id: TxnId, anchor: &Key, decision: Decision) {
-        if let Some(replica) =
-            self.replicas.get_mut(anchor).filter(|replica| replica.contents != Contents::Nothing)
+        if self.manager.is_open(id)
+            && let Some(replica) =
+                self.replicas.get_mut(anchor).filter(|replica| replica.contents != Contents::Nothing)
         {
             self.manager.close(io, replica, id, anchor, decision);
         }
@@ -196,6 +202,7 @@ impl Admitted<'_> {
                 io.reply_synced(caller, reply);
             }
             Request::Decide { decision, .. } => confirm(io, replica, caller, &decision, has_applied),
+            Request::Apply(_) => {}
             Request::Retain(commit) => {
                 manager.retain(io, Arc::unwrap_or_clone(commit));
                 io.reply_synced(caller, Reply::Retained);

@@ -117,6 +117,10 @@ impl TxnManager {
         self.open.iter().map(|(&id, open)| (id, open))
     }
 
+    pub(super) fn is_open(&self, id: TxnId) -> bool {
+        self.open.contains_key(&id)
+    }
+
     pub fn floor(&self) -> Timestamp {
         self.floor
     }

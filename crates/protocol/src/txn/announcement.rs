@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
+use super::locking::Bystanders;
+use crate::peers::Tile;
 use crate::quorum::{Call, Context};
 use crate::replica::TxnManager;
-use crate::types::{Key, KeyRange};
-use crate::wire::{Decision, Prepare, Reply, Request, Retained, TxnId, View};
+use crate::types::{Bug, Key, KeyRange, Peer};
+use crate::wire::{Decision, Prepare, Reply, Request, Retained, Row, TxnId, View, Write};
 
 /// A range that has yet to confirm a commit.
 #[derive(Debug)]
@@ -15,16 +17,42 @@ pub(crate) struct Unconfirmed {
     /// The writes, for replicas that did not prepare, and the view that locked them. Only the coordinator has
     /// these.
     prepare: Option<(Arc<Prepare>, Arc<View>)>,
+    /// Those of that view, until they have been sent the writes.
+    bystanders: Bystanders,
     call: Option<Call>,
 }
 
 impl Unconfirmed {
     pub(super) fn without_writes(scope: &KeyRange) -> Self {
-        Self { scope: scope.clone(), prepare: None, call: None }
+        Self { scope: scope.clone(), prepare: None, bystanders: Bystanders::new(), call: None }
     }
 
-    pub(super) fn prepared_in(prepare: &Arc<Prepare>, view: &Arc<View>) -> Self {
-        Self { scope: prepare.part.scope.clone(), prepare: Some((prepare.clone(), view.clone())), call: None }
+    pub(super) fn prepared_in(prepare: &Arc<Prepare>, view: &Arc<View>, bystanders: Bystanders) -> Self {
+        let scope = prepare.part.scope.clone();
+        Self { scope, prepare: Some((prepare.clone(), view.clone())), bystanders, call: None }
+    }
+
+    /// Sends the decision to the members of `tile`. Bystanders get the new versions instead. They have no lock to
+    /// release, and are asked to confirm only if the others fail to.
+    fn announce(&self, cx: &mut Context, tile: &Tile, id: TxnId, decision: &Decision) -> Call {
+        let Tile { range, view } = tile;
+        // In a later view, anybody may have inherited the locks.
+        let prepare = self.prepare.as_ref().filter(|(_, locked)| locked.epoch == view.epoch);
+        let is_bystander = |peer: Peer| prepare.is_some() && self.bystanders.contains(&peer.id);
+        if let Some((prepare, _)) = prepare
+            && !self.bystanders.is_empty()
+        {
+            let writes = prepare.part.writes.iter().filter(|write| range.contains(&write.key));
+            let rows: Arc<[Row]> = writes.filter_map(|write| decision.row(write)).collect();
+            if !rows.is_empty() {
+                let bystanders = view.peers().filter(|&peer| is_bystander(peer));
+                Call::tell(&mut cx.io, view, &range.start, bystanders, Request::Apply(rows));
+            }
+        }
+        let request = decide(id, range, decision, None);
+        let targets = view.peers().map(|peer| (peer, request.clone()));
+        Call::with_reserves(cx, view, &range.start, targets, is_bystander)
+            .with_timeout(2 * cx.io.tuning.commit_timeout)
     }
 
     /// Whether a seat has passed to another node since the part was locked. Splits, merges and restarts do not
@@ -74,12 +102,6 @@ impl Announcement {
     /// Ready once every segment has confirmed. An abort is only sent once, since a replica that misses it will ask.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         let Self { id, decision, parts, straddled } = self;
-        let decide = |scope: &KeyRange, writes| Request::Decide {
-            id: *id,
-            scope: scope.clone(),
-            decision: Arc::new(decision.within(scope)),
-            writes,
-        };
         let mut index = 0;
         while let Some(part) = parts.get_mut(index) {
             let Some(call) = &mut part.call else {
@@ -87,12 +109,17 @@ impl Announcement {
                     index += 1;
                     continue;
                 };
-                let prepare = parts.swap_remove(index).prepare;
+                let whole = parts.swap_remove(index);
                 for tile in tiles {
-                    let call = Call::everyone(cx, &tile.view, &tile.range.start, decide(&tile.range, None));
-                    let call = Some(call.with_timeout(2 * cx.io.tuning.commit_timeout));
+                    let call = Some(whole.announce(cx, &tile, *id, decision));
                     if *decision != Decision::Abort {
-                        parts.push(Unconfirmed { scope: tile.range, prepare: prepare.clone(), call });
+                        let prepare = whole.prepare.clone();
+                        parts.push(Unconfirmed {
+                            scope: tile.range,
+                            prepare,
+                            bystanders: Bystanders::new(),
+                            call,
+                        });
                     }
                 }
                 continue;
@@ -104,11 +131,12 @@ impl Announcement {
             let is_missing = |reply: &Reply| matches!(reply, Reply::Missing);
             match &part.prepare {
                 Some((prepare, _)) => call.ask_again(cx, is_missing, || {
-                    decide(&part.scope, Some(prepare.part.within(&part.scope).writes))
+                    decide(*id, &part.scope, decision, Some(prepare.part.within(&part.scope).writes))
                 }),
                 None => call.ask_later(is_missing),
             }
-            if call.answers().count() >= call.view().majority() {
+            let presumed = if cx.io.planted(Bug::BystandersConfirm) { call.reserves().count() } else { 0 };
+            if call.answers().count() + presumed >= call.view().majority() {
                 *straddled |= parts.swap_remove(index).was_handed_off();
             } else {
                 index += 1;
@@ -116,4 +144,8 @@ impl Announcement {
         }
         if parts.is_empty() { Poll::Ready(()) } else { Poll::Pending }
     }
+}
+
+fn decide(id: TxnId, scope: &KeyRange, decision: &Decision, writes: Option<Vec<Write>>) -> Request {
+    Request::Decide { id, scope: scope.clone(), decision: Arc::new(decision.within(scope)), writes }
 }

@@ -29,7 +29,7 @@ pub(crate) enum Failure {
 #[derive(Debug)]
 enum Stage {
     Stamping(SequencerCall),
-    Proposing(Proposing),
+    Proposing(Box<Proposing>),
     Recovering(Box<Recovery>),
 }
 
@@ -56,10 +56,10 @@ impl Commit {
             Vote { scope, at: part.proposal(), key_metas }
         };
         let votes = Arc::new(Votes(parts.iter().map(vote).collect()));
+        let anchor_part = parts.iter().find(|part| part.view.range.contains(&anchor)).unwrap_or(&parts[0]);
         let stage = match *stamper {
             Some(sequencer) => {
-                let anchor_part = parts.iter().find(|part| part.view.range.contains(&anchor));
-                let witnesses = anchor_part.unwrap_or(&parts[0]).view.clone();
+                let witnesses = anchor_part.view.clone();
                 let request = StampRequest {
                     sequencer: sequencer.incarnation,
                     id,
@@ -69,7 +69,11 @@ impl Commit {
                 let message = |call| Message::Stamp { call, request };
                 Stage::Stamping(SequencerCall::send(cx, sequencer, witnesses, message))
             }
-            None => Stage::Proposing(Proposing::new(id, anchor.clone(), votes.clone())),
+            None => {
+                // If a majority was enough for the anchor's locks, it is likely to answer as quickly again.
+                let reserves = anchor_part.bystanders.clone();
+                Stage::Proposing(Box::new(Proposing::new(id, anchor.clone(), votes.clone(), reserves)))
+            }
         };
         Self { id, anchor, locked, votes, stage }
     }
@@ -92,7 +96,10 @@ impl Commit {
             }
         };
         let parts = if outcome.is_ok() {
-            self.locked.parts.iter().map(|part| Unconfirmed::prepared_in(&part.prepare, &part.view)).collect()
+            let unconfirmed = |part: &LockedPart| {
+                Unconfirmed::prepared_in(&part.prepare, &part.view, part.bystanders.clone())
+            };
+            self.locked.parts.iter().map(unconfirmed).collect()
         } else {
             Vec::new()
         };

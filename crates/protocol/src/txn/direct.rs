@@ -10,7 +10,7 @@ use std::task::{Poll, ready};
 use super::announcement::Unconfirmed;
 use super::commit::Failure;
 use super::finisher::{Finisher, log_recovery};
-use super::locking::{Attempt, LockFailure, Locked, Locking};
+use super::locking::{Attempt, Bystanders, LockFailure, Locked, Locking};
 use super::recovery::Recovery;
 use crate::quorum::Context;
 use crate::types::transitions::RecoveryCause;
@@ -87,7 +87,8 @@ impl DirectCommit {
         }
         let anchor = attempt.parts[0].1.anchor.clone();
         let locking = Locking::begin(cx, attempt);
-        let unconfirmed = |(prepare, view): (&Arc<_>, &Arc<_>)| Unconfirmed::prepared_in(prepare, view);
+        let unconfirmed =
+            |(prepare, view): (&Arc<_>, &Arc<_>)| Unconfirmed::prepared_in(prepare, view, Bystanders::new());
         Self {
             anchor,
             call,

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::roots::with_roots;
 use crate::io::Io;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
-use crate::types::{Instant, Key, KeyRange, Peer, Sender, Timestamp};
+use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Sender, Timestamp};
 use crate::wire::{
     Decision, Prepare, Prepared, Reply, Request, Stamper, TxnId, TxnPart, Version, View, newest_found,
 };
@@ -50,12 +52,16 @@ pub(crate) struct Locking {
     gives_up_contested_at: Instant,
 }
 
+/// The members that were never asked for the locks, and so know nothing of the transaction.
+pub(super) type Bystanders = SmallVec<[NodeId; 3]>;
+
 /// One segment's part of the transaction, locked at a majority.
 #[derive(Debug)]
 pub(super) struct LockedPart {
     pub prepare: Arc<Prepare>,
     pub view: Arc<View>,
     pub holders: Vec<(Peer, Prepared)>,
+    pub bystanders: Bystanders,
 }
 
 #[derive(Debug)]
@@ -104,7 +110,17 @@ impl Locking {
     /// Sends the prepares.
     pub fn begin(cx: &mut Context, Attempt { parts, timeout, .. }: Attempt) -> Self {
         let id = parts[0].1.id;
-        let parts = parts.into_iter().map(|(tile, prepare)| ask(cx, &tile, prepare, timeout)).collect();
+        let ask = |(tile, prepare): (Tile, Prepare)| {
+            let prepare = Arc::new(prepare);
+            let call = if suits_a_majority(cx, &prepare) {
+                let request = Request::Prepare(prepare.clone());
+                Call::thrifty(cx, &tile.view, &tile.range.start, request, &[], timeout)
+            } else {
+                ask_everyone(cx, &tile, &prepare, timeout)
+            };
+            (prepare, call)
+        };
+        let parts = parts.into_iter().map(ask).collect();
         let contested_timeout = timeout / 8 + 2 * cx.peers.detector.slow_round_trip();
         Self {
             id,
@@ -123,7 +139,7 @@ impl Locking {
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Locked, LockFailure>> {
         self.follow_view_changes(cx);
         let mut is_locked = self.displaced.is_empty();
-        for (_, call) in &self.parts {
+        for (_, call) in &mut self.parts {
             if prepared(call) >= call.view().majority() {
                 continue;
             }
@@ -140,6 +156,9 @@ impl Locking {
                     LockFailure::Conflict
                 }));
             }
+            if conflicts > 0 {
+                call.ask_all_reserves(cx);
+            }
         }
         if !is_locked {
             ready!(cx.io.sleep_until(self.gives_up_at));
@@ -147,6 +166,7 @@ impl Locking {
         }
         let into_locked = |(prepare, call): (Arc<Prepare>, Call)| {
             let view = call.view().clone();
+            let bystanders = call.reserves().map(|peer| peer.id).collect();
             let holders = call.into_answers().filter_map(|answered| match answered.reply {
                 Reply::Prepared(prepared) => Some((answered.from.peer, prepared)),
                 _ => None,
@@ -158,7 +178,7 @@ impl Locking {
             heats.sort();
             let heat = heats.get(heats.len() / 2).copied();
             cx.peers.views.note_heat(cx.io.now, &view.range, heat);
-            LockedPart { prepare, view, holders }
+            LockedPart { prepare, view, holders, bystanders }
         };
         Poll::Ready(Ok(Locked { parts: self.parts.drain(..).map(into_locked).collect() }))
     }
@@ -174,14 +194,15 @@ impl Locking {
             for tile in tiles {
                 let anchor = prepare.anchor.clone();
                 let roots = prepare.roots.clone();
-                let piece = Prepare {
+                let piece = Arc::new(Prepare {
                     part: prepare.part.within(&tile.range),
                     roots,
                     anchor,
                     voting: None,
                     ..**prepare
-                };
-                let (piece, mut call) = ask(cx, &tile, piece, self.timeout);
+                });
+                // Any member may have the locks from the earlier view, so none can count as a bystander.
+                let mut call = ask_everyone(cx, &tile, &piece, self.timeout);
                 _ = call.poll(cx);
                 let place =
                     self.parts.partition_point(|(other, _)| other.part.scope.start < piece.part.scope.start);
@@ -238,10 +259,19 @@ impl Locked {
     }
 }
 
-fn ask(cx: &mut Context, tile: &Tile, prepare: Prepare, timeout: Duration) -> (Arc<Prepare>, Call) {
-    let prepare = Arc::new(prepare);
-    let call = Call::everyone(cx, &tile.view, &tile.range.start, Request::Prepare(prepare.clone()));
-    (prepare, call.with_timeout(timeout))
+/// Whether to ask only a majority for the locks, unless one of them objects or is slow. A retry and a direct commit have
+/// reason to expect that, and a large part is always slow. In a hot segment, a replica without the lock would keep
+/// sending readers pages that lack the write. At a root, the steward has to count all the writers.
+fn suits_a_majority(cx: &Context, prepare: &Prepare) -> bool {
+    prepare.first_tried == prepare.id.at
+        && prepare.voting.is_none()
+        && prepare.part.roots.is_empty()
+        && prepare.part.weight() < cx.io.tuning.bulk_write_bytes
+        && cx.peers.views.heat_at(&prepare.part.scope.start).is_none()
+}
+
+fn ask_everyone(cx: &mut Context, tile: &Tile, prepare: &Arc<Prepare>, timeout: Duration) -> Call {
+    Call::everyone(cx, &tile.view, &tile.range.start, Request::Prepare(prepare.clone())).with_timeout(timeout)
 }
 
 fn prepared(call: &Call) -> usize {

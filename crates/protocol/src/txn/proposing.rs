@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
+use super::locking::Bystanders;
 use crate::quorum::{Call, Context};
 use crate::types::Key;
 use crate::wire::{Ballot, Reply, Request, TxnId, Votes};
@@ -18,12 +19,14 @@ pub(super) struct Proposing {
     id: TxnId,
     anchor: Key,
     pub votes: Arc<Votes>,
+    /// The managers that are asked only if the others decline or are slow.
+    reserves: Bystanders,
     call: Option<Call>,
 }
 
 impl Proposing {
-    pub fn new(id: TxnId, anchor: Key, votes: Arc<Votes>) -> Self {
-        Self { id, anchor, votes, call: None }
+    pub fn new(id: TxnId, anchor: Key, votes: Arc<Votes>, reserves: Bystanders) -> Self {
+        Self { id, anchor, votes, reserves, call: None }
     }
 
     pub fn lacks_view(&self) -> bool {
@@ -40,8 +43,13 @@ impl Proposing {
                     ballot: Ballot::default(),
                     votes: self.votes.clone(),
                 };
-                let call = Call::everyone(cx, &view, &self.anchor, request);
-                self.call = Some(call.with_timeout(cx.io.tuning.commit_timeout));
+                let timeout = cx.io.tuning.commit_timeout;
+                let reserves = std::mem::take(&mut self.reserves);
+                self.call = Some(if reserves.is_empty() {
+                    Call::everyone(cx, &view, &self.anchor, request).with_timeout(timeout)
+                } else {
+                    Call::thrifty(cx, &view, &self.anchor, request, &reserves, timeout)
+                });
                 continue;
             };
             let polled = call.poll_majority(cx);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
+use super::locking::Bystanders;
 use super::proposing::Proposing;
 use crate::io::Io;
 use crate::quorum::Context;
@@ -36,7 +37,8 @@ impl Sequencing {
             return None;
         }
         io.count(Event::StampGiven);
-        let proposing = Proposing::new(id, anchor, Arc::new(votes));
+        // Readers wait for every stamped writer, so all the managers are asked, and no slow one holds them up.
+        let proposing = Proposing::new(id, anchor, Arc::new(votes), Bystanders::new());
         Some(Self { id, coordinator, proposing, gives_up_at: io.now + 2 * io.tuning.commit_timeout })
     }
 

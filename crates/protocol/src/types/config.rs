@@ -198,6 +198,8 @@ pub enum Bug {
     CatchUpFromOne,
     /// A forgotten transaction counts as aborted.
     ForgottenMeansAborted,
+    /// A member that has been sent a commit's versions counts as having confirmed it.
+    BystandersConfirm,
     /// Replies do not wait for the disk.
     ReplyBeforeSync,
     /// A restarted node votes at once.

@@ -278,6 +278,8 @@ pub(crate) enum Request {
         /// Sent only to a replica that has said that it lacks them.
         writes: Option<Vec<Write>>,
     },
+    /// Brings committed versions to a member that was not asked to lock them. It gets no answer.
+    Apply(Arc<[Row]>),
     /// Paxos phase 1 of the choice of a transaction's outcome.
     PromiseVotes { id: TxnId, ballot: Ballot },
     /// Paxos phase 2 of the choice of a transaction's outcome.
@@ -328,6 +330,7 @@ impl Request {
         match self {
             Request::Prepare(prepare) => prepare.part.weight(),
             Request::Decide { writes: Some(writes), .. } => Write::weigh(writes),
+            Request::Apply(rows) => Row::weigh(rows),
             Request::Read { query, .. } => query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum(),
             _ => 0,
         }

@@ -24,7 +24,7 @@ impl Envelope {
         self.packet.kinds().map(fault_target)
     }
 
-    /// `Read`, `Fetch` and `Refetch` count as one kind.
+    /// `Read`, `Fetch` and `Refetch` count as one kind, and so do `Decide` and `Apply`.
     pub fn carries(&self, kind: impl Into<Kind>) -> bool {
         let wanted = fault_target(kind.into());
         self.kinds().any(|carried| carried == wanted)
@@ -32,9 +32,11 @@ impl Envelope {
 }
 
 /// All reads count as `Read`, so that a script which holds up a read does not depend on the path that it takes.
+/// Likewise, one that keeps a decision from a member does not depend on whether that member has locked.
 fn fault_target(kind: Kind) -> Kind {
     match kind {
         Kind::Request(RequestKind::Fetch | RequestKind::Refetch) => Kind::Request(RequestKind::Read),
+        Kind::Request(RequestKind::Apply) => Kind::Request(RequestKind::Decide),
         Kind::Message(MessageKind::Request | MessageKind::Forwarded | MessageKind::Reply) => {
             panic!("{kind:?} would match no packet: name the request or the reply inside it")
         }

@@ -51,3 +51,26 @@ pub fn the_coordinator_asks_too_late(casting: Casting) -> Stage {
     stage.get(reader, "k");
     stage
 }
+
+pub fn only_the_coordinator_applies_the_write(casting: Casting) -> Stage {
+    let (mut stage, [coordinator, _, _], [reader, _, _]) = casting.trio(|tuning| {
+        tuning.max_direct_writes = 0;
+        tuning.max_lateness = 2 * SECOND;
+        // The other locker waits for longer than the managers keep a closed record.
+        tuning.commit_timeout = 3 * SECOND;
+    });
+
+    // Neither the other locker nor the bystander hears of the commit, or can ask for it.
+    let silence = stage.lose(|packet| {
+        carries_any(packet, &[RequestKind::Decide, RequestKind::Pull, RequestKind::PromiseVotes])
+    });
+    stage.put(coordinator, "k");
+    stage.run_for(15 * SECOND);
+
+    // The managers' records are now all that can tell the locker to apply its intent.
+    stage.crash(coordinator);
+    stage.lift(silence);
+    stage.run_for(30 * SECOND);
+    stage.get(reader, "k");
+    stage
+}

@@ -63,6 +63,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::WatchFromOwnClock => watches::a_later_write_lands_below_the_beginning,
         Bug::ValidateByHighestTimestamp => commits::a_write_slips_in_below_the_newest,
         Bug::ForgottenMeansAborted => commits::the_coordinator_asks_too_late,
+        Bug::BystandersConfirm => commits::only_the_coordinator_applies_the_write,
         Bug::PrepareWithoutRoot => covers::a_prepare_follows_its_segment_under_a_cover,
         Bug::NoRootAtHome => covers::the_roots_segment_splits_under_a_writer,
         Bug::DropBareIntentionLock => covers::a_writer_locks_nothing_but_the_root_there,

@@ -6,8 +6,9 @@ use crate::types::Instant;
 use crate::wire::Heat;
 
 const MEMORY: Duration = Duration::from_secs(2);
-/// If readers meet writers less often than this, it is cheaper to let them retry than to stamp every write.
-const READ_CONFLICTS_WHEN_HOT: f32 = 4.0;
+/// If readers meet writers less often than this, it is cheaper to let them retry than to stamp every write. A
+/// replica of a segment that is not hot yet locks only about three in five writes, and sees no conflict with the rest.
+const READ_CONFLICTS_WHEN_HOT: f32 = 2.4;
 /// A reader of one key only waits, and never has to try again or fence, so it counts for less.
 const FETCH_WEIGHT: f32 = 0.25;
 /// Whether the segment is its writers' anchor is judged by about this many of the latest.

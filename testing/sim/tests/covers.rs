@@ -197,7 +197,12 @@ fn a_later_page_needs_only_its_own_segment_even_without_a_cover() {
 fn a_page_of_the_past_does_without_a_root_that_is_out_of_reach() {
     let mut log = Log::new(3, true);
     log.read_until_covered(log.newest());
-    let past = Read { span: Span::new("log/", log.key(199)), ..log.newest() };
+    // A page that crossed a border would rightly cost more.
+    let topology = Topology::of(&log.ring);
+    let is_in_one_segment =
+        |&end: &usize| topology.group_of(&log.key(end - 3)).range.contains(log.key(end).as_bytes());
+    let end = (199..).find(is_in_one_segment).expect("segments have several rows");
+    let past = Read { span: Span::new("log/", log.key(end)), ..log.newest() };
     assert!(log.cost_of(past.clone()) <= 2 * MAJORITY);
 
     let root = Topology::of(&log.ring).group_of("log/~").machines();

@@ -6,7 +6,7 @@
 //! placement. `journal/balancing.md` has the reasons and the measurements.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use super::choice::{Choice, Giver, Motive, OVERFULL};
 use super::scale::Scale;
@@ -26,8 +26,9 @@ use crate::wire::{BalanceHints, Load, NodeDescriptor, Reason};
 const MOVES_AT_ONCE: RangeInclusive<usize> = 3..=16;
 /// In probe intervals: how long a move waits for its segment to be calm.
 const MOVE_TIMEOUT: u32 = 16;
-/// In probe intervals: how long after an overload a node takes no seats for balance.
-const COOL_DOWN: u32 = 10;
+/// In probe intervals: how long after an overload a node takes no seats for balance. It differs from node to node,
+/// or the moves that an overloaded ring has put off would all begin together, and overload it again.
+const COOL_DOWN: Range<u64> = 10..70;
 /// In seconds of light work: what a move costs for its change of view, and for each second of copying.
 const PRICE_OF_CHANGE: f64 = 1.0;
 const PRICE_OF_COPYING: f64 = 250.0;
@@ -61,7 +62,8 @@ impl Balancer {
     /// Runs at every tick. Forgets the moves that are over, and returns what others need to know of this node.
     pub fn terms(&mut self, cx: &Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
         if cx.health().is_overloaded() {
-            self.strained_until = cx.io.now + cx.io.tuning.probe_interval * COOL_DOWN;
+            let ticks = COOL_DOWN.start + cx.io.me.peer.id.0 % (COOL_DOWN.end - COOL_DOWN.start);
+            self.strained_until = cx.io.now + cx.io.tuning.probe_interval * ticks as u32;
         }
         self.moves.retain(|planned| {
             let is_due = |(seat, arc): (&Replica, usize)| {

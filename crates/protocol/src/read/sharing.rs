@@ -14,8 +14,10 @@ use crate::quorum::{Call, Context};
 use crate::types::{Answer, Effect, Instant, NodeId, Outcome, Page, Read, Transaction};
 use crate::wire::{Reply, Request};
 
-/// A replica begins one read in this time at most.
-pub(crate) const GATHERING: Duration = Duration::from_millis(8);
+/// A replica begins one read in a third of a round trip at most, within these bounds. A longer read can afford a longer
+/// wait.
+pub(crate) const SHORTEST_GATHERING: Duration = Duration::from_millis(8);
+pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(14);
 
 /// The transaction's read, if all that it does is to read one page as it is now.
 pub(crate) fn only_page(transaction: &Transaction) -> Option<&Read> {
@@ -97,7 +99,7 @@ impl SharedPageCall {
 
     /// Whether the replica is overdue, and has been silent for a while. One that is merely slow keeps its callers.
     fn has_gone_silent(&self, cx: &mut Context) -> bool {
-        let Some(wait) = cx.peers.popular_pages.usual_wait.map(|usual| usual + GATHERING) else {
+        let Some(wait) = cx.peers.popular_pages.usual_wait.map(|usual| usual + SHORTEST_GATHERING) else {
             return false;
         };
         let is_overdue = cx.io.sleep_until(self.began + wait).is_ready() && self.replica != cx.io.me.peer.id;

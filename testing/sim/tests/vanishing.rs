@@ -269,3 +269,27 @@ fn a_replica_of_a_busy_tail_does_not_stay_the_sequencer() {
     let sequencer = topology.sequencer().unwrap();
     assert!(ring.site(sequencer) == 0 && !topology.group_of("tail/~").machines().contains(&sequencer));
 }
+
+/// To take over first and be relieved later would delay the readers twice.
+#[test]
+fn the_replicas_of_a_busy_tail_appoint_another_node_when_the_sequencer_dies() {
+    let mut ring = Scenario::calm(1, Layout::even(15, 5), Tuning::default());
+    ring.settle();
+    let all_append = |ring: &mut Scenario, steps: usize| {
+        for _ in 0..steps {
+            for via in ring.running() {
+                let key = format!("tail/{:012}/{}", ring.now().as_micros(), via.0);
+                ring.submit(via, 2, Request::of([put(&key, key.clone())]), 5 * SECOND);
+            }
+            append_and_read(ring, ring.running()[0], STEP);
+        }
+    };
+    all_append(&mut ring, 500);
+    let former = Topology::of(&ring).sequencer().unwrap();
+    ring.crash(former);
+    all_append(&mut ring, 25);
+    let topology = Topology::of(&ring);
+    let successor = topology.sequencer().unwrap();
+    assert!(successor != former && ring.site(successor) == 0);
+    assert!(!topology.group_of("tail/~").machines().contains(&successor));
+}

@@ -102,7 +102,10 @@ impl Succession {
             && !cx.flow.checkup.has_just_stalled(cx.io.now)
             && !may_be_reconnecting(cx, ring)
         {
-            take_over(cx, best, remoteness(cx, ring), SuccessionCause::Silent);
+            match stand_in(cx, ring) {
+                Some(other) => appoint(cx, best, other, remoteness_of_site(cx), SuccessionCause::Silent),
+                None => take_over(cx, best, remoteness(cx, ring), SuccessionCause::Silent),
+            }
         }
     }
 }
@@ -113,31 +116,69 @@ fn may_be_reconnecting(cx: &Context, ring: &Ring) -> bool {
 }
 
 fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {
-    let distances = cx.peers.detector.distances_of_sites();
-    let sites = u8::try_from(distances.len()).unwrap_or(u8::MAX);
-    let may_stop = ring.descriptor.leaving || ring.descriptor.keeps_restarting || ring.descriptor.is_sick;
-    if may_stop || sites == 0 || cx.health() != Health::default() {
+    let remoteness = remoteness_of_site(cx);
+    if may_stop(&ring.descriptor) || remoteness.sites == 0 || cx.health() != Health::default() {
         return Remoteness::UNFIT;
     }
-    let millis = u16::try_from(distances.sum::<Duration>().as_millis()).unwrap_or(u16::MAX);
-    let remoteness = Remoteness { millis, sites };
     if has_hot_spot(cx, ring) { remoteness.when_busy() } else { remoteness }
 }
 
-/// Whether one place gives this node twice the work that most nodes have in all. The replicas of the hottest segment are the first
-/// to notice a silent sequencer, and so take over, but they are the last that should keep the job.
+fn remoteness_of_site(cx: &Context) -> Remoteness {
+    let distances = cx.peers.detector.distances_of_sites();
+    let sites = u8::try_from(distances.len()).unwrap_or(u8::MAX);
+    let millis = u16::try_from(distances.sum::<Duration>().as_millis()).unwrap_or(u16::MAX);
+    Remoteness { millis, sites }
+}
+
+/// Whether one place gives this node twice the work that most nodes have in all.
 fn has_hot_spot(cx: &Context, ring: &Ring) -> bool {
-    let spot_work = ring.descriptor.terms.spot_work;
-    let has_far_less = |other: &&Arc<NodeDescriptor>| other.load.work < spot_work / 2;
-    spot_work > cx.io.tuning.light_work
-        && 2 * ring.contacts.all().filter(has_far_less).count() > ring.contacts.all().count()
+    let idle = ring.contacts.all().filter(|other| has_far_less_work(other, ring));
+    ring.descriptor.terms.spot_work > cx.io.tuning.light_work
+        && 2 * idle.count() > ring.contacts.all().count()
+}
+
+fn has_far_less_work(other: &NodeDescriptor, ring: &Ring) -> bool {
+    other.load.work < ring.descriptor.terms.spot_work / 2
+}
+
+/// The replicas of the hottest segment are the first to notice a silent sequencer, but the last that have time to stamp.
+/// Such a node appoints a neighbour that it has just heard, since to be relieved later would delay the readers again.
+fn stand_in(cx: &Context, ring: &Ring) -> Option<Sender> {
+    let is_fit = |other: &&Arc<NodeDescriptor>| {
+        other.location.site == cx.io.location.site
+            && has_far_less_work(other, ring)
+            && !may_stop(other)
+            && cx.peers.detector.heard_within(cx.io.now, other.peer.id, MARGIN)
+            && cx.health_of(other.peer.id) == Health::default()
+    };
+    let chosen = ring.contacts.all().filter(is_fit).min_by_key(|other| other.load.work);
+    let chosen = chosen.filter(|_| has_hot_spot(cx, ring))?;
+    Some(Sender { peer: chosen.peer, incarnation: chosen.incarnation })
+}
+
+fn may_stop(node: &NodeDescriptor) -> bool {
+    node.leaving || node.keeps_restarting || node.is_sick
 }
 
 fn take_over(cx: &mut Context, former: Appointment, remoteness: Remoteness, cause: SuccessionCause) {
+    appoint(cx, former, cx.io.me, remoteness, cause);
+}
+
+fn appoint(
+    cx: &mut Context,
+    former: Appointment,
+    sequencer: Sender,
+    remoteness: Remoteness,
+    cause: SuccessionCause,
+) {
     let io = &mut cx.io;
     let term = former.term.saturating_add(1);
     let follows_silence = cause == SuccessionCause::Silent;
-    io.appointments.adopt(io.now, Appointment { term, sequencer: io.me, remoteness, follows_silence });
+    io.appointments.adopt(io.now, Appointment { term, sequencer, remoteness, follows_silence });
     io.count(Event::SequencerReplaced);
-    io.log(Transition::BecameSequencer { former: former.sequencer.peer, cause });
+    io.log(Transition::SequencerAppointed {
+        former: former.sequencer.peer,
+        successor: sequencer.peer,
+        cause,
+    });
 }

@@ -62,9 +62,10 @@ pub enum Transition {
         outcome: TxnOutcome,
         cause: RecoveryCause,
     },
-    /// This node appointed itself as the sequencer.
-    BecameSequencer {
+    /// This node appointed itself or a neighbour as the sequencer.
+    SequencerAppointed {
         former: Peer,
+        successor: Peer,
         cause: SuccessionCause,
     },
     /// These ranges did not confirm a commit in good time, so its managers will go on announcing it.
@@ -235,7 +236,7 @@ impl Transition {
             | Self::ViewAdopted { .. }
             | Self::CaughtUp { .. }
             | Self::OutcomeLearned { .. } => true,
-            Self::BecameSequencer { cause, .. } => *cause != SuccessionCause::Silent,
+            Self::SequencerAppointed { cause, .. } => *cause != SuccessionCause::Silent,
             Self::MemberEvicted { .. }
             | Self::EvictedAlive { .. }
             | Self::CommitRecovered { .. }
@@ -279,8 +280,12 @@ impl fmt::Display for Transition {
             Self::OutcomeLearned { txn, outcome, cause } => {
                 write!(f, "found {txn} already {outcome}, on asking because {cause}")
             }
-            Self::BecameSequencer { former, cause } => {
-                write!(f, "took over as the sequencer from {}: {cause}", former.address)
+            Self::SequencerAppointed { former, successor, cause } => {
+                write!(
+                    f,
+                    "appointed {} as the sequencer in place of {}: {cause}",
+                    successor.address, former.address
+                )
             }
             Self::CommitRetained { txn, unconfirmed } => {
                 write!(f, "left {txn} with its managers: {unconfirmed:?} did not confirm the commit in time")

@@ -30,7 +30,12 @@ impl Server {
         let replica =
             || self.replicas.get(&segment.key).filter(|replica| replica.view.epoch == segment.epoch);
         match request {
-            Request::Fetch { with_value: true, .. } | Request::Refetch { .. } => {
+            Request::Fetch { with_value: false, .. }
+                if !participant.may_have_news_of(replica()?, &segment.key) =>
+            {
+                None
+            }
+            Request::Fetch { .. } | Request::Refetch { .. } => {
                 prefetch.poll(disk, 1, |store| drop(store.get(Table::Current, &segment.key)))
             }
             Request::Read { query, with_values, .. } => {

@@ -67,6 +67,12 @@ impl Participant {
         self.reply_marked(io, caller, at, reply);
     }
 
+    /// Whether this replica may have a write of `key` that another member lacks.
+    pub(in crate::replica) fn may_have_news_of(&self, replica: &Replica, key: &Key) -> bool {
+        let common = replica.common_resolved_ts;
+        replica.last_activity_ts > common && self.recent_writes.may_have_written(key, common)
+    }
+
     pub(in crate::replica) fn fetch(
         &self,
         io: &Io,
@@ -79,7 +85,7 @@ impl Participant {
         let common = replica.common_resolved_ts;
         let tombstone_gc_ts = replica.watermarks.tombstone_gc_ts;
         if !with_value {
-            if replica.last_activity_ts <= common || !self.recent_writes.may_have_written(key, common) {
+            if !self.may_have_news_of(replica, key) {
                 return Reply::NothingAbove(common);
             }
             let written = newest(io, key).map_or(tombstone_gc_ts, |version| version.at);

@@ -239,3 +239,32 @@ fn a_flipped_bit_in_a_value_ends_the_process_and_the_next_run_starts_over() {
     assert_eq!(outcome.status.code(), Some(1));
     assert!(open(dir.path()).replaces_damaged());
 }
+
+/// A node that gives up all its seats deletes them within one file of the WAL. Runs itself again as a child, whose
+/// memory is its own.
+#[test]
+fn the_memory_of_a_checkpoint_does_not_grow_with_the_ranges_that_it_deletes() {
+    const RESTART_IN: &str = "TORC_TEST_RESTART_IN";
+    const KEY_BYTES: usize = 4000;
+    const KEYS: usize = 40_000;
+    if let Some(path) = env::var_os(RESTART_IN) {
+        open(path.as_ref());
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+        assert!(peak.trim().parse::<usize>().unwrap() << 10 < KEYS * KEY_BYTES / 2, "it took {peak} KiB");
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = DiskStore::open(Folder::claim(dir.path()).unwrap()).unwrap();
+    for number in 0..KEYS {
+        let key = [&number.to_be_bytes()[..], &[0; KEY_BYTES]].concat();
+        store.write(vec![Change::Put { table: Table::Current, key, value: vec![0; VALUE_BYTES].into() }]);
+    }
+    drop(store);
+    open(dir.path()).write(vec![Change::DeleteRange { table: Table::Current, start: Vec::new(), end: None }]);
+
+    let mut restart = Command::new(env::current_exe().unwrap());
+    let outcome = restart.arg("the_memory_of_a_checkpoint").env(RESTART_IN, dir.path()).output().unwrap();
+    assert!(outcome.status.success(), "{}", String::from_utf8_lossy(&outcome.stdout));
+    assert_eq!(value_files(dir.path()), [] as [PathBuf; 0]);
+}

@@ -23,6 +23,7 @@ pub struct RowChange<'a> {
 
 #[derive(Default)]
 pub struct TableChanges<'a> {
+    /// In order, and none overlaps another.
     pub deleted_spans: Vec<Span>,
     /// By key, and then in the WAL's order.
     rows: Vec<RowChange<'a>>,
@@ -52,6 +53,7 @@ impl<'a> TableChanges<'a> {
         for table in &mut tables {
             table.rows.sort_by_key(|row| row.key);
         }
+        ranges.sort_by(|(_, one, _), (_, other, _)| one.start.cmp(&other.start));
         for (table, span, order) in ranges {
             tables[table as usize].delete(span, order);
         }
@@ -68,6 +70,12 @@ impl<'a> TableChanges<'a> {
         self.rows.get(self.rows.partition_point(|row| row.key < key)).filter(|row| row.key == key)
     }
 
+    pub fn is_in_deleted_span(&self, key: &[u8]) -> bool {
+        let begun = self.deleted_spans.partition_point(|span| *span.start <= *key);
+        self.deleted_spans[..begun].last().is_some_and(|span| span.reaches(key))
+    }
+
+    /// No earlier call may have had a span that starts later.
     fn delete(&mut self, span: Span, order: usize) {
         let first = self.rows.partition_point(|row| *row.key < *span.start);
         for row in self.rows[first..].iter_mut().take_while(|row| span.reaches(row.key)) {
@@ -75,6 +83,11 @@ impl<'a> TableChanges<'a> {
                 row.action = Action::DeleteRange;
             }
         }
-        self.deleted_spans.push(span);
+        match self.deleted_spans.last_mut() {
+            Some(last) if last.reaches(&span.start) => {
+                last.end = last.end.take().zip(span.end).map(|(one, other)| one.max(other));
+            }
+            _ => self.deleted_spans.push(span),
+        }
     }
 }

@@ -19,7 +19,8 @@ pub struct Draft<'a> {
     batch: WriteBatch,
     ledger: Ledger,
     new_values: ValueWriter,
-    /// The pointers that the batch takes from their rows, by table and key.
+    /// The pointers that the batch takes from their rows, by table and key. Those that go only with a range are left
+    /// out, since there may be more of them than memory holds.
     released: Vec<HashMap<Vec<u8>, Pointer>>,
     row: Vec<u8>,
 }
@@ -44,9 +45,13 @@ impl<'a> Draft<'a> {
 
     pub fn delete_spans(&mut self, table: Table) -> Result<(), OpenError> {
         let engine = self.engine;
-        for span in &self.changes[table as usize].deleted_spans {
+        let changes = &self.changes[table as usize];
+        for span in &changes.deleted_spans {
             if may_point(table) {
-                engine.scan_pointers(table, span, |key, pointer| self.release(table, key, pointer))?;
+                engine.scan_pointers(table, span, |key, pointer| match changes.first_change_of(key) {
+                    Some(_) => self.release(table, key, pointer),
+                    None => self.ledger.release(table, pointer),
+                })?;
             }
             // RocksDB deletes only closed ranges.
             let end = if span.end.is_some() { span.end.clone() } else { engine.end_of_rows(table, span)? };
@@ -79,12 +84,12 @@ impl<'a> Draft<'a> {
     /// Moves the newest versions out of files that hold little else. It must follow the changes to their table.
     pub fn empty_sparse_files(&mut self, most_bytes: u64) -> Result<(), OpenError> {
         const TABLE: Table = Table::Current;
+        let changes = &self.changes[TABLE as usize];
         let mut files = self.ledger.worth_emptying(most_bytes);
         files.retain(|&file| file != self.start);
         for file in files {
             for (offset, key, record) in records(&self.engine.value_files.read_whole(file)?) {
-                let is_changed = self.changes[TABLE as usize].first_change_of(key).is_some()
-                    || self.released[TABLE as usize].contains_key(key);
+                let is_changed = changes.first_change_of(key).is_some() || changes.is_in_deleted_span(key);
                 if !is_changed
                     && let Some(former) = self.engine.pointer(TABLE, key)?
                     && (former.file, former.offset) == (file, offset)

@@ -45,6 +45,8 @@ On a machine of its own, with an earlier build and one reader, the medians of tw
 0.77 ms for the newest page, and 0.94 and 2.42 ms against 1.47 and 2.36 ms for the first. Those were not taken side by side. The first page has
 the higher ratio, since it asks two segments where the newest asks one.
 
+[A later trial](three-sites.md#a-listing-of-1100-segments) ran on a quiet machine.
+
 Three members of a segment in the middle were then killed, and both pages were served without a refusal. In the run on a machine of its
 own, they were not: the three took the majorities of 176 ranges with them, one of them near the first rows, and the newest page was slow and
 once refused while the ring began its repairs.

@@ -117,6 +117,8 @@ successor, and the same runs had 99.33 to 99.75%.
 
 ## Still open
 
+[Later trials](three-sites.md) have newer figures for the second and third of these.
+
 - All stamps pass through one node, even those of listings that have nothing to do with each other. It has been driven as far as
   the figures above, and its limit has not been found.
 - The first traffic to a range still makes its pages late for about 0.4 s. A fresh ring of 36 real nodes that was given 5,000 edits and

@@ -51,6 +51,8 @@ watchers leave the site at 99.9% **was not shown**, because this ring did not re
 the runs with and without watchers differ by less than their noise. At the lower rate the newest page went from 99.75% to 98.93%
 on time. With only 36 nodes, each replica of the listing's end also had about 28 watchers of its own to serve.
 
+[A later trial](three-sites.md#watchers) had a ring that did reach it, and missed it with the watchers.
+
 **In the simulator.** `torc-sim days ordinary --nodes 400 --seconds 20 --warm-up 8` plays the whole of peak, with one node
 crashing. Work takes no time there, so it shows what the protocol costs in round trips, and not what it costs in CPU. The site had
 99.966% on time without watchers, and 99.958% with 1,000 watchers of recent changes and one of everything. That watcher saw every

@@ -36,20 +36,10 @@ pub struct Scenario(World);
 
 impl Scenario {
     pub fn calm(seed: u64, layout: Layout, tuning: Tuning) -> Self {
-        Self::deserted(seed, layout, tuning).populate()
-    }
-
-    /// The same, with packets that travel as over TCP from the first one on.
-    pub fn calm_over_tcp(seed: u64, layout: Layout, tuning: Tuning) -> Self {
         let mut ring = Self::deserted(seed, layout, tuning);
-        ring.use_tcp();
-        ring.populate()
-    }
-
-    fn populate(mut self) -> Self {
-        add_machines(&mut self);
-        await_founding(&mut self).unwrap_or_else(|complaint| panic!("{complaint}"));
-        self
+        add_machines(&mut ring);
+        await_founding(&mut ring).unwrap_or_else(|complaint| panic!("{complaint}"));
+        ring
     }
 
     /// Without any machine yet. The first that the script adds is the founder.

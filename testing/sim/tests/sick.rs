@@ -28,16 +28,11 @@ struct Ring {
 
 impl Ring {
     fn new(layout: Layout) -> Self {
-        let mut ring = Self::founded_by(Scenario::calm, layout);
-        ring.world.use_tcp();
-        ring
-    }
-
-    fn founded_by(found: fn(u64, Layout, Tuning) -> Scenario, layout: Layout) -> Self {
         let tuning = Tuning { sick_after: SICK_AFTER, ..small_and_forgetful() };
-        let mut world = found(1, layout, tuning);
+        let mut world = Scenario::calm(1, layout, tuning);
         write(&mut world, MachineId(0), filler);
         world.settle();
+        world.use_tcp();
         Self { world, calls: 0 }
     }
 
@@ -138,8 +133,7 @@ fn one_long_pause_costs_no_more_than_a_spell_of_being_asked_last() {
 #[test]
 fn a_paused_machine_does_not_make_its_peers_look_slow() {
     for number in 0..15 {
-        // A ring that took up TCP later would count its handshakes as late packets, which real nodes do not.
-        let mut ring = Ring::founded_by(Scenario::calm_over_tcp, Layout::even(15, 5));
+        let mut ring = Ring::new(Layout::even(15, 5));
         let victim = MachineId(number);
         ring.run(10, &[], Trouble::None);
         ring.world.pause(victim);

@@ -53,7 +53,8 @@ impl Fleet {
 
     /// The machine keeps those seats that nobody has taken meanwhile.
     pub fn restart(&mut self, machine: MachineId, down_for: Seconds) {
-        let catching_up = REJOIN + (f64::from(down_for) * MISSED_WRITES / self.scenario.link()) as Seconds;
+        let catching_up =
+            REJOIN + (f64::from(down_for) * MISSED_WRITES / self.scenario.copy_rate()) as Seconds;
         self.machines[machine].status = Status::Up;
         self.mark_seats(machine, Presence::Restarted { caught_up_at: self.now + catching_up });
         let kept = self.machines[machine].segments();

@@ -94,7 +94,7 @@ impl Links {
             self.sending[copy.source] += 1;
             self.receiving[copy.candidate] += 1;
         }
-        let (link, mut moved) = (self.scenario.link(), 0.0);
+        let (link, mut moved) = (self.scenario.copy_rate(), 0.0);
         for copy in self.copies.iter_mut().filter(|copy| is_running(copy)) {
             let rivals = self.sending[copy.source].max(self.receiving[copy.candidate]);
             let bytes = (link / f64::from(rivals)).min(copy.fastest).min(copy.bytes_left);
@@ -120,7 +120,7 @@ mod tests {
         }
         for second in 1..2000 {
             for segment in links.carry().1 {
-                ends[segment] = (f64::from(second) * scenario.link() / scenario.segment_bytes()).round();
+                ends[segment] = (f64::from(second) * scenario.copy_rate() / scenario.segment_bytes()).round();
             }
         }
         ends

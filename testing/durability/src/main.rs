@@ -30,6 +30,9 @@ struct Args {
     /// What each machine can spend on copies, each way [default: 1000]
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
     link_mbit: Vec<u32>,
+    /// The pace to which clients hold copies down, in MiB a second [default: 8]
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
+    pace_mib: Vec<u32>,
     #[arg(long, value_delimiter = ',', value_parser = replicas)]
     replicas: Vec<usize>,
     /// Percent of the machines that depart in an hour [default: 10]
@@ -110,6 +113,7 @@ fn main() {
     let args = Args::parse();
     let table = Table { headings: Vec::new(), rows: vec![(Vec::new(), Scenario::default())] }
         .vary("Mbit/s", &args.link_mbit, |scenario, value| scenario.link_mbit = value)
+        .vary("pace, MiB/s", &args.pace_mib, |scenario, value| scenario.pace_mib = value)
         .vary("f", &args.replicas, |scenario, value| scenario.replicas = value)
         .vary("% an hour", &args.churn, |scenario, value| scenario.departing_percent_an_hour = value.into())
         .vary("mix", &args.mix, |scenario, value| scenario.mix = value)

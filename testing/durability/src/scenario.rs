@@ -17,6 +17,10 @@ const DETECTION: Seconds = 2;
 const HANDOVER: Seconds = 1;
 /// As measured at three sites, rounded up. `journal/seat-delay.md` has the runs.
 const SEAT_DELAY: Seconds = 3;
+/// Copies give way to clients, but never go below this. The model assumes that they always have to.
+const GENTLE_PACE_MIB: u32 = 8;
+/// The share of their pace that copies reached on real nodes, at worst. `journal/pace-of-repair.md` has the runs.
+const EFFICIENCY: f64 = 0.87;
 
 /// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +31,8 @@ pub struct Scenario {
     pub data_gb: f64,
     /// What each machine can spend on copies, each way.
     pub link_mbit: u32,
+    /// The pace to which clients hold copies down, in MiB a second.
+    pub pace_mib: u32,
     pub departing_percent_an_hour: f64,
     pub mix: Mix,
     pub max_segment_mib: u32,
@@ -79,6 +85,7 @@ impl Default for Scenario {
             replicas: 5,
             data_gb: 1520.0,
             link_mbit: 1000,
+            pace_mib: GENTLE_PACE_MIB,
             departing_percent_an_hour: 10.0,
             mix: Mix { graceful: 0, restart: 50, loss: 50 },
             max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,
@@ -101,8 +108,13 @@ impl Scenario {
     }
 
     /// In bytes a second.
-    pub(crate) fn link(&self) -> f64 {
+    fn link(&self) -> f64 {
         f64::from(self.link_mbit) * 1e6 / 8.0
+    }
+
+    /// The bytes a second at which a machine fetches copies, and at which it sends them.
+    pub(crate) fn copy_rate(&self) -> f64 {
+        EFFICIENCY * self.link().min(f64::from(self.pace_mib) * f64::from(1 << 20))
     }
 
     /// The bytes a second of a copy that has both links to itself: it asks for one chunk at a time.
@@ -116,7 +128,7 @@ impl Scenario {
     /// As in the protocol's `maintenance/transfer/pull.rs`, on a node whose copy bandwidth is set to its link.
     fn scaled_chunk(&self, round_trip: f64) -> f64 {
         let Tuning { chunk_bytes, chunk_rows, .. } = Tuning::default();
-        let in_flight = (1.5 * round_trip + 0.008) * self.link();
+        let in_flight = (1.5 * round_trip + 0.008) * self.copy_rate();
         let scale = (in_flight / chunk_bytes as f64 / 4.0).floor().clamp(1.0, 12.0);
         scale * chunk_bytes.min(chunk_rows * ROW_BYTES) as f64
     }

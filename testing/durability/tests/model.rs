@@ -11,6 +11,7 @@ fn slow_to_notice(mix: &str) -> Scenario {
         data_gb: 40.0,
         max_segment_mib: 512,
         link_mbit: 1_000_000,
+        pace_mib: 1_000_000,
         chunk_kib: Some(1 << 20),
         repair_after: 1200,
         seat_delay: None,

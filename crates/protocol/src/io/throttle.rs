@@ -12,14 +12,21 @@ const WORK_OF_A_ROW: u64 = 600;
 #[derive(Debug, Default)]
 pub(crate) struct Throttle {
     pub next_at: Instant,
+    /// The same for moves for balance alone, which a source charges for more than their bytes.
+    next_move_at: Instant,
 }
 
 impl Throttle {
     /// A move for balance keeps only to the owner's bandwidth. When replies are late because the load is uneven, it is the
     /// cure, and slowing it would keep the ring overloaded.
     pub fn spend_on_balance(&mut self, io: &Io, from: Instant, bytes: u64) {
-        let micros = bytes * 1_000_000 / io.tuning.copy_bandwidth.max(1);
-        self.next_at = self.next_at.max(from) + Duration::from_micros(micros);
+        self.next_at = self.next_at.max(from) + time_to_copy(io, bytes);
+    }
+
+    /// Returns when moves for balance may go on. A repair does not wait for what is charged here.
+    pub fn spend_leisure(&mut self, io: &Io, bytes: u64) -> Instant {
+        self.next_move_at = self.next_move_at.max(io.now) + time_to_copy(io, bytes);
+        self.next_move_at
     }
 
     /// The owner's bandwidth limits only bytes. The pace that clients can bear is also a matter of rows.
@@ -30,4 +37,8 @@ impl Throttle {
         let micros_for_work = work * 1_000_000 / io.copy_pace.rate(u64::MAX);
         self.next_at = self.next_at.max(from) + Duration::from_micros(micros_for_bytes.max(micros_for_work));
     }
+}
+
+fn time_to_copy(io: &Io, bytes: u64) -> Duration {
+    Duration::from_micros(bytes * 1_000_000 / io.tuning.copy_bandwidth.max(1))
 }

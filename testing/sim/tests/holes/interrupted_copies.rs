@@ -83,3 +83,22 @@ fn one_chunk_for_balance_does_not_keep_a_repair_waiting() {
     ring.settle();
     assert!(ring.now() - began < 60 * SECOND, "the repair took {:?}", ring.now() - began);
 }
+
+/// A source charges a move for balance for each search of the history, far beyond the bytes that it sends.
+#[test]
+fn a_source_does_not_make_a_repair_pay_for_its_moves_for_balance() {
+    let tuning =
+        Tuning { copy_bandwidth: 1000, chunk_rows: 4, history: 3600 * SECOND, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    for version in 0..3 {
+        let row = |attempt, n| put(&format!("k{n:03}"), format!("{attempt} {version} {n:040}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((0..100).map(|n| row(attempt, n))));
+    }
+    let dead = ring.settle().group_of("k").machines()[4];
+    ring.add_machine();
+    ring.run_for(6 * PROMISE);
+    ring.destroy(dead);
+    let began = ring.now();
+    ring.settle();
+    assert!(ring.now() - began < 60 * SECOND, "the repair took {:?}", ring.now() - began);
+}

@@ -50,13 +50,15 @@ pub(crate) fn next_chunk(
         return Reply::Truncated;
     };
     let bytes = Row::weigh(&rows) as u64;
-    if cursor.is_leisurely {
+    let next_at = if cursor.is_leisurely {
         let leisure = LEISURE_PER_ROW_SENT * rows.len() as u64 + LEISURE_PER_LOOKUP * lookups as u64;
-        uplink.spend_on_balance(io, io.now, bytes + leisure);
+        uplink.spend_on_balance(io, io.now, bytes);
+        uplink.next_at.max(uplink.spend_leisure(io, bytes + leisure.min(io.tuning.copy_bandwidth)))
     } else {
         uplink.spend(io, io.now, bytes, rows.len() + ROWS_PER_LOOKUP * lookups);
-    }
-    let pause = uplink.next_at - io.now;
+        uplink.next_at
+    };
+    let pause = next_at - io.now;
     Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
 }
 

@@ -20,6 +20,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [A member that keeps restarting](crash-loops.md) | Copies that outlast views, and who counts the restarts |
 | [The boot token](boot-token.md) | How a node that was only killed shows that its disk is not old |
 | [How soon a seat votes again](seat-delay.md) | Three deaths on real processes, and how often the fleet model then needs an operator |
+| [The pace of repair](pace-of-repair.md) | Why copies began again, came late or starved, what they achieve now, and what that does to the estimates of durability |
 | [Recovering from thin members](thin-recovery.md) | What `torc recover` does when no survivor has the older data |
 | [The ring's time](ring-time.md) | Why no wall clock is let in after the founder's |
 | [Commits that a segment cannot confirm](retained-commits.md) | Keeping commit records bounded, and the write that the first version lost |

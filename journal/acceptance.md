@@ -131,7 +131,7 @@ become weaker. Direct votes still lack the matrix of lost, late and doubled pack
 ## Seeds
 
 Of seeds 0 to 100,031, [six failed](thin-voters.md#what-an-attack-and-100000-seeds-found) on `3f9daec`. After their mends,
-[three others fail](../docs/known-issues.md#failures) on `f10c259`. None had a wrong answer.
+[three others failed](pace-of-repair.md#the-three-seeds) on `f10c259`. None had a wrong answer.
 
 On `9f8ff32`, seeds 0 to 100,019 pass, with twins, crash loops, jumping clocks and garbled writes among the faults. A few commits earlier,
 100,000 others passed without those faults and without stranding, so that the older ones are not thinned out.

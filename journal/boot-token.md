@@ -70,7 +70,7 @@ that ignores the position, 5 of 120 seeds of `old-survivor` lose a write.
 The recorder that had found the case was run again, with the same seed and faults, on seven nodes with about 400 segments. No range needed an operator in any run. The
 earlier runs found [a tail that stayed thin](seat-delay.md#a-tail-that-stayed-thin), [a wall clock that hurried the ring's time](ring-time.md#wrong-guesses), and a count over
 all segments that missed its deadline while their views changed. On `b47bc14` its 101,351 calls through 18 faults were clean, and the ring served within 4.3 s of each start
-without two members. In one earlier run the ring took 23 s to be whole again after a restart of all nodes, and that was not traced.
+without two members. In one earlier run the ring took 23 s to be whole again after a restart of all nodes, which was [traced later](pace-of-repair.md#hundreds-of-small-segments).
 
 **A wrong guess.** It seemed harmless to let the smaller quorum choose an operator's recovery too. But a recovery strikes lost
 predecessors only from the seats whose members have answered, and in one seed the two slowest never did. The group chose 120 recoveries

@@ -60,7 +60,7 @@ the departures are restarts, and a quarter when nearly all are. The rates are su
 really happened, where that sum expects six.
 
 The model lets a copy use its whole link. The protocol slows its copies down when they make clients late, and the model does not know by how much.
-[The rows for slower links](../docs/durability.md#how-often) show what that could cost.
+[A later entry](pace-of-repair.md#the-model) puts that in.
 
 ```sh
 cargo run --release -p torc-durability -- --months 96 --link-mbit 100 --mix 0/0/100 --reboot-grace 0,60

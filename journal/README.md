@@ -44,6 +44,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Which paths are missed](paths.md) | Each path of reads and commits switched off in turn |
 | [A crowd at one key](contention.md) | Why edits of one article stopped the ring, and waiting for juniors |
 | [One node's hiccup](hiccups.md) | Keeping rare delays out of reads and the newest page |
+| [Recovering from a stall](backlogs.md) | Work that grew with the backlog, and kept a ring from catching up |
 | [Why a request was late](late-requests.md) | Accounting for each request's time, and inferring a peer's reasons without asking it |
 | [Overload and pacing](overload-and-pacing.md) | Refusing early, and working in batches |
 | [Windows](windows.md) | One control for overload, which holds back only the segments that cause it |

@@ -105,12 +105,15 @@ impl Intents {
 
     /// The writers that a snapshot of `range` has to reckon with. They include all who write under a cover whose root
     /// lies there.
-    pub fn writers_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
+    pub fn writers_in<'a>(&'a self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &'a Lock> + use<'a> {
         self.write_locks.within(range).chain(self.intention_locks.within(range))
     }
 
     /// Only the writers that change keys in `range`.
-    pub fn write_locks_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
+    pub fn write_locks_in<'a>(
+        &'a self,
+        range: &KeyRange,
+    ) -> impl DoubleEndedIterator<Item = &'a Lock> + use<'a> {
         self.write_locks.within(range)
     }
 

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::types::{Key, KeyRange, Sender, Timestamp};
 use crate::wire::TxnId;
 
-const MOST_YOUNGEST: usize = 256;
+const MOST_AWAITED: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lock {
@@ -31,7 +31,7 @@ impl Locks {
         self.0.get(key).map_or(&[], |holders| holders)
     }
 
-    pub fn within<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Lock> + use<'a> {
+    pub fn within<'a>(&'a self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &'a Lock> + use<'a> {
         self.0.range::<Key, _>(range.bounds()).flat_map(|(_, holders)| holders)
     }
 
@@ -64,13 +64,8 @@ pub(crate) fn ids<'a>(locks: impl Iterator<Item = &'a Lock>) -> Vec<TxnId> {
     ids
 }
 
-/// The same for only the youngest, which are mostly the last to be decided. When commits stall, thousands of locks and of
-/// readers pile up, and a replica that tracked every pair would never catch up again.
-pub(crate) fn youngest_ids<'a>(locks: impl Iterator<Item = &'a Lock>) -> Vec<TxnId> {
-    let mut locks: Vec<&Lock> = locks.collect();
-    let left_out = locks.len().saturating_sub(MOST_YOUNGEST);
-    if left_out > 0 {
-        locks.select_nth_unstable_by_key(left_out, |lock| lock.id);
-    }
-    ids(locks.drain(left_out..))
+/// The same for only the last few, which in a listing that grows are the youngest, and so the last to be decided. When
+/// commits stall, thousands of locks and of readers pile up. A replica that even looked at every pair would never catch up.
+pub(crate) fn last_ids<'a>(locks: impl DoubleEndedIterator<Item = &'a Lock>) -> Vec<TxnId> {
+    ids(locks.rev().take(MOST_AWAITED))
 }

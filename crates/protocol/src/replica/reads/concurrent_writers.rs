@@ -2,7 +2,7 @@
 //! have written there since it began. That decides how its snapshot can be established.
 
 use crate::io::Io;
-use crate::replica::locks::table::{Lock, youngest_ids};
+use crate::replica::locks::table::{Lock, last_ids};
 use crate::replica::participant::Participant;
 use crate::types::{Bug, Sender, Timestamp};
 use crate::wire::{Query, ReadMode, TxnId};
@@ -38,10 +38,10 @@ impl Participant {
         let sequencer = io.appointments.sequencer();
         let is_ordered =
             |writer: &Lock| sequencer.is_some() && writer.stamper.as_deref() == sequencer.as_ref();
-        youngest_ids(self.writers_in(query).filter(|writer| !is_ordered(writer)))
+        last_ids(self.writers_in(query).filter(|writer| !is_ordered(writer)))
     }
 
-    pub(super) fn writers_in<'a>(&'a self, query: &'a Query) -> impl Iterator<Item = &'a Lock> {
+    pub(super) fn writers_in<'a>(&'a self, query: &'a Query) -> impl DoubleEndedIterator<Item = &'a Lock> {
         query.slices.iter().flat_map(|slice| self.intents.writers_in(&slice.range))
     }
 }

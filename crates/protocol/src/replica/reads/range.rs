@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::concurrent_writers::ConcurrentWriters;
 use super::parked::{ParkedRead, PendingReply};
 use crate::io::Io;
-use crate::replica::locks::table::{ids, youngest_ids};
+use crate::replica::locks::table::{ids, last_ids};
 use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
@@ -177,13 +177,14 @@ impl Participant {
     /// writer beyond a page's end holds nobody up. The reader looks again once it has waited for these, so some will do.
     fn undecided_writers(&self, query: &Query, readout: &Readout) -> Vec<TxnId> {
         let slices = query.slices.iter().filter(|slice| slice.limit > 0 && query.mode != ReadMode::Latest);
-        let writers = slices.zip(&readout.pages).flat_map(|(slice, answer)| match answer {
+        let slices: Vec<_> = slices.collect();
+        let writers = slices.into_iter().zip(&readout.pages).flat_map(|(slice, answer)| match answer {
             SliceAnswer::Page(PackedPage { last_key: Some(last_key), .. }) => {
                 self.intents.write_locks_in(&slice.range.split_after(last_key, slice.direction).0)
             }
             _ => self.intents.write_locks_in(&slice.range),
         });
-        youngest_ids(writers.filter(|writer| writer.earliest <= query.at))
+        last_ids(writers.filter(|writer| writer.earliest <= query.at))
     }
 }
 

@@ -52,7 +52,7 @@ the other. It showed four more causes.
    more. Wipes that a job waits for now go first.
 
 These are the seconds until every segment had five full copies, for victims that held about 700 segments, on a virtual machine of eight cores. "Before" is `22531ea`, and "after" has all four mends.
-Victims that held fewer are left out. No audit found a lost write.
+Victims that held fewer are left out, and so is a run of the old code on a crowded machine, whose deaths took 56 and 129 s. No audit found a lost write.
 
 | | before | after |
 |---|---|---|
@@ -62,7 +62,7 @@ Victims that held fewer are left out. No audit found a lost write.
 | the same, one after another within five seconds, counted from the last | 13, 24 | 0, 0 |
 
 So an ordinary death is repaired no sooner than before. The last two rows explain [a restart that once took 23 s](boot-token.md), very probably by the third cause, since every seat then has a job. With 140
-segments both versions took 2 s at most. The shares on time were poor in both: 97.2 and 99.2% before, and 96.6 to 99.0% after, counting the paused node's requests. Seven hundred changes of view at once still overload a node for
+segments both versions took 2 s at most. The shares on time were poor in both: 97.2% before, and 96.6 to 99.0% after, counting the paused node's requests. Seven hundred changes of view at once still overload a node for
 seconds.
 
 What remains after a death is the wait for a reboot, which is as long as one node's data takes to send, and then the copy itself. Both take 15 s here. The wait is

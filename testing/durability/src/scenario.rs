@@ -19,7 +19,7 @@ const HANDOVER: Seconds = 1;
 const SEAT_DELAY: Seconds = 3;
 /// Copies give way to clients, but never go below this. The model assumes that they always have to.
 const GENTLE_PACE_MIB: u32 = 8;
-/// The share of their pace that copies reached on real nodes, at worst. `journal/pace-of-repair.md` has the runs.
+/// The share of their pace that copies reach on real nodes, rounded down. `journal/pace-of-repair.md` has the runs.
 const EFFICIENCY: f64 = 0.87;
 
 /// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.

@@ -20,6 +20,7 @@ const MISSED_PROBES: u32 = 3;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(8);
 /// Peers whose round trips differ by less than this are equally near, and share the load.
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
+const DISTANT: Duration = Duration::from_millis(30);
 /// A longer round trip is not measured. What a peer says of its health is believed for as long.
 const LATE_FOR: Duration = Duration::from_secs(1);
 /// Nobody asks a peer that seems far away, so after this long it is taken to be as near as its site.
@@ -244,6 +245,10 @@ impl Detector {
         self.away_sites.contains_key(site)
     }
 
+    pub fn is_any_site_away(&self) -> bool {
+        !self.away_sites.is_empty()
+    }
+
     pub fn site_away_since(&self, site: &str) -> Option<Instant> {
         self.away_sites.get(site).copied()
     }
@@ -339,6 +344,11 @@ impl Detector {
     /// The shortest round trip to a peer so far.
     pub fn distance(&self, node: NodeId) -> Duration {
         self.round_trip(node).map_or(Duration::ZERO, |trip| trip.shortest)
+    }
+
+    /// Whether a round trip to the peer takes so long that few readers have time for a second.
+    pub fn is_distant(&self, node: NodeId) -> bool {
+        self.distance(node) >= DISTANT
     }
 
     /// Whether the peer has been timed, and was faster than `distance` by more than chance would explain.

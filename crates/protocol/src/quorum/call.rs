@@ -139,6 +139,7 @@ impl Call {
             call.doubts_seen = Some(cx.peers.detector.doubts_so_far());
             call.back_up(cx, |cx, peer| cx.peers.detector.is_on_probation(cx.io.now, peer.id));
             call.try_avoided_reserves(cx);
+            call.try_distant_reserve(cx);
         }
         call.schedule_hedge(cx);
         call

@@ -47,11 +47,31 @@ impl Call {
                 cx.peers.detector.is_clearly_nearer(peer.id, farthest) && !cx.is_overloaded(self.view())
             };
             if is_worth_a_try {
-                self.ask(cx, index);
-                self.targets[index].state = State::Tried;
-                self.has_hedged_early = true;
+                self.try_also(cx, index);
             }
         }
+    }
+
+    /// While a site is away, the next member may be so distant that a hedge is bound to come too late. It is then asked at
+    /// once, so that no read depends on each of three machines.
+    pub(super) fn try_distant_reserve(&mut self, cx: &mut Context) {
+        let detector = &cx.peers.detector;
+        if !detector.is_any_site_away() || cx.is_overloaded(self.view()) {
+            return;
+        }
+        let is_trusted_reserve = |target: &Target| {
+            matches!(target.state, State::InReserve) && !detector.is_doubtful(target.peer.id)
+        };
+        let next = self.targets.iter().position(is_trusted_reserve);
+        if let Some(index) = next.filter(|&index| detector.is_distant(self.targets[index].peer.id)) {
+            self.try_also(cx, index);
+        }
+    }
+
+    fn try_also(&mut self, cx: &mut Context, index: usize) {
+        self.ask(cx, index);
+        self.targets[index].state = State::Tried;
+        self.has_hedged_early = true;
     }
 
     /// A near member's silence shows even before a hedge is worth its packets. The sooner it is probed, the sooner

@@ -81,15 +81,18 @@ impl Server {
     /// Deletes everything about a segment but the newest known view. It has to be called until the contents are `Nothing`.
     pub fn drop_contents(&mut self, io: &mut Io, key: &Key) {
         let Some(replica) = self.replicas.get_mut(key) else { return };
-        let is_wiped = replica.poll_wipe(io).is_ready();
+        // Wipes end one after another, so a node that has lost many seats at once does the rest for few in each turn.
+        if replica.poll_wipe(io).is_pending() {
+            return;
+        }
         let range = replica.range.clone();
-        // These span only a few seconds.
+        // These mostly span only a few seconds.
         let deletions = Timeline::whole(Table::TxnRecords, &range).clear(io.disk.store());
         io.disk.write(deletions);
         self.manager.discard(&range, Timestamp::MAX);
         self.manager.release(io, |commit| range.contains(&commit.anchor));
         self.participant.discard(io, &mut self.replicas, &range, |_| true);
-        if is_wiped && let Some(replica) = self.replicas.get_mut(key) {
+        if let Some(replica) = self.replicas.get_mut(key) {
             replica.invalidate(Contents::Nothing);
             replica.save(io);
         }

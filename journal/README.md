@@ -50,6 +50,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [Windows](windows.md) | One control for overload, which holds back only the segments that cause it |
 | [A log and a cache in front of RocksDB](storage.md) | Why half of the CPU was storage, and what took its place |
 | [Large values and wide transactions](large-and-wide.md) | Logging a value once, and whether the gains hold beyond the usual mix |
+| [The bytes that an edit writes](bytes-written.md) | From six times its size to about three, why expiry made long runs late, and five times as much data as memory |
 | [A node of 25 million keys](full-size.md) | Where its memory and the seconds of its restart went |
 | [Pages over tombstones](tombstones.md) | Leaving them out of pages, and hopping over long runs |
 | [The two ends of a call](front-end.md) | gRPC straight on `h2`, and a benchmark that keeps up |

@@ -1,7 +1,7 @@
 # The bytes that an edit writes
 
-**An edit used to write six times its keys and values to the disk, and more once the history began to expire. It now writes a little over three times,
-and no more when the history expires. The aim was three. The CPU of an edit fell by only a twentieth.**
+**An edit used to write six times its keys and values to the disk, and nine times once the history began to expire. It now writes 3.4 times
+over a quarter of an hour, and expiry makes no difference. The aim of three is missed. The CPU of an edit fell by only a twentieth, and that of the mix not at all.**
 
 The rings here have five nodes, so that each holds everything, and 40,000 articles. That is one node's share of 25 nodes at peak. They ran on
 a virtual machine of eight cores, and were built without whole-program optimisation. The multiples are of the keys and values that the replicas applied,
@@ -18,7 +18,7 @@ One edit at one replica wrote 26 rows to the WAL, in 16 batches. These figures a
 | `Current` | 5 | 730 | keys, small values and references |
 | `History` | 3 | 410 | the same. A new key had no history row already. |
 | `ChangeIndex` | 5 | 370 | keys |
-| headers and padding | | 1,190 | |
+| other rows, headers and padding | | 1,190 | |
 
 So half of the WAL was keys, again and again. Padding was only a tenth, so fewer syncs would not have helped much. Flushes then wrote 8.2 KB, since an article was written
 as the newest version and again into history, and compactions 7.1 KB.
@@ -60,7 +60,7 @@ might have saved half as much, by estimate, and would have touched every table.
 
 ### Expiry rewrote the whole history
 
-This is very likely the cause of [the late bursts](peak.md#contention-hiccups-and-the-log), and of the disk's rise [after 315 s](shortfalls.md#the-cost-of-an-edit). A checkpoint takes care to flush the deletions of the oldest
+This is the likely cause of [the late bursts](peak.md#contention-hiccups-and-the-log), and of the disk's rise [after 315 s](shortfalls.md#the-cost-of-an-edit). A checkpoint takes care to flush the deletions of the oldest
 rows apart from the newest rows. But when the next level is twenty times as large as the first, RocksDB merges the first level's files with each other before
 it moves them down. The merged file spans the whole table, so all of it was rewritten every second checkpoint. A base level of 8 MiB ends that.
 
@@ -90,18 +90,48 @@ A profile had a quarter of an edit's CPU in the store's calls, and no single lar
 - **The cache forgot that a timeline's end is empty**, and asked RocksDB about each new transaction record and each scan for recent changes. It now learns that after every checkpoint.
 - **Searching a leaf by four bytes of each key**, kept side by side, gained nothing: 1,692 and 1,725 µs against 1,689 and 1,735. It is `5a9cd9c`, and was removed.
 
-The threads in the background take about 500 µs of an edit, of which syncs are 150, checkpoints 230, and RocksDB the rest.
+The threads in the background take about 550 µs of an edit, of which syncs are 150, checkpoints 230, and RocksDB the rest.
 
 ## A quarter of an hour
 
-LONG
+```
+EVERY=60 scripts/measure 5 --articles 40000 --seed 1 --rate 17000 --warm-up 3 --duration 900
+```
+
+This is the whole mix, at the rate for each node of 25 at peak. There was one run of `cf2d591`, and then one of eight minutes of the old code. The host held
+the eight cores back for 480 s during the first, and for 145 s in seven minutes of the second.
+
+| minute | 1 | 3 | 5 | 6 | 7 | 10 | 11 | 12 | 13 | 14 | 15 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| times the commits, before | 5.4 | 5.1 | 5.7 | **7.8** | **9.2** | | | | | | |
+| now | 2.6 | 3.5 | 3.6 | 3.3 | 3.1 | 3.4 | 3.1 | 4.3 | 3.2 | 4.0 | 4.1 |
+| folders beyond the replicas, GB, before | 2.3 | 3.9 | 6.3 | 6.5 | 6.5 | | | | | | |
+| now | 1.2 | 3.1 | 5.2 | 6.2 | 6.4 | 6.6 | 6.5 | 6.4 | 6.4 | 6.3 | 6.4 |
+| memory of the five, GB, now | 3.2 | 3.7 | 3.8 | 3.8 | 3.9 | 4.0 | 4.0 | 4.0 | 4.1 | 4.1 | 5.0 |
+
+The last figure for memory was probably taken during the audit. The old code had 99.611% on time, at 209 µs an operation. The new had 99.982%, at 206 µs, and one of its syncs took over 50 ms.
+No compaction was pending in four of the last five samples. It wrote 3.36 times the commits in all, of which 1.33 was the WAL, and the file system added 0.2.
+Most of what lies beyond the replicas is five minutes of old versions.
 
 ## Five times as much data as memory
 
 Six machines of two cores had one node each, with a disk of 3,000 operations a second. They held 1,350,000 articles, which is 5.5 to 6.9 GB each. A control group
-limited each node's memory, with its page cache. The mix was offered at 212 operations a second for each node. Before any repair it was 100.00% on time for 45 s.
+limited each node's memory, with its page cache. The mix was offered at 212 operations a second for each node. Before the first kill it was 100.00% on time, for 45 s.
 
-COLD
+| memory, MB | the repair | on time | |
+|--:|---|--:|---|
+| 1,049 | One node of six is killed under load. | **93.1%** | The nodes grew to the limit, and waited for their own code to be paged in. One was killed for lack of memory. |
+| 1,258 | The rest of that repair, after a restart with `cf2d591`. It ended after one or two of the three minutes. | 99.984% | |
+| 1,258 | One is killed under load, and a single empty node takes in all 6.9 GB. | **99.867%** | That node shared its two cores with the benchmark. |
+| 1,258 | The same repair with `d9b3767`, begun before the load, which now had a machine of its own. | 99.935% | Each node had 254 operations a second. |
+| 1,258 | The same again, with no restart of the four others. | 99.959% | **One of those four was killed for lack of memory.** The audit of 8.3 million keys was clean. |
+
+The last three lasted 330 s, and their repairs outlasted them. Two changes came of these runs. A copy's rows have no intents, so a WAL file held twice as many of them as of
+any others, and its checkpoint took twice the memory. And a read that asks only for a version had no dry run. The second change came with others' work on the dry runs of copies, and
+together they took the receiving node from about 21,000 blocking reads in a run to 1,400.
+
+**A node that serves or takes a large copy can reach 1.2 GB**, and that has not been traced. The likely cause is [the allocator's slack](full-size.md#still-open) as large values in the cache give way to small ones.
+The old code was not run here, so it is not known whether this is new. These machines also read ahead by 8 MiB, and the sources of a copy read several times what they sent.
 
 ## Wrong guesses
 

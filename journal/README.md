@@ -66,6 +66,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [When a node or a site vanishes](vanishing-nodes.md) | How the news spreads, why a wrong doubt costs no time, and why copies give way to clients |
 | [Sick machines](sick-machines.md) | How a node judges its own health, and what made healthy ones look slow |
 | [Reading cold rows on other threads](cold-rows.md) | A dry run before each request, and what still blocks |
+| [Why nodes stood still](long-turns.md) | Stacks of the long turns, wiping a replica in steps, and the table of faults again |
 | [Asking three replicas where five were asked](thrifty-commits.md) | Where the cost of an edit lies, and what locking at a majority and inline keys gained |
 | [Libraries](libraries.md) | Where the first choice was left |
 | [Layers, and the field's words](layers.md) | How the protocol crate was given walls without changing what it does |

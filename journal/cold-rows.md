@@ -26,4 +26,5 @@ Two things could go wrong, and each has a test that fails without its guard. A l
   a copy still reads history on the node's thread.
 
 The work is therefore not complete. Runs of `scripts/fail-under-load` still counted hundreds of thousands of blocking reads over 25 nodes, most likely from
-copies. On separate machines, nodes also stalled once for up to 1.3 s soon after a restart, which has not been traced.
+copies. On separate machines, nodes also stalled once for up to 1.3 s soon after a restart, which was
+[traced later](long-turns.md).

@@ -120,6 +120,8 @@ In the simulator, with 54 nodes, a lost site a now has 99.8% in its worst 10 s. 
 To repeat the run, start the nodes as in [the run on 400 nodes](four-hundred-nodes.md#running-it), with one client at each site. Give each client `--json NAME.json --csv NAME.csv --misses NAME.misses`,
 note each fault in a file as `scripts/fleet/judge --help` describes, and pass that file and the reports to `scripts/fleet/judge`.
 
+The stalls have [since been traced](long-turns.md), and the table has been measured again.
+
 ## Smaller causes
 
 - A node forgot after 30 s which segments are hot. So the writers of a returning site took no stamps at first, every reader of the hot

@@ -47,10 +47,22 @@ cores back. We take that machine for the cause, but have not shown it.
 
 ## The table again
 
-[Results](../docs/results.md#when-something-fails) has both runs on 108 nodes. RUNS
+[Results](../docs/results.md#when-something-fails) has both runs on 108 nodes, which were built without whole-program optimisation. Site a's cuts lasted about 130 s.
+The first run met the target for nine of the eleven faults. **The second, on later code and other machines, met none.**
 
-In the first of them, nodes called themselves slow 25 times in 17 minutes, and 18 of those were on machines that the trial had struck. The 99.73% that a calm ring had a day earlier did not
-come back, and we have not found what it was. The machines' hosts often held a core back for seconds, but the calm seconds in which they did were hardly worse than the others.
+| | first run | second run |
+|---|--:|--:|
+| The share of a core that the host held back, on the median machine | 6% | 24% |
+| The same on the worst machine | 20% | 100% |
+| Turns over 100 ms | 1 | 25 |
+| The longest turn | 101 ms | 184 ms |
+
+In the second run the commonest stack was a thread that was waiting for a core. Two of the 28 machines that were never struck had 39% of those machines' misses in the first nine minutes, and their hosts held back 54 and 84% of a core.
+So the machines are the likely cause. But the code had also gained windows, commits that ask only a majority, files of values and the fourth member, and the two were not run on the same machines.
+The worth of the fourth member is therefore unproven.
+
+In the first run, nodes called themselves slow 25 times in 17 minutes, and 18 of those were on machines that the trial had struck. The 99.73% that a calm ring once had is
+not explained by any one change, and 99.93 and 99.88% are still below the 99.99% of version 0.1.0. Within the first run, the seconds in which some host held a core back were hardly worse than the others.
 
 Two more things were seen on 36 nodes, once each.
 
@@ -97,7 +109,8 @@ Charging the lookups of moves for balance to the throttle that repairs share was
 
 ## Still open
 
-- A copy still reads some old versions on the node's thread, when the history's cache has evicted what the dry run loaded. Those turns took under 100 ms.
+- A copy still reads some old versions on the node's thread, when the history's cache has evicted what the dry run loaded.
+- In the second run, the collector's search through what RocksDB has in memory was the commonest work in long turns. It never waits for the disk, but nothing bounds its length.
 - The transaction records of a dropped replica are deleted in one turn. A node that came back on an old disk and had lost 50 seats once stood still for 63 s, and this is the suspect.
   It is now done once for each segment, as its wipe ends, but no stack has confirmed the cause.
 - In the second after a site returns, some hundreds of edits and shared pages are late. The edits wait for locks, probably those of the returning site's backlog.

@@ -17,6 +17,7 @@ use some words that have since been replaced, which [the table at the end](#old-
 | [What the simulator found](simulator.md) | Its bugs, the planted ones, and where random seeds are blind |
 | [What 100,000 seeds could not see](blind-spots.md) | Twins, crash loops and wrong clocks: why each was missed, and the invariants that now catch them |
 | [Two runs of one disk](two-runs-of-one-disk.md) | How a copied folder lost a write, and which of the two runs stops |
+| [A view that came back](revived-views.md) | How replaced nodes on old disks can split a range in two, which is not mended yet |
 | [A member that keeps restarting](crash-loops.md) | Copies that outlast views, and who counts the restarts |
 | [The boot token](boot-token.md) | How a node that was only killed shows that its disk is not old |
 | [How soon a seat votes again](seat-delay.md) | Three deaths on real processes, and how often the fleet model then needs an operator |

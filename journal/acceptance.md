@@ -128,7 +128,37 @@ That covered keys, pages, watches, leases, locks, named requests and compaction,
 TLS, elections, backups and `torc recover`. A second person read every change to an existing fault test, and restored five that had
 become weaker. Direct votes still lack the matrix of lost, late and doubled packets that stamps have.
 
+## The checks after windows and value files
+
+These ran on `7c6dcb7`, which also has commits that ask only a majority.
+
+Drills of 30 minutes passed on 9 nodes, with seed 31 and 98 faults, and on 100, with seed 122 and 145 faults. They made 2.0 million calls, and the slowest recovery of a commit took 0.5 s.
+
+Somebody who had not written the code drew up the promises afresh, and wrote a recorder and a checker, which caught all 15 doctored histories. Half of the calls were over gRPC.
+No answer was wrong and no write was lost, for keys, pages, watches, leases and named requests. The checker also demands that the keys of an interrupted transaction can be read and written
+again within 10 s. That is more than the promise, since a refusal for overload counts against it too, but **it failed in three runs, and they have not been traced**.
+
+| run | calls | faults | keys usable within 10 s |
+|---|--:|---|---|
+| 8 nodes on one machine, for 17 minutes | 1,577,000 | 56, of 12 kinds | All but 3 of 1,113, which took up to 16 s. A watch had passed their revisions within 7 s. |
+| Old disks, on a shared machine | 1,152,000 | 61 | All but 4 of 225, which took up to 16 s |
+| Segments of 48 KiB, and restarts of majorities | 882,000 | 38 | All, where a majority had stayed up |
+| A blackout with two nodes lost, and `torc recover` | 127,000 | 3 | All |
+| 7 machines, whose checkpoints' syncs were delayed by up to 0.5 s | 437,000 | 12 power cuts, 8 of them of all machines | 739 of 931. The others took up to 27 s. |
+| The same with shorter delays, and 0.5% packet loss | 184,000 | 5 power cuts, 3 of them of all machines | All |
+
+It left out partitions, TLS, locks, elections, compaction, backups and rings of more than nine nodes. On earlier commits of the same changes it found
+two stuck repairs, and nodes that [stood still for minutes](long-turns.md#still-open).
+
+A second person attacked the new storage, and found no loss in 369 random kills. They also read every change to an existing test, and restored one that had become weaker.
+
+Peak on 25 nodes has no usable figure for this commit. Before these changes, `22531ea` took 235 to 291 µs an operation in three runs, where `d2c46d6` took 199 to 241 in turn with it. Afterwards,
+on a host that was about half as fast and so overloaded for both, `6590515` had 40, 60 and 46% on time, and `d2c46d6` had 15, 38 and 37%. But the newer code served fewer of the edits: 12 to 29%, against 14 to 39%.
+
 ## Seeds
+
+On `7c6dcb7`, [seed 25699 fails](revived-views.md), and the others from 0 to 100,031 pass. A few hundred of those ran to their end only with a slightly changed budget of
+faults, which was dropped again.
 
 Of seeds 0 to 100,031, [six failed](thin-voters.md#what-an-attack-and-100000-seeds-found) on `3f9daec`. After their mends,
 [three others failed](pace-of-repair.md#the-three-seeds) on `f10c259`. None had a wrong answer.

@@ -152,8 +152,22 @@ two stuck repairs, and nodes that [stood still for minutes](long-turns.md#still-
 
 A second person attacked the new storage, and found no loss in 369 random kills. They also read every change to an existing test, and restored one that had become weaker.
 
-Peak on 25 nodes has no usable figure for this commit. Before these changes, `22531ea` took 235 to 291 µs an operation in three runs, where `d2c46d6` took 199 to 241 in turn with it. Afterwards,
+Peak on 25 nodes was not timed against an earlier commit on a quiet machine after these changes. Before these changes, `22531ea` took 235 to 291 µs an operation in three runs, where `d2c46d6` took 199 to 241 in turn with it. Afterwards,
 on a host that was about half as fast and so overloaded for both, `6590515` had 40, 60 and 46% on time, and `d2c46d6` had 15, 38 and 37%. But the newer code served fewer of the edits: 12 to 29%, against 14 to 39%.
+
+### Six minutes of peak
+
+This is one run of `7c6dcb7` on a quiet machine of 32 cores.
+
+```
+scripts/measure 25 --articles 200000 --rate 85000 --warm-up 10 --duration 360
+```
+
+99.594% were on time, at 181 µs an operation, with no wrong answer and a clean audit. Reads had 99.78%, pages 99.60%, and the newest page and edits 97.7%. The worst second had 52%.
+The disk was written 3.45 times as much as the commits. The folders ended at 45 GB for 12 GB of replicas, and memory at 21.5 GB.
+
+In four of the twelve half-minutes, 25 to 74 syncs took over 200 ms, and in the others none took 50. Over half of the misses were refusals by a full window. The stalls are their likely
+cause, but it is not known what stalls the disk.
 
 ## Seeds
 

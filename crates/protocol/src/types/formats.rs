@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
 /// one node at a time.
-pub const WIRE: Versions = Versions { oldest: 9, newest: 9 };
+pub const WIRE: Versions = Versions { oldest: 10, newest: 10 };
 /// Of everything in a data folder.
-pub const DISK: u32 = 6;
+pub const DISK: u32 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Versions {

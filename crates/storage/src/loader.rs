@@ -14,6 +14,8 @@ use crate::span::{Span, successor};
 
 /// One load of a scan ends after this many bytes.
 const LOADED_BYTES: usize = 512 << 10;
+/// A dry run cannot know how large its missing rows are, so a list of them ends after this many bytes.
+const LOADED_BYTES_OF_LIST: usize = 8 << 20;
 
 #[derive(Clone)]
 pub struct Loader(pub(crate) Arc<Disk>);
@@ -22,6 +24,21 @@ impl Loader {
     /// Waits for the disk. Of a scan it reads at most `most_rows`.
     pub fn load(&self, miss: Miss, most_rows: usize) -> Loaded {
         self.0.or_stop("read", read(&self.0, miss, most_rows, Engine::scan))
+    }
+
+    /// Loads the first of the misses, as many as are safe to hold in memory. The others will be missed again.
+    pub fn load_some(&self, misses: Vec<Miss>, most_rows: usize) -> Vec<Loaded> {
+        let mut loads = Vec::new();
+        let mut bytes = 0;
+        for miss in misses {
+            let loaded = self.load(miss, most_rows);
+            bytes += loaded.rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+            loads.push(loaded);
+            if bytes >= LOADED_BYTES_OF_LIST {
+                break;
+            }
+        }
+        loads
     }
 }
 
@@ -54,7 +71,7 @@ fn read(
             let mut bytes = 0;
             scan(disk.engine(), *table, &span, *direction, &mut |key, value| {
                 rows.push((key.to_vec(), Bytes::copy_from_slice(value)));
-                bytes += value.len();
+                bytes += key.len() + value.len();
                 if rows.len() < most_rows && bytes < LOADED_BYTES {
                     return ControlFlow::Continue(());
                 }

@@ -13,11 +13,11 @@ use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{Ailment, Report};
-use torc_protocol::store::{LoadTicket, Loaded};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Packet, SyncTicket};
 
 use super::followers::Loan;
+use super::loads::FinishedLoad;
 use crate::meters::Meters;
 use crate::transport::{Traffic, Transport};
 
@@ -33,7 +33,7 @@ pub enum Command {
     Compact { at: Timestamp, timeout: Duration, reply: Reply },
     CompactionAbove(Timestamp, oneshot::Sender<Option<Timestamp>>),
     Synced(SyncTicket),
-    Loaded(LoadTicket, Vec<Loaded>),
+    Loaded(FinishedLoad),
     SetCopyBandwidth(u64),
     Leave,
     WindDown(watch::Sender<bool>),

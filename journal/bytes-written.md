@@ -130,7 +130,7 @@ The last three lasted 330 s, and their repairs outlasted them. Two changes came 
 any others, and its checkpoint took twice the memory. And a read that asks only for a version had no dry run. The second change came with others' work on the dry runs of copies, and
 together they took the receiving node from about 21,000 blocking reads in a run to 1,400.
 
-**A node that serves or takes a large copy can reach 1.2 GB**, and that has not been traced. The likely cause is [the allocator's slack](full-size.md#still-open) as large values in the cache give way to small ones.
+**A node that serves or takes a large copy can reach 1.2 GB**, and that was not traced at the time ([it has been since](cache-growth.md)). We suspected [the allocator's slack](full-size.md#still-open) as large values in the cache give way to small ones.
 The old code was not run here, so it is not known whether this is new. These machines also read ahead by 8 MiB, and the sources of a copy read several times what they sent.
 
 ## Wrong guesses

@@ -61,7 +61,7 @@ impl Credentials {
 
     pub fn acceptor(&self, protocols: &[Protocol], revocations: &Revocations) -> Result<Acceptor> {
         let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider())
-            .with_crls([revocations.der.clone()])
+            .with_crls([revocations.longest_list()])
             // Nodes keep no lists for what they sign themselves.
             .allow_unknown_revocation_status();
         let mut config = ServerConfig::builder_with_provider(provider())
@@ -76,7 +76,7 @@ impl Credentials {
 
     pub fn dialler(&self, protocol: Protocol, revocations: Option<&Revocations>) -> Result<Dialler> {
         let verifier = WebPkiServerVerifier::builder_with_provider(self.roots()?, provider())
-            .with_crls(revocations.map(|list| list.der.clone()))
+            .with_crls(revocations.map(Revocations::longest_list))
             .allow_unknown_revocation_status();
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?

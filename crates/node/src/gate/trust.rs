@@ -1,7 +1,7 @@
 //! A node's certificate and the ring's revocations, both of which change while it runs.
 //!
-//! Renewing is replacing the invitation's file. The list of revocations is only ever traded for a later
-//! edition with the authority's signature, and is kept in the data folder.
+//! Renewing is replacing the invitation's file. The revocations only ever grow, by lists with the authority's
+//! signature, and are kept in the data folder.
 
 use std::io;
 use std::net::IpAddr;
@@ -32,7 +32,7 @@ pub struct Trust {
     addresses: Vec<IpAddr>,
     tls: watch::Sender<TlsState>,
     stored_list: PathBuf,
-    stored_edition: Mutex<u64>,
+    stored_fingerprint: Mutex<Option<u64>>,
     pub refusals: Counter,
     /// While this is set, a client that speaks both versions of HTTP is given the first.
     pub prefers_http1: AtomicBool,
@@ -68,8 +68,7 @@ impl TlsState {
     /// Fails unless the invitation is still good, by its own list and by the `known` one.
     fn of(invitation: Invitation, credentials: Credentials, known: Option<Revocations>) -> Result<Self> {
         let Invitation { certificate, revocations, .. } = invitation;
-        let revocations =
-            known.filter(|known| known.edition() > revocations.edition()).unwrap_or(revocations);
+        let revocations = known.map(|known| known.union(&revocations)).unwrap_or(revocations);
         ensure!(!certificate.time_left().is_zero(), "the invitation has expired; ask for a new one");
         ensure!(!revocations.contains(&certificate), "the invitation has been revoked");
         Self::new(certificate, credentials.into(), revocations)
@@ -87,7 +86,7 @@ impl Trust {
             list.inspect_err(|error| tracing::warn!("ignoring {}: {error:#}", stored_list.display())).ok()
         });
         Ok(Arc::new(Self {
-            stored_edition: stored.as_ref().map_or(0, Revocations::edition).into(),
+            stored_fingerprint: stored.as_ref().map(Revocations::fingerprint).into(),
             tls: watch::Sender::new(TlsState::of(invitation, credentials, stored)?),
             invitation: file.into(),
             addresses,
@@ -112,7 +111,7 @@ impl Trust {
             Port::Clients if self.prefers_http1.load(Relaxed) => self.tls().from_clients_by_http1.clone(),
             Port::Clients => self.tls().from_clients.clone(),
         };
-        let accepted = acceptor.accept(socket).await;
+        let accepted = acceptor.accept(socket).await.and_then(|accepted| self.unless_revoked(accepted));
         let accepted = if port == Port::Peers { accepted.and_then(only_a_node) } else { accepted };
         accepted.inspect_err(|error| {
             self.refusals.inc_by((error.kind() == io::ErrorKind::InvalidData).into());
@@ -121,7 +120,19 @@ impl Trust {
 
     pub async fn greet_peer(&self, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
         let dialler = self.tls().to_peers.clone();
-        only_a_node(dialler.connect(&socket.peer_addr()?.ip().to_string(), socket).await?)
+        let greeted = dialler.connect(&socket.peer_addr()?.ip().to_string(), socket).await?;
+        only_a_node(self.unless_revoked(greeted)?)
+    }
+
+    /// The handshake has gone by only one of the lists.
+    fn unless_revoked(
+        &self,
+        (stream, certificate): (Stream, Certificate),
+    ) -> io::Result<(Stream, Certificate)> {
+        if self.tls().revocations.contains(&certificate) {
+            return Err(refusal(&certificate, "has been revoked"));
+        }
+        Ok((stream, certificate))
     }
 
     /// Returns once `certificate` is no longer good.
@@ -140,25 +151,47 @@ impl Trust {
         }
     }
 
-    /// Puts a list of revocations in force, unless a later one is.
-    pub fn adopt(&self, pem: &str) -> Result<()> {
-        let tls = self.tls();
-        let list = tls.credentials.verify(pem)?;
-        if list.edition() > tls.revocations.edition() {
-            tracing::info!(revoked = list.serials().len(), "has a new list of revocations");
-            let next = TlsState::new(tls.certificate.clone(), tls.credentials.clone(), list)?;
-            drop(tls);
-            self.tls.send_replace(next);
-        }
-        Ok(())
+    /// Puts these revocations in force, beside all that are. Returns whether they lacked anything that this node has.
+    pub fn adopt(&self, pem: &str) -> Result<bool> {
+        let offered = self.tls().credentials.verify(pem)?;
+        self.replace_tls(|tls| {
+            let all = tls.revocations.union(&offered);
+            if all.fingerprint() == tls.revocations.fingerprint() {
+                return Ok(None);
+            }
+            tracing::info!(revoked = all.serials().len(), "has a new list of revocations");
+            if all.has_diverged() {
+                tracing::warn!(
+                    "keeps lists of revocations from several copies of the authority; `torc authority revoke \
+                     --endpoint` brings a copy up to date"
+                );
+            }
+            TlsState::new(tls.certificate.clone(), tls.credentials.clone(), all).map(Some)
+        })?;
+        Ok(self.tls().revocations.fingerprint() != offered.fingerprint())
     }
 
-    /// Returns once the list in force would outlast a power cut.
+    /// No other change can come between what `next` sees and what it returns.
+    fn replace_tls(&self, next: impl FnOnce(&TlsState) -> Result<Option<TlsState>>) -> Result<()> {
+        let mut outcome = Ok(());
+        self.tls.send_if_modified(|tls| match next(tls) {
+            Ok(next) => next.map(|next| *tls = next).is_some(),
+            Err(error) => {
+                outcome = Err(error);
+                false
+            }
+        });
+        outcome
+    }
+
+    /// Returns once the revocations in force would outlast a power cut.
     pub async fn store(&self) -> Result<()> {
-        let mut stored_edition = self.stored_edition.lock().await;
-        if self.tls().revocations.edition() > *stored_edition {
-            let (list, path) = (self.tls().revocations.clone(), self.stored_list.clone());
-            *stored_edition = spawn_blocking(move || list.save(&path).map(|()| list.edition())).await??;
+        let mut stored_fingerprint = self.stored_fingerprint.lock().await;
+        let (lists, path) = (self.tls().revocations.clone(), self.stored_list.clone());
+        let fingerprint = Some(lists.fingerprint());
+        if lists.edition() > 0 && fingerprint != *stored_fingerprint {
+            spawn_blocking(move || lists.save(&path)).await??;
+            *stored_fingerprint = fingerprint;
         }
         Ok(())
     }
@@ -192,9 +225,11 @@ impl Trust {
         let invitation = Invitation::read(&self.invitation)?;
         if invitation.certificate != self.tls().certificate {
             let credentials = invitation.credentials(&self.addresses)?;
-            let known = credentials.verify(self.tls().revocations.pem());
-            let known = known.ok().context("the new invitation is to another ring")?;
-            self.tls.send_replace(TlsState::of(invitation, credentials, Some(known))?);
+            self.replace_tls(|tls| {
+                let known = credentials.verify(tls.revocations.pem());
+                let known = known.ok().context("the new invitation is to another ring")?;
+                TlsState::of(invitation, credentials, Some(known)).map(Some)
+            })?;
             tracing::info!("renewed its certificate");
         }
         Ok(())

@@ -1,10 +1,9 @@
 //! How revocations spread, with no service to ask.
 //!
-//! A node names its edition of the list on every connection when it opens, and whenever that edition changes.
-//! Whoever has the later one sends it. So a list travels as far as packets do, and catches up with a node
-//! that was away as soon as that node talks to anybody.
+//! A node sends a fingerprint of its lists on every connection when it opens, and whenever they change. If the other's
+//! differs, that node sends its lists, and is sent whatever they lack. So a list travels as far as packets do, and catches
+//! up with a node that was away as soon as that node talks to anybody.
 
-use std::cmp::Ordering;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,21 +19,19 @@ use crate::gate::Trust;
 const REPLACE_EVERY: Duration = Duration::from_millis(5);
 
 impl Notice {
-    pub fn edition(trust: &Trust) -> Self {
-        Self::Edition(trust.tls().revocations.edition())
+    pub fn fingerprint(trust: &Trust) -> Self {
+        Self::Fingerprint(trust.tls().revocations.fingerprint())
     }
 
     pub fn heed(self, trust: &Trust, replies: &Outbox) -> io::Result<()> {
-        let ours = trust.tls().revocations.edition();
-        match self {
-            Self::Edition(theirs) => match theirs.cmp(&ours) {
-                Ordering::Less => replies.notify(&Self::List(trust.tls().revocations.pem().into())),
-                Ordering::Greater => replies.notify(&Self::Edition(ours)),
-                Ordering::Equal => {}
-            },
-            Self::List(pem) => {
+        let may_lack_some = match self {
+            Self::Fingerprint(theirs) => theirs != trust.tls().revocations.fingerprint(),
+            Self::Lists(pem) => {
                 trust.adopt(&pem).map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))?
             }
+        };
+        if may_lack_some {
+            replies.notify(&Self::Lists(trust.tls().revocations.pem().into()));
         }
         Ok(())
     }
@@ -48,7 +45,7 @@ impl<P: Payload> Transport<P> {
         let mut serial = trust.tls().certificate.serial;
         while changes.changed().await.is_ok() {
             let routes = self.outboxes.lock().clone();
-            routes.values().for_each(|outbox| outbox.notify(&Notice::edition(&trust)));
+            routes.values().for_each(|outbox| outbox.notify(&Notice::fingerprint(&trust)));
             let renewed = trust.tls().certificate.serial;
             if std::mem::replace(&mut serial, renewed) != renewed {
                 for (route, outbox) in routes {

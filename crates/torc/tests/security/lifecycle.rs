@@ -76,6 +76,53 @@ async fn a_revocation_reaches_every_node_cuts_connections_and_lasts() {
 }
 
 #[tokio::test]
+async fn lists_from_two_copies_of_the_authority_both_stay_in_force() {
+    let mut fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("certify alice bob carol honest --role read-write");
+    let callers = ["alice", "bob", "carol", "honest"].map(|name| Caller::client(&fleet, name));
+    let [revoked @ .., honest] = &callers;
+    let file = fleet.folder().join("torc-authority/revoked.crl");
+    let old_list = fs::read_to_string(&file).unwrap();
+    let revoke_from_old_copy = |fleet: &Fleet, name| {
+        fs::write(&file, &old_list).unwrap();
+        fleet.authority(&format!("revoke {name}"));
+        Route::Http("POST /revocations", fs::read_to_string(&file).unwrap())
+    };
+    // One node takes a list while it is alone, and the others take later ones that lack it.
+    fleet.kill(1..5).await;
+    let list = revoke_from_old_copy(&fleet, "alice");
+    assert_eq!(honest.visit(fleet[0].client, &list).await, Reception::Served);
+    fleet.kill(0..1).await;
+    (1..5).for_each(|index| fleet.start(index));
+    await_reception(honest, &fleet[1], Reception::Served).await;
+    for name in ["bob", "carol"] {
+        let list = revoke_from_old_copy(&fleet, name);
+        assert_eq!(honest.visit(fleet[1].client, &list).await, Reception::Served);
+    }
+    assert_eq!(reception(&revoked[1], &fleet[1]).await, Reception::ShutOut);
+
+    fleet.start(0);
+    for node in &fleet.nodes {
+        await_reception(honest, node, Reception::Served).await;
+        for caller in revoked {
+            await_reception(caller, node, Reception::ShutOut).await;
+        }
+    }
+    fleet.kill(0..5).await;
+    fleet.start(1);
+    await_reception(honest, &fleet[1], Reception::Served).await;
+    for caller in &revoked[1..] {
+        assert_eq!(reception(caller, &fleet[1]).await, Reception::ShutOut);
+    }
+
+    // The authority learns of them all from a node, and signs one list again.
+    fs::write(&file, &old_list).unwrap();
+    fleet.authority(&format!("revoke --endpoint {}", fleet[1].client));
+    let stored = fs::read_to_string(fleet[1].data.join("revoked.crl")).unwrap();
+    assert_eq!(stored.matches("BEGIN X509 CRL").count(), 1);
+}
+
+#[tokio::test]
 async fn every_node_is_renewed_without_a_failed_write() {
     let fleet = Fleet::found_with_tls(5).await;
     fleet.authority("certify writer --role read-write");

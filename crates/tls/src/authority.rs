@@ -167,7 +167,9 @@ impl Authority {
             params.key_usages.push(KeyUsagePurpose::KeyCertSign);
             // A browser that trusts the ring must not trust a donor for other people's host names.
             let permitted_subtrees = certificate.hosts().map(GeneralSubtree::DnsName).into();
-            params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+            // A permitted name includes its subdomains, and a donor's name may be a top-level domain.
+            let excluded_subtrees = vec![GeneralSubtree::DnsName(format!(".{}", certificate.name))];
+            params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees });
         }
         let key = certificate::new_key()?;
         let pem = params.signed_by(&key, &self.issuer)?.pem();

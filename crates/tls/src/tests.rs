@@ -3,8 +3,12 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use rustls::pki_types::CertificateDer;
+use rcgen::{CertificateParams, Issuer, KeyPair};
+use rustls::RootCertStore;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -56,6 +60,31 @@ async fn a_node_answers_to_its_name_and_its_addresses() {
         [("db.example.org", true), ("192.0.2.1", true), ("example.org", false), ("::1", false)]
     {
         assert_eq!(deliver(host, b"").await.is_ok(), is_its, "{host}");
+    }
+}
+
+#[test]
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, and none is made here")]
+fn a_donor_cannot_sign_for_a_subdomain_of_its_name() {
+    let text = invitation();
+    let [own, authority] =
+        [0, 1].map(|n| CertificateDer::pem_slice_iter(text.as_bytes()).nth(n).unwrap().unwrap());
+    let key = KeyPair::try_from(&PrivateKeyDer::from_pem_slice(text.as_bytes()).unwrap()).unwrap();
+    let donor = Issuer::from_ca_cert_der(&own, key).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(authority).unwrap();
+    let provider = rustls::crypto::ring::default_provider().into();
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
+    for (signed, host, is_trusted) in [
+        ("db.example.org", "db.example.org", true),
+        ("www.db.example.org", "www.db.example.org", false),
+        ("*.db.example.org", "www.db.example.org", false),
+    ] {
+        let params = CertificateParams::new([signed.to_owned()]).unwrap();
+        let forged = params.signed_by(&KeyPair::generate().unwrap(), &donor).unwrap();
+        let (chain, host) = (std::slice::from_ref(&own), host.try_into().unwrap());
+        let verdict = verifier.verify_server_cert(forged.der(), chain, &host, &[], UnixTime::now());
+        assert_eq!(verdict.is_ok(), is_trusted, "{signed}");
     }
 }
 

@@ -73,7 +73,7 @@ impl Routes {
         let path = request.uri().path();
         let only_looks = request.method().is_safe();
         // A browser would show its owner's certificate on behalf of any page that it has open.
-        if !only_looks && request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin") {
+        if !only_looks && may_be_from_elsewhere(request) {
             return Err("a page from elsewhere may not do this");
         }
         let (is_allowed, refusal) = if OPEN_TO_ALL.iter().any(|open| path.starts_with(open)) {
@@ -86,6 +86,16 @@ impl Routes {
             (self.may_administer, "this needs an admin's certificate")
         };
         if is_allowed { Ok(()) } else { Err(refusal) }
+    }
+}
+
+/// A browser names the origin of every `POST`, but vouches for it only to an address that it trusts: one with TLS, or
+/// a literal loopback address. An origin that merely equals the host proves nothing, since whoever owns that name can
+/// make it lead first to a page and then to a node.
+fn may_be_from_elsewhere(request: &Request) -> bool {
+    match request.headers().get("sec-fetch-site") {
+        Some(site) => site != "same-origin",
+        None => request.headers().contains_key("origin"),
     }
 }
 

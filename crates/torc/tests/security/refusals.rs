@@ -67,6 +67,28 @@ async fn nobody_gets_in_who_does_not_belong() {
     fleet[0].await_log(WAS_READ).await;
 }
 
+/// A browser sends no `Sec-Fetch-Site` to a plain address with a host name, even if that name leads to loopback.
+#[tokio::test]
+async fn a_page_from_elsewhere_cannot_post_through_a_host_name() {
+    let fleet = Fleet::found(5).await;
+    let post = async |headers: &str| {
+        let mut stream = TcpStream::connect(fleet[0].client).await.unwrap();
+        let request = format!(
+            "POST /v3/kv/range HTTP/1.0\r\nhost: evil.test:2379\r\n{headers}content-length: 15\r\n\r\n{}",
+            r#"{"key": "aw=="}"#
+        );
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut status = [0; "HTTP/1.0 403".len()];
+        stream.read_exact(&mut status).await.unwrap();
+        status.ends_with(b"403")
+    };
+    // The last is a page whose own name has been made to lead to the node.
+    for origin in ["http://elsewhere.test", "null", "http://evil.test:2379"] {
+        assert!(post(&format!("origin: {origin}\r\n")).await, "{origin} was let in");
+    }
+    assert!(!post("").await);
+}
+
 #[tokio::test]
 async fn each_role_has_its_rights_and_no_more() {
     use Right::*;

@@ -15,6 +15,7 @@ use torc_wal::{Contents, DirectFile, EntryBuffer, Lsn, SyncPoint, SyncPointFile,
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::options::Sizes;
+use crate::recovery::Recovered;
 use crate::span::Span;
 use crate::{checkpoint, recovery};
 
@@ -82,7 +83,7 @@ struct Tables {
 
 impl Disk {
     pub fn open(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
-        let (engine, wal) = recovery::open(&folder, sizes)?;
+        let Recovered { engine, wal, empty_ends } = recovery::open(&folder, sizes)?;
         let checkpointed = AtomicU64::new(wal.start());
         let active = ActiveFile {
             wal,
@@ -93,7 +94,7 @@ impl Disk {
             old_at: draw_old_age(),
             checkpoint: None,
         };
-        let empty_ends = Mutex::new((active.wal.start(), engine.empty_ends()?));
+        let empty_ends = Mutex::new((active.wal.start(), empty_ends));
         let tables = Arc::new(Tables { engine, sizes, checkpointed, empty_ends, folder });
         Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, wal_bytes: 0.into() })
     }

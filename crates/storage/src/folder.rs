@@ -11,8 +11,9 @@
 //! damaged-N/   a former store/, kept for a person to look at
 //! ```
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use torc_protocol::formats::DISK as FORMAT;
@@ -22,6 +23,7 @@ const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
 const FORMAT_PREFIX: &str = "torc data format ";
 const DAMAGE_NOTE: &str = "DAMAGE";
+const OWNER_ONLY: u32 = 0o700;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -78,7 +80,7 @@ impl Folder {
 
     /// Takes `path` for this process, creating it if need be. A refused folder is left as it was.
     pub fn claim(path: &Path) -> Result<Self, OpenError> {
-        fs::create_dir_all(path)?;
+        DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(path)?;
         let folder = Self { path: path.canonicalize()?, directory: File::open(path)? };
         folder.directory.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::InUse,
@@ -116,6 +118,18 @@ impl Folder {
 
     pub(crate) fn store(&self) -> PathBuf {
         self.path.join("store")
+    }
+
+    /// The data folder itself may be one that the operator has made, and keeps the mode that it was given.
+    pub(crate) fn make_private_store(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(self.store())?;
+        if fs::metadata(self.store())?.permissions().mode() & 0o777 & !OWNER_ONLY != 0
+            && let Err(error) = fs::set_permissions(self.store(), Permissions::from_mode(OWNER_ONLY))
+        {
+            // Some file systems have no modes.
+            tracing::warn!("other users may be able to read {}: {error}", self.store().display());
+        }
+        Ok(())
     }
 
     /// A first start that was cut short leaves a store with neither tables nor a WAL.
@@ -212,6 +226,20 @@ mod tests {
         assert!(matches!(Folder::claim(dir.path()), Err(OpenError::InUse)));
         drop(first);
         Folder::claim(dir.path()).unwrap();
+    }
+
+    #[test]
+    fn keeps_other_users_from_the_rows() {
+        let is_private = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0;
+        let dir = tempfile::tempdir().unwrap();
+        let (data, store) = (dir.path().join("data"), dir.path().join("data/store"));
+        let open = || drop(crate::DiskStore::open(Folder::claim(&data).unwrap()).unwrap());
+        open();
+        assert!(is_private(&data) && is_private(&store));
+
+        fs::set_permissions(&store, Permissions::from_mode(0o755)).unwrap();
+        open();
+        assert!(is_private(&store));
     }
 
     #[test]

@@ -20,7 +20,7 @@ The command makes the same check from the nodes' reports, so that it can explain
 
 - A stand-in for a thin seat is thin too, with the same base and holder.
 - A roll call that finds the past of only a minority of the seats needs a copy whose resolved timestamp reaches the lowest base. It is the
-  lowest and not the highest, because the thin member with the lowest base covers the time in between.
+  lowest and not the highest, because the thin member with the lowest base covers the time in between. That was [wrong if that member is lost](thin-bases.md).
 - A roll call that finds a majority is never held back. Any majority has a full member, but that member's resolved timestamp may lag for a moment.
 - The operator's consent is a timestamp and not a flag. It lowers the bases to what the best copy has. If that copy vanishes before it has been
   read, the segment waits, and a new consent is needed.

@@ -24,7 +24,7 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         relieved: Vec::new(),
         thin_seats: Vec::new(),
         former_locations: Vec::new(),
-        base: Timestamp::ZERO,
+        bases: Vec::new(),
         resolved_ts: Timestamp::ZERO,
         trusted: false,
         thin: false,
@@ -45,7 +45,7 @@ pub fn thin_seat(members: [u16; 3], arc: u8, holder: u16) -> SeatReport {
     SeatReport {
         thin_seats: vec![(arc, holder)],
         former_locations: vec![(holder.id, location)],
-        base: Timestamp(100),
+        bases: vec![(arc, Timestamp(100))],
         ..seat("", "", 1, members)
     }
 }

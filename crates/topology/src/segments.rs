@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::Serialize;
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
-use torc_protocol::report::{CoverReport, Report, SeatReport};
+use torc_protocol::report::{CoverReport, Report, SeatReport, base_to_reach};
 use torc_protocol::time::Timestamp;
 
 /// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
@@ -184,7 +184,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     let mut lost_past = None;
     if 2 * members.iter().filter(|member| member.status.has_caught_up()).count() < members.len() {
         missing_holders.extend(holders.iter().filter(|holder| !nodes.contains_key(&holder.id)));
-        lost_past = find_lost_past(&range, view, nodes);
+        lost_past = find_lost_past(&range, view, &members, nodes);
     }
     Segment {
         holders,
@@ -201,7 +201,14 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     }
 }
 
-fn find_lost_past(range: &KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>) -> Option<LostPast> {
+fn find_lost_past(
+    range: &KeyRange,
+    view: &SeatReport,
+    members: &[Member],
+    nodes: &HashMap<NodeId, &Report>,
+) -> Option<LostPast> {
+    let is_left = |arc: usize| members.get(arc).is_some_and(|member| member.status.has_caught_up());
+    let base = base_to_reach(view.bases.iter().copied(), is_left);
     let members = view.members.iter().map(|(peer, _)| peer);
     let former = view.relieved.iter().chain(&view.thin_seats).map(|(_, peer)| peer);
     let mut kept_to = Timestamp::ZERO;
@@ -212,7 +219,7 @@ fn find_lost_past(range: &KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &
             kept_to = kept_to.max(resolved_ts);
         }
     }
-    (kept_to < view.base).then_some(LostPast { kept_to, base: view.base })
+    (kept_to < base).then_some(LostPast { kept_to, base })
 }
 
 fn status(node: &Report, range: &KeyRange, epoch: u64) -> ReplicaStatus {
@@ -228,8 +235,23 @@ fn status(node: &Report, range: &KeyRange, epoch: u64) -> ReplicaStatus {
 
 #[cfg(test)]
 mod tests {
+    use torc_protocol::report::FormerCopy;
+
     use super::ReplicaStatus::*;
-    use crate::fixtures::{node, seat, topology};
+    use super::*;
+    use crate::fixtures::{node, seat, thin_seat, topology};
+
+    #[test]
+    fn a_holder_must_reach_the_base_of_the_thin_member_that_is_left() {
+        let lost_past = |survivor| {
+            let bases = vec![(1, Timestamp(200)), (2, Timestamp(100))];
+            let copy = FormerCopy { range: KeyRange::ALL, resolved_ts: Timestamp(150) };
+            let thin = node(survivor, [SeatReport { bases, ..thin_seat([1, 2, 3], 2, 6) }]);
+            topology([thin, Report { former_copies: vec![copy], ..node(6, []) }]).segments[0].lost_past
+        };
+        assert_eq!(lost_past(2), Some(LostPast { kept_to: Timestamp(150), base: Timestamp(200) }));
+        assert_eq!(lost_past(3), None);
+    }
 
     #[test]
     fn a_newer_view_hides_only_the_keys_that_it_covers() {

@@ -54,7 +54,7 @@ impl Node {
             relieved: replica.view.relieved().collect(),
             thin_seats: replica.view.thin_seats().collect(),
             former_locations: replica.view.former_locations(),
-            base: replica.view.lowest_base(),
+            bases: replica.view.bases().collect(),
             thin: replica.is_thin(),
             resolved_ts: if replica.is_source(cx.io.me) {
                 replica.watermarks.resolved_ts

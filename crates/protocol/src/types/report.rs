@@ -179,8 +179,8 @@ pub struct SeatReport {
     pub thin_seats: Vec<(u8, Peer)>,
     /// Where those, and the nodes that were `relieved`, last were.
     pub former_locations: Vec<(NodeId, Location)>,
-    /// Only full copies have the writes up to this. It is zero if no seat is thin.
-    pub base: Timestamp,
+    /// The arcs whose members are thin, each with the timestamp up to which that member may lack the writes.
+    pub bases: Vec<(u8, Timestamp)>,
     /// Whether this node's copy lacks the segment's older writes.
     pub thin: bool,
     /// This node's copy has every write up to this.
@@ -215,6 +215,18 @@ pub struct CoverReport {
     pub since: u64,
     /// If not, it is still being opened.
     pub is_open: bool,
+}
+
+/// How far a full copy must reach if most of a group's disks are lost, given the base of each thin seat.
+///
+/// A thin copy has the writes above its base, but only one that is left helps. If none is, the highest base is how far the
+/// group is known to have written. It is zero if no seat is thin.
+pub fn base_to_reach(
+    bases: impl Iterator<Item = (u8, Timestamp)> + Clone,
+    is_left: impl Fn(usize) -> bool,
+) -> Timestamp {
+    let lowest_left = bases.clone().filter(|&(arc, _)| is_left(arc.into())).map(|(_, base)| base).min();
+    lowest_left.or_else(|| bases.map(|(_, base)| base).max()).unwrap_or_default()
 }
 
 impl SeatReport {

@@ -218,9 +218,9 @@ impl View {
         (0..).zip(&self.members).filter_map(|(arc, member)| Some((arc, member.thin.as_ref()?.holder)))
     }
 
-    /// Only full copies have the writes up to this. It is zero if no seat is thin.
-    pub fn lowest_base(&self) -> Timestamp {
-        self.members.iter().filter_map(|member| Some(member.thin.as_ref()?.base)).min().unwrap_or_default()
+    /// The arcs of the thin seats, each with its base.
+    pub fn bases(&self) -> impl Iterator<Item = (u8, Timestamp)> + Clone {
+        (0..).zip(&self.members).filter_map(|(arc, member)| Some((arc, member.thin.as_ref()?.base)))
     }
 
     /// Where the predecessors and the holders were when they last had their seats.

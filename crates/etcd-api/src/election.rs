@@ -19,8 +19,9 @@ use crate::watch::Cursor;
 
 pub async fn campaign(backend: impl Backend, request: pb::CampaignRequest) -> Reply<pb::CampaignResponse> {
     let pb::CampaignRequest { name, lease, value } = request;
-    let Front { header, entry } = reach_front(backend, name.clone(), lease, value).await?;
-    let leader = pb::LeaderKey { name, key: entry.key, rev: entry.create_revision, lease: entry.lease };
+    let Front { header, key, create_revision, lease } =
+        reach_front(backend, name.clone(), lease, value).await?;
+    let leader = pb::LeaderKey { name, key, rev: create_revision, lease };
     Ok(pb::CampaignResponse { header, leader: Some(leader) })
 }
 

@@ -10,8 +10,8 @@ use crate::queue::{Front, reach_front};
 use crate::service::{Reply, Service};
 
 pub async fn lock(backend: impl Backend, request: pb::LockRequest) -> Reply<pb::LockResponse> {
-    let Front { header, entry } = reach_front(backend, request.name, request.lease, Bytes::new()).await?;
-    Ok(pb::LockResponse { header, key: entry.key })
+    let Front { header, key, .. } = reach_front(backend, request.name, request.lease, Bytes::new()).await?;
+    Ok(pb::LockResponse { header, key })
 }
 
 impl<B: Backend> Service<'_, B> {

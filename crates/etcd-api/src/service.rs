@@ -20,6 +20,7 @@ use crate::error::{
 use crate::host::OnRuntime;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
+use crate::queue::Adoptions;
 use crate::timing::ServerTiming;
 use crate::translate::Call;
 use crate::unserved::unimplemented;
@@ -47,6 +48,8 @@ impl<B: Backend> Service<'_, B> {
         timing: &mut Option<ServerTiming>,
     ) -> Reply<C::Response> {
         let transaction = self.admit(&call)?;
+        let adoptions = Adoptions::of(&transaction);
+        let transaction = adoptions.pin_before(transaction);
         let timeout = deadline::timeout(headers);
         let Answer { timestamp, outcome } = match name_in(headers)? {
             // The box keeps the future of an ordinary call small.
@@ -62,7 +65,7 @@ impl<B: Backend> Service<'_, B> {
                 })?
             }
         };
-        Ok(call.answer(self.header(timestamp), outcome))
+        Ok(call.answer(self.header(timestamp), adoptions.own_outcome(outcome)))
     }
 
     /// The same, as a step of another call.
@@ -72,7 +75,8 @@ impl<B: Backend> Service<'_, B> {
         Ok(call.answer(self.header(timestamp), outcome))
     }
 
-    fn admit(&self, call: &(impl Call + Message)) -> Reply<Transaction> {
+    /// Checks the call against the limits and the client's rights.
+    pub fn admit(&self, call: &(impl Call + Message)) -> Reply<Transaction> {
         if call.encoded_len() > MAX_REQUEST_BYTES {
             return Err(Invalid::RequestTooLarge.into());
         }

@@ -6,6 +6,7 @@ mod locks;
 mod named;
 #[path = "../support/mod.rs"]
 mod support;
+mod withdrawals;
 
 use std::net::SocketAddr;
 

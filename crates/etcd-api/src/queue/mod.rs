@@ -1,25 +1,35 @@
 //! The queue behind a lock or an election. It has the keys that etcd's client libraries use, so they can share it.
 //!
 //! Each waiter puts the key `NAME/LEASE`, and the key that was created first is at the front.
-//! `docs/protocol/leases.md` argues that two waiters can never both find themselves there.
+//! `docs/protocol/leases.md` argues that two waiters can never both find themselves there, and that no call
+//! which leaves the queue takes the key away from a holder.
+
+mod adoption;
+mod claims;
+mod waiter;
+mod withdrawal;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
-use torc_protocol::changes::KeyChange;
+use torc_leases::Host;
+use torc_protocol::api::{LeaseId, Refusal};
 use torc_protocol::keys::{KeyRange, prefix_range};
-use torc_protocol::reserved::escape;
+use torc_protocol::reserved::{escape, escape_range, unescape};
 use torc_protocol::time::Timestamp;
 
+pub use self::adoption::Adoptions;
+use self::waiter::Waiter;
 use crate::backend::Backend;
+use crate::error::refused;
+use crate::host::OnRuntime;
 use crate::pb;
 use crate::pb::compare::{CompareTarget, TargetUnion};
 use crate::pb::range_request::{SortOrder, SortTarget};
 use crate::pb::request_op::Request;
 use crate::service::{Reply, Service};
-use crate::watch::Cursor;
 
 /// For each transaction of a call that has no deadline of its own.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,7 +40,9 @@ const DEFAULT_TTL: i64 = 60;
 /// A waiter's key, once it is at the front.
 pub struct Front {
     pub header: Option<pb::ResponseHeader>,
-    pub entry: pb::KeyValue,
+    pub key: Bytes,
+    pub create_revision: i64,
+    pub lease: i64,
 }
 
 /// Joins the queue, and waits for as long as it takes. If the future is dropped, the waiter leaves the queue.
@@ -48,69 +60,65 @@ async fn wait_on_behalf(
     value: Bytes,
     mut sender: oneshot::Sender<Reply<Front>>,
 ) {
-    let entry = match join(&backend, &name, lease, value).await {
-        Ok(entry) => entry,
+    let waiter = match admit(&backend, &name, lease, &value).await {
+        Ok(waiter) => waiter,
         Err(status) => return drop(sender.send(Err(status))),
     };
-    // A key that was there before may stand for a lock that is held, unless somebody is seen to be ahead of it.
-    let mut may_withdraw = entry.version == 1;
-    let result = tokio::select! {
-        result = wait(&backend, &name, &entry, &mut may_withdraw) => result,
-        () = sender.closed() => Err(Status::cancelled("torc: the client has gone away")),
+    let must_withdraw = match waiter.join(value).await {
+        Ok(created) => {
+            let result = tokio::select! {
+                result = front(&waiter, created) => result,
+                () = sender.closed() => Err(Status::cancelled("torc: the client has gone away")),
+            };
+            let has_failed = result.is_err();
+            sender.send(result).is_err() || has_failed
+        }
+        // A client that hears of an unknown outcome may call again to keep its place.
+        Err(refusal) => sender.send(Err(refused(refusal))).is_err() && refusal == Refusal::OutcomeUnknown,
     };
-    let has_failed = result.is_err();
-    if (sender.send(result).is_err() || has_failed) && may_withdraw {
-        // If the client has asked again at another node, the key has been written since, and must stay.
-        let is_unchanged =
-            compare(&entry.key, CompareTarget::Mod, TargetUnion::ModRevision(entry.mod_revision));
-        _ = Service(&backend).run(&only_if(is_unchanged, delete(entry.key)), TIMEOUT).await;
+    if must_withdraw {
+        _ = waiter.withdraw().await;
     }
 }
 
-/// A waiter that is in the queue already keeps its place.
-async fn join(backend: &impl Backend, name: &Bytes, mut lease: i64, value: Bytes) -> Reply<pb::KeyValue> {
+/// A waiter's transactions touch rows of the store's own, so the client's part of them is checked beforehand.
+async fn admit<'a, B: Backend>(
+    backend: &'a B,
+    name: &Bytes,
+    mut lease: i64,
+    value: &Bytes,
+) -> Reply<Waiter<'a, B>> {
     if lease == 0 {
         lease = Service(backend).grant(pb::LeaseGrantRequest { ttl: DEFAULT_TTL, id: 0 }, TIMEOUT).await?.id;
     }
-    let sign = if lease < 0 { "-" } else { "" };
-    let key = Bytes::from([&name[..], format!("/{sign}{:x}", lease.unsigned_abs()).as_bytes()].concat());
-    let put = pb::PutRequest { key: key.clone(), value, lease, prev_kv: true, ..Default::default() };
-    let response = Service(backend).run(&put, TIMEOUT).await?;
-    let mod_revision = response.header.unwrap_or_default().revision;
-    let (create_revision, version) =
-        response.prev_kv.map_or((mod_revision, 1), |old| (old.create_revision, old.version + 1));
-    Ok(pb::KeyValue { key, create_revision, mod_revision, version, lease, value: Bytes::new() })
+    let key = Bytes::from([&name[..], key_suffix(LeaseId(lease)).as_bytes()].concat());
+    let put = pb::PutRequest { key, value: value.clone(), lease, ..Default::default() };
+    Service(backend).admit(&put)?;
+    Service(backend).admit(&waiters_of(name))?;
+    Ok(Waiter {
+        backend,
+        queue: escape_range(&prefix_range(&[&name[..], b"/"].concat())),
+        key: escape(&put.key),
+        lease: LeaseId(lease),
+        call: OnRuntime(backend).random(),
+    })
 }
 
-async fn wait(
-    backend: &impl Backend,
-    name: &Bytes,
-    own: &pb::KeyValue,
-    has_waited: &mut bool,
-) -> Reply<Front> {
-    let up_to_own = pb::RangeRequest {
-        max_create_revision: own.create_revision,
-        sort_order: SortOrder::Descend.into(),
-        keys_only: true,
-        ..waiters_of(name)
-    };
-    loop {
-        let pb::RangeResponse { header, kvs, .. } = read_patiently(backend, &up_to_own).await?;
-        let is_own =
-            |entry: &pb::KeyValue| entry.key == own.key && entry.create_revision == own.create_revision;
-        if !kvs.iter().any(is_own) {
-            return Err(Status::unknown("mutex: session is expired"));
-        }
-        let Some(ahead) = kvs.iter().find(|entry| entry.create_revision < own.create_revision) else {
-            return Ok(Front { header, entry: own.clone() });
-        };
-        *has_waited = true;
-        let revision = Timestamp(header.unwrap_or_default().revision.cast_unsigned());
-        let mut cursor = Cursor::after(KeyRange::single(&escape(&ahead.key)), revision);
-        while cursor.next(backend).await.is_ok_and(|batch| !batch.changes.iter().any(KeyChange::is_deletion))
-        {
-        }
-    }
+async fn front(waiter: &Waiter<'_, impl Backend>, created: Timestamp) -> Reply<Front> {
+    let revision = waiter.wait(created).await.map_err(refused)?;
+    let revision = revision.ok_or_else(|| Status::unknown("mutex: session is expired"))?;
+    Ok(Front {
+        header: Some(Service(waiter.backend).header(revision)),
+        key: unescape(waiter.key.clone()),
+        create_revision: created.0.cast_signed(),
+        lease: waiter.lease.0,
+    })
+}
+
+/// What follows the queue's name in a waiter's key.
+fn key_suffix(LeaseId(lease): LeaseId) -> String {
+    let sign = if lease < 0 { "-" } else { "" };
+    format!("/{sign}{:x}", lease.unsigned_abs())
 }
 
 /// Reads a whole queue, from the front.

@@ -1,0 +1,181 @@
+//! One `Lock` or `Campaign` call: how it reads its key and the claims on it, and how it changes them.
+
+use std::time::Duration;
+
+use torc_leases::Host;
+use torc_protocol::api::{
+    Answer, Condition, Detail, Effect, Entry, LeaseId, Operand, Operation, Read, Refusal, Relation,
+    Transaction,
+};
+use torc_protocol::keys::{Key, KeyRange, Value};
+use torc_protocol::time::Timestamp;
+
+use super::claims::Claims;
+use super::{PAUSE_AFTER_FAILURE, TIMEOUT};
+use crate::backend::Backend;
+use crate::host::OnRuntime;
+use crate::watch::Cursor;
+
+/// How often a waiting call makes sure that its claim has not been struck out.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+pub struct Waiter<'a, B> {
+    pub backend: &'a B,
+    pub queue: KeyRange,
+    pub key: Key,
+    pub lease: LeaseId,
+    /// Tells this call from others with the same lease.
+    pub call: u64,
+}
+
+/// What one snapshot shows.
+#[derive(Default)]
+pub struct Place {
+    pub revision: Timestamp,
+    pub own: Option<Entry>,
+    pub attachment: Option<Entry>,
+    /// The last to have been created before the waiter's own key, of those that were read.
+    pub ahead: Option<Entry>,
+}
+
+impl Place {
+    /// `None` if the key is absent or pinned.
+    pub fn claims(&self) -> Option<Claims> {
+        Claims::of(self.own.as_ref()?, self.attachment.as_ref()?)
+    }
+}
+
+impl<B: Backend> Waiter<'_, B> {
+    /// Puts the key and claims it. A key that exists keeps its place. Returns the revision of its creation.
+    pub async fn join(&self, value: Value) -> Result<Timestamp, Refusal> {
+        let mut place = Place::default();
+        loop {
+            let claims = if place.own.is_some() { place.claims() } else { Some(Claims::default()) };
+            let claims = claims.map(|claims| Claims { generation: claims.generation + 1, ..claims });
+            let (key, value, lease) = (self.key.clone(), Some(value.clone()), Some(self.lease));
+            let mut then = vec![Operation::Update { key, value, lease }];
+            then.extend(claims.map(|claims| self.put(&claims.with(self.call))));
+            let otherwise = self.reads(KeyRange::single(&self.key));
+            let answer =
+                self.execute(Transaction { conditions: self.unchanged(&place), then, otherwise }).await?;
+            if answer.outcome.conditions_held {
+                return Ok(place.own.map_or(answer.timestamp, |own| own.created));
+            }
+            place = self.place_in(answer);
+        }
+    }
+
+    /// Waits until one snapshot shows both that the key is at the front, and that this call has a claim on it or needs
+    /// none. Returns that snapshot's revision, or `None` if the key has gone.
+    pub async fn wait(&self, created: Timestamp) -> Result<Option<Timestamp>, Refusal> {
+        loop {
+            let place = self.read_queue().await?;
+            if place.own.as_ref().is_none_or(|own| own.created != created) {
+                return Ok(None);
+            }
+            if let Some(claims) = place.claims().filter(|claims| !claims.calls.contains(&self.call)) {
+                self.try_to(self.put(&claims.with(self.call)), self.unchanged(&place)).await?;
+                continue;
+            }
+            let Some(ahead) = &place.ahead else { return Ok(Some(place.revision)) };
+            tokio::select! {
+                () = self.deletion_of(&ahead.key, place.revision) => {}
+                result = self.loss_of_claim(), if place.claims().is_some() => result?,
+            }
+        }
+    }
+
+    /// It also returns if the changes can no longer be followed.
+    async fn deletion_of(&self, key: &Key, after: Timestamp) {
+        let mut cursor = Cursor::after(KeyRange::single(key), after);
+        while let Ok(batch) = cursor.next(self.backend).await
+            && !batch.changes.iter().any(|change| change.is_deletion())
+        {}
+    }
+
+    async fn loss_of_claim(&self) -> Result<(), Refusal> {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if self.read_own().await?.claims().is_none_or(|claims| !claims.calls.contains(&self.call)) {
+                return Ok(());
+            }
+        }
+    }
+
+    pub async fn read_queue(&self) -> Result<Place, Refusal> {
+        self.read(self.queue.clone()).await
+    }
+
+    /// Leaves [`Place::ahead`] empty.
+    pub async fn read_own(&self) -> Result<Place, Refusal> {
+        self.read(KeyRange::single(&self.key)).await
+    }
+
+    /// Asks again for as long as the ring cannot serve.
+    async fn read(&self, keys: KeyRange) -> Result<Place, Refusal> {
+        loop {
+            match self.execute(Transaction { then: self.reads(keys.clone()), ..Transaction::default() }).await
+            {
+                Ok(answer) => return Ok(self.place_in(answer)),
+                Err(refusal) => pause_after(refusal).await?,
+            }
+        }
+    }
+
+    /// The caller reads again to learn what came of it.
+    pub async fn try_to(&self, write: Operation, conditions: Vec<Condition>) -> Result<(), Refusal> {
+        match self.execute(Transaction { conditions, then: vec![write], otherwise: Vec::new() }).await {
+            Ok(_) => Ok(()),
+            Err(refusal) => pause_after(refusal).await,
+        }
+    }
+
+    pub fn put(&self, claims: &Claims) -> Operation {
+        Operation::Put { key: self.attachment(), value: claims.encode() }
+    }
+
+    /// Holds while the key and its claims are as they were read.
+    pub fn unchanged(&self, place: &Place) -> Vec<Condition> {
+        let is_unchanged = |key: &Key, entry: &Option<Entry>| Condition {
+            range: KeyRange::single(key),
+            relation: Relation::Equal,
+            operand: Operand::Modified(entry.as_ref().map_or(0, |entry| entry.modified.0.cast_signed())),
+        };
+        vec![is_unchanged(&self.key, &place.own), is_unchanged(&self.attachment(), &place.attachment)]
+    }
+
+    fn attachment(&self) -> Key {
+        self.lease.attachment(&self.key)
+    }
+
+    fn reads(&self, keys: KeyRange) -> Vec<Operation> {
+        let keys = Read { detail: Detail::Keys, ..Read::of(keys) };
+        vec![Operation::Read(keys), Operation::Read(Read::of(KeyRange::single(&self.attachment())))]
+    }
+
+    fn place_in(&self, answer: Answer) -> Place {
+        let Ok([Effect::Read(keys), Effect::Read(mut attachment)]) =
+            <[_; 2]>::try_from(answer.outcome.effects)
+        else {
+            unreachable!("two reads give two pages")
+        };
+        let own = keys.entries.iter().find(|entry| entry.key == self.key).cloned();
+        let is_ahead = |entry: &Entry| own.as_ref().is_some_and(|own| entry.created < own.created);
+        let ahead = keys.entries.into_iter().filter(is_ahead).max_by_key(|entry| entry.created);
+        Place { revision: answer.timestamp, own, attachment: attachment.entries.pop(), ahead }
+    }
+
+    async fn execute(&self, transaction: Transaction) -> Result<Answer, Refusal> {
+        OnRuntime(self.backend).execute(transaction, TIMEOUT).await
+    }
+}
+
+/// Passes on a refusal that would only come again.
+async fn pause_after(refusal: Refusal) -> Result<(), Refusal> {
+    use Refusal::{NoRoom, OutcomeUnknown, Overloaded, Unavailable};
+    if !matches!(refusal, Unavailable | OutcomeUnknown | Overloaded | NoRoom) {
+        return Err(refusal);
+    }
+    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! What becomes of a waiter's key when one of the calls that share it is given up.
+
+use std::time::Duration;
+
+use etcd_client::{Client, Compare, CompareOp, Error, GetOptions, LockOptions, PutOptions, Txn, TxnOp};
+use nix::sys::signal::Signal;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::connect;
+use crate::support::fleet::{Fleet, eventually};
+
+/// Longer than a withdrawal waits for other calls to claim the key again.
+const UNTIL_WITHDRAWN: Duration = Duration::from_secs(7);
+
+type Call = JoinHandle<Result<Vec<u8>, Error>>;
+
+/// A lock that is held, and the lease of a client that is going to wait for it.
+struct Queue {
+    fleet: Fleet,
+    client: Client,
+    held: Vec<u8>,
+    lease: i64,
+    key: String,
+}
+
+impl Queue {
+    async fn new() -> Self {
+        let fleet = Fleet::found(5).await;
+        let mut client = connect(fleet.nodes[0].client).await;
+        let holders = client.lease_grant(600, None).await.unwrap().id();
+        let held = client.lock("job", Some(LockOptions::new().with_lease(holders))).await.unwrap();
+        let lease = client.lease_grant(600, None).await.unwrap().id();
+        Self { fleet, client, held: held.key().to_vec(), lease, key: format!("job/{lease:x}") }
+    }
+
+    /// Returns once the call has put the key.
+    async fn call(&mut self, node: usize) -> Call {
+        let version = self.version().await;
+        let mut client = connect(self.fleet.nodes[node].client).await;
+        let options = Some(LockOptions::new().with_lease(self.lease));
+        let call = tokio::spawn(async move { Ok(client.lock("job", options).await?.key().to_vec()) });
+        self.await_version(version + 1).await;
+        call
+    }
+
+    /// Of the waiter's key, or zero if it is absent.
+    async fn version(&mut self) -> i64 {
+        let read = async || self.client.get(&*self.key, None).await.map_err(|error| error.to_string());
+        eventually(read).await.kvs().first().map_or(0, |key| key.version())
+    }
+
+    async fn await_version(&mut self, expected: i64) {
+        eventually(async || match self.version().await {
+            version if version == expected => Ok(()),
+            version => Err(format!("the waiter's key has version {version}, and not {expected}")),
+        })
+        .await;
+    }
+
+    async fn unlock(&mut self) {
+        eventually(async || self.client.unlock(&*self.held).await.map_err(|error| error.to_string())).await;
+    }
+
+    fn signal(&self, nodes: impl IntoIterator<Item = usize>, signal: Signal) {
+        nodes.into_iter().for_each(|node| self.fleet.nodes[node].signal(signal));
+    }
+}
+
+/// The call that puts the key last may be the one that the client sent first, and has given up.
+#[tokio::test]
+async fn a_call_keeps_its_place_when_a_later_one_with_its_lease_is_given_up() {
+    let mut queue = Queue::new().await;
+    let repeated = queue.call(0).await;
+    queue.call(1).await.abort();
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 2, "the waiter has lost its place");
+    queue.unlock().await;
+    assert_eq!(repeated.await.unwrap().unwrap(), queue.key.as_bytes());
+}
+
+#[tokio::test]
+async fn a_late_withdrawal_leaves_the_key_of_a_holder() {
+    let mut queue = Queue::new().await;
+    let repeated = queue.call(0).await;
+    let given_up = queue.call(1).await;
+    // By now the second call has seen that somebody is ahead.
+    sleep(Duration::from_millis(500)).await;
+    queue.signal([1], Signal::SIGSTOP);
+    given_up.abort();
+    queue.unlock().await;
+    repeated.await.unwrap().unwrap();
+    queue.signal([1], Signal::SIGCONT);
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 2, "the holder's key is gone");
+}
+
+/// Go's mutex and election send such a transaction, and from then on look only at the keys ahead.
+#[tokio::test]
+async fn a_key_that_a_library_has_adopted_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    let given_up = queue.call(1).await;
+    let key = queue.key.clone();
+    let create = TxnOp::put(&*key, "", Some(PutOptions::new().with_lease(queue.lease)));
+    let recipe = Txn::new()
+        .when([Compare::create_revision(&*key, CompareOp::Equal, 0)])
+        .and_then([create])
+        .or_else([TxnOp::get(&*key, None), TxnOp::get("job/", Some(GetOptions::new().with_prefix()))]);
+    let adopted = queue.client.txn(recipe).await.unwrap();
+    assert_eq!((adopted.succeeded(), adopted.op_responses().len()), (false, 2));
+    given_up.abort();
+    queue.call(2).await.abort();
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 2, "the library's key is gone");
+}
+
+#[tokio::test]
+async fn a_call_that_is_cancelled_during_a_long_outage_leaves_the_queue_afterwards() {
+    let mut queue = Queue::new().await;
+    let cancelled = queue.call(0).await;
+    queue.signal(1..5, Signal::SIGSTOP);
+    cancelled.abort();
+    // Longer than one transaction is given.
+    sleep(Duration::from_secs(12)).await;
+    queue.signal(1..5, Signal::SIGCONT);
+    queue.unlock().await;
+    queue.await_version(0).await;
+}
+
+#[tokio::test]
+async fn a_cancelled_call_leaves_the_queue_although_an_earlier_one_has_died_with_its_node() {
+    let mut queue = Queue::new().await;
+    let lost = queue.call(1).await;
+    queue.fleet.kill([1]).await;
+    assert!(lost.await.unwrap().is_err());
+    queue.call(2).await.abort();
+    queue.await_version(0).await;
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use torc_checker::Revision;
 use torc_protocol::time::Timestamp;
 
-use super::process::Input;
+use super::process::{Input, Stall};
 use super::ring_time::RingTime;
 use super::{MachineId, World};
 
@@ -26,6 +26,13 @@ impl World {
         self.note(format_args!("{id:?} has its monotonic clock jump by {by:.0?}"));
         // The node counts its wall clock on from the monotonic one, and a real driver corrects that every so often.
         self.feed(id, Input::WallClock);
+    }
+
+    /// The same, once the node has taken in its next input, and before it has acted on that.
+    pub fn jump_monotonic_clock_in_mid_turn(&mut self, id: MachineId, by: Duration) {
+        let Some(process) = &mut self.machines[id.0].process else { return };
+        process.stall = Some(Stall::ClockJump(by));
+        self.note(format_args!("{id:?} will have its monotonic clock jump by {by:.0?} in mid-turn"));
     }
 
     /// From now on the ring's time must follow virtual time. It cannot if clocks drift, or are forced ahead.

@@ -10,6 +10,7 @@ mod full;
 pub mod import;
 mod input;
 mod loader;
+mod names;
 mod nodes;
 mod output;
 mod pager;

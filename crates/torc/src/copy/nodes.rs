@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 use tonic::transport::{Channel, Endpoint};
 use torc_etcd_api::pb::cluster_client::ClusterClient;
 use torc_etcd_api::pb::kv_client::KvClient;
+use torc_etcd_api::pb::lease_client::LeaseClient;
 use torc_etcd_api::pb::watch_client::WatchClient;
 use torc_etcd_api::pb::{MemberListRequest, MemberListResponse};
 use torc_tls::Connector;
@@ -47,7 +48,11 @@ impl Node {
         KvClient::new(self.channel.clone()).max_decoding_message_size(MAX_PAGE_BYTES)
     }
 
-    /// One response has all of a transaction, however large.
+    pub fn lease(&self) -> LeaseClient<Channel> {
+        LeaseClient::new(self.channel.clone())
+    }
+
+    /// Even a fragment can be larger than gRPC allows by default.
     pub fn watch(&self) -> WatchClient<Channel> {
         WatchClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }

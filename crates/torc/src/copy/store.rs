@@ -13,8 +13,8 @@ use futures_util::stream;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Request, Status, Streaming};
-use torc_etcd_api::pb;
 use torc_etcd_api::pb::watch_request::RequestUnion;
+use torc_etcd_api::{REQUEST_ID, pb};
 use torc_protocol::api::HOLD_LASTS;
 use torc_tls::Forbidden;
 use torc_topology::Topology;
@@ -62,11 +62,47 @@ impl Store {
         .await
     }
 
-    pub async fn txn(&self, txn: &pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
+    pub async fn txn(&self, txn: &pb::TxnRequest, name: Option<&str>) -> Result<pb::TxnResponse, Status> {
         self.persist(async |node| {
-            let answer = node.kv().txn(with_deadline(txn)).await?.into_inner();
+            let mut request = with_deadline(txn);
+            if let Some(name) = name {
+                request
+                    .metadata_mut()
+                    .insert(REQUEST_ID.as_str(), name.parse().expect("a name is plain text"));
+            }
+            let answer = node.kv().txn(request).await?.into_inner();
             self.check_ring(answer.header)?;
             Ok(answer)
+        })
+        .await
+    }
+
+    /// Gives the new lease's id. An attempt that is not answered may leave a lease behind, which expires unused.
+    pub async fn grant(&self, ttl: Duration) -> Result<i64, Status> {
+        let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
+        self.persist(async |node| {
+            let answer = node.lease().lease_grant(with_deadline(&grant)).await?.into_inner();
+            self.check_ring(answer.header)?;
+            Ok(answer.id)
+        })
+        .await
+    }
+
+    pub async fn renew(&self, id: i64) -> Result<(), Status> {
+        self.persist(async |node| {
+            let renewal = stream::iter([pb::LeaseKeepAliveRequest { id }]);
+            let answer = node.lease().lease_keep_alive(renewal).await?.into_inner().message().await?;
+            self.check_ring(answer.and_then(|answer| answer.header))
+        })
+        .await
+    }
+
+    pub async fn revoke(&self, id: i64) -> Result<(), Status> {
+        self.persist(async |node| {
+            match node.lease().lease_revoke(with_deadline(&pb::LeaseRevokeRequest { id })).await {
+                Err(failure) if failure.code() != Code::NotFound => Err(failure),
+                _ => Ok(()),
+            }
         })
         .await
     }
@@ -130,7 +166,9 @@ impl Store {
                 // A node that has only just started says so before it has heard of the hold.
                 _ if is_compacted(&failure) => CALL_TIMEOUT / 4,
                 Code::InvalidArgument | Code::OutOfRange | Code::Unimplemented => return Err(failure),
-                Code::PermissionDenied | Code::Unauthenticated => return Err(failure),
+                Code::FailedPrecondition | Code::PermissionDenied | Code::Unauthenticated => {
+                    return Err(failure);
+                }
                 _ => self.time_limit.get(),
             };
             if began.elapsed() >= time_limit {

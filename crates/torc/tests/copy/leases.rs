@@ -3,6 +3,8 @@
 use etcd_client::{Client, PutOptions};
 
 use crate::support::Ring;
+use crate::support::fleet::eventually;
+use crate::taps::tapped_ring;
 use crate::{contents, run};
 
 #[tokio::test]
@@ -27,4 +29,60 @@ async fn a_backup_leaves_leased_keys_out_and_a_restore_leaves_them_alone() {
     client.lease_revoke(lease).await.unwrap();
     run(node, &["restore", &file("with"), "--missing-only"]).await.unwrap();
     assert_eq!(client.get("lock", None).await.unwrap().kvs()[0].lease(), 0);
+}
+
+#[tokio::test]
+async fn delete_range_deletes_leased_keys_too() {
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    client.put("session/1", "", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+
+    let said = run(node, &["delete-range", "--prefix=session/", "--yes"]).await.unwrap();
+    assert!(said.contains("Deleted 1 key"), "{said}");
+    assert!(contents(node, 0).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_restored_key_outlives_a_lease_that_it_was_given_since_the_backup() {
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let file = &folder.path().join("backup").display().to_string();
+    client.put("article", "grass", None).await.unwrap();
+    run(node, &["backup", file]).await.unwrap();
+
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    client.put("article", "grass", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+    run(node, &["restore", file, "--overwrite", "--yes"]).await.unwrap();
+    client.lease_revoke(lease).await.unwrap();
+    assert_eq!(Vec::from_iter(contents(node, 0).await.into_keys()), ["article"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_gets_a_lease_at_the_last_moment_is_spared_by_a_restore_but_not_by_delete_range() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    let file = &fleet.folder().join("backup").display().to_string();
+    run(node, &["backup", file]).await.unwrap();
+
+    for (key, line, stays) in [
+        ("lock/first", &["restore", file, "--overwrite", "--yes"][..], true),
+        ("lock/second", &["delete-range", "--prefix=lock/", "--yes"], false),
+    ] {
+        client.put(key, "", None).await.unwrap();
+        taps.lock().unwrap().stops_at = Some(key);
+        let (said, ()) = tokio::join!(run(proxy, line), async {
+            let is_sent = || !taps.lock().unwrap().connections_with(key).is_empty();
+            eventually(async || is_sent().then_some(()).ok_or("no deletion has been sent".into())).await;
+            client.put(key, "", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+            taps.lock().unwrap().stops_at = None;
+        });
+        said.unwrap();
+        assert_eq!(contents(node, 0).await.contains_key(key.as_bytes()), stays, "{line:?}");
+    }
 }

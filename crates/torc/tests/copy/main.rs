@@ -10,6 +10,7 @@ mod model;
 mod restore;
 #[path = "../support/mod.rs"]
 mod support;
+mod taps;
 mod undo;
 
 use std::collections::BTreeMap;

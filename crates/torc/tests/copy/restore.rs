@@ -1,11 +1,16 @@
 use std::fs;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
 use torc_etcd_api::pb::DeleteRangeRequest;
 use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::support::Ring;
 use crate::support::client::{Client, Request, Transport, ZERO, put, txn};
+use crate::taps::tapped_ring;
 use crate::{Contents, command, contents, run, run_with_input};
 
 #[tokio::test]
@@ -104,4 +109,21 @@ async fn a_dead_endpoint_is_passed_over_and_endpoints_of_two_rings_are_refused()
     assert!(said.contains("different rings"), "{said}");
     let said = run(ring.endpoints[0], &[&delete[..], &["--endpoint=127.0.0.1:1"]].concat()).await.unwrap();
     assert!(said.contains("Deleted 1 key"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_copy_of_a_write_does_not_bring_a_deleted_key_back() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let endpoint = fleet.endpoint();
+    let archive = include_bytes!("../../src/copy/archive/format-1.torc");
+    run_with_input(proxy, &["restore", "-"], archive).await.unwrap();
+    let all = DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false };
+    Client::new(endpoint).call(Transport::Grpc, &Request::RequestDeleteRange(all)).await.unwrap();
+
+    // All that the command has sent with that value arrives once more, as if a node had hung with it.
+    let copies = taps.lock().unwrap().connections_with("bluestem");
+    let mut late = TcpStream::connect(endpoint).await.unwrap();
+    late.write_all(&copies[0]).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(contents(endpoint, 0).await, Contents::new());
 }

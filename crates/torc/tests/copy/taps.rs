@@ -1,0 +1,114 @@
+//! A ring whose nodes advertise proxies, so that a test can see and disturb all that a command sends, whichever node it calls.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+use crate::support::fleet::Fleet;
+
+#[derive(Default)]
+pub struct Taps {
+    /// All that was sent on each connection.
+    sent: Vec<Vec<u8>>,
+    /// A connection that has carried this text stands still before it is passed on.
+    pub stops_at: Option<&'static str>,
+    /// Requests for a hold are answered, and never reach the ring.
+    pub swallows_holds: bool,
+    /// How fast each connection carries answers.
+    pub bytes_per_second: Option<u32>,
+}
+
+impl Taps {
+    pub fn connections_with(&self, text: &str) -> Vec<Vec<u8>> {
+        self.sent.iter().filter(|sent| contains(sent, text)).cloned().collect()
+    }
+}
+
+fn contains(bytes: &[u8], text: &str) -> bool {
+    bytes.windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+/// Also gives the address of one proxy. The fleet's own addresses lead past them.
+pub async fn tapped_ring(options: &[&str]) -> (Fleet, SocketAddr, Arc<Mutex<Taps>>) {
+    let mut fleet = Fleet::without_nodes(&[]);
+    let taps = Arc::new(Mutex::new(Taps::default()));
+    let mut proxies = Vec::new();
+    for _ in 0..5 {
+        let number = fleet.prepare();
+        let node = fleet[number].client;
+        let listener = TcpListener::bind((node.ip(), 0)).await.unwrap();
+        proxies.push(listener.local_addr().unwrap());
+        let entry = if number == 0 { "--found".to_owned() } else { format!("--join={}", fleet[0].peer) };
+        let mut line = vec![entry, format!("--advertise-client={}", proxies[number])];
+        line.extend(options.iter().map(ToString::to_string));
+        fleet[number].start(&line);
+        let taps = taps.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(pass_on(client, node, taps.clone()));
+            }
+        });
+    }
+    fleet.await_whole().await;
+    (fleet, proxies[0], taps)
+}
+
+async fn pass_on(mut client: TcpStream, node: SocketAddr, taps: Arc<Mutex<Taps>>) -> io::Result<()> {
+    let mut node = TcpStream::connect(node).await?;
+    client.set_nodelay(true)?;
+    node.set_nodelay(true)?;
+    let (mut from_client, mut to_client) = client.split();
+    let (mut from_node, mut to_node) = node.split();
+    let taps = || taps.lock().unwrap();
+    let number = {
+        let mut taps = taps();
+        taps.sent.push(Vec::new());
+        taps.sent.len() - 1
+    };
+    let is_stopped = || {
+        let taps = taps();
+        taps.stops_at.is_some_and(|text| contains(&taps.sent[number], text))
+    };
+    // Gives whether it has swallowed a hold.
+    let requests = async {
+        let mut buffer = vec![0; 1 << 14];
+        loop {
+            let count = from_client.read(&mut buffer).await?;
+            if count == 0 || (taps().swallows_holds && buffer.starts_with(b"POST /hold/")) {
+                return io::Result::Ok(count > 0);
+            }
+            taps().sent[number].extend(&buffer[..count]);
+            while is_stopped() {
+                sleep(Duration::from_millis(10)).await;
+            }
+            to_node.write_all(&buffer[..count]).await?;
+        }
+    };
+    let answers = async {
+        let mut buffer = vec![0; 1 << 14];
+        loop {
+            let count = from_node.read(&mut buffer).await?;
+            if count == 0 {
+                return io::Result::Ok(false);
+            }
+            to_client.write_all(&buffer[..count]).await?;
+            let rate = taps().bytes_per_second;
+            if let Some(rate) = rate {
+                sleep(Duration::from_secs(count as u64) / rate).await;
+            }
+        }
+    };
+    let has_swallowed_hold = tokio::select! {
+        ending = requests => ending?,
+        ending = answers => ending?,
+    };
+    if has_swallowed_hold {
+        client.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await?;
+    }
+    Ok(())
+}

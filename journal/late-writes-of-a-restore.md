@@ -1,0 +1,13 @@
+# A late write of a restore
+
+**How it showed.** The documents stated it as a limit. A node that hung with a batch of `torc restore` or `torc import` could run it long after the command had
+sent it elsewhere and ended. If the batch's keys had been deleted since, they came back.
+
+**The cause.** A batch was guarded by its keys' `mod_revision`. For a key that is to be added that means absence, which can become true again.
+
+**The fix.** A batch that adds a key is a named request, under a lease that the command revokes at its end. Other batches compare revisions that never return,
+and need no name. So `torc delete-range` writes no receipts, and still works on a ring that is full.
+
+**The test** is `a_late_copy_of_a_write_does_not_bring_a_deleted_key_back` in `crates/torc/tests/copy/restore.rs`. It records what the command sends, and sends it again.
+
+**The cost.** Each such batch reads its lease and writes a receipt, so it takes more round trips, and needs the segments of those rows to be in service and to have room.

@@ -12,7 +12,7 @@ use super::archive::Summary;
 use super::input::{Input, Reader, pages};
 use super::loader::{self, Loader, Mode};
 use super::selection::{Selection, describe};
-use super::series::{Moment, Overlay, Past};
+use super::series::{Moment, Overlay, Past, check_folder};
 use crate::confirm::confirm;
 
 const ADVICE: &str =
@@ -94,12 +94,14 @@ pub async fn run(args: Args) -> Result<()> {
         describe(&wanted)
     );
     if args.check {
-        check(&input, reader, &wanted).context(refused)?;
-        if let Some(past) = past {
-            past.read_changes(&wanted, None)?;
-            println!("{}", past.describe_folder()?);
+        let outcome = check(&input, reader, &wanted).context(refused).and_then(|_| match &past {
+            Some(past) => past.read_changes(&wanted, None),
+            None => Ok(()),
+        });
+        if past.is_some() && !args.moment.is_given() {
+            check_folder(&args.file)?;
         }
-        return Ok(());
+        return outcome;
     }
 
     let loader = Loader::connect(&args.target, args.mode()).await?;

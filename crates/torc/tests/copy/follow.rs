@@ -13,8 +13,9 @@ use tokio::time::sleep;
 
 use crate::model::Model;
 use crate::support::Ring;
-use crate::support::client::{Client, Transport, put, revision_of};
+use crate::support::client::{Client, Transport, put, revision_of, txn};
 use crate::support::fleet::{Fleet, eventually};
+use crate::taps::tapped_ring;
 use crate::{Contents, command, contents, run};
 
 fn follow(node: SocketAddr, folder: &str, options: &[&str]) -> Child {
@@ -246,4 +247,48 @@ async fn old_files_are_deleted_and_all_that_is_to_be_kept_comes_back() {
         let contents = restored(node, folder, &[&format!("--until-revision={revision}")]).await.unwrap();
         assert!(contents == model.at(revision), "at {revision}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_is_killed_just_after_a_gap_goes_on_from_its_full_backup() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let folder = &fleet.folder().join("backups").display().to_string();
+    taps.lock().unwrap().swallows_holds = true;
+    let follower = follow(proxy, folder, &[]);
+    await_file(folder, "full", 1).await;
+    await_file(folder, "changes", write(node, "page", "saved").await).await;
+    stop(follower).await;
+    write(node, "page", "in the gap").await;
+    let compacted = write(node, "page", "after the gap").await;
+    let mut client = etcd_client::Client::connect([node.to_string()], None).await.unwrap();
+    client.compact(compacted, None).await.unwrap();
+
+    let mut follower = command(proxy, &["backup", folder, "--follow", "--save-every=1h"]);
+    let mut follower = follower.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    await_file(folder, "full", compacted).await;
+    follower.kill().await.unwrap();
+    let unsaved = write(node, "page", "unsaved").await;
+    let follower = follow(proxy, folder, &[]);
+    await_file(folder, "changes", write(node, "page", "latest").await).await;
+    stop(follower).await;
+    let contents = restored(node, folder, &[&format!("--until-revision={unsaved}")]).await.unwrap();
+    assert_eq!(contents[&b"page"[..]], "unsaved");
+}
+
+/// The transaction takes longer to arrive than a node may be silent.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_transaction_is_saved_over_a_slow_link() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let follower = follow(proxy, folder, &[]);
+    await_file(folder, "full", 1).await;
+    taps.lock().unwrap().bytes_per_second = Some(450 << 10);
+    let large = txn((0..96).map(|number| put(format!("page/{number}"), vec![number; 64 << 10])));
+    let revision = revision_of(&Client::new(node).call(Transport::Grpc, &large).await.unwrap());
+    await_file(folder, "changes", revision).await;
+    stop(follower).await;
+    let said = run(node, &["restore", folder, "--check"]).await.unwrap();
+    assert!(said.contains("96 changes"), "{said}");
 }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use torc_protocol::keys::KeyRange;
 
-use crate::copy::archive::{EditReader, Origin, Reader};
+use crate::copy::archive::{Edit, EditReader, EditsSummary, Origin, Reader};
 
 pub struct Full {
     pub path: PathBuf,
@@ -26,10 +26,18 @@ pub struct Changes {
     pub until: i64,
 }
 
-/// Both lists are in the order of their revisions.
+/// A full backup whose first record cannot be read.
+pub struct Unreadable {
+    /// By its name. If that does not say, it may be the latest.
+    pub revision: i64,
+    pub complaint: String,
+}
+
+/// The first two lists are in the order of their revisions.
 pub struct Folder {
     pub fulls: Vec<Full>,
     pub changes: Vec<Changes>,
+    pub unreadable: Vec<Unreadable>,
 }
 
 pub fn full_path(folder: &Path, revision: i64) -> PathBuf {
@@ -45,13 +53,20 @@ impl Folder {
     pub fn list(folder: &Path) -> Result<Self> {
         let mut fulls = Vec::new();
         let mut changes = Vec::new();
+        let mut unreadable = Vec::new();
         for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
             let path = entry?.path();
             let Some(name) = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".torc")) else {
                 continue;
             };
-            if name.starts_with("full-") {
-                fulls.push(Full::open(&path).with_context(|| format!("cannot read {}", path.display()))?);
+            if let Some(revision) = name.strip_prefix("full-") {
+                match Full::open(&path) {
+                    Ok(full) => fulls.push(full),
+                    Err(error) => unreadable.push(Unreadable {
+                        revision: revision.parse().unwrap_or(i64::MAX),
+                        complaint: format!("cannot read {}: {error:#}", path.display()),
+                    }),
+                }
             } else if let Some((after, until)) =
                 name.strip_prefix("changes-").and_then(|it| it.split_once('-'))
                 && let (Ok(after), Ok(until)) = (after.parse(), until.parse())
@@ -61,7 +76,13 @@ impl Folder {
         }
         fulls.sort_by_key(|full| full.origin.revision);
         changes.sort_by_key(|file| file.after);
-        Ok(Self { fulls, changes })
+        Ok(Self { fulls, changes, unreadable })
+    }
+
+    pub fn warn_of_unreadable(&self) {
+        for full in &self.unreadable {
+            eprintln!("warning: {}", full.complaint);
+        }
     }
 
     /// The files that go on from `revision` without a gap. The first may begin before it.
@@ -107,6 +128,23 @@ impl Changes {
         ensure!(reader.origin.revision == self.after, "it does not begin where its name says");
         Ok(reader)
     }
+
+    /// Reads to the end. `full` is the backup that the file is to go on from.
+    pub fn read(
+        &self,
+        full: &Full,
+        visit: Option<&mut dyn FnMut(Edit) -> Result<()>>,
+    ) -> Result<EditsSummary> {
+        let read = || {
+            let reader = self.open()?;
+            ensure!(reader.origin.ring == full.origin.ring, "it is of another ring than the full backup");
+            ensure!(reader.range == full.range, "it is of other keys than the full backup");
+            let summary = reader.read(visit)?;
+            ensure!(summary.until == self.until, "it does not end where its name says");
+            Ok(summary)
+        };
+        read().with_context(|| format!("cannot read {}", self.path.display()))
+    }
 }
 
 #[cfg(test)]
@@ -125,6 +163,7 @@ mod tests {
         let folder = Folder {
             fulls: [10, 20, 30].map(full).into(),
             changes: [(10, 15), (15, 22), (22, 30), (30, 35)].map(changes).into(),
+            unreadable: Vec::new(),
         };
         for (revision, files) in [
             (5, &[][..]),

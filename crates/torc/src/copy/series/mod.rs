@@ -7,6 +7,11 @@ pub mod follow;
 mod overlay;
 mod past;
 mod recorder;
+mod spans;
+#[cfg(test)]
+mod tests;
+mod time_of_day;
 
 pub use overlay::Overlay;
 pub use past::{Moment, Past};
+pub use spans::check_folder;

@@ -20,6 +20,8 @@ use crate::copy::store::Store;
 
 /// A node that serves tells of progress sooner than this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(12);
+/// On a slow link one large response takes longer, so the patience doubles up to this while nothing gets through.
+const MOST_PATIENCE: Duration = Duration::from_secs(600);
 const READ_CLOCK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -34,7 +36,9 @@ pub struct Settings<'a> {
 }
 
 /// The ring no longer has the changes that were to come next.
-pub struct Compacted;
+pub struct Compacted {
+    pub after: i64,
+}
 
 struct OpenFile {
     draft: Draft,
@@ -65,35 +69,52 @@ impl<'a> Recorder<'a> {
     /// It may be dropped at any point, and the open file then closed.
     pub async fn run(&mut self, ring: &Store) -> Result<Compacted> {
         let range = self.settings.range;
+        let mut patience = LONGEST_SILENCE;
         loop {
             let request = pb::WatchCreateRequest {
                 key: range.start.clone().into(),
                 range_end: range.end.key().cloned().map_or(ZERO, Into::into),
                 start_revision: self.through + 1,
                 progress_notify: true,
+                fragment: true,
                 ..Default::default()
             };
             let watch = ring.watch(&request).await;
             let (node, mut responses) =
                 watch.map_err(|it| anyhow!("cannot watch the keys: {}", it.message()))?;
-            while let Ok(Ok(Some(response))) = timeout(LONGEST_SILENCE, responses.message()).await {
+            // The events of a revision that has not come whole yet.
+            let mut pending = Vec::new();
+            let why = loop {
+                let response = match timeout(patience, responses.message()).await {
+                    Ok(Ok(Some(response))) => response,
+                    Ok(Ok(None)) => break "it has ended the call".to_owned(),
+                    Ok(Err(failure)) => break failure.message().to_owned(),
+                    Err(_) => {
+                        let why = format!("no whole response has come in {patience:?}");
+                        patience = MOST_PATIENCE.min(2 * patience);
+                        break why;
+                    }
+                };
                 if response.compact_revision > 0 {
-                    return Ok(Compacted);
+                    return Ok(Compacted { after: self.through });
                 }
                 if response.canceled {
                     bail!("the ring has cancelled the watch: {}", response.cancel_reason);
                 }
-                self.add(response).context("cannot write")?;
-            }
+                if let Some((events, through)) = whole_revisions(&mut pending, response)? {
+                    self.add(events, through).context("cannot write")?;
+                    patience = LONGEST_SILENCE;
+                }
+            };
+            eprintln!("The watch at {} begins again after revision {}: {why}", node.address, self.through);
             ring.has_failed(&node);
         }
     }
 
-    fn add(&mut self, response: pb::WatchResponse) -> Result<()> {
-        let through = response.header.context("a response names no revision")?.revision;
+    fn add(&mut self, events: Vec<pb::Event>, through: i64) -> Result<()> {
         // After an error the file is dropped, since it may have a part of a transaction.
         let mut file = self.file.take().map_or_else(|| self.open_file(), Ok)?;
-        for event in response.events {
+        for event in events {
             let is_put = event.r#type() == EventType::Put;
             let pb::KeyValue { key, value, mod_revision, lease, .. } =
                 event.kv.context("an event has no key")?;
@@ -125,6 +146,22 @@ impl<'a> Recorder<'a> {
     }
 }
 
+/// Adds a response to the `pending` events, and takes out those that are now complete, with the revision up to which they are.
+fn whole_revisions(
+    pending: &mut Vec<pb::Event>,
+    response: pb::WatchResponse,
+) -> Result<Option<(Vec<pb::Event>, i64)>> {
+    pending.extend(response.events);
+    if !response.fragment {
+        let through = response.header.context("a response names no revision")?.revision;
+        return Ok(Some((std::mem::take(pending), through)));
+    }
+    let revision_of = |event: &pb::Event| event.kv.as_ref().map_or(0, |entry| entry.mod_revision);
+    let divided = pending.last().map_or(0, revision_of);
+    let whole = pending.partition_point(|event| revision_of(event) < divided);
+    Ok((whole > 0).then(|| (pending.drain(..whole).collect(), divided - 1)))
+}
+
 /// Returns only if the ring cannot be read for a long time.
 pub async fn read_clocks(
     ring: &Store,
@@ -139,5 +176,27 @@ pub async fn read_clocks(
         let unix_micros = UNIX_EPOCH.elapsed()?.as_micros() as i64;
         readings.borrow_mut().push(ClockReading { revision, unix_micros });
         sleep(READ_CLOCK_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_divided_revision_waits_for_its_last_fragment() {
+        let mut pending = Vec::new();
+        let mut receive = |revisions: &[i64], fragment| {
+            let entry = |&mod_revision| pb::KeyValue { mod_revision, ..Default::default() };
+            let events = revisions.iter().map(|it| pb::Event { kv: Some(entry(it)), ..Default::default() });
+            let header = Some(pb::ResponseHeader { revision: 99, ..Default::default() });
+            let response =
+                pb::WatchResponse { header, events: events.collect(), fragment, ..Default::default() };
+            whole_revisions(&mut pending, response).unwrap().map(|(events, through)| (events.len(), through))
+        };
+        assert_eq!(receive(&[10, 20], true), Some((1, 19)));
+        assert_eq!(receive(&[20, 20], true), None);
+        assert_eq!(receive(&[20, 30], true), Some((4, 29)));
+        assert_eq!(receive(&[30], false), Some((2, 99)));
     }
 }

@@ -1,0 +1,155 @@
+//! Restores from folders that are made by hand, with what has been lost or damaged in them.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use clap::Parser;
+use tempfile::TempDir;
+
+use super::Past;
+use super::folder::{changes_path, full_path};
+use crate::copy::archive::{ClockReading, Edit, EditWriter, Origin, Writer};
+use crate::copy::selection::EVERY_KEY;
+use crate::copy::{Page, restore};
+
+const SECOND: i64 = 1_000_000;
+
+/// Revisions and times of day are given in seconds here.
+struct Backups(TempDir);
+
+impl Backups {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn origin(revision: i64) -> Origin {
+        Origin { ring: 1, revision: revision * SECOND, unix_seconds: revision.cast_unsigned() }
+    }
+
+    fn full(&self, revision: i64) -> PathBuf {
+        let path = full_path(self.0.path(), revision * SECOND);
+        let file = File::create(&path).unwrap();
+        let mut writer = Writer::begin(file, Self::origin(revision), &EVERY_KEY, 0).unwrap();
+        writer.add(Page { range: EVERY_KEY, pairs: Vec::new() }).unwrap();
+        writer.end().unwrap();
+        path
+    }
+
+    /// The file has one write, at its last revision. Each reading is a revision and a time of day.
+    fn changes(&self, after: i64, until: i64, readings: &[(i64, i64)]) -> PathBuf {
+        let path = changes_path(self.0.path(), after * SECOND, until * SECOND);
+        let file = File::create(&path).unwrap();
+        let mut writer = EditWriter::begin(file, Self::origin(after), &EVERY_KEY, 0).unwrap();
+        writer.add(Edit { revision: until * SECOND, key: "page".into(), value: None }).unwrap();
+        let reading = |&(revision, time): &(i64, i64)| ClockReading {
+            revision: revision * SECOND,
+            unix_micros: time * SECOND,
+        };
+        writer.end(readings.iter().map(reading).collect(), until * SECOND).unwrap();
+        path
+    }
+
+    /// The revision that a restore with these flags would give, or its complaint.
+    fn find(&self, flags: &[&str]) -> Result<i64, String> {
+        let past = Past::find(self.0.path(), &parse(flags)).map_err(|error| format!("{error:#}"))?;
+        Ok(past.revision)
+    }
+
+    async fn check(&self, flags: &[&str]) -> Result<(), String> {
+        let args = parse(&[&[self.0.path().to_str().unwrap(), "--check"], flags].concat());
+        restore::run(args).await.map_err(|error| format!("{error:#}"))
+    }
+}
+
+fn parse<T: clap::Args>(flags: &[&str]) -> T {
+    #[derive(Parser)]
+    struct Line<T: clap::Args> {
+        #[command(flatten)]
+        args: T,
+    }
+    Line::<T>::parse_from([&["torc"], flags].concat()).args
+}
+
+/// A negative `at` counts from the end.
+fn flip_bit(path: &Path, at: isize) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = at.rem_euclid(bytes.len().cast_signed()).cast_unsigned();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_missing_file_does_not_make_an_earlier_moment_pass_for_the_latest() {
+    let backups = Backups::new();
+    backups.full(10);
+    backups.changes(10, 20, &[]);
+    backups.changes(30, 40, &[]);
+    let complaint = backups.find(&[]).unwrap_err();
+    assert!(
+        complaint.contains("is missing") && complaint.contains("--until-revision 20000000"),
+        "{complaint}"
+    );
+    assert!(backups.check(&[]).await.unwrap_err().contains("is missing"));
+    assert_eq!(backups.find(&["--until-revision=20000000"]), Ok(20 * SECOND));
+
+    backups.full(35);
+    assert_eq!(backups.find(&[]), Ok(40 * SECOND));
+}
+
+#[tokio::test]
+async fn a_check_finds_old_damage_and_lists_only_what_can_be_restored() {
+    let backups = Backups::new();
+    let [first, _, _] = [10, 20, 50].map(|revision| backups.full(revision));
+    let [_, middle, _] =
+        [(10, 30), (30, 40), (40, 60)].map(|(after, until)| backups.changes(after, until, &[]));
+    backups.check(&[]).await.unwrap();
+
+    flip_bit(&first, -1);
+    flip_bit(&middle, -1);
+    let complaint = backups.check(&[]).await.unwrap_err();
+    let spans =
+        Vec::from_iter(complaint.lines().filter_map(|line| Some(line.split_once("the revisions ")?.1)));
+    assert_eq!(spans, ["20000000 to 30000000", "50000000 to 60000000."], "{complaint}");
+    for revision in [10, 20, 30, 31, 49, 50, 60] {
+        let is_restorable =
+            backups.check(&[&format!("--until-revision={}", revision * SECOND)]).await.is_ok();
+        assert_eq!(is_restorable, [20, 30, 50, 60].contains(&revision), "{revision}");
+    }
+}
+
+#[tokio::test]
+async fn a_full_backup_that_cannot_be_opened_spoils_only_the_moments_that_need_it() {
+    let backups = Backups::new();
+    flip_bit(&backups.full(10), 30);
+    backups.full(20);
+    backups.changes(10, 30, &[]);
+    assert_eq!(backups.find(&[]), Ok(30 * SECOND));
+    assert!(backups.find(&["--until-revision=15000000"]).is_err());
+    assert!(backups.check(&[]).await.unwrap_err().contains("full-0000000000010000000.torc"));
+
+    flip_bit(&backups.full(40), 30);
+    assert!(backups.find(&[]).unwrap_err().contains("full-0000000000040000000.torc"));
+}
+
+#[test]
+fn a_jump_of_the_rings_time_does_not_let_later_writes_in() {
+    let backups = Backups::new();
+    backups.full(10);
+    backups.changes(10, 30, &[(11, 11), (12, 12), (30, 13)]);
+    assert_eq!(backups.find(&["--until=1970-01-01 00:00:12.5"]), Ok(12 * SECOND + SECOND / 2));
+}
+
+/// The ring's time may have stood still and then jumped by as much, which no pair of readings shows.
+#[test]
+fn a_time_at_which_nobody_read_the_clock_is_not_guessed() {
+    let backups = Backups::new();
+    backups.full(10);
+    backups.changes(10, 11, &[(11, 11)]);
+    backups.changes(11, 70, &[(50, 50), (80, 80)]);
+    backups.changes(70, 90, &[]);
+    assert_eq!(backups.find(&["--until=1970-01-01 00:00:55"]), Ok(50 * SECOND));
+    let complaint = backups.find(&["--until=1970-01-01 00:01:15"]).unwrap_err();
+    assert!(complaint.contains("--until-revision 50000000"), "{complaint}");
+    // Nothing was written between these two readings.
+    assert_eq!(backups.find(&["--until=1970-01-01 00:00:45"]), Ok(11 * SECOND));
+}

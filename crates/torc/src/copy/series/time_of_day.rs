@@ -1,0 +1,65 @@
+//! Turns a time of day into a revision, by a follower's readings of both clocks.
+//!
+//! Between two readings the ring's time may have stood still, or jumped, or both. The result errs towards the past, which
+//! is the safe side for somebody who is undoing a mistake.
+
+use crate::copy::archive::ClockReading;
+
+/// The ring's time stands still only in an outage, and there is no room for one between readings that are this close.
+const CLOSE_MICROS: i64 = 1_500_000;
+/// A follower that is served leaves no more between its readings, even if a node fails to answer.
+const LONGEST_READ_MICROS: i64 = 12_000_000;
+
+/// The last reading before a time of day, and the first one after it.
+#[derive(Clone, Copy)]
+pub struct Bracket {
+    pub before: ClockReading,
+    pub after: ClockReading,
+    unix_micros: i64,
+}
+
+impl Bracket {
+    /// Gives one if some reading is that late. `before` rises with the readings that are not.
+    pub fn find(unix_micros: i64, readings: &[ClockReading], before: &mut ClockReading) -> Option<Self> {
+        for &reading in readings {
+            if reading.unix_micros >= unix_micros {
+                return Some(Self { before: *before, after: reading, unix_micros });
+            }
+            if reading.revision >= before.revision {
+                *before = reading;
+            }
+        }
+        None
+    }
+
+    /// Counting forwards goes too far after a standstill, and counting backwards stops too soon before a jump. If there
+    /// is room for both, only the earlier reading itself is certain.
+    pub fn revision(&self) -> i64 {
+        let Self { before, after, unix_micros } = self;
+        if after.unix_micros - before.unix_micros > CLOSE_MICROS {
+            return before.revision;
+        }
+        let forwards = before.revision + (unix_micros - before.unix_micros);
+        let backwards = after.revision - (after.unix_micros - unix_micros);
+        forwards.min(backwards).max(before.revision)
+    }
+
+    /// Whether the revision may be much older than the time that was asked for.
+    pub fn is_vague(&self) -> bool {
+        self.unix_micros - self.before.unix_micros > LONGEST_READ_MICROS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_during_an_outage_is_placed_before_it() {
+        let readings = [(10, 1010), (20, 1020), (30, 5030)];
+        let readings = readings.map(|(revision, unix_micros)| ClockReading { revision, unix_micros });
+        let full = ClockReading { revision: 5, unix_micros: 1000 };
+        let place = |time| Some(Bracket::find(time, &readings, &mut { full })?.revision());
+        assert_eq!([1002, 1015, 3000, 5025, 5031].map(place), [Some(5), Some(15), Some(20), Some(25), None]);
+    }
+}

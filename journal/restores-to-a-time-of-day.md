@@ -1,0 +1,14 @@
+# A restore to a time of day had later writes
+
+**How it showed.** After an outage that one node had run through, `torc restore --until` gave a write that was made four seconds after the time that was asked for.
+
+**The cause.** A time was placed by counting back from the follower's next reading of both clocks. That is too late if the ring's time has jumped in between.
+
+**The fix.** Counting forwards from the reading before is too late after a standstill. Taking the lower of the two is not enough either, since in that
+outage the ring's time first stood still and then jumped by as much, and both counts gave the same wrong answer. So the lower count is used only between
+readings that are too close for an outage. Otherwise the result is the earlier reading itself. If that is more than 12 s old, and something was written between the two, the time
+is refused, and the error names both revisions.
+
+**The tests** are the last two in `crates/torc/src/copy/series/tests.rs`.
+
+**The cost.** A moment at which no follower was running has to be named by its revision. That includes the time whose readings a killed follower had not saved.

@@ -99,6 +99,7 @@ const PLAIN: Commit = Commit {
     stamped: false,
     direct: false,
     handoff: false,
+    returning: false,
     forgetting: false,
     retention: false,
     flaw: None,
@@ -123,6 +124,12 @@ fn a_commit_is_forgotten_only_once_it_is_applied() {
     use commit::Flaw::*;
     let flaws = [CloseBeforeApplied, ForgetWithoutFloor, ForgottenMeansAborted];
     check(&flaws, |flaw| exhaust(Commit { forgetting: true, flaw, ..PLAIN }));
+}
+
+#[test]
+fn a_manager_that_returns_revives_no_forgotten_votes() {
+    const RETURNING: Commit = Commit { handoff: true, returning: true, forgetting: true, ..PLAIN };
+    check(&[commit::Flaw::KeepOwnProposal], |flaw| exhaust(Commit { flaw, ..RETURNING }));
 }
 
 #[test]

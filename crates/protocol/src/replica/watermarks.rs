@@ -41,7 +41,10 @@ impl Server {
         let key = &heartbeat.segment.key;
         if let Some(replica) = self.replicas.get_mut(key) {
             replica.last_activity_ts = replica.last_activity_ts.max(heartbeat.last_activity_ts);
-            self.raise_txn_gc_ts(io, key, heartbeat.watermarks.txn_gc_ts);
+            // A learner's may be from a former stay, and above a transaction that is still being decided.
+            if heartbeat.voting {
+                self.raise_txn_gc_ts(io, key, heartbeat.watermarks.txn_gc_ts);
+            }
         }
     }
 

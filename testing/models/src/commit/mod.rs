@@ -7,17 +7,20 @@
 
 mod direct;
 mod retention;
+mod returning;
 mod steps;
 mod txn_record;
 
 use stateright::{Model, Property};
 use txn_record::{Accepted, TxnRecord};
 
+use crate::demand;
 use crate::set::Set;
 
 const MANAGERS: u8 = 3;
 const MAJORITY: u8 = 2;
-/// In the second view, the newcomer has the leaver's seat.
+const VIEWS: usize = 3;
+/// In the second view, the newcomer has the leaver's seat. In the third, the leaver has it back.
 const LEAVER: u8 = 0;
 const NEWCOMER: u8 = 3;
 
@@ -34,6 +37,9 @@ pub struct Commit {
     /// Whether a manager may be replaced.
     #[arg(long)]
     pub handoff: bool,
+    /// Whether the manager that was replaced may come back with its disk.
+    #[arg(long)]
+    pub returning: bool,
     /// Whether transaction records may be closed and forgotten.
     #[arg(long)]
     pub forgetting: bool,
@@ -62,6 +68,7 @@ pub enum Flaw {
     GiveUpWithoutVoteAgainst,
     CloseWhenOneRetains,
     ForgottenFromOne,
+    KeepOwnProposal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,7 +83,7 @@ pub enum Decision {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Manager {
     record: TxnRecord,
-    /// 1 once it has sealed the first view.
+    /// How many views it has sealed.
     epoch: u8,
     has_raised_floor: bool,
     /// Whether it has said in its present epoch that its floor is raised and no transaction record open.
@@ -105,7 +112,7 @@ pub struct State {
     managers: [Manager; 4],
     recoveries: Vec<Recovery>,
     /// For each view, the managers that have accepted ballot 0 in it.
-    relayed: [Set; 2],
+    relayed: [Set; VIEWS],
     /// How often the sequencer has stamped the votes.
     proposals: u8,
     voters: [Voter; 2],
@@ -115,10 +122,12 @@ pub struct State {
     /// What the other segment has done with its intent. To let it expire is to abort it.
     remote: Option<Decision>,
     inherited_from: Set,
+    /// The sources of the leaver's catch-up when it returns.
+    returned_from: Set,
     /// For each view, the managers that have retained the commit in it.
-    retained: [Set; 2],
+    retained: [Set; VIEWS],
     /// For each view, the managers that have told the other segment in it that they have forgotten.
-    forgetful: [Set; 2],
+    forgetful: [Set; VIEWS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -133,6 +142,7 @@ pub enum Action {
     Advance { recovery: u8 },
     Seal { manager: u8 },
     Inherit { source: u8 },
+    InheritOnReturn { source: u8 },
     TellRemote(Decision),
     Close { manager: u8, decision: Decision },
     Resolve { manager: u8 },
@@ -160,6 +170,7 @@ impl Model for Commit {
             has_given_up: false,
             remote: None,
             inherited_from: Set::default(),
+            returned_from: Set::default(),
             retained: Default::default(),
             forgetful: Default::default(),
         }]
@@ -178,10 +189,16 @@ impl Model for Commit {
         }
         actions.extend(recoveries().map(|recovery| Action::Advance { recovery }));
         for manager in 0..MANAGERS + u8::from(self.handoff) {
-            actions.extend((0..=self.handoff.into()).map(|epoch| Action::Relay { manager, epoch }));
+            actions.extend((0..=self.last_epoch()).map(|epoch| Action::Relay { manager, epoch }));
             actions.extend(recoveries().map(|recovery| Action::Ask { recovery, manager }));
             if self.handoff && manager != NEWCOMER {
                 actions.extend([Action::Seal { manager }, Action::Inherit { source: manager }]);
+            }
+            if self.returning && manager == NEWCOMER {
+                actions.push(Action::Seal { manager });
+            }
+            if self.returning && manager != LEAVER {
+                actions.push(Action::InheritOnReturn { source: manager });
             }
             if self.forgetting {
                 actions.extend(self.finished(state).map(|decision| Action::Close { manager, decision }));
@@ -203,6 +220,7 @@ impl Model for Commit {
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
+        demand(!self.returning || state.bears_on_the_return(action))?;
         self.take(&mut next, action).map(|()| next)
     }
 

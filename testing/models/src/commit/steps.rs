@@ -1,7 +1,8 @@
 //! What each action does, as in the protocol's `txn` module and `replica/watermarks.rs`.
 
 use super::{
-    Action, Commit, Decision, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, Recovery, State, TxnRecord,
+    Action, Commit, Decision, Flaw, LEAVER, MAJORITY, MANAGERS, Manager, NEWCOMER, Recovery, State,
+    TxnRecord, VIEWS,
 };
 use crate::demand;
 use crate::set::Set;
@@ -13,6 +14,14 @@ impl State {
 
     pub(super) fn manager_mut(&mut self, manager: u8) -> &mut Manager {
         &mut self.managers[usize::from(manager)]
+    }
+
+    pub(super) fn inherit(&mut self, learner: u8, source: u8) {
+        let Manager { record, has_raised_floor, retains, .. } = *self.manager(source);
+        let learner = self.manager_mut(learner);
+        learner.record.inherit(record);
+        learner.has_raised_floor |= has_raised_floor;
+        learner.retains |= retains;
     }
 }
 
@@ -33,15 +42,16 @@ impl Commit {
         state.manager(manager).epoch == epoch
             && members(epoch).has(manager)
             && (manager != NEWCOMER || self.has_caught_up(state))
+            && (manager != LEAVER || epoch == 0 || state.has_returned())
     }
 
     /// What the coordinator and the recoveries have learned.
     pub(super) fn verdicts(&self, state: &State) -> impl Iterator<Item = Decision> {
-        let [first, second] = state.relayed;
+        let [first, second, third] = state.relayed;
         let accepts = if self.has(Flaw::CountAcrossViews) {
-            first.union(second).count()
+            first.union(second).union(third).count()
         } else {
-            first.count().max(second.count())
+            first.count().max(second.count()).max(third.count())
         };
         let learned = (accepts >= MAJORITY).then_some(Decision::Commit { at: state.proposals });
         let own = state.has_given_up.then_some(Decision::Abort);
@@ -81,7 +91,7 @@ impl Commit {
             }
             Action::GiveUp => {
                 demand(self.coordinator_decides(state) || self.has(Flaw::GiveUpWithoutVoteAgainst))?;
-                let has_relayed = state.relayed != [Set::default(); 2] || state.proposals > 0;
+                let has_relayed = state.relayed != [Set::default(); VIEWS] || state.proposals > 0;
                 demand(!has_relayed || self.has(Flaw::GiveUpAfterRelaying))?;
                 state.has_given_up = true;
             }
@@ -93,20 +103,18 @@ impl Commit {
                 *recovery = recovery.advance()?;
             }
             Action::Seal { manager } => {
+                let epoch = state.manager(manager).epoch;
+                demand(epoch == 0 || epoch < self.last_epoch() && self.has_caught_up(state))?;
                 let manager = state.manager_mut(manager);
-                demand(manager.epoch == 0)?;
-                manager.epoch = 1;
+                manager.epoch += 1;
                 manager.is_resolved = false;
             }
             Action::Inherit { source } => {
-                let Manager { record, epoch, has_raised_floor, retains, .. } = *state.manager(source);
-                demand(epoch == 1 && !self.has_caught_up(state))?;
+                demand(state.manager(source).epoch == 1 && !self.has_caught_up(state))?;
                 state.inherited_from.add(source);
-                let newcomer = state.manager_mut(NEWCOMER);
-                newcomer.record.inherit(record);
-                newcomer.has_raised_floor |= has_raised_floor;
-                newcomer.retains |= retains;
+                state.inherit(NEWCOMER, source);
             }
+            Action::InheritOnReturn { source } => self.inherit_on_return(state, source)?,
             Action::TellRemote(decision) => _ = state.remote.get_or_insert(decision),
             Action::Close { manager, decision } => {
                 state.manager_mut(manager).record.inherit(TxnRecord::Closed(decision))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::destination::Destination;
 use crate::quorum::{Call, Context};
-use crate::replica::{Failed, Replica};
+use crate::replica::{Failed, Inheritance, Replica};
 use crate::types::{Instant, Key, Sender};
 use crate::wire::{IntentKey, Reply, Request, TxnStateCursor, TxnStatePage};
 
@@ -25,11 +25,17 @@ impl TxnStateTransfer {
         Self { source, cursor: TxnStateCursor::Intents(IntentKey::default()), call: None }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        destination: &mut Destination,
+        inheritance: &mut Inheritance,
+    ) -> Poll<Result<(), Failed>> {
         let Destination { server, key, .. } = destination;
         loop {
             let mut page = ready!(self.next_page(cx, server.replicas.get(key).ok_or(Failed)?, key))?;
             let next = page.next.take();
+            inheritance.sift(self.source.peer.id, &mut page);
             server.inherit(&mut cx.io, key, page)?;
             match next {
                 Some(next) => self.cursor = next,

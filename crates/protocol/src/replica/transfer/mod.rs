@@ -3,6 +3,7 @@
 pub(super) mod chunks;
 pub(super) mod failed;
 pub(super) mod ingest;
+pub(super) mod inheritance;
 #[cfg(test)]
 mod model;
 pub(super) mod sources;

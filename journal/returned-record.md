@@ -1,0 +1,19 @@
+# A returning manager committed half of a transaction
+
+**How it showed.** One manager alone accepted a transaction's votes, and then lost its seat to a thin member. No member of that view had
+a record, so another manager raised its transaction GC timestamp past the transaction, and stalled. The first came back, and a recovery
+found its votes and committed them. The anchor applied the commit. Then the stalled manager's heartbeat made everybody forget the
+record, and the other segment dropped its intents. No disk was old or lost. The same happened when the first manager only answered a roll call.
+
+**The cause.** Garbage collection takes "no member has an open record" to mean that the votes can never be chosen. But a catch-up only
+added to the learner's own records, and a roll call took the records of everyone who answered, former members included.
+
+**The fix.** A learner takes proposals and the transaction GC timestamp only from the nodes that speak for a seat
+(`replica/transfer/inheritance.rs`). If it is not one of them itself, it ends its catch-up by replacing its own proposals with theirs, and
+keeps its promises. The timestamp can come back in the same way as a record. So a learner's heartbeat does not spread it, and a learner
+that has forgotten a transaction for which the speakers still have a proposal waits until they have closed that record.
+
+**The tests.** `holes/returning_managers.rs` tells both stories. In the model of commits the leaver now returns, and
+`a_manager_that_returns_revives_no_forgotten_votes` finds the bug if it keeps its own proposal.
+
+**The cost.** A returning member's catch-up is repeated in the rare case above. No format has changed.

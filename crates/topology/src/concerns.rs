@@ -75,7 +75,9 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
             "The ring has {nodes} of the {replicas} nodes that it needs to begin. Start more."
         ));
     }
-    let flaws = flawed_ranges(topology, replicas).chain(awaited(topology)).chain(fullness(topology));
+    let flaws = two_groups(topology).into_iter().chain(partition(topology));
+    let flaws =
+        flaws.chain(flawed_ranges(topology, replicas)).chain(awaited(topology)).chain(fullness(topology));
     let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
     strangers(topology)
         .chain(unreachable(topology))
@@ -172,6 +174,24 @@ fn strangers(topology: &Topology) -> impl Iterator<Item = Concern> {
     })
 }
 
+fn two_groups(topology: &Topology) -> Option<Concern> {
+    let ranges = Vec::from_iter(topology.rivals.iter().map(|rival| rival.range.clone()));
+    let text = format!(
+        "Two groups hold {}, and each may have writes that the other lacks. Stop their clients.",
+        abridge::ranges(&ranges)
+    );
+    (!ranges.is_empty()).then_some(Concern { severity: NeedsPerson, text })
+}
+
+/// Silence alone is no concern, as long as every key is served on this side.
+fn partition(topology: &Topology) -> Option<Concern> {
+    let is_stranded = |segment: &Segment| !segment.serves() && !segment.may_soon_serve();
+    let lacks_keys = !topology.uncovered.is_empty() || topology.segments.iter().any(is_stranded);
+    let silence = topology.likely_partition().filter(|_| lacks_keys)?;
+    let text = format!("{silence} Look at the network, and ask one of them, before you give anything up.");
+    Some(Concern { severity: NeedsPerson, text })
+}
+
 fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = Concern> {
     let locations = || topology.nodes.iter().map(|node| &node.location);
     let (hosts, sites) = (tally(locations(), host), tally(locations(), site));
@@ -190,18 +210,23 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
     let is_short = |segment: &Segment| segment.serves() && segment.voters() < replicas;
     let is_whole_but_stuck = |segment: &Segment| !segment.serves() && !lacks_disks(segment);
     let has_lost_one = |segment: &Segment| segment.members.iter().any(|member| member.is_gone);
+    let may_be_cut_off = topology.likely_partition().is_some();
+    let unless_cut_off = |advice| match may_be_cut_off {
+        true => (NeedsPerson, "Mend the network, or bring their nodes back."),
+        false => (NeedsPerson, advice),
+    };
     let too_soon_to_tell =
         (Mending, "Their nodes fell silent only seconds ago, and may be back by themselves.");
     [
         (
             "No reachable node holds",
             topology.uncovered.clone(),
-            (NeedsPerson, "Bring their nodes back, or see `torc recover --help`."),
+            unless_cut_off("Bring their nodes back, or see `torc recover --help`."),
         ),
         (
             "No majority serves",
             ranges(&|segment| !segment.serves() && !segment.may_soon_serve()),
-            (NeedsPerson, "Bring their nodes back, or see what `torc recover` offers."),
+            unless_cut_off("Bring their nodes back, or see what `torc recover` offers."),
         ),
         (
             "No majority serves",
@@ -216,7 +241,7 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         (
             "Only thin members answer, which lack the older data of",
             ranges(&needs_full_copy),
-            (NeedsPerson, "Bring a node with a full copy back, or see what `torc recover` offers."),
+            unless_cut_off("Bring a node with a full copy back, or see what `torc recover` offers."),
         ),
         (
             "No majority has caught up yet with",
@@ -349,6 +374,25 @@ mod tests {
         check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves", "The ring is waiting for host-2"]);
         check([1, 2, 4], &[1, 2, 3, 4], Mending, &["One site"]);
         check([1, 4, 7], &[1, 2, 4, 7], Mending, &["One site"]);
+    }
+
+    #[test]
+    fn two_groups_for_one_range_need_a_person_wherever_status_is_asked() {
+        for (epoch, entrance) in [(7, 0), (7, 3), (8, 0), (8, 3)] {
+            let mut nodes = Vec::from([1, 2, 3].map(|at| node(at, [seat("", "", 7, [1, 2, 3])])));
+            nodes.extend([4, 5, 6].map(|at| node(at, [seat("m", "", epoch, [4, 5, 6])])));
+            nodes.swap(0, entrance);
+            let verdict = topology(nodes).verdict();
+            assert_eq!(verdict.severity, NeedsPerson, "{verdict:?}");
+            assert!(verdict.concerns[0].text.starts_with("Two groups hold"), "{verdict:?}");
+        }
+    }
+
+    #[test]
+    fn a_member_that_has_not_heard_of_its_eviction_is_no_second_group() {
+        let mut nodes = Vec::from([1, 2, 6].map(|at| node(at, [seat("", "", 8, [1, 2, 6])])));
+        nodes.push(node(3, [seat("", "", 7, [1, 2, 3])]));
+        assert_eq!(topology(nodes).verdict().severity, Well);
     }
 
     #[test]

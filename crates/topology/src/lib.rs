@@ -9,6 +9,7 @@ mod concerns;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 mod moves;
+mod partition;
 mod route;
 mod second_look;
 mod segments;
@@ -24,6 +25,7 @@ use torc_protocol::report::{ContactReport, Report};
 
 pub use concerns::{Concern, Severity, Verdict};
 pub use moves::Move;
+pub use partition::Silence;
 pub use segments::{LostPast, Member, ReplicaStatus, Segment};
 pub use traffic::{TrafficSample, client_ops_per_second};
 
@@ -42,6 +44,8 @@ pub struct Topology {
     pub silent: Vec<ContactReport>,
     /// In key order, and without overlaps.
     pub segments: Vec<Segment>,
+    /// Groups that hold keys which `segments` gives to another group. In a sound ring there are none.
+    pub rivals: Vec<Segment>,
     /// Key ranges that none of the nodes holds.
     pub uncovered: Vec<KeyRange>,
     /// How many reports it took.
@@ -105,6 +109,7 @@ impl Topology {
         nodes.dedup_by_key(|node| node.peer);
         silent.sort_by_key(|contact| (contact.client_address, contact.peer));
         let (segments, uncovered) = segments::piece_together(&nodes);
+        let rivals = segments::find_rivals(&nodes, &segments);
         let reports = nodes.len();
         let mut topology = Self {
             entrance,
@@ -113,6 +118,7 @@ impl Topology {
             relayed: HashSet::new(),
             silent,
             segments,
+            rivals,
             uncovered,
             reports,
         };

@@ -13,7 +13,7 @@ use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report, SeatReport};
 
-use crate::segments::piece_together;
+use crate::segments::{find_rivals, piece_together};
 use crate::{CALLS_AT_ONCE, ReplicaStatus, Topology, aside};
 
 /// Together they outlast a handoff between distant sites, including the learner's catch-up.
@@ -66,6 +66,7 @@ impl Topology {
             stream::iter(Vec::from_iter(questions)).buffer_unordered(CALLS_AT_ONCE).count().await;
             self = aside(|| {
                 (self.segments, self.uncovered) = piece_together(&self.nodes);
+                self.rivals = find_rivals(&self.nodes, &self.segments);
                 self
             })
             .await;
@@ -81,6 +82,12 @@ impl Topology {
             if reachable().any(|member| !member.status.votes()) {
                 reachable().for_each(|it| doubts.entry(it.peer.id).or_default().push(segment.range.clone()));
             }
+        }
+        for rival in &self.rivals {
+            rival
+                .members
+                .iter()
+                .for_each(|it| doubts.entry(it.peer.id).or_default().push(rival.range.clone()));
         }
         doubts
     }

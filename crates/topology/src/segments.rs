@@ -1,6 +1,6 @@
 //! Settles what the nodes say about segments: for each key, the view with the highest epoch wins.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 use serde::Serialize;
@@ -145,6 +145,28 @@ pub fn piece_together(nodes: &[Report]) -> (Vec<Segment>, Vec<KeyRange>) {
         }
     }
     (segments, uncovered)
+}
+
+/// The views that have lost to those of the `segments`, although a majority still votes in them.
+///
+/// Voters that the winner names as well do not count, since they may only be about to hear of it.
+pub fn find_rivals(nodes: &[Report], segments: &[Segment]) -> Vec<Segment> {
+    let mut dissent = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        let is_member = |seat: &SeatReport| seat.members.iter().any(|(peer, _)| peer.id == node.peer.id);
+        for seat in node.seats.iter().filter(|seat| seat.voting && is_member(seat)) {
+            let first = segments.partition_point(|winner| !winner.range.end.is_above(&seat.range.start));
+            let mut winners =
+                segments[first..].iter().take_while(|winner| winner.range.overlaps(&seat.range));
+            if winners.any(|winner| winner.members.iter().all(|member| member.peer.id != node.peer.id)) {
+                let members = Vec::from_iter(seat.members.iter().map(|(peer, _)| peer.id));
+                dissent.entry((&seat.range.start, seat.epoch, members)).or_default().push(seat);
+            }
+        }
+    }
+    let by_id: HashMap<_, _> = nodes.iter().map(|node| (node.peer.id, node)).collect();
+    let groups = dissent.into_values().filter(|seats| 2 * seats.len() > seats[0].members.len());
+    groups.map(|seats| segment(seats[0].range.clone(), seats[0], &by_id)).collect()
 }
 
 fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>) -> Segment {

@@ -34,6 +34,9 @@ pub struct Args {
     /// Let segments go on from their thin members, although no full copy has all the older data
     #[arg(long)]
     give_up_older_data: bool,
+    /// Give up a majority although much of the ring is silent: you have seen that those nodes are not merely cut off
+    #[arg(long)]
+    not_a_partition: bool,
     /// How long to wait for the segments to serve again
     #[arg(long, value_name = "N", default_value_t = 120)]
     wait_secs: u32,
@@ -44,6 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
     let topology = caller.topology(&args.entrance.endpoint).await?;
     let stuck: Vec<_> = topology.segments.iter().filter(|segment| !segment.serves()).collect();
     print!("{}", explanation::of(&topology, &stuck));
+    rule_out_partition(&args, &topology, &stuck)?;
 
     let given_up = stuck.iter().flat_map(|segment| explanation::to_be_given_up(segment));
     let lost: BTreeSet<_> = given_up.map(|peer| peer.id).collect();
@@ -89,6 +93,20 @@ pub async fn run(args: Args) -> Result<()> {
         covers::close_over(&caller, &args, topology.uncovered.iter().collect()).await?;
         found_anew(&caller, &args, &topology.uncovered).await?;
         println!("These ranges serve again, empty.");
+    }
+    Ok(())
+}
+
+/// A majority that is only out of reach goes on acknowledging writes, and would be a second group for its keys.
+fn rule_out_partition(args: &Args, topology: &Topology, stuck: &[&Segment]) -> Result<()> {
+    let gives_up_majority = stuck.iter().any(|segment| segment.missing().count() >= segment.majority())
+        || args.found_anew && !topology.uncovered.is_empty();
+    if gives_up_majority && let Some(silence) = topology.likely_partition() {
+        println!("{silence}");
+        ensure!(
+            args.not_a_partition,
+            "nothing was changed; mend the network, or if you have seen that those nodes do not run, add --not-a-partition"
+        );
     }
     Ok(())
 }

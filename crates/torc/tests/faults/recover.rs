@@ -66,6 +66,26 @@ async fn a_lost_majority_refuses_until_its_loss_is_confirmed() {
     Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
 }
 
+/// To the others, paused nodes are just like nodes behind a partition.
+#[tokio::test]
+async fn no_majority_is_given_up_unasked_while_most_of_the_ring_is_silent() {
+    let fleet = Fleet::found(5).await;
+    let receipts = Receipts::collect(&fleet).await;
+    (2..5).for_each(|number| fleet[number].signal(Signal::SIGSTOP));
+    let endpoint = format!("--endpoint={}", fleet[0].client);
+    eventually(async || {
+        let said = String::from_utf8(torc().args(["status", &endpoint]).output().unwrap().stdout).unwrap();
+        (said.contains("looks like a partition") && !said.contains("torc recover")).then_some(()).ok_or(said)
+    })
+    .await;
+
+    let output = torc().args(["recover", "--yes", "--wait-secs=5", &endpoint]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("nothing was changed") && said.contains("--not-a-partition"), "{said}");
+    (2..5).for_each(|number| fleet[number].signal(Signal::SIGCONT));
+    receipts.assert_honoured(&fleet).await;
+}
+
 #[tokio::test]
 async fn keys_without_any_replica_begin_again_only_if_that_is_asked_for_and_confirmed() {
     let mut fleet = Fleet::found(10).await;
@@ -74,10 +94,15 @@ async fn keys_without_any_replica_begin_again_only_if_that_is_asked_for_and_conf
     fleet.kill(members).await;
 
     assert!(matches!(recover(&fleet, "recover"), (false, said) if said.contains("--found-anew")));
-    let (succeeded, said) = recover_with(&fleet, &["--found-anew"], "no");
+    let (succeeded, said) = recover_with(&fleet, &["--found-anew", "--yes"], "");
+    assert!(
+        !succeeded && said.contains("nothing was changed") && said.contains("--not-a-partition"),
+        "{said}"
+    );
+    let (succeeded, said) = recover_with(&fleet, &["--found-anew", "--not-a-partition"], "no");
     assert!(!succeeded && said.contains("ALL KEYS") && said.contains("nothing was changed"), "{said}");
 
-    let (succeeded, said) = recover_with(&fleet, &["--found-anew"], "recover");
+    let (succeeded, said) = recover_with(&fleet, &["--found-anew", "--not-a-partition"], "recover");
     assert!(succeeded && said.contains("serve again, empty"), "{said}");
     fleet.await_whole().await;
     Receipts::collect(&fleet).await.assert_honoured(&fleet).await;

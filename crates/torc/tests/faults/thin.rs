@@ -129,7 +129,7 @@ async fn a_thin_member_alone_needs_a_separate_consent_and_its_holder_brings_the_
     ring.await_voters(4, 1).await;
     ring.fleet.kill(members[1..].iter().copied()).await;
 
-    let (succeeded, said) = recover_with(&ring.fleet, &["--yes"], "");
+    let (succeeded, said) = recover_with(&ring.fleet, &["--yes", "--not-a-partition"], "");
     let names_holder = said.contains(&ring.fleet[holder].peer.to_string());
     assert!(!succeeded && names_holder && said.contains("OLDER DATA IS LOST"), "{said}");
     assert!(said.contains("nothing was changed") && said.contains("--give-up-older-data"), "{said}");
@@ -143,7 +143,8 @@ async fn a_thin_member_alone_needs_a_separate_consent_and_its_holder_brings_the_
     })
     .await;
     // The others may have resolved a little more than the holder, before it died.
-    let (succeeded, said) = recover_with(&ring.fleet, &["--give-up-older-data"], "recover");
+    let (succeeded, said) =
+        recover_with(&ring.fleet, &["--give-up-older-data", "--not-a-partition"], "recover");
     assert!(succeeded && said.contains("serve again"), "{said}");
     assert_eq!(ring.ballast_left().await, BALLAST_MIB);
     ring.fleet.await_whole().await;

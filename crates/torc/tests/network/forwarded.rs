@@ -134,8 +134,12 @@ async fn recovery_works_at_one_survivor_although_no_client_port_is_forwarded() {
     let mut fleet = Fleet::found_with(5, &[&format!("--advertise-client={}", public_address())]).await;
     fleet.kill(2..5).await;
     (0..3).for_each(|_| fleet.add());
-    let (succeeded, said) =
-        run(torc().args(["recover", "--yes", &format!("--endpoint={}", fleet.endpoint())]));
+    let (succeeded, said) = run(torc().args([
+        "recover",
+        "--yes",
+        "--not-a-partition",
+        &format!("--endpoint={}", fleet.endpoint()),
+    ]));
     assert!(succeeded && said.contains("out of reach") && said.contains("serve again"), "{said}");
     fleet.await_whole().await;
 }

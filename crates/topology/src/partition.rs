@@ -1,0 +1,76 @@
+//! Tells when so much of a ring is silent that the rest of it may be serving out of reach.
+//!
+//! A real loss of those nodes looks just the same from here, so only a person can say which it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display, Formatter};
+
+use crate::{ReplicaStatus, Topology};
+
+/// The part of a ring that does not answer.
+pub struct Silence {
+    nodes: usize,
+    answering: usize,
+    /// The sites at which no node answers.
+    sites: Vec<String>,
+}
+
+impl Topology {
+    /// Returns something if at least half of the nodes or of the sites are silent, or two whole sites.
+    pub fn likely_partition(&self) -> Option<Silence> {
+        let contacts = self.silent.iter().map(|contact| (contact.peer.id, &*contact.location.site));
+        let members = self.segments.iter().flat_map(|segment| segment.with(ReplicaStatus::Unreachable));
+        let mut silent: BTreeMap<_, _> =
+            contacts.chain(members.map(|member| (member.peer.id, &*member.location.site))).collect();
+        // A node that has moved is silent at its old address.
+        self.nodes.iter().for_each(|node| _ = silent.remove(&node.peer.id));
+
+        let heard: BTreeSet<_> = self.nodes.iter().map(|node| &*node.location.site).collect();
+        let sites: BTreeSet<_> = silent.values().filter(|site| !heard.contains(*site)).collect();
+        (silent.len() >= self.nodes.len() || sites.len() >= heard.len().min(2)).then(|| Silence {
+            nodes: silent.len(),
+            answering: self.nodes.len(),
+            sites: sites.iter().map(ToString::to_string).collect(),
+        })
+    }
+}
+
+impl Display for Silence {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { nodes, answering, sites } = self;
+        write!(f, "This looks like a partition: {nodes} of {} known nodes are silent", nodes + answering)?;
+        match &sites[..] {
+            [] => {}
+            [site] => write!(f, ", among them all at the site {site}")?,
+            sites => write!(f, ", among them all at the sites {}", sites.join(" and "))?,
+        }
+        write!(f, ". They may be running out of reach, and acknowledging writes.")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{node, seat};
+
+    fn silence(answering: &[u16], silent: &[u16]) -> Option<String> {
+        let nodes = answering.iter().map(|&number| node(number, [])).collect();
+        let silent = silent.iter().map(|&number| node(number, []).as_contact()).collect();
+        Topology::of(nodes, silent).likely_partition().map(|silence| silence.to_string())
+    }
+
+    #[test]
+    fn it_takes_half_of_the_nodes_or_two_sites() {
+        assert_eq!(silence(&[1, 2, 4, 5], &[3, 6]), None);
+        assert_eq!(silence(&[1, 2, 3], &[1, 4, 5]), None);
+        assert!(silence(&[1, 2, 3], &[4, 5, 6]).unwrap().contains("3 of 6 known nodes are silent."));
+        assert!(silence(&[1, 4, 7], &[2, 3]).unwrap().contains("all at the sites site-0 and site-2."));
+    }
+
+    #[test]
+    fn status_says_so_first_and_does_not_send_the_operator_to_recover() {
+        let verdict = Topology::of(vec![node(1, [seat("", "m", 1, [1, 2, 3])])], Vec::new()).verdict();
+        assert!(verdict.concerns[0].text.starts_with("This looks like a partition"), "{verdict:?}");
+        assert!(verdict.concerns.iter().all(|it| !it.text.contains("torc recover")), "{verdict:?}");
+    }
+}

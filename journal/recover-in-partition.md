@@ -1,0 +1,16 @@
+# A recovery at a site that was only cut off
+
+**How it showed.** One site of three was cut off, on 15 real processes. After ten seconds `torc status` there pointed to `torc recover`, which gave up the
+other two sites with no word on how much of the ring was silent. A write that those two had acknowledged was gone after the cut had healed, or
+the nodes went on giving different answers. `torc status` then said that all was well.
+
+**The cause.** Neither command looked at how much of the ring answered. And status showed only the view with the highest epoch for each key, so it hid a second group.
+
+**The fix.** If at least half of the known nodes or sites are silent, or two whole sites, status says that this looks like a partition, and no longer points to
+`torc recover`. That command then gives up no majority and founds nothing anew without `--not-a-partition`. It has to be a flag, because a real loss of
+two sites looks the same. Status also calls for a person if a majority votes in a view that has lost to another.
+
+**The tests.** `no_majority_is_given_up_unasked_while_most_of_the_ring_is_silent` and `keys_without_any_replica_begin_again_only_if_that_is_asked_for_and_confirmed`
+on real processes, and `two_groups_for_one_range_need_a_person_wherever_status_is_asked`.
+
+**The cost.** A small ring that has really lost half of its nodes needs one more flag. Nodes that died long ago count as silent for as long as others remember them.

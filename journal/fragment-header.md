@@ -1,0 +1,10 @@
+# A fragment's header ran ahead of its events
+
+**How it showed.** A watcher that took fragments lost its connection within a large revision, and resumed after the revision in the
+last header, as the documents say. It got 3 of 7 keys.
+
+**The cause.** A fragment's header had the revision that it divided, although more of that was to come.
+
+**The fix.** It has the revision before. **The test** is `a_revision_is_divided_only_into_fragments`.
+
+**The cost.** None, but for a client that joins fragments under the first one's header, which must resume after its last event.

@@ -69,10 +69,18 @@ impl LeaseId {
     /// Those who wait for one of etcd's locks or elections each create a key that ends in the id of its own lease.
     /// If `key` is such a key, this gives a row that stands for the whole queue.
     pub(crate) fn queue_of(self, key: &[u8]) -> Option<Key> {
-        let sign = if self.0 < 0 { "-" } else { "" };
-        let spellings = [format!("{sign}{:x}", self.0.unsigned_abs()), self.0.to_string()];
-        let queue = spellings.iter().find_map(|id| key.strip_suffix(id.as_bytes()))?;
-        Some([QUEUES, queue].concat().into())
+        let magnitude = self.0.unsigned_abs();
+        // Some languages print a negative number in hexadecimal without a sign, as its two's complement.
+        let spellings = [magnitude.to_string(), format!("{:x}", self.0), format!("{magnitude:x}")];
+        let mut name = spellings.iter().find_map(|digits| {
+            let (name, end) = key.split_at(key.len().checked_sub(digits.len())?);
+            end.eq_ignore_ascii_case(digits.as_bytes()).then_some(name)
+        })?;
+        // Padding and the sign differ from one id to the next. If they are part of the name, queues merely share a row.
+        while let [rest @ .., b'0' | b'-'] = name {
+            name = rest;
+        }
+        Some([QUEUES, name].concat().into())
     }
 
     fn row_in(self, table: &[u8], rest: &[u8]) -> Key {
@@ -103,5 +111,21 @@ mod tests {
         assert_eq!(LeaseId(-0x2f).queue_of(b"lock/-2f"), queue);
         assert_eq!(LeaseId(77).queue_of(b"lock/77"), queue);
         assert_eq!(LeaseId(77).queue_of(b"lock/job"), None);
+    }
+
+    #[test]
+    fn padding_and_capitals_make_no_other_queue() {
+        for name in ["lock/", "lock-", "lock10"] {
+            let queue_of = |id: i64, digits| LeaseId(id).queue_of(format!("{name}{digits}").as_bytes());
+            let queue = queue_of(0x1f, "1f".to_owned());
+            assert!(queue.is_some());
+            for id in [0x0123_4567_89ab_cdef, 0x7123_4567_89ab_cdef, 0x2a0, -0x2f, i64::MIN] {
+                let sign = if id < 0 { "-" } else { "" };
+                let signed = format!("{sign}{:016x}", id.unsigned_abs());
+                for digits in [signed, format!("{id:016x}"), format!("{id:X}"), format!("{id:020}")] {
+                    assert_eq!(queue_of(id, digits.clone()), queue, "{name}{digits}");
+                }
+            }
+        }
     }
 }

@@ -7,6 +7,7 @@ use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
+use super::unchanged::skip_unchanged;
 use crate::backend::Backend;
 
 /// Longer than a quiet range goes without an empty batch.
@@ -19,7 +20,15 @@ pub async fn follow(
     topic: Topic,
     position: FollowFrom,
 ) -> Result<Arc<ChangeBatch>, FollowError> {
-    match backend.follow(Follow { topic, position }, TIMEOUT).await {
+    let range = topic.range.clone();
+    let mut result = backend.follow(Follow { topic, position }, TIMEOUT).await;
+    if let Err(FollowError::Collected { oldest }) = result
+        && let FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) = position
+        && range.only_key().is_some()
+    {
+        result = Box::pin(skip_unchanged(backend, &range, after, oldest)).await;
+    }
+    match result {
         Err(error @ (FollowError::Unavailable | FollowError::Overloaded)) => {
             tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
             Err(error)

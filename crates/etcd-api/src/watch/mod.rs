@@ -7,6 +7,7 @@
 mod cursor;
 mod responses;
 mod session;
+mod unchanged;
 mod watcher;
 
 pub use cursor::Cursor;

@@ -6,9 +6,9 @@ use nix::sys::signal::Signal;
 use tonic::Code;
 use torc_etcd_api::pb;
 
-use crate::support::client::{Client, put};
+use crate::support::client::{Client, put, txn};
 use crate::support::fleet::{Fleet, eventually};
-use crate::watcher::{Watcher, under, write};
+use crate::watcher::{Watcher, delete, describe, under, write};
 
 /// Long enough for a machine that is busy with other tests not to lose a watcher that keeps up.
 const HISTORY: Duration = Duration::from_secs(10);
@@ -71,4 +71,31 @@ async fn a_watch_waits_out_the_loss_of_a_majority_unless_it_asks_to_be_told() {
     fleet.await_whole().await;
     write(&Client::new(fleet[4].client), put("a/1", "back")).await;
     assert_eq!(patient.events(1).await, ["a/1=back"]);
+}
+
+/// A waiter of etcd's Go mutex resumes like this when its node restarts.
+#[tokio::test]
+async fn a_watch_of_one_key_outlasts_the_history_if_it_has_missed_nothing() {
+    let fleet = Fleet::found_with(5, &["--history-secs", &HISTORY.as_secs().to_string()]).await;
+    let client = Client::new(fleet[0].client);
+    let start_revision = write(&client, txn([put("job/held", "1"), put("job/changed", "1")])).await + 1;
+    write(&client, txn([put("job/changed", "2"), put("job/passing", "")])).await;
+    let last = write(&client, delete("job/passing")).await;
+    let first_response = async |request| Watcher::open(fleet[1].client, request).await.next().await;
+    eventually(async || {
+        write(&client, put("tick", "")).await;
+        let response = first_response(pb::WatchCreateRequest { start_revision: last, ..under("job") }).await;
+        response.canceled.then_some(()).ok_or_else(|| "the last write is still in history".to_owned())
+    })
+    .await;
+
+    let of =
+        |key: &'static str| pb::WatchCreateRequest { key: key.into(), start_revision, ..Default::default() };
+    write(&client, delete("job/held")).await;
+    let response = first_response(of("job/held")).await;
+    assert_eq!(response.cancel_reason, "");
+    assert_eq!(Vec::from_iter(response.events.iter().map(describe)), ["job/held deleted"]);
+    for key in ["job/changed", "job/passing"] {
+        assert!(first_response(of(key)).await.cancel_reason.contains("compacted"), "{key}");
+    }
 }

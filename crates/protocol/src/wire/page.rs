@@ -28,10 +28,6 @@ pub(crate) struct PackedPage {
 }
 
 impl PackedPage {
-    pub fn weight(&self) -> usize {
-        self.heads.len() + self.values.len()
-    }
-
     /// Whether both show the same versions of the same keys, and end at the same key.
     pub fn agrees_with(&self, other: &PackedPage) -> bool {
         self.heads == other.heads && self.last_key == other.last_key

@@ -31,6 +31,7 @@ use torc_protocol::BootToken;
 use torc_protocol::SyncTicket;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Events;
+use torc_protocol::formats::MAX_PACKET_BYTES;
 use torc_protocol::identity::NodeId;
 use torc_protocol::store::LoadRequest;
 
@@ -124,6 +125,8 @@ pub struct World {
     pub(crate) spec: RingSpec,
     pub(crate) weather: Weather,
     pub(crate) max_packets_a_second: usize,
+    /// No node may send a longer packet. A script that shrinks the size of chunks may shrink this too.
+    pub max_packet_bytes: usize,
     pub processor: Option<Processor>,
     /// For the nodes that start from now on.
     pub lease_settings: torc_leases::Settings,
@@ -160,6 +163,7 @@ impl World {
             spec,
             weather: Weather::default(),
             max_packets_a_second: MAX_PACKETS_A_SECOND,
+            max_packet_bytes: MAX_PACKET_BYTES,
             processor: None,
             lease_settings: Default::default(),
             now: Duration::ZERO,

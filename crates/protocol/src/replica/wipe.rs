@@ -41,8 +41,16 @@ impl Wipe {
                 (deletions, Timestamp::MAX) => (deletions, Self::Done),
                 (deletions, done_to) => (deletions, Self::DeletionsAfter(done_to)),
             },
-            Self::Done => (Vec::new(), Self::Done),
+            Self::TxnRecordsAfter(after) => match clear(Table::TxnRecords, *after) {
+                (deletions, Timestamp::MAX) => (deletions, Self::DoneWithTxnRecords),
+                (deletions, done_to) => (deletions, Self::TxnRecordsAfter(done_to)),
+            },
+            Self::Done | Self::DoneWithTxnRecords => (Vec::new(), self.clone()),
         }
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self, Self::Done | Self::DoneWithTxnRecords)
     }
 }
 
@@ -62,7 +70,7 @@ fn sampled_key_after(store: &dyn Store, range: &KeyRange, mut samples: usize) ->
 impl Replica {
     /// Gives up the copy, and is ready once none of its versions is left.
     pub(super) fn poll_wipe(&mut self, io: &mut Io) -> Poll<()> {
-        if self.contents == Contents::Nothing || self.wipe == Some(Wipe::Done) {
+        if self.contents == Contents::Nothing || self.wipe.as_ref().is_some_and(Wipe::has_ended) {
             return Poll::Ready(());
         }
         if self.wipe.is_none() {
@@ -74,7 +82,7 @@ impl Replica {
     }
 
     pub fn is_being_wiped(&self) -> bool {
-        self.wipe.as_ref().is_some_and(|wipe| *wipe != Wipe::Done)
+        self.wipe.as_ref().is_some_and(|wipe| !wipe.has_ended())
     }
 }
 

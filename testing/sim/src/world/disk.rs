@@ -54,6 +54,7 @@ struct Platter {
     durable_batches: usize,
     unsynced: VecDeque<Vec<Change>>,
     keys_scanned: usize,
+    scans: usize,
     cold_share: f64,
     logged: Option<Logged>,
 }
@@ -108,6 +109,11 @@ impl Disk {
     /// How many newest versions all scans so far have gone through.
     pub fn keys_scanned(&self) -> usize {
         self.platter().keys_scanned
+    }
+
+    /// How many scans have been made so far, of any table. Each is a search in a real store.
+    pub fn scans(&self) -> usize {
+        self.platter().scans
     }
 
     /// Makes the first `batches` that were ever written durable.
@@ -167,6 +173,7 @@ impl Mounted {
         visit: Visitor,
     ) -> usize {
         let _alone = self.scanning[table as usize].borrow_mut();
+        self.disk.platter().scans += 1;
         let mut visited = 0;
         let mut rows = self.visible.rows(table, start, end);
         let visit = |(key, value): (&Vec<u8>, &Value)| {

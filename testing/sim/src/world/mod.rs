@@ -59,6 +59,8 @@ use watchers::Watchers;
 const MAX_BACKLOG: usize = 20_000;
 /// Under light load, a node that sends more than this in one second is asking the same thing over and over.
 const MAX_PACKETS_A_SECOND: usize = 20_000;
+/// A real node would stand still for a tenth of a second or more over so many scans.
+const MAX_SCANS_A_TURN: usize = 20_000;
 
 /// What stays the same for the whole of a run.
 #[derive(Clone, Debug)]
@@ -127,6 +129,8 @@ pub struct World {
     pub(crate) max_packets_a_second: usize,
     /// No node may send a longer packet. A script that shrinks the size of chunks may shrink this too.
     pub max_packet_bytes: usize,
+    /// No turn may scan its store more often. Reads take no time here, so a turn that is too long shows only in this.
+    pub max_scans_a_turn: usize,
     pub processor: Option<Processor>,
     /// For the nodes that start from now on.
     pub lease_settings: torc_leases::Settings,
@@ -164,6 +168,7 @@ impl World {
             weather: Weather::default(),
             max_packets_a_second: MAX_PACKETS_A_SECOND,
             max_packet_bytes: MAX_PACKET_BYTES,
+            max_scans_a_turn: MAX_SCANS_A_TURN,
             processor: None,
             lease_settings: Default::default(),
             now: Duration::ZERO,

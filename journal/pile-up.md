@@ -1,0 +1,18 @@
+# Walks of a timeline that had no end
+
+**How it showed.** When one node of five came back after 12 hours, the others stood still for 14 to 24 s at a time, and no write was
+confirmed for minutes. A node that dropped a segment once stood still for two minutes.
+
+**The cause.** A timeline gains a bucket every second while any group on the node is short of a member. `Timeline::scan` made two scans of the
+store for each bucket, and its callers limited only the rows that they took. So one page for a quiet segment passed tens of thousands of
+buckets in one turn, and a learner asked for all its segments at once. It then timed out and began again. `Timeline::clear` and the reading of changes for
+a watch had the same walk.
+
+**The fix.** Every scan returns a cursor after 64 buckets. A page of changes then ends early, as a full one does. A turn takes at most 16 long
+walks for peers, and as many for the node's own pulls, and the others wait for the next turn. A dropped segment's records are deleted by the
+garbage collector, as the last stage of its wipe.
+
+**The tests.** `holes/long_timelines.rs`. The simulator now counts the scans of each turn, and fails any run in which there are too many.
+
+**The cost.** A catch-up takes a round trip for every 64 buckets, which is some 700 for each timeline after 12 hours. Its total work is still
+buckets times segments. A dropped segment lingers for one more tick.

@@ -1,0 +1,103 @@
+//! A timeline gains a bucket in every second in which any segment of the node is written. Those pile up while a group is short
+//! of a member, and a segment that has no rows in them still has to pass them all.
+
+use std::ops::Range;
+
+use torc_checker::{Request, Span};
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
+use torc_protocol::config::Tuning;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Topology};
+
+const SECONDS: usize = 600;
+
+fn ring_with_keys(keys: usize, tuning: Tuning) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    for first in (0..keys).step_by(50) {
+        let row = |attempt, n| put(&format!("m{n:05}"), format!("{n:05} {attempt:045}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((first..first + 50).map(|n| row(attempt, n))));
+    }
+    ring.settle();
+    ring
+}
+
+fn write_every_second(ring: &mut Scenario, seconds: Range<usize>) {
+    for second in seconds {
+        write(ring, MachineId(0), |attempt| Request::of([put("a", format!("{second} {attempt}"))]));
+        ring.run_for(SECOND);
+    }
+}
+
+fn await_every_vote(ring: &mut Scenario) {
+    let votes = ring.await_that(PROMISE, |world| {
+        let topology = Topology::of(world);
+        topology.groups.iter().try_for_each(|group| topology.demand_replicas(group, 3))
+    });
+    votes.expect("the member should get its votes back");
+}
+
+fn return_after_a_long_time(keys: usize, max_scans_a_turn: usize) {
+    let mut ring = ring_with_keys(keys, small_and_forgetful());
+    ring.kill(MachineId(2));
+    write_every_second(&mut ring, 0..SECONDS);
+    ring.max_scans_a_turn = max_scans_a_turn;
+    ring.start(MachineId(2));
+    await_every_vote(&mut ring);
+    ring.run_for(PROMISE);
+    assert_eq!(read(&mut ring, MachineId(2), Span::key("a")), ["a"]);
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_member_catches_up_in_short_turns_after_a_long_absence() {
+    return_after_a_long_time(50, 2 * SECONDS);
+}
+
+#[test]
+fn turns_stay_short_although_many_segments_catch_up_at_once() {
+    return_after_a_long_time(1500, 5000);
+}
+
+#[test]
+fn a_member_that_was_replaced_deletes_its_records_in_short_turns() {
+    let mut ring = ring_with_keys(50, small_and_forgetful());
+    ring.kill(MachineId(2));
+    write_every_second(&mut ring, 0..SECONDS);
+    // The two that have the records make a group with a new node, and then one of them is replaced.
+    lose(&mut ring, |it| it.to == MachineId(1) && it.carries(torc_protocol::MessageKind::Heartbeats));
+    ring.add_machine();
+    ring.run_for(PROMISE);
+    ring.kill(MachineId(1));
+    heal(&mut ring);
+    ring.add_machine();
+    ring.run_for(9 * PROMISE);
+    assert!(Topology::of(&ring).groups.iter().all(|group| !group.machines().contains(&MachineId(1))));
+
+    ring.max_scans_a_turn = SECONDS;
+    ring.start(MachineId(1));
+    ring.run_for(3 * PROMISE);
+}
+
+#[test]
+fn a_watch_passes_a_long_history_in_short_turns() {
+    let mut ring = ring_with_keys(0, Tuning { history: 3600 * SECOND, ..Tuning::default() });
+    let put_z = |value: &'static str| move |attempt| Request::of([put("z", format!("{value} {attempt}"))]);
+    let revision_of = |ring: &mut Scenario, value| {
+        let deadline = ring.now() + PROMISE;
+        let response = ring.insist(MachineId(0), deadline, put_z(value)).expect("the write should succeed");
+        Timestamp(response.revision as u64)
+    };
+    let mut after = revision_of(&mut ring, "first");
+    write_every_second(&mut ring, 0..SECONDS);
+    let last = revision_of(&mut ring, "last");
+
+    ring.max_scans_a_turn = SECONDS / 2;
+    while after < last {
+        let topic = Topic { range: KeyRange::new("y", "zz"), with_previous: false };
+        ring.follow_unrecorded(MachineId(0), Follow { topic, position: FollowFrom::After(after) }, PROMISE);
+        ring.run_for(SECOND);
+        (_, after) = ring.next_progress().expect("the watch should advance");
+    }
+}

@@ -41,6 +41,10 @@ impl LoadQueue {
         self.waiting.len() >= MOST_WAITING || self.bytes >= MOST_WAITING_BYTES
     }
 
+    pub fn holds(&self, caller: Caller) -> bool {
+        self.waiting.values().any(|waiting| waiting.incoming.caller == caller)
+    }
+
     pub fn insert(&mut self, ticket: LoadTicket, waiting: Waiting) {
         self.bytes += waiting.incoming.request.weight();
         self.waiting.insert(ticket, waiting);

@@ -21,7 +21,12 @@ pub(super) struct WalkQueue {
 impl WalkQueue {
     /// Keeps a request that has to wait, and gives any other back.
     pub fn hold(&mut self, incoming: Incoming) -> Option<Incoming> {
-        if !walks_far(&incoming.request) || self.waiting.is_empty() && self.budget.take() {
+        let may_go = match &incoming.request {
+            // It must not overtake the request that it follows.
+            Request::Ping { .. } => self.waiting.is_empty(),
+            request => !walks_far(request) || self.waiting.is_empty() && self.budget.take(),
+        };
+        if may_go {
             return Some(incoming);
         }
         if self.waiting.len() < MOST_WAITING {
@@ -32,7 +37,7 @@ impl WalkQueue {
 
     /// The next request that this turn has room for.
     pub fn next(&mut self) -> Option<Incoming> {
-        self.waiting.pop_front_if(|_| self.budget.take())
+        self.waiting.pop_front_if(|next| !walks_far(&next.request) || self.budget.take())
     }
 
     pub fn is_empty(&self) -> bool {

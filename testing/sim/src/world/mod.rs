@@ -10,6 +10,7 @@ mod disk;
 mod jumps;
 mod lease_calls;
 mod lease_host;
+mod lines;
 mod machine;
 mod network;
 mod process;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use torc_protocol::{Kind, MessageKind, Packet, RequestKind};
 
+use super::lines::Lines;
 use super::schedule::Slot;
 use super::tcp::Tcp;
 use super::{MachineId, Weather, World, WorldEvent};
@@ -111,6 +112,7 @@ pub(super) struct Network {
     straggling: BTreeMap<Kind, Option<Duration>>,
     rule: Option<Rule>,
     held: Vec<Envelope>,
+    pub lines: Lines,
     /// If set, it alone decides when packets arrive.
     pub tcp: Option<Tcp>,
 }
@@ -137,10 +139,11 @@ impl World {
         }
     }
 
-    /// Ends the weather, the partition and every message fault.
+    /// Ends the weather, the partition, the limits of lines and every message fault.
     pub(crate) fn calm_down(&mut self) {
         self.weather = Weather::default();
         self.network.message_faults.clear();
+        self.network.lines = Lines::default();
         self.partition(None);
     }
 
@@ -185,7 +188,8 @@ impl World {
 
     fn launch(&mut self, envelope: Envelope) -> Slot {
         let extra_delay = self.network.message_fault_for(&envelope, self.now).and_then(|fault| fault.delay);
-        let at = self.now + self.delay(&envelope) + extra_delay.unwrap_or_default();
+        let delay = self.delay(&envelope);
+        let at = self.network.lines.arrival(&envelope, self.now, delay) + extra_delay.unwrap_or_default();
         self.trace_packet(&envelope, format_args!("due {:.6}", at.as_secs_f64()));
         self.schedule.plan(at, WorldEvent::Arrival(envelope))
     }

@@ -51,7 +51,7 @@ impl Handoff {
     }
 
     pub fn has_advanced_since_renewal(&self) -> bool {
-        self.invitation.base.is_some() || self.pull.last_chunk_at >= self.renewed
+        self.invitation.base.is_some() || self.pull.has_advanced_since(self.renewed)
     }
 
     /// A member that gives its seat away for balance must not slow a copy that the steward wants for a better reason.

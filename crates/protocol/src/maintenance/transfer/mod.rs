@@ -3,6 +3,7 @@
 pub(super) mod anti_entropy;
 pub(super) mod catch_up;
 pub(super) mod destination;
+mod download;
 pub(super) mod handoff;
 pub(super) mod pull;
 pub(super) mod txn_state;

@@ -2,27 +2,25 @@
 //! retained commits.
 
 use std::task::{Poll, ready};
-use std::time::Duration;
 
 use super::destination::Destination;
-use crate::quorum::{Call, Context};
+use super::download::Download;
+use crate::quorum::Context;
 use crate::replica::{Failed, Inheritance, Replica};
-use crate::types::{Instant, Key, Sender};
+use crate::types::{Key, Sender};
 use crate::wire::{IntentKey, Reply, Request, TxnStateCursor, TxnStatePage};
-
-const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(in crate::maintenance) struct TxnStateTransfer {
     source: Sender,
     cursor: TxnStateCursor,
-    /// The request that is out, and its deadline.
-    call: Option<(Call, Instant)>,
+    /// The request that is out.
+    download: Option<Download>,
 }
 
 impl TxnStateTransfer {
     pub fn of(source: Sender) -> Self {
-        Self { source, cursor: TxnStateCursor::Intents(IntentKey::default()), call: None }
+        Self { source, cursor: TxnStateCursor::Intents(IntentKey::default()), download: None }
     }
 
     pub fn advance(
@@ -50,17 +48,12 @@ impl TxnStateTransfer {
         replica: &Replica,
         key: &Key,
     ) -> Poll<Result<TxnStatePage, Failed>> {
-        let (call, deadline) = self.call.get_or_insert_with(|| {
-            let request = Request::TxnState(self.cursor.clone());
-            (Call::each(cx, &replica.view, key, [(self.source.peer, request)]), cx.io.now + TIMEOUT)
+        let download = self.download.get_or_insert_with(|| {
+            Download::begin(cx, replica, key, self.source, Request::TxnState(self.cursor.clone()))
         });
-        if cx.io.sleep_until(*deadline).is_ready() {
-            return Poll::Ready(Err(Failed));
-        }
-        ready!(call.poll_count(cx, 1)).map_err(|_| Failed)?;
-        let answered = self.call.take().and_then(|(call, _)| call.into_answers().next()).ok_or(Failed)?;
-        Poll::Ready(match answered.reply {
-            Reply::TxnStatePage(page) if answered.from.incarnation == self.source.incarnation => Ok(*page),
+        ready!(download.poll(cx))?;
+        Poll::Ready(match self.download.take().ok_or(Failed)?.into_answer()? {
+            Reply::TxnStatePage(page) => Ok(*page),
             _ => Err(Failed),
         })
     }

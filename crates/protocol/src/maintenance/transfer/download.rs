@@ -1,0 +1,116 @@
+//! One request to a source, whose answer may take many seconds on a slow line.
+//!
+//! No timer can tell such an answer from one that was lost, and each needless repeat would put another copy of it on the line.
+//! So a request that is overdue is followed by a ping. The source answers that at once, which shows that it is alive. It also
+//! sends a marker on the connection for bulk packets, where that queues behind the answer. The request is repeated only if the
+//! marker arrives first.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use crate::quorum::{Call, Context};
+use crate::replica::{Failed, Replica};
+use crate::types::{Instant, Key, Sender};
+use crate::wire::{CallId, Reply, Request};
+
+const FIRST_PING_AFTER: Duration = Duration::from_millis(250);
+const PING_INTERVAL: Duration = Duration::from_millis(700);
+/// The source is given up if it leaves a ping unanswered for this long, or for the shorter time while it is suspected.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+const LONGEST_SILENCE_OF_A_SUSPECT: Duration = Duration::from_millis(500);
+const MOST_REPEATS: u32 = 6;
+/// In case only its bulk packets never arrive. At 10 Mbit/s this is enough for the largest chunks of all a node's copies.
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
+
+#[derive(Debug)]
+pub(super) struct Download {
+    source: Sender,
+    key: Key,
+    call: Call,
+    pub asked_at: Instant,
+    /// When the source last answered a ping.
+    pub confirmed_at: Instant,
+    /// It is new for each repeat, since an earlier marker says nothing of that.
+    marker: CallId,
+    repeats: u32,
+    /// The ping that is out.
+    ping: Option<Call>,
+    /// When that was sent, or else when the next is due.
+    ping_at: Instant,
+}
+
+impl Download {
+    pub fn begin(cx: &mut Context, replica: &Replica, key: &Key, source: Sender, request: Request) -> Self {
+        Self {
+            source,
+            key: key.clone(),
+            call: Call::each(cx, &replica.view, key, [(source.peer, request)]).with_timeout(LONGEST_WAIT),
+            asked_at: cx.io.now,
+            confirmed_at: Instant(0),
+            marker: cx.io.new_call_id(),
+            repeats: 0,
+            ping: None,
+            ping_at: cx.io.now + FIRST_PING_AFTER,
+        }
+    }
+
+    /// Ready once the answer has come.
+    pub fn poll(&mut self, cx: &mut Context) -> Poll<Result<(), Failed>> {
+        if cx.io.sleep_until(self.asked_at + LONGEST_WAIT).is_ready() {
+            return Poll::Ready(Err(Failed));
+        }
+        if self.call.poll_count(cx, 1).map_err(|_| Failed)?.is_ready() {
+            return Poll::Ready(Ok(()));
+        }
+        if cx.io.take_reply(self.marker).is_some() {
+            self.repeat(cx)?;
+        }
+        self.keep_pinging(cx)?;
+        Poll::Pending
+    }
+
+    pub fn into_answer(self) -> Result<Reply, Failed> {
+        // A source that has restarted may be running on an older disk.
+        let answered = self.call.into_answers().find(|it| it.from.incarnation == self.source.incarnation);
+        answered.map(|it| it.reply).ok_or(Failed)
+    }
+
+    fn repeat(&mut self, cx: &mut Context) -> Result<(), Failed> {
+        if self.repeats == MOST_REPEATS {
+            return Err(Failed);
+        }
+        self.repeats += 1;
+        self.call.repeat(cx);
+        self.marker = cx.io.new_call_id();
+        self.ping = None;
+        self.ping_at = cx.io.now + PING_INTERVAL;
+        Ok(())
+    }
+
+    fn keep_pinging(&mut self, cx: &mut Context) -> Result<(), Failed> {
+        loop {
+            let Some(ping) = &mut self.ping else {
+                if cx.io.sleep_until(self.ping_at).is_pending() {
+                    return Ok(());
+                }
+                let request = Request::Ping { awaited: self.call.id(), marker: self.marker };
+                self.ping = Some(Call::each(cx, self.call.view(), &self.key, [(self.source.peer, request)]));
+                self.ping_at = cx.io.now;
+                continue;
+            };
+            let Poll::Ready(polled) = ping.poll_count(cx, 1) else {
+                let is_suspect = cx.peers.detector.suspects(self.source.peer.id);
+                let patience = if is_suspect { LONGEST_SILENCE_OF_A_SUSPECT } else { LONGEST_SILENCE };
+                return if cx.io.sleep_until(self.ping_at + patience).is_ready() {
+                    Err(Failed)
+                } else {
+                    Ok(())
+                };
+            };
+            polled.map_err(|_| Failed)?;
+            self.confirmed_at = cx.io.now;
+            self.ping = None;
+            self.ping_at = cx.io.now + PING_INTERVAL;
+        }
+    }
+}

@@ -29,7 +29,7 @@ mod unserved;
 mod watch;
 
 pub use backend::{Backend, Executed, Identity, Member, Overview};
-pub use error::OUTCOME_UNKNOWN;
+pub use error::{COMPACTED, OUTCOME_UNKNOWN};
 pub use host::expire_leases;
 pub use memory::{Account, Budget};
 pub use named::REQUEST_ID;

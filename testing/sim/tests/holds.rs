@@ -63,3 +63,31 @@ fn a_member_that_misses_the_renewals_or_restarts_keeps_the_past() {
     ring.settle();
     assert_readable_through_every_node(&mut ring, revision);
 }
+
+#[test]
+fn a_hold_outlasts_a_restart_of_the_whole_ring_and_then_expires() {
+    let (mut ring, revision) = held();
+    ring.run_for(HOLD_LASTS / 5);
+    ring.machines().into_iter().for_each(|node| ring.crash(node));
+    // Packets that are still on their way would tell the next runs of the hold.
+    ring.run_for(SECOND);
+    ring.machines().into_iter().for_each(|node| ring.start(node));
+    ring.settle();
+    ring.run_for(HOLD_LASTS / 5);
+    assert_readable_through_every_node(&mut ring, revision);
+
+    ring.run_for(HOLD_LASTS);
+    assert!(!matches!(page(&mut ring, MachineId(0), Some(revision)), Outcome::Answered(_)));
+}
+
+/// When holds are crowded, an old one takes over the end of a younger one.
+#[test]
+fn a_hold_of_the_far_future_keeps_nothing_for_ever() {
+    let (mut ring, revision) = held();
+    for crowding in (1..8).map(|step| revision + step).chain([1 << 62]) {
+        ring.hold(MachineId(0), crowding);
+        ring.run_for(SECOND);
+    }
+    ring.run_for(HOLD_LASTS + PROMISE);
+    assert!(!matches!(page(&mut ring, MachineId(0), Some(revision + 7)), Outcome::Answered(_)));
+}

@@ -11,8 +11,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use torc_etcd_api::Backend;
-use torc_protocol::api::{Detail, Operation, Read};
+use torc_etcd_api::{Backend, COMPACTED};
+use torc_protocol::api::{Detail, Operation, Read, Refusal};
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
@@ -68,11 +68,12 @@ async fn check_health(node: &Handle) -> Result<(), String> {
     if let Some(ailment) = node.sickness() {
         return Err(format!("this node has long been slower than its peers: {ailment}"));
     }
+    read_any_key(node).await.map_err(|refusal| refusal.to_string())
+}
+
+async fn read_any_key(node: &Handle) -> Result<(), Refusal> {
     let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(b"health")) };
-    match node.execute(Operation::Read(read).into(), HEALTH_TIMEOUT).await.result {
-        Ok(_) => Ok(()),
-        Err(refusal) => Err(refusal.to_string()),
-    }
+    node.execute(Operation::Read(read).into(), HEALTH_TIMEOUT).await.result.map(drop)
 }
 
 async fn metrics(State(node): State<Handle>) -> impl IntoResponse {
@@ -89,7 +90,18 @@ async fn report_of_peer(State(node): State<Handle>, Path(peer): Path<SocketAddr>
 
 /// Keeps a revision readable throughout the ring for a while longer, as a backup needs.
 async fn hold(State(node): State<Handle>, Path(revision): Path<u64>) -> impl IntoResponse {
-    node.hold(Timestamp(revision)).await.ok_or(STOPPING)
+    let at = Timestamp(revision);
+    // The read may be slow or fail, and old versions are to be kept all the same.
+    _ = node.hold(at, false).await;
+    let has_read = read_any_key(&node).await.is_ok();
+    node.hold(at, has_read).await.ok_or(STOPPING)?.map_err(|refusal| match refusal {
+        Refusal::Collected => (StatusCode::GONE, COMPACTED),
+        _ if has_read => (StatusCode::BAD_REQUEST, "that revision lies in the future"),
+        _ => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "that revision is ahead of this node, which cannot read the ring",
+        ),
+    })
 }
 
 async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl IntoResponse {

@@ -42,7 +42,7 @@ pub enum Command {
     DeclareOlderDataLost(KeyRange, Timestamp),
     CloseCovers(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
-    Hold(Timestamp),
+    Hold { at: Timestamp, has_read: bool, reply: oneshot::Sender<Result<(), Refusal>> },
     WallClock(Timestamp),
     CpuShare(f32),
     SetSeeds(Vec<SocketAddr>),
@@ -173,8 +173,10 @@ impl Handle {
         self.command(Command::FoundAnew(range, survivors)).await
     }
 
-    pub async fn hold(&self, at: Timestamp) -> Option<()> {
-        self.command(Command::Hold(at)).await
+    pub async fn hold(&self, at: Timestamp, has_read: bool) -> Option<Result<(), Refusal>> {
+        let (reply, outcome) = oneshot::channel();
+        self.command(Command::Hold { at, has_read, reply }).await?;
+        outcome.await.ok()
     }
 
     pub async fn set_seeds(&self, seeds: Vec<SocketAddr>) -> Option<()> {

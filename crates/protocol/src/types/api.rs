@@ -15,6 +15,8 @@ pub const MAX_OPERATIONS: usize = 1024;
 pub const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// How long a timestamp stays readable after the last [`Node::hold`](crate::Node::hold) on it.
 pub const HOLD_LASTS: Duration = Duration::from_secs(300);
+/// A timestamp further ahead than this cannot have been handed out.
+pub(crate) const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
 
 /// Runs `then` if every condition holds, and `otherwise` if not.
 ///

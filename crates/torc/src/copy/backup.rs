@@ -10,6 +10,7 @@ use super::output::{Output, stop_signal};
 use super::selection::{EVERY_KEY, Selection};
 use super::series::follow;
 use super::store::Store;
+use crate::caller::Caller;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,7 +33,8 @@ pub async fn run(args: Args) -> Result<()> {
     let output = Output::create(&args.file)?;
     let copy = async {
         let (ring, topology) = Store::of_ring(&args.full.entrance).await?;
-        Snapshot::take(&ring, topology, &range).await?.copy(&ring, &args.full, output.file()?).await
+        let caller = Caller::new(&args.full.entrance.certificates)?;
+        Snapshot::take(&caller, &ring, topology, &range).await?.copy(&ring, &args.full, output.file()?).await
     };
     let Summary { revision, tally } = tokio::select! {
         summary = copy => summary.context("no backup was made")?,

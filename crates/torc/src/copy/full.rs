@@ -11,13 +11,14 @@ use std::pin::pin;
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, bail};
 use clap::value_parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use torc_bench::Progress;
+use torc_etcd_api::COMPACTED;
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
@@ -26,13 +27,14 @@ use torc_topology::{Segment, Topology};
 use super::archive::{Origin, Summary, Writer};
 use super::pager::{Glance, glance, pages_at};
 use super::selection::describe;
-use super::store::Store;
+use super::store::{Store, is_compacted};
 use super::{Page, count_keys};
 use crate::caller::Caller;
 use crate::flags::Entrance;
 
 const RENEWALS_PER_HOLD: u32 = 100;
 const INSTANT_TIMEOUT: Duration = Duration::from_secs(5);
+const CHOICES_OF_REVISION: usize = 8;
 const GLANCES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
@@ -63,12 +65,17 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub async fn take(ring: &Store, topology: Option<Topology>, range: &KeyRange) -> Result<Self> {
+    pub async fn take(
+        caller: &Caller,
+        ring: &Store,
+        topology: Option<Topology>,
+        range: &KeyRange,
+    ) -> Result<Self> {
         let segments = topology.iter().flat_map(|topology| &topology.segments);
         let segments =
             Vec::from_iter(segments.filter(|segment| segment.range.overlaps(&escape_range(range))));
         let tiles = tiles(range, &segments);
-        let chosen = choose_revision(ring, range, &tiles).await;
+        let chosen = choose_and_hold(caller, ring, range, &tiles).await;
         let chosen = chosen.with_context(|| format!("cannot establish a snapshot of {}", describe(range)))?;
         let origin = Origin {
             ring: chosen.ring,
@@ -111,6 +118,22 @@ impl Snapshot {
     }
 }
 
+/// A compaction may come between the choice and the hold, and then another revision is chosen.
+async fn choose_and_hold(
+    caller: &Caller,
+    ring: &Store,
+    range: &KeyRange,
+    tiles: &[KeyRange],
+) -> Result<Glance> {
+    for _ in 0..CHOICES_OF_REVISION {
+        let chosen = choose_revision(ring, range, tiles).await?;
+        if hold(caller, ring, chosen.revision).await? {
+            return Ok(chosen);
+        }
+    }
+    bail!("each revision is compacted before it can be held")
+}
+
 /// A snapshot of all of a large and busy ring may never succeed, since all of its segments must hold still together.
 /// The latest of their own snapshots' timestamps is consistent too, and covers every write acknowledged so far.
 async fn choose_revision(ring: &Store, range: &KeyRange, tiles: &[KeyRange]) -> Result<Glance> {
@@ -125,14 +148,25 @@ async fn choose_revision(ring: &Store, range: &KeyRange, tiles: &[KeyRange]) -> 
 
 /// Returns only if no node can be asked for a long time.
 pub async fn keep_holding(caller: &Caller, ring: &Store, revision: &Cell<i64>) -> Error {
-    let hold = async |node: &str| {
-        caller.hold(node, revision.get()).await.map_err(|it| Status::from_error(it.into()))
-    };
     loop {
-        if let Err(failure) = ring.at_any_node(hold).await {
-            return anyhow!("cannot hold the snapshot: {}", failure.message());
+        // Whoever reads at a revision that is compacted finds that out too, and knows what to do about it.
+        if let Err(error) = hold(caller, ring, revision.get()).await {
+            return error;
         }
         sleep(HOLD_LASTS / RENEWALS_PER_HOLD).await;
+    }
+}
+
+/// Gives false if the revision has been compacted.
+async fn hold(caller: &Caller, ring: &Store, revision: i64) -> Result<bool> {
+    let ask = async |node: &str| match caller.hold(node, revision).await {
+        Err(error) if error.to_string().contains(COMPACTED) => Err(Status::out_of_range(COMPACTED)),
+        outcome => outcome.map_err(|error| Status::from_error(error.into())),
+    };
+    match ring.at_any_node(ask).await {
+        Ok(()) => Ok(true),
+        Err(failure) if is_compacted(&failure) => Ok(false),
+        Err(failure) => bail!("cannot hold the snapshot: {}", failure.message()),
     }
 }
 

@@ -184,8 +184,9 @@ async fn a_key_that_gets_a_lease_is_left_out_as_from_a_full_backup() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_follower_that_comes_back_too_late_says_so_and_begins_again() {
-    let mut fleet = Fleet::found_with(5, &["--history-secs=2"]).await;
-    let node = fleet.endpoint();
+    let (fleet, node, taps) = tapped_ring(&["--history-secs=2"]).await;
+    // The follower's hold would otherwise last for minutes.
+    taps.lock().unwrap().swallows_holds = true;
     let folder = &fleet.folder().join("backups").display().to_string();
     let follower = follow(node, folder, &[]);
     await_file(folder, "full", 1).await;
@@ -193,10 +194,6 @@ async fn a_follower_that_comes_back_too_late_says_so_and_begins_again() {
     await_file(folder, "changes", saved).await;
     stop(follower).await;
 
-    // A restart of the whole ring ends the follower's hold, which would otherwise last for minutes.
-    fleet.kill(0..5).await;
-    (0..5).for_each(|number| fleet.start(number));
-    fleet.await_whole().await;
     let unsaved = write(node, "page", "unsaved").await;
     eventually(async || {
         let present = write(node, "other", "").await;

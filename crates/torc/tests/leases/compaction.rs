@@ -35,3 +35,36 @@ async fn every_node_refuses_what_is_compacted_even_after_a_power_cut() -> Result
     assert!(is_compacted(client.get("key", at(old)).await));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_hold_outranks_only_a_compaction_that_comes_after_it() -> Result<(), Error> {
+    let fleet = Fleet::found(6).await;
+    let mut client = connect(fleet.endpoint()).await;
+    let hold = async |node: usize, revision: i64| {
+        let url = format!("http://{}/hold/{revision}", fleet[node].client);
+        reqwest::Client::new().post(url).send().await.unwrap().status().as_u16()
+    };
+    let mut revisions = [0; 3];
+    for revision in &mut revisions {
+        *revision = client.put("key", "", None).await?.header().unwrap().revision();
+    }
+    let [compacted, held, latest] = revisions;
+    let at = |revision| Some(GetOptions::new().with_revision(revision));
+
+    client.compact(held, None).await?;
+    for node in 0..6 {
+        hold(node, compacted).await;
+        assert!(is_compacted(connect(fleet[node].client).await.get("key", at(compacted)).await));
+    }
+    assert_eq!(hold(0, compacted).await, 410);
+    assert_eq!(hold(0, 1 << 62).await, 400);
+
+    // A hold outranks nothing unless its node has been able to read the ring in time, so a backup asks again and again.
+    for _ in 0..10 {
+        assert_eq!(hold(0, held).await, 200);
+    }
+    client.compact(latest, None).await?;
+    client.get("key", at(held)).await?;
+    assert!(is_compacted(client.get("key", at(compacted)).await));
+    Ok(())
+}

@@ -1,0 +1,15 @@
+# Holds that never ended, or undid a compaction
+
+**How it showed.** Eight ordinary holds and one of a revision in the far future stopped all collection of history, for good. A hold that came after a `Compact` made the
+compacted revisions readable again. And among eight holds that the nodes had made for themselves, a backup's hold no longer outranked a `Compact`.
+
+**The cause.** A hold ended five minutes after its revision, if that was later than the present. The ninth hold was merged into the eighth, which took over its end and dropped its
+kind. Nothing compared a new hold with the compactions so far.
+
+**The fix.** A hold of the future is refused. So is one of a compacted revision, and the node reads a key first, since it may not have heard of the compaction. A backup
+therefore holds its revision before it begins, and chooses another if a compaction was quicker. Only holds of one kind are merged.
+
+**The tests** are `a_hold_of_the_far_future_keeps_nothing_for_ever` in `testing/sim/tests/holds.rs`, `a_hold_outranks_only_a_compaction_that_comes_after_it` in
+`crates/torc/tests/leases/compaction.rs`, and `a_backups_hold_outranks_a_compaction_in_a_crowd_of_other_holds` in `crates/protocol/src/wire/holds.rs`.
+
+**The cost.** Each request for a hold is also a read. A follower whose hold has run out can no longer get past a compaction, and has a gap.

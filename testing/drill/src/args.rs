@@ -10,6 +10,7 @@ use clap::ValueEnum;
 use clap::builder::RangedU64ValueParser;
 
 use crate::fault::Fault;
+use crate::ring::Settings;
 
 const LONG_RUN_MINUTES: u64 = 5;
 
@@ -92,6 +93,11 @@ pub struct Args {
 }
 
 impl Args {
+    pub(crate) fn ring_settings(&self) -> anyhow::Result<Settings> {
+        let &Self { replicas, suspect_rate, clock_spread_ms, patience, .. } = self;
+        Ok(Settings { torc: self.find_torc()?, replicas, suspect_rate, clock_spread_ms, patience })
+    }
+
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
         ensure!([3, 5, 7].contains(&self.replicas), "--replicas must be 3, 5 or 7");
         ensure!(self.nodes >= self.replicas, "{0} replicas need at least {0} nodes", self.replicas);

@@ -43,7 +43,7 @@ pub struct Ending {
 
 pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Option<Firewall>) -> Result<Record> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let ring = Ring::new(args, seed, folder)?;
+    let ring = Ring::new(args.ring_settings()?, seed, folder);
     let mut drill = Drill {
         args,
         rng: SmallRng::seed_from_u64(!seed),

@@ -50,6 +50,26 @@ impl Firewall {
         drop_packets(from, to, "tcp flags psh")
     }
 
+    /// Limits what each of these nodes receives on its peer port and on the connections that it has opened to peers.
+    pub fn throttle(&self, nodes: &[SocketAddr], mbit: u32) -> Result<()> {
+        tc("qdisc add dev lo root handle 1: htb")?;
+        for (class, node) in (1..).zip(nodes) {
+            tc(&format!("class add dev lo parent 1: classid 1:{class} htb rate {mbit}mbit quantum 1500"))?;
+            tc(&format!("qdisc add dev lo parent 1:{class} tbf rate {mbit}mbit burst 32k latency 50ms"))?;
+            for field in ["dport", "sport"] {
+                let rule = format!("match ip dst {} match ip {field} {} 0xffff", node.ip(), node.port());
+                tc(&format!("filter add dev lo parent 1: protocol ip prio 1 u32 {rule} flowid 1:{class}"))?;
+            }
+        }
+        // Such a queue would drop the loopback's usual packets of 64 KiB.
+        succeed(admin_tool("ip").args(["link", "set", "lo", "mtu", "1500"]))
+    }
+
+    pub fn unthrottle(&self) -> Result<()> {
+        tc("qdisc del dev lo root")?;
+        succeed(admin_tool("ip").args(["link", "set", "lo", "mtu", "65536"]))
+    }
+
     pub fn heal(&self) -> Result<()> {
         nft("flush chain ip drill cuts")
     }
@@ -72,6 +92,10 @@ fn unshare() -> Command {
 
 fn nft(script: &str) -> Result<()> {
     succeed(admin_tool("nft").arg(script))
+}
+
+fn tc(command: &str) -> Result<()> {
+    succeed(admin_tool("tc").args(command.split(' ')))
 }
 
 /// An ordinary user's `PATH` lacks the folders of these.

@@ -32,6 +32,14 @@ use serde::Serialize;
 pub use args::Args;
 pub use fault::Fault;
 
+/// The processes and the network, which the audit uses too.
+pub mod plumbing {
+    pub use crate::firewall::Firewall;
+    pub use crate::load::is_refusal;
+    pub use crate::retry::retry;
+    pub use crate::ring::{Endpoints, Id, Node, Overrides, Ring, SITES, Settings};
+}
+
 /// Runs the drill and prints its report.
 ///
 /// To partition the ring, it first replaces this process by a copy in a network namespace of its own.

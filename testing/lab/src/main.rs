@@ -16,6 +16,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a ring under load and faults, and check every answer against the promises
     Drill(torc_drill::Args),
+    /// Record what clients get while faults strike, and check the record against each promise of docs/promises.md
+    Audit(torc_audit::Args),
     /// Offer a load that piles up in one place: a sorted import, or a hot range, key or tail
     Stress(stress::Args),
 }
@@ -30,6 +32,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Drill(args) => torc_drill::run(args),
+        Command::Audit(args) => torc_audit::run(&args),
         Command::Stress(args) => {
             stress::run(args)?;
             Ok(ExitCode::SUCCESS)

@@ -27,6 +27,7 @@ use crate::ring::Endpoints;
 pub use client::Client;
 use leases::SharedRound;
 use wire::Wire;
+pub use wire::is_refusal;
 
 const FINAL_PAGE: usize = 500;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -20,7 +20,6 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
-use crate::args::Args;
 use crate::retry::retry;
 pub use node::{Node, Overrides};
 pub use seat::Seat;
@@ -39,9 +38,17 @@ pub type Endpoints = Arc<Mutex<Vec<SocketAddr>>>;
 /// A node's place in [`Ring::nodes`]. Nodes that are gone keep theirs.
 pub type Id = usize;
 
+pub struct Settings {
+    pub torc: PathBuf,
+    pub replicas: usize,
+    pub suspect_rate: f64,
+    pub clock_spread_ms: u32,
+    /// How long the ring may take to become whole, and a node to stop.
+    pub patience: Duration,
+}
+
 pub struct Ring<'a> {
-    args: &'a Args,
-    torc: PathBuf,
+    settings: Settings,
     folder: &'a Path,
     rng: SmallRng,
     pub browser: Browser,
@@ -56,11 +63,10 @@ pub struct Ring<'a> {
 }
 
 impl<'a> Ring<'a> {
-    pub fn new(args: &'a Args, seed: u64, folder: &'a Path) -> Result<Self> {
+    pub fn new(settings: Settings, seed: u64, folder: &'a Path) -> Self {
         let (rng, browser) = (SmallRng::seed_from_u64(seed), Browser::default());
-        Ok(Self {
-            args,
-            torc: args.find_torc()?,
+        Self {
+            settings,
             without_power: BTreeSet::new(),
             folder,
             rng,
@@ -69,7 +75,7 @@ impl<'a> Ring<'a> {
             endpoints: Endpoints::default(),
             status: Status::default(),
             events: BTreeMap::new(),
-        })
+        }
     }
 
     pub fn running(&self) -> Vec<Id> {
@@ -110,7 +116,7 @@ impl<'a> Ring<'a> {
         let twin = self.add_machine(self.nodes[original].site)?;
         let node = &self.nodes[original];
         node.signal(Signal::SIGSTOP)?;
-        retry(self.args.patience, Duration::from_millis(5), async || {
+        retry(self.settings.patience, Duration::from_millis(5), async || {
             ensure!(node.is_paused(), "{node} did not pause");
             Ok(())
         })
@@ -122,7 +128,7 @@ impl<'a> Ring<'a> {
     pub fn start(&mut self, ids: &[Id]) -> Result<()> {
         let members = self.running().into_iter().chain(ids.iter().copied()).collect();
         for &id in ids {
-            let spread = i64::from(self.args.clock_spread_ms);
+            let spread = i64::from(self.settings.clock_spread_ms);
             let offset_ms = self.rng.random_range(0..=spread) - spread / 2;
             self.start_among(id, &members, offset_ms)?;
         }
@@ -148,12 +154,12 @@ impl<'a> Ring<'a> {
             .map(|other| self.nodes[*other].peer.to_string())
             .collect();
         let entry = if peers.is_empty() {
-            vec!["--found".to_owned(), format!("--replicas={}", self.args.replicas)]
+            vec!["--found".to_owned(), format!("--replicas={}", self.settings.replicas)]
         } else {
             vec![format!("--join={}", peers.join(","))]
         };
         let mut flaws = vec![
-            format!("--suspect-rate={}", self.args.suspect_rate),
+            format!("--suspect-rate={}", self.settings.suspect_rate),
             format!("--clock-offset-ms={offset_ms}"),
             format!("--segment-kib={SEGMENT_KIB}"),
         ];
@@ -161,7 +167,7 @@ impl<'a> Ring<'a> {
             flaws.push("--after-power-cut".to_owned());
         }
         self.set_overrides(&[id], Overrides::default())?;
-        self.nodes[id].start(&self.torc, &[entry, flaws].concat())?;
+        self.nodes[id].start(&self.settings.torc, &[entry, flaws].concat())?;
         self.publish_endpoints();
         Ok(())
     }
@@ -195,7 +201,7 @@ impl<'a> Ring<'a> {
     }
 
     pub async fn await_exit(&mut self, id: Id) -> Result<ExitStatus> {
-        let deadline = Instant::now() + self.args.patience;
+        let deadline = Instant::now() + self.settings.patience;
         let status = loop {
             self.count_events(&[id]).await;
             if let Some(status) = self.nodes[id].reap()? {
@@ -224,7 +230,7 @@ impl<'a> Ring<'a> {
 
     /// Waits until every node is healthy and every segment has all its members caught up.
     pub async fn await_whole(&mut self) -> Result<()> {
-        let deadline = Instant::now() + self.args.patience;
+        let deadline = Instant::now() + self.settings.patience;
         let mut whole_since = None;
         loop {
             self.ensure_none_crashed()?;
@@ -268,11 +274,11 @@ impl<'a> Ring<'a> {
     }
 
     pub async fn ask_status(&self) -> Result<Status> {
-        Status::ask(&self.torc, self.any_client_address()?).await
+        Status::ask(&self.settings.torc, self.any_client_address()?).await
     }
 
     pub async fn ask_status_text(&self) -> Result<String> {
-        Status::print(&self.torc, self.any_client_address()?, &[]).await
+        Status::print(&self.settings.torc, self.any_client_address()?, &[]).await
     }
 
     fn any_client_address(&self) -> Result<SocketAddr> {
@@ -283,7 +289,7 @@ impl<'a> Ring<'a> {
         let running = self.client_addresses();
         try_join_all(running.iter().map(|node| self.browser.ensure_healthy(*node))).await?;
         let status = self.ask_status().await?;
-        status.ensure_whole(&running, self.args.replicas)?;
+        status.ensure_whole(&running, self.settings.replicas)?;
         self.status = status;
         Ok(())
     }

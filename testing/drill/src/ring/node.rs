@@ -176,7 +176,7 @@ impl Node {
         self.disk.with_extension("log")
     }
 
-    fn pid(&self) -> Result<Pid> {
+    pub fn pid(&self) -> Result<Pid> {
         let id =
             self.process.as_ref().and_then(Child::id).with_context(|| format!("{self} is not running"))?;
         Ok(Pid::from_raw(id.cast_signed()))

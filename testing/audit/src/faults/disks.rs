@@ -1,0 +1,90 @@
+//! Faults that lose disks, or bring back old ones.
+
+use anyhow::{Result, anyhow};
+use nix::sys::signal::Signal;
+use torc_drill::plumbing::Id;
+
+use super::Stage;
+
+impl Stage<'_> {
+    pub async fn wipe(&mut self) -> Result<()> {
+        let victims = &self.lineup()[..2];
+        self.ring.kill(victims).await?;
+        victims.iter().try_for_each(|id| self.ring.nodes[*id].wipe())?;
+        self.wait(0..3000).await?;
+        self.ring.start(victims)
+    }
+
+    async fn copy_disks(&mut self, ids: &[Id]) -> Result<()> {
+        for &id in ids {
+            self.hold_still(&[id]).await?;
+            self.ring.nodes[id].back_up().await?;
+            self.ring.signal(&[id], Signal::SIGCONT)?;
+        }
+        self.ring.await_whole().await
+    }
+
+    /// The three are a majority of a group, and none of them has its latest writes.
+    pub async fn roll_back(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        let (victims, laggard, rest) = (&ids[..2], &ids[2..3], &ids[3..]);
+        self.copy_disks(victims).await?;
+        self.separate(laggard, &[victims, rest].concat())?;
+        self.wait(300..1500).await?;
+        self.ring.kill(victims).await?;
+        victims.iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
+        self.firewall.heal()?;
+        self.separate(&ids[..3], rest)?;
+        self.ring.start(victims)?;
+        self.wait(4000..8000).await?;
+        self.firewall.heal()
+    }
+
+    /// No group ever has more than two members away, or more than one old disk.
+    pub async fn former_group(&mut self) -> Result<()> {
+        let former = &self.lineup()[..5];
+        self.copy_disks(&former[2..]).await?;
+        for step in [&former[..2], &former[2..3], &former[3..4], &former[4..]] {
+            self.ring.kill(step).await?;
+            self.add_successors(step)?;
+            self.ring.await_whole().await?;
+        }
+        former[2..].iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
+        self.recorder.note("    the former group returns");
+        self.ring.start(former)?;
+        self.wait(8000..9000).await?;
+        self.ring.await_whole().await?;
+        for id in former {
+            self.retire(*id).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn recover(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        let (lost, survivors) = ids.split_at(2);
+        self.ring.cut_power(&ids).await?;
+        self.ring.start(survivors)?;
+        self.wait(15_000..16_000).await?;
+        let status = self.status_at(survivors).await;
+        if self.ensure_serving(&survivors[..1], super::stage::POLL * 15).await.is_err() {
+            let result = status.map_or(Ok(()), |said| Err(anyhow!("{said:.300}")));
+            self.recorder.demand(&[75], "torc status calls for a person while a range waits for one", result);
+        }
+        let said = self.torc.run(&["recover", "--yes"], &self.endpoints(survivors)).await;
+        self.recorder.demand(
+            &[16],
+            "torc recover succeeds with three survivors of each group",
+            said.map(drop),
+        );
+        self.add_successors(lost)
+    }
+
+    /// The others forget meanwhile what has been deleted.
+    pub async fn long_absence(&mut self) -> Result<()> {
+        let (victim, history) = (&self.lineup()[..1], self.args.history_secs * 1000);
+        self.ring.kill(victim).await?;
+        self.wait(history + 10_000..history + 15_000).await?;
+        self.ring.start(victim)
+    }
+}

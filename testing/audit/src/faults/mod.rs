@@ -1,0 +1,125 @@
+//! The faults. Each begins on a whole ring, and takes no more disks than the promises allow.
+
+mod disks;
+pub mod hindrance;
+mod network;
+mod pressure;
+mod processes;
+mod stage;
+
+use std::fmt::{self, Display, Formatter};
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use crate::record::Promise;
+pub use stage::Stage;
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Fault {
+    /// Two nodes are killed, and the others must serve
+    Kill,
+    /// Two nodes stay down while the others are killed again and again
+    KillRest,
+    /// Some nodes are paused
+    Pause,
+    /// All nodes are paused for longer than a lease
+    Freeze,
+    /// Threads stop for up to four seconds in the middle of their work
+    Stalls,
+    /// Three nodes are restarted in turn, each after `torc safe-to-stop`
+    Restart,
+    /// A node leaves, and another joins
+    Leave,
+    /// All nodes lose power
+    Blackout,
+    /// Nodes restart with wall clocks that are hours off
+    Clocks,
+    /// Kills, reboots, pauses, partitions and slow syncs overlap
+    Storm,
+    /// The ring is cut in two, in one direction or both
+    Partition,
+    /// A site is cut off, and the others must serve
+    LostSite,
+    /// Single nodes keep losing their peers or their clients
+    Flapping,
+    /// An operator runs `torc recover` at a site that is only cut off
+    RecoverInPartition,
+    /// A node with an empty disk is refilled over links of 25 to 100 Mbit/s
+    SlowLink,
+    /// Two nodes come back with empty disks
+    Wipe,
+    /// Two nodes come back with old disks, cut off with a third that has missed the same writes
+    RollBack,
+    /// A group is replaced one by one, and then comes back, mostly on old disks
+    FormerGroup,
+    /// All nodes lose power, two never return, and an operator runs `torc recover`
+    Recover,
+    /// A node is away for longer than history is kept
+    LongAbsence,
+    /// Syncs take 60 to 500 ms while a member catches up
+    SlowSyncs,
+    /// A node dies with thousands of commits in flight, on slow disks
+    Orphans,
+    /// All nodes lose power with commits in flight, on slow disks
+    OrphansInBlackout,
+    /// Large values are overwritten while a member is down
+    LargeValues,
+    /// Hundreds of watches of different ranges get one large transaction
+    ManyWatchers,
+}
+
+impl Fault {
+    pub async fn strike(self, stage: &mut Stage<'_>) -> Result<()> {
+        match self {
+            Self::Kill => stage.kill().await,
+            Self::KillRest => stage.kill_rest().await,
+            Self::Pause => stage.pause().await,
+            Self::Freeze => stage.freeze().await,
+            Self::Stalls => stage.stalls().await,
+            Self::Restart => stage.restart().await,
+            Self::Leave => stage.leave().await,
+            Self::Blackout => stage.blackout().await,
+            Self::Clocks => stage.clocks().await,
+            Self::Storm => stage.storm().await,
+            Self::Partition => stage.partition().await,
+            Self::LostSite => stage.lost_site().await,
+            Self::Flapping => stage.flapping().await,
+            Self::RecoverInPartition => stage.recover_in_partition().await,
+            Self::SlowLink => stage.slow_link().await,
+            Self::Wipe => stage.wipe().await,
+            Self::RollBack => stage.roll_back().await,
+            Self::FormerGroup => stage.former_group().await,
+            Self::Recover => stage.recover().await,
+            Self::LongAbsence => stage.long_absence().await,
+            Self::SlowSyncs => stage.slow_syncs().await,
+            Self::Orphans => stage.orphans().await,
+            Self::OrphansInBlackout => stage.orphans_in_blackout().await,
+            Self::LargeValues => stage.large_values().await,
+            Self::ManyWatchers => stage.many_watchers().await,
+        }
+    }
+
+    /// The promises that say that answers stay right under this fault.
+    pub fn promises(self) -> &'static [Promise] {
+        match self {
+            Self::Blackout | Self::OrphansInBlackout => &[8, 15],
+            Self::Clocks => &[8, 11],
+            Self::Leave => &[19],
+            Self::RecoverInPartition => &[10],
+            Self::Wipe | Self::SlowLink => &[9],
+            Self::RollBack => &[9, 21],
+            Self::FormerGroup => &[9, 10],
+            Self::Recover => &[16],
+            Self::LongAbsence => &[8, 33],
+            Self::Orphans | Self::ManyWatchers | Self::LargeValues => &[8, 24],
+            _ => &[8],
+        }
+    }
+}
+
+impl Display for Fault {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}

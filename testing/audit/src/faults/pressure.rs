@@ -1,0 +1,156 @@
+//! Faults that come with slow disks, or with a load of their own.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use rand::RngExt;
+use tokio::task::JoinSet;
+use torc_drill::plumbing::Id;
+
+use super::stage::SERVICE_GAP;
+use super::{Stage, hindrance};
+use crate::load::keys::MIB;
+use crate::load::watchers::watch_for;
+use crate::load::{Client, FLOOD, LARGE, Recorder};
+use crate::record::{Op, Span, Txn, Watch};
+
+const RESOLUTION: Duration = Duration::from_secs(10);
+/// The keys of a flood lie in this many slices, of which each transaction takes three.
+const SLICES: usize = 12;
+
+impl Stage<'_> {
+    pub fn set_syncs(&self, ids: &[Id], millis: u32) -> Result<()> {
+        ids.iter().try_for_each(|id| hindrance::slow_syncs(&self.ring.nodes[*id], millis))
+    }
+
+    fn slow_down(&mut self, ids: &[Id]) -> Result<()> {
+        let millis = self.rng.random_range(60..=500);
+        self.recorder.note(format_args!("    syncs take {millis} ms"));
+        self.set_syncs(ids, millis)
+    }
+
+    pub async fn slow_syncs(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        self.slow_down(&ids)?;
+        self.ring.kill(&ids[..1]).await?;
+        self.wait(0..3000).await?;
+        self.ring.start(&ids[..1])?;
+        self.wait(8000..12_000).await?;
+        // These keys are not contended, since the writers of one key go one after another.
+        let (mut client, key) = (self.client_at(&ids[1..]), format!("{FLOOD}slow"));
+        let result = client.insist(SERVICE_GAP, |recorder| Op::put(&key, recorder.value(20))).await;
+        self.recorder.demand(
+            &[12],
+            "the ring commits on slow disks while a member catches up",
+            result.map(drop),
+        );
+        self.set_syncs(&ids, 0)
+    }
+
+    pub async fn orphans(&mut self) -> Result<()> {
+        let ids = self.lineup_at(FLOOD);
+        let (survivors, coordinator) = ids.split_at(ids.len() - 1);
+        self.slow_down(&ids)?;
+        let (prefix, _writers) = self.flood(coordinator, 2000).await?;
+        self.ring.kill(coordinator).await?;
+        self.demand_resolution(&prefix, survivors).await;
+        self.set_syncs(&ids, 0)?;
+        self.ring.start(coordinator)
+    }
+
+    /// The ten seconds count from when the managers run again.
+    pub async fn orphans_in_blackout(&mut self) -> Result<()> {
+        let ids = self.lineup_at(FLOOD);
+        self.slow_down(&ids)?;
+        let (prefix, _writers) = self.flood(&ids[..1], 200).await?;
+        self.ring.cut_power(&ids).await?;
+        self.ring.start(&ids)?;
+        let listens = async |id: &Id| {
+            let mut client = self.client_at(&[*id]);
+            while client.connect().await.is_none() {}
+        };
+        tokio::time::timeout(self.args.patience, futures_util::future::join_all(ids.iter().map(listens)))
+            .await?;
+        self.demand_resolution(&prefix, &ids).await;
+        self.set_syncs(&ids, 0)
+    }
+
+    /// Sends many transactions through one node, and returns while they are in flight.
+    async fn flood(&mut self, through: &[Id], count: usize) -> Result<(String, JoinSet<()>)> {
+        let (prefix, mut client) = (format!("{FLOOD}{}/", self.recorder.serial()), self.client_at(through));
+        client.connect().await;
+        let mut writers = JoinSet::new();
+        for _ in 0..count {
+            let (mut client, prefix) = (client.sibling(), prefix.clone());
+            writers.spawn(async move {
+                client.rest(0..1000).await;
+                let number = client.recorder.serial();
+                let key = |third| {
+                    format!("{prefix}{:02}/{number}", (number as usize + third * SLICES / 3) % SLICES)
+                };
+                let txn = Txn::of((0..3).map(|third| Op::put(key(third), client.recorder.value(12))));
+                client.call_within(RESOLUTION, txn).await;
+            });
+        }
+        self.wait(1000..1100).await?;
+        Ok((prefix, writers))
+    }
+
+    /// A read of a range waits for every undecided write in it. The keys are then deleted, which shows them unlocked.
+    async fn demand_resolution(&self, prefix: &str, through: &[Id]) {
+        let began = tokio::time::Instant::now();
+        let slices = || (0..SLICES).map(|slice| Span::prefix(&format!("{prefix}{slice:02}/")));
+        let insist = async |op: Op, patience| self.client_at(through).insist(patience, |_| op.clone()).await;
+        let read = try_join_all(slices().map(|span| insist(Op::read(span), RESOLUTION))).await;
+        let keys = read.as_ref().map(|replies| replies.iter().flat_map(|it| it.rows()).count()).ok();
+        self.recorder.note(format_args!("    {keys:?} keys were read after {:.1?}", began.elapsed()));
+        self.recorder.demand(&[5], "a dead coordinator's keys can be read within 10 s", read.map(drop));
+        let deletes = slices().map(|span| insist(Op::Delete { span, previous: false }, 4 * SERVICE_GAP));
+        self.recorder.demand(
+            &[5],
+            "a dead coordinator's keys can be written",
+            try_join_all(deletes).await.map(drop),
+        );
+    }
+
+    pub async fn large_values(&mut self) -> Result<()> {
+        let key = format!("{LARGE}0");
+        let victim = &self.lineup_at(&key)[..1];
+        self.ring.kill(victim).await?;
+        let mut writers = JoinSet::new();
+        writers.spawn(overwrite(self.recorder.client(), key));
+        self.wait(6000..10_000).await?;
+        self.ring.start(victim)
+    }
+
+    pub async fn many_watchers(&mut self) -> Result<()> {
+        let (prefix, ids) = (format!("{LARGE}watched/"), self.lineup());
+        let (mut client, mut watchers) = (self.client_at(&ids[..1]), JoinSet::new());
+        client.connect().await;
+        for number in 0..200 {
+            let span = Span::new(&prefix, format!("{prefix}z{number}"));
+            let watch = Watch { span, fragments: number % 4 == 0, ..Watch::default() };
+            let mut client = client.sibling();
+            watchers.spawn(async move { watch_for(&mut client, watch, Duration::from_secs(12)).await });
+        }
+        self.wait(1500..2000).await?;
+        let txn = |recorder: &Recorder| {
+            Txn::of((0..4).map(|it| Op::put(format!("{prefix}{it}"), recorder.value(MIB))))
+        };
+        self.recorder.client().insist(SERVICE_GAP, txn).await?;
+        self.wait(2000..2001).await?;
+        let result = self.ensure_serving(&ids[1..4], SERVICE_GAP).await;
+        self.recorder.demand(&[43], "many watchers hold up nobody else", result);
+        self.wait(8000..8001).await?;
+        let delete = |_: &Recorder| Op::Delete { span: Span::prefix(&prefix), previous: false };
+        self.recorder.client().insist(SERVICE_GAP, delete).await.map(drop)
+    }
+}
+
+async fn overwrite(mut client: Client, key: String) {
+    for _ in 0..12 {
+        client.call(Op::put(&key, client.recorder.value(4 * MIB))).await;
+        client.rest(200..400).await;
+    }
+}

@@ -1,0 +1,180 @@
+//! Faults that stop, pause and restart processes, and leave the disks alone.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, anyhow, ensure};
+use nix::sys::signal::Signal;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::Instant;
+use torc_drill::plumbing::{Id, retry};
+
+use super::stage::{POLL, SERVICE_GAP};
+use super::{Stage, hindrance};
+use crate::record::{Period, SECOND};
+
+const HOUR_MS: i64 = 3_600_000;
+
+impl Stage<'_> {
+    pub async fn kill(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        let (victims, rest) = ids.split_at(2);
+        self.ring.kill(victims).await?;
+        self.recorder.demand(
+            &[12],
+            "the ring serves without two nodes",
+            self.ensure_serving(rest, SERVICE_GAP).await,
+        );
+        self.wait(0..8000).await?;
+        self.ring.start(victims)
+    }
+
+    pub async fn kill_rest(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        let (absent, rest) = ids.split_at(2);
+        self.ring.kill(absent).await?;
+        for _ in 0..5 {
+            self.wait(0..2000).await?;
+            let victims = Vec::from_iter(rest.iter().copied().filter(|_| self.rng.random()));
+            self.ring.kill(&victims).await?;
+            self.ring.start(&victims)?;
+        }
+        let result = self.ensure_serving(rest, 4 * SERVICE_GAP).await;
+        self.recorder.demand(&[14], "mere kills need no operator, with two nodes away", result);
+        self.ring.start(absent)
+    }
+
+    pub async fn pause(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        let victims = &ids[..self.rng.random_range(1..=4)];
+        self.ring.signal(victims, Signal::SIGSTOP)?;
+        self.wait(500..10_000).await?;
+        self.ring.signal(victims, Signal::SIGCONT)
+    }
+
+    pub async fn freeze(&mut self) -> Result<()> {
+        let ids = self.ring.running();
+        self.hold_still(&ids).await?;
+        self.endure_outage(8000..12_000).await?;
+        self.ring.signal(&ids, Signal::SIGCONT)
+    }
+
+    /// Returns once every thread of these nodes has stopped.
+    pub async fn hold_still(&self, ids: &[Id]) -> Result<()> {
+        self.ring.signal(ids, Signal::SIGSTOP)?;
+        retry(self.args.patience, POLL / 20, async || {
+            ensure!(ids.iter().all(|id| self.ring.nodes[*id].is_paused()), "a node does not pause");
+            Ok(())
+        })
+        .await
+    }
+
+    async fn endure_outage(&mut self, millis: std::ops::Range<u64>) -> Result<()> {
+        let began = self.recorder.now();
+        self.wait(millis).await?;
+        let outage = Period { began, ended: self.recorder.now() };
+        self.recorder.record().outages.push(outage);
+        Ok(())
+    }
+
+    pub async fn stalls(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        for _ in 0..16 {
+            let node = &self.ring.nodes[*ids[..7].choose(&mut self.rng).expect("there are nodes")];
+            hindrance::stall(node, self.rng.random_range(200..4000), self.rng.random_range(1..200))?;
+            self.wait(0..1500).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn restart(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        for &id in &ids[..3] {
+            self.torc.run(&["safe-to-stop", "--wait-secs=100"], &self.endpoints(&[id])).await?;
+            let asked = Instant::now();
+            self.ring.stop(id, Signal::SIGINT).await?;
+            let took = asked.elapsed();
+            let others = Vec::from_iter(ids.iter().copied().filter(|other| *other != id).take(3));
+            let result = self.ensure_serving(&others, SERVICE_GAP).await;
+            self.recorder.demand(&[76], "the ring serves without a node that was safe to stop", result);
+            // The promised second, and another because the exit is polled on a busy machine.
+            let result = if took.as_secs() < 2 { Ok(()) } else { Err(anyhow!("it took {took:?}")) };
+            self.recorder.demand(&[76], "SIGINT ends a node within a second", result);
+            self.ring.start(&[id])?;
+            self.ring.await_whole().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn leave(&mut self) -> Result<()> {
+        let leaver = self.lineup()[0];
+        self.add_successors(&[leaver])?;
+        self.retire(leaver).await
+    }
+
+    pub async fn retire(&mut self, id: Id) -> Result<()> {
+        self.ring.stop(id, Signal::SIGTERM).await?;
+        let node = &self.ring.nodes[id];
+        let files = std::fs::read_dir(&node.disk)?.flatten();
+        let left = files.filter(|file| file.metadata().is_ok_and(|it| it.is_dir() || it.len() > 1 << 16));
+        let left = Vec::from_iter(left.map(|file| file.file_name()));
+        let result = if left.is_empty() { Ok(()) } else { Err(anyhow!("{node} has left {left:?}")) };
+        self.recorder.demand(&[19], "a node that leaves hands everything over and wipes its data", result);
+        Ok(())
+    }
+
+    pub async fn blackout(&mut self) -> Result<()> {
+        let mut ids = self.ring.running();
+        self.ring.cut_power(&ids).await?;
+        self.endure_outage(1000..9000).await?;
+        ids.shuffle(&mut self.rng);
+        for some in ids.chunks(ids.len().div_ceil(4)) {
+            self.ring.start(some)?;
+            self.wait(0..1000).await?;
+        }
+        Ok(())
+    }
+
+    /// The clocks stay wrong until those nodes next start.
+    pub async fn clocks(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        self.ring.kill(&ids[..2]).await?;
+        for (id, sign) in [(ids[0], 1), (ids[1], -1)] {
+            let offset = self.rng.random_range(5000..12 * HOUR_MS);
+            self.ring.start_with_clock(id, sign * offset)?;
+        }
+        self.wait(4000..6000).await
+    }
+
+    pub async fn storm(&mut self) -> Result<()> {
+        let (ids, until) = (self.lineup(), self.recorder.now() + 20 * SECOND);
+        let (mut down, mut paused) = (BTreeSet::new(), BTreeSet::new());
+        while self.recorder.now() < until {
+            let id = *ids.choose(&mut self.rng).expect("there are nodes");
+            if down.remove(&id) {
+                self.ring.start(&[id])?;
+            } else if paused.remove(&id) {
+                self.ring.signal(&[id], Signal::SIGCONT)?;
+            } else {
+                match self.rng.random_range(0..9) {
+                    0 => down.extend(self.ring.kill(&[id]).await.map(|()| [id])?),
+                    1 => down.extend(self.ring.cut_power(&[id]).await.map(|()| [id])?),
+                    2 => paused.extend(self.ring.signal(&[id], Signal::SIGSTOP).map(|()| [id])?),
+                    3 => {
+                        let (one, other): (Vec<_>, Vec<_>) =
+                            ids.iter().partition(|it| **it == id || self.rng.random_ratio(1, 4));
+                        self.separate(&one, if other.is_empty() { &ids } else { &other })?;
+                    }
+                    4 => hindrance::slow_syncs(&self.ring.nodes[id], self.rng.random_range(60..500))?,
+                    5 => hindrance::stall(&self.ring.nodes[id], self.rng.random_range(200..4000), 50)?,
+                    _ => self.firewall.heal()?,
+                }
+            }
+            self.wait(0..5000 / ids.len() as u64).await?;
+        }
+        self.firewall.heal()?;
+        self.set_syncs(&ids, 0)?;
+        self.ring.signal(&Vec::from_iter(paused), Signal::SIGCONT)?;
+        self.ring.start(&Vec::from_iter(down))
+    }
+}

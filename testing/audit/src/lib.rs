@@ -1,0 +1,71 @@
+//! `torc-lab audit`: checks each promise of `docs/promises.md` from outside, on real processes.
+//!
+//! Clients keep a [`record`] of all that they send and get back while faults strike a ring, and [`judge()`] then checks
+//! that record. The audit borrows the drill's processes and firewall, but none of its judgement.
+
+mod args;
+mod course;
+mod faults;
+mod judge;
+mod load;
+mod promises;
+pub mod record;
+
+use std::fs::{self, File};
+use std::io::{BufReader, BufWriter, Write};
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use torc_drill::plumbing::Firewall;
+
+pub use args::Args;
+pub use judge::{Verdict, judge};
+use record::Record;
+
+/// Runs the audit in a network namespace of its own, and prints the table of promises.
+pub fn run(args: &Args) -> Result<ExitCode> {
+    if let Some(file) = &args.judge {
+        let record = serde_json::from_reader(BufReader::new(File::open(file)?))?;
+        return Ok(if report(&record) { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
+    let firewall = Firewall::isolate()?;
+    let seed = args.seed.unwrap_or_else(rand::random);
+    let parent = std::path::absolute(args.data.clone().unwrap_or_else(std::env::temp_dir))?;
+    let folder = parent.join(format!("torc-audit-{seed}-{}", std::process::id()));
+    let disks = folder.join("nodes");
+    fs::create_dir_all(&disks).with_context(|| format!("cannot create {}", disks.display()))?;
+    println!("Auditing {} nodes with --seed {seed} in {}", args.nodes, folder.display());
+
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let record = runtime.block_on(course::run(args, seed, &disks, firewall))?;
+    drop(runtime);
+    if report(&record) {
+        fs::remove_dir_all(&folder)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    save(&record, &folder.join("record.json"))?;
+    println!("\nThe record, and the nodes' logs and disks, are in {}", folder.display());
+    Ok(ExitCode::FAILURE)
+}
+
+/// Returns whether no promise was broken.
+fn report(record: &Record) -> bool {
+    let verdict = judge(record);
+    let answered = record.calls.iter().filter(|call| call.outcome.reply().is_some()).count();
+    println!(
+        "\n{} calls, of which {answered} were answered; {} watches, {} restores and {} faults\n\n{verdict}",
+        record.calls.len(),
+        record.watches.len(),
+        record.restores.len(),
+        record.episodes.len(),
+    );
+    println!("Broken promises: {:?}", Vec::from_iter(verdict.broken()));
+    verdict.broken().is_empty()
+}
+
+fn save(record: &Record, path: &Path) -> Result<()> {
+    let mut file = BufWriter::new(File::create(path)?);
+    serde_json::to_writer(&mut file, record)?;
+    Ok(file.flush()?)
+}

@@ -1,0 +1,152 @@
+//! Backs the ring up while faults strike, restores each backup into a second ring, and records what that then holds.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use torc_drill::plumbing::Node;
+
+use super::{CELLS, Client, LISTING, Recorder, Torc};
+use crate::record::{Micros, Restore, Revision, Row, Span};
+
+pub const PATIENCE: Duration = Duration::from_secs(60);
+/// The second ring's nodes have the numbers from here on.
+const FIRST_NUMBER: u16 = 60_000;
+
+/// A small ring that no fault touches.
+pub struct Vault {
+    pub recorder: Arc<Recorder>,
+    pub torc: Torc,
+    pub folder: PathBuf,
+    nodes: Vec<Node>,
+}
+
+impl Vault {
+    pub async fn start(recorder: &Arc<Recorder>, torc: &Torc, folder: &Path) -> Result<Self> {
+        let mut nodes =
+            Vec::from_iter((0..3).map(|site| Node::new(FIRST_NUMBER + site, site.into(), folder)));
+        let founder = nodes[0].peer;
+        nodes[0].start(&torc.0, &["--found".into(), "--replicas=3".into()])?;
+        nodes[1..].iter_mut().try_for_each(|node| node.start(&torc.0, &[format!("--join={founder}")]))?;
+        let vault = Self { recorder: recorder.clone(), torc: torc.clone(), folder: folder.to_owned(), nodes };
+        vault.scan(Span::prefix(CELLS)).await.context("the second ring does not serve")?;
+        Ok(vault)
+    }
+
+    pub fn endpoints(&self) -> Vec<SocketAddr> {
+        self.nodes.iter().map(|node| node.client).collect()
+    }
+
+    /// Those of the ring under test.
+    pub fn ring_endpoints(&self) -> Vec<SocketAddr> {
+        self.recorder.endpoints.lock().sample(&mut rand::rng(), 3).copied().collect()
+    }
+
+    /// A client whose calls stay out of the record.
+    pub fn private_client(&self) -> Client {
+        Arc::new(Recorder::new(self.recorder.endpoints.clone(), self.recorder.serial(), 0)).client()
+    }
+
+    async fn scan(&self, span: Span) -> Result<Vec<Row>> {
+        Ok(self.private_client().only_at(self.endpoints()).scan(PATIENCE, span, 0).await?.1)
+    }
+
+    async fn restore(&self, source: &str, options: &[&str]) -> Result<String> {
+        self.torc
+            .run(&[&["restore", source, "--overwrite", "--yes"], options].concat(), &self.endpoints())
+            .await
+    }
+
+    async fn record(&self, asked: Option<Micros>, revision: Revision) -> Result<()> {
+        let rows = self.scan(backed_up()).await?;
+        let restore = Restore { asked, ended: self.recorder.now(), span: backed_up(), revision, rows };
+        self.recorder.record().restores.push(restore);
+        Ok(())
+    }
+
+    /// A backup may fail under a fault. One that has succeeded must be restorable.
+    async fn take_full_backup(&self, client: &mut Client) -> Result<()> {
+        let (path, Span { start, end }) = (self.folder.join("full.backup"), backed_up());
+        let (file, asked) = (path.to_str().context("the folder's name is not text")?, self.recorder.now());
+        _ = fs::remove_file(file);
+        let words = ["backup", file, "--start", &start, "--end", &end];
+        let Ok(said) = self.torc.run(&words, &self.ring_endpoints()).await else { return Ok(()) };
+        let revision =
+            said.split_once("as of revision ").and_then(|(_, rest)| rest.split('.').next()?.parse().ok());
+
+        let (whole, before) = (fs::read(file)?, self.scan(backed_up()).await?);
+        let (mut damaged, place) = (whole.clone(), client.rng.random_range(0..whole.len()));
+        if client.rng.random() {
+            damaged.truncate(place)
+        } else {
+            damaged[place] ^= 1 << (place % 8)
+        }
+        fs::write(file, damaged)?;
+        let (result, after) = (self.restore(file, &[]).await, self.scan(backed_up()).await?);
+        let check = || {
+            ensure!(
+                result.is_err() && after == before,
+                "byte {place} of {} was damaged: {result:?}",
+                whole.len()
+            );
+            Ok(())
+        };
+        self.recorder.demand(&[56], "a damaged backup is refused before anything is written", check());
+
+        fs::write(file, whole)?;
+        self.restore(file, &[]).await?;
+        self.record(Some(asked), revision.with_context(|| format!("it names no revision: {said}"))?).await
+    }
+
+    /// Chooses a moment after the last full backup, since a gap may lie before that.
+    async fn restore_a_moment(&self, client: &mut Client, series: &str) -> Result<()> {
+        let names = Vec::from_iter(
+            fs::read_dir(series)?.flatten().filter_map(|it| it.file_name().into_string().ok()),
+        );
+        let stretch = |name: &String| {
+            let (after, until) = name.strip_prefix("changes-")?.strip_suffix(".torc")?.split_once('-')?;
+            Some((after.parse::<Revision>().ok()?, until.parse::<Revision>().ok()?))
+        };
+        let full =
+            |name: &String| name.strip_prefix("full-")?.strip_suffix(".torc")?.parse::<Revision>().ok();
+        let Some(first) = names.iter().filter_map(full).max() else { return Ok(()) };
+        let Some(last) = names.iter().filter_map(stretch).map(|it| it.1).max().filter(|it| *it > first)
+        else {
+            return Ok(());
+        };
+        let revision = client.rng.random_range(first..=last);
+        self.restore(series, &["--until-revision", &revision.to_string()]).await?;
+        self.record(None, revision).await
+    }
+}
+
+fn backed_up() -> Span {
+    Span::new(CELLS, Span::prefix(LISTING).end)
+}
+
+/// The following backup is killed and started again in each round.
+pub async fn back_up(vault: Arc<Vault>) {
+    let (mut client, Span { start, end }) = (vault.private_client(), backed_up());
+    let series = vault.folder.join("series").display().to_string();
+    let follow = ["backup", &series, "--follow", "--save-every=2s", "--start", &start, "--end", &end];
+    loop {
+        let mut command = vault.torc.command(&follow, &vault.ring_endpoints());
+        let follower = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        client.rest(3000..8000).await;
+        vault.recorder.demand(&[53], "a backup can be restored", vault.take_full_backup(&mut client).await);
+        client.rest(3000..8000).await;
+        if let Ok(mut follower) = follower {
+            _ = follower.kill().await;
+        }
+        if Path::new(&series).exists() {
+            let result = vault.restore_a_moment(&mut client, &series).await;
+            vault.recorder.demand(&[55], "a following backup can be restored", result);
+        }
+    }
+}

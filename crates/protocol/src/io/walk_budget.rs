@@ -1,7 +1,8 @@
 //! Limits how many long walks of a timeline one turn takes. Each is bounded, but a node may have hundreds of segments that
 //! all catch up at once.
 
-const WALKS_PER_TURN: u32 = 16;
+/// A node has two such budgets, and a walk may be made twice, since a dry run comes first.
+const WALKS_PER_TURN: u32 = 8;
 
 /// It is made anew for each turn.
 #[derive(Debug, Default)]

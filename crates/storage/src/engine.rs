@@ -12,7 +12,7 @@ use rocksdb::{
 };
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Table, Visitor};
+use torc_protocol::store::{Extent, Table, Visitor};
 use torc_wal::Lsn;
 
 use crate::folder::OpenError;
@@ -70,29 +70,52 @@ impl Engine {
         })
     }
 
+    /// The value of a retired row. Until its checkpoint it is that of the newest version `from`, and from then on its own.
+    pub fn get_retired(&self, key: &[u8], from: &[u8], checksum: u64) -> Result<Option<Bytes>, OpenError> {
+        let unmoved = self.value_files.while_kept(|| {
+            let pointer = self.pointer(Table::Current, from)?.filter(|it| it.digest.checksum == checksum);
+            pointer.map(|pointer| self.value_files.read(pointer)).transpose()
+        })?;
+        if unmoved.is_some() { Ok(unmoved) } else { self.get(Table::History, key) }
+    }
+
+    /// The row as an encoded [`Stored`], without following its pointer.
+    pub fn get_head(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        Ok(self.db.get_pinned_cf(self.family(table), key)?.map(|row| stored(table, &row).to_bytes()))
+    }
+
     /// Answers from the filters and the block cache alone. Gives `None` if those do not suffice.
-    pub fn get_from_memory(&self, table: Table, key: &[u8]) -> Result<Option<Option<Bytes>>, Error> {
+    pub fn get_from_memory(
+        &self,
+        table: Table,
+        key: &[u8],
+        extent: Extent,
+    ) -> Result<Option<Option<Bytes>>, Error> {
         match self.db.get_pinned_cf_opt(self.family(table), key, &self.from_memory) {
             Ok(None) => Ok(Some(None)),
-            Ok(Some(row)) => match stored(table, &row) {
-                Stored::Inline(value) => Ok(Some(Some(Bytes::copy_from_slice(value)))),
-                Stored::Pointer(_) => Ok(None),
+            Ok(Some(row)) => match (stored(table, &row), extent) {
+                (row, Extent::Head) => Ok(Some(Some(row.to_bytes()))),
+                (Stored::Inline(value), Extent::Whole) => Ok(Some(Some(Bytes::copy_from_slice(value)))),
+                (Stored::Pointer(_), Extent::Whole) => Ok(None),
             },
             Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
             Err(error) => Err(error),
         }
     }
 
+    /// Gives heads as [`get_head`](Self::get_head) does.
     pub fn scan(
         &self,
         table: Table,
         span: &Span,
         direction: Direction,
+        extent: Extent,
         visit: Visitor,
     ) -> Result<(), OpenError> {
         let mut failure = None;
         self.value_files.while_kept(|| {
             self.scan_stored(ReadOptions::default(), table, span, direction, |key, row| match row {
+                _ if extent == Extent::Head => visit(key, &row.to_bytes()),
                 Stored::Inline(value) => visit(key, value),
                 Stored::Pointer(pointer) => match self.value_files.read(pointer) {
                     Ok(value) => visit(key, &value),
@@ -112,10 +135,12 @@ impl Engine {
         table: Table,
         span: &Span,
         direction: Direction,
+        extent: Extent,
         visit: Visitor,
     ) -> Result<bool, Error> {
         let mut is_in_memory = true;
         let scanned = self.scan_stored(from_memory(), table, span, direction, |key, row| match row {
+            _ if extent == Extent::Head => visit(key, &row.to_bytes()),
             Stored::Inline(value) => visit(key, value),
             Stored::Pointer(_) => {
                 is_in_memory = false;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Loaded, Miss, Table, Visitor};
+use torc_protocol::store::{Extent, Loaded, Miss, Table, Visitor};
 
 use crate::disk::Disk;
 use crate::engine::Engine;
@@ -44,9 +44,12 @@ impl Loader {
 
 /// Loads the near end of a scan if the engine can do that from its own memory, as it can where a table has no rows yet.
 pub fn scan_from_memory(disk: &Disk, miss: &Miss, most_rows: usize) -> Option<Loaded> {
+    if !matches!(miss, Miss::Scan { .. }) {
+        return None;
+    }
     let mut was_in_memory = true;
-    let loaded = read(disk, miss.clone(), most_rows, |engine, table, span, direction, visit| {
-        was_in_memory = engine.scan_from_memory(table, span, direction, visit)?;
+    let loaded = read(disk, miss.clone(), most_rows, |engine, table, span, direction, extent, visit| {
+        was_in_memory = engine.scan_from_memory(table, span, direction, extent, visit)?;
         Ok(())
     });
     Some(disk.or_stop("read", loaded)).filter(|_| was_in_memory)
@@ -56,20 +59,25 @@ fn read(
     disk: &Disk,
     mut miss: Miss,
     most_rows: usize,
-    scan: impl FnOnce(&Engine, Table, &Span, Direction, Visitor) -> Result<(), OpenError>,
+    scan: impl FnOnce(&Engine, Table, &Span, Direction, Extent, Visitor) -> Result<(), OpenError>,
 ) -> Result<Loaded, OpenError> {
     let as_of = disk.checkpointed();
     let mut rows = Vec::new();
     match &mut miss {
-        Miss::Row { table, key } => {
-            if let Some(value) = disk.engine().get(*table, key)? {
-                rows.push((key.clone(), value));
-            }
+        Miss::Row { table, key, extent } => {
+            let row = match extent {
+                Extent::Head => disk.engine().get_head(*table, key)?,
+                Extent::Whole => disk.engine().get(*table, key)?,
+            };
+            rows.extend(row.map(|row| (key.clone(), row)));
         }
-        Miss::Scan { table, start, end, direction } => {
+        Miss::Retired { key, from, checksum } => {
+            rows.extend(disk.engine().get_retired(key, from, *checksum)?.map(|value| (key.clone(), value)));
+        }
+        Miss::Scan { table, start, end, direction, extent } => {
             let span = Span::new(start, end.as_deref());
             let mut bytes = 0;
-            scan(disk.engine(), *table, &span, *direction, &mut |key, value| {
+            scan(disk.engine(), *table, &span, *direction, *extent, &mut |key, value| {
                 rows.push((key.to_vec(), Bytes::copy_from_slice(value)));
                 bytes += key.len() + value.len();
                 if rows.len() < most_rows && bytes < LOADED_BYTES {

@@ -12,10 +12,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Loaded, Miss, Source, Store, Table, Tidied, Visitor};
+use torc_protocol::store::{Change, Extent, Head, Loaded, Miss, Source, Store, Table, Tidied, Visitor};
 use torc_wal::{Action, Entry, Lsn};
 
-use crate::cache::{Cache, Row, SLOT_BYTES};
+use crate::cache::{Cache, Retired, Row, SLOT_BYTES};
 use crate::checkpoint;
 use crate::disk::{Disk, Syncer, Unwritten};
 use crate::folder::{Folder, OpenError};
@@ -124,14 +124,19 @@ impl DiskStore {
 
     /// Nothing may have been evicted that was checkpointed after the rows were read.
     fn teach_cache(&self, Loaded { miss, mut rows, .. }: Loaded) {
+        let cache = &mut *self.caches[miss.table() as usize].borrow_mut();
         match miss {
-            Miss::Row { table, key } => {
-                self.caches[table as usize].borrow_mut().learn(&key, rows.pop().map(|(_, value)| value));
+            Miss::Row { key, extent, .. } => {
+                cache.learn(&key, Row::loaded(rows.pop().map(|(_, row)| row), extent))
             }
-            Miss::Scan { table, start, end, .. } => {
-                let cache = &mut *self.caches[table as usize].borrow_mut();
-                for (key, value) in rows {
-                    cache.learn(&key, Some(value));
+            Miss::Retired { key, .. } => {
+                if let Some((_, value)) = rows.pop() {
+                    cache.learn_retired(&key, value);
+                }
+            }
+            Miss::Scan { start, end, extent, .. } => {
+                for (key, row) in rows {
+                    cache.learn(&key, Row::loaded(Some(row), extent));
                 }
                 cache.learn_gaps(&Span::new(&start, end.as_deref()));
             }
@@ -152,22 +157,18 @@ impl DiskStore {
         table: Table,
         mut span: Span,
         direction: Direction,
+        extent: Extent,
         visit: Visitor,
         load: impl Fn(&Miss, usize) -> Option<Loaded>,
     ) -> Result<(), Miss> {
         let mut most_rows = FIRST_FETCHED_ROWS;
         while !span.is_empty() {
-            let unknown = self.caches[table as usize].borrow().scan(&span, direction, visit);
+            let unknown = self.caches[table as usize].borrow().scan(&span, direction, extent, visit);
             match unknown {
                 Some(rest) if !rest.is_empty() => span = rest,
                 _ => break,
             }
-            let miss = Miss::Scan {
-                table,
-                start: span.start.to_vec(),
-                end: span.end.as_deref().map(<[u8]>::to_vec),
-                direction,
-            };
+            let miss = self.miss_in(table, &span, direction, extent);
             self.trim(table, most_rows);
             self.teach_cache(load(&miss, most_rows).ok_or(miss)?);
             most_rows = MOST_FETCHED_ROWS.min(4 * most_rows);
@@ -175,47 +176,94 @@ impl DiskStore {
         Ok(())
     }
 
-    fn remember_row(&self, table: Table, key: &[u8], value: Option<Bytes>) {
+    /// What to load for a scan that has stopped at the near end of `span`.
+    fn miss_in(&self, table: Table, span: &Span, direction: Direction, extent: Extent) -> Miss {
+        let nearest = match direction {
+            Direction::Ascending => Some(&span.start[..]),
+            Direction::Descending => span.end.as_deref().and_then(|end| end.strip_suffix(&[0])),
+        };
+        let nearest = nearest.filter(|_| extent == Extent::Whole);
+        let retired =
+            nearest.and_then(|key| self.caches[table as usize].borrow().get(key).miss_of_retired(key));
+        retired.unwrap_or_else(|| Miss::Scan {
+            table,
+            start: span.start.to_vec(),
+            end: span.end.as_deref().map(<[u8]>::to_vec),
+            direction,
+            extent,
+        })
+    }
+
+    fn scan_waiting(&self, table: Table, span: Span, direction: Direction, extent: Extent, visit: Visitor) {
+        self.idleness.note_read();
+        let load = |miss: &Miss, most_rows| {
+            scan_from_memory(&self.disk, miss, most_rows)
+                .or_else(|| Some(self.load_here(miss.clone(), most_rows)))
+        };
+        let scanned = self.scan_by_loading(table, span, direction, extent, visit, load);
+        scanned.expect("a load from the disk succeeds, or ends the process");
+    }
+
+    fn scan_in_memory(
+        &self,
+        table: Table,
+        span: Span,
+        direction: Direction,
+        extent: Extent,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        let load = |miss: &Miss, most_rows| scan_from_memory(&self.disk, miss, most_rows);
+        self.scan_by_loading(table, span, direction, extent, visit, load)
+    }
+
+    /// The row is absent, or has at least this much of its value.
+    fn row(&self, table: Table, key: &[u8], extent: Extent) -> Row {
+        self.idleness.note_read();
+        self.try_row(table, key, extent).unwrap_or_else(|miss| {
+            let row = Row::loaded(self.load_here(miss, 1).rows.pop().map(|(_, row)| row), extent);
+            self.remember_row(table, key, row.clone());
+            row
+        })
+    }
+
+    fn try_row(&self, table: Table, key: &[u8], extent: Extent) -> Result<Row, Miss> {
+        let row = self.caches[table as usize].borrow().get(key);
+        if matches!(row, Row::Absent) || row.bytes_for(extent).is_some() {
+            return Ok(row);
+        }
+        if let Some(miss) = row.miss_of_retired(key) {
+            return Err(miss);
+        }
+        // Most often the key is new, and the engine's filters show that without the disk.
+        let Some(row) = self.disk.or_stop("read", self.disk.engine().get_from_memory(table, key, extent))
+        else {
+            return Err(Miss::Row { table, key: key.to_vec(), extent });
+        };
+        let row = Row::loaded(row, extent);
+        self.remember_row(table, key, row.clone());
+        Ok(row)
+    }
+
+    fn remember_row(&self, table: Table, key: &[u8], row: Row) {
         // The cache is taken while a scan of this table is under way.
         if let Ok(mut cache) = self.caches[table as usize].try_borrow_mut() {
             cache.trim(self.disk.checkpointed());
-            cache.learn(key, value);
+            cache.learn(key, row);
         }
     }
 }
 
 impl Store for DiskStore {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        self.idleness.note_read();
-        self.try_get(table, key).unwrap_or_else(|miss| {
-            let value = self.load_here(miss, 1).rows.pop().map(|(_, value)| value);
-            self.remember_row(table, key, value.clone());
-            value
-        })
+        self.row(table, key, Extent::Whole).value().cloned()
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
-        self.idleness.note_read();
-        let load = |miss: &Miss, most_rows| {
-            scan_from_memory(&self.disk, miss, most_rows)
-                .or_else(|| Some(self.load_here(miss.clone(), most_rows)))
-        };
-        let scanned = self.scan_by_loading(table, Span::new(start, end), direction, visit, load);
-        scanned.expect("a load from the disk succeeds, or ends the process");
+        self.scan_waiting(table, Span::new(start, end), direction, Extent::Whole, visit);
     }
 
     fn try_get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Miss> {
-        match self.caches[table as usize].borrow().get(key) {
-            Row::Present(value) => return Ok(Some(value)),
-            Row::Absent => return Ok(None),
-            Row::Unknown => {}
-        }
-        // Most often the key is new, and the engine's filters show that without the disk.
-        let Some(value) = self.disk.or_stop("read", self.disk.engine().get_from_memory(table, key)) else {
-            return Err(Miss::Row { table, key: key.to_vec() });
-        };
-        self.remember_row(table, key, value.clone());
-        Ok(value)
+        Ok(self.try_row(table, key, Extent::Whole)?.value().cloned())
     }
 
     fn try_scan(
@@ -226,14 +274,42 @@ impl Store for DiskStore {
         direction: Direction,
         visit: Visitor,
     ) -> Result<(), Miss> {
-        let load = |miss: &Miss, most_rows| scan_from_memory(&self.disk, miss, most_rows);
-        self.scan_by_loading(table, Span::new(start, end), direction, visit, load)
+        self.scan_in_memory(table, Span::new(start, end), direction, Extent::Whole, visit)
+    }
+
+    fn head(&self, table: Table, key: &[u8]) -> Option<Head> {
+        self.row(table, key, Extent::Head).head()
+    }
+
+    fn try_head(&self, table: Table, key: &[u8]) -> Result<Option<Head>, Miss> {
+        Ok(self.try_row(table, key, Extent::Head)?.head())
+    }
+
+    fn scan_heads(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) {
+        self.scan_waiting(table, Span::new(start, end), direction, Extent::Head, visit);
+    }
+
+    fn try_scan_heads(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        self.scan_in_memory(table, Span::new(start, end), direction, Extent::Head, visit)
     }
 
     fn learn(&mut self, loads: Vec<Loaded>) {
         for loaded in &loads {
-            let (Miss::Row { table, .. } | Miss::Scan { table, .. }) = loaded.miss;
-            self.trim(table, loaded.rows.len());
+            self.trim(loaded.miss.table(), loaded.rows.len());
         }
         // A changed row stays in the cache until it is checkpointed, and the cache's word counts before the engine's.
         // But after a checkpoint the row may have been evicted, and what was read before would pass for its value.
@@ -256,7 +332,7 @@ impl Store for DiskStore {
         let weight = lasting.map(|change| change.weight() + SLOT_BYTES).sum();
         let size = self.disk.append(weight, |wal| {
             for change in batch {
-                apply(change, &mut self.caches, wal, changed_at, checkpointed);
+                apply(change, &self.disk, &mut self.caches, wal, changed_at, checkpointed);
             }
         });
         self.written += size as u64;
@@ -283,18 +359,31 @@ impl Store for DiskStore {
 }
 
 fn table_of(change: &Change) -> Table {
-    let (Change::Put { table, .. }
-    | Change::Repeat { table, .. }
-    | Change::Delete { table, .. }
-    | Change::DeleteRange { table, .. }) = change;
-    *table
+    match *change {
+        Change::Put { table, .. }
+        | Change::Repeat { table, .. }
+        | Change::Delete { table, .. }
+        | Change::DeleteRange { table, .. } => table,
+        Change::Retire { .. } => Table::History,
+    }
 }
 
-fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at: Lsn, checkpointed: Lsn) {
+fn apply(
+    change: Change,
+    disk: &Disk,
+    caches: &mut [RefCell<Cache>],
+    wal: &mut Unwritten,
+    at: Lsn,
+    checkpointed: Lsn,
+) {
     let table = table_of(&change);
     let prefix_length = match &change {
         Change::Repeat { value, source, .. } => log_value_ref(value, source, caches, wal),
         _ => None,
+    };
+    let retiring = match &change {
+        Change::Retire { from, .. } => newest_version(from, disk, caches),
+        _ => Row::Unknown,
     };
     let cache = caches[table as usize].get_mut();
     let mut log = |action, key: &[u8], operand: &[u8]| wal.entries.add(Entry { action, table, key, operand });
@@ -304,11 +393,20 @@ fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at:
                 let action = match former {
                     Row::Absent => Action::Create,
                     Row::Present(former) if former.len() < LARGE_BYTES => Action::Update,
-                    Row::Present(_) | Row::Unknown => Action::Put,
+                    _ => Action::Put,
                 };
                 log(action, &key, &value[..prefix_length.unwrap_or(value.len())]);
             });
         }
+        Change::Retire { key, from } => match retiring {
+            Row::Unread(digest) => {
+                log(Action::Retire, &key, &from);
+                cache.retire(&key, Retired { from, digest: *digest, value: None }, at);
+            }
+            Row::Present(value) => cache.put(&key, value, at, |value, _| log(Action::Put, &key, value)),
+            Row::Absent => {}
+            Row::Unknown | Row::Retired(_) => unreachable!("a newest version is known, and is never retired"),
+        },
         Change::Delete { key, .. } => {
             cache.delete(&key, at);
             log(Action::Delete, &key, &[]);
@@ -323,6 +421,16 @@ fn apply(change: Change, caches: &mut [RefCell<Cache>], wal: &mut Unwritten, at:
         }
     }
     cache.trim(checkpointed);
+}
+
+/// Its head has mostly just been read, and is still in memory.
+fn newest_version(key: &[u8], disk: &Disk, caches: &[RefCell<Cache>]) -> Row {
+    match caches[Table::Current as usize].borrow().get(key) {
+        Row::Unknown => {
+            Row::loaded(disk.or_stop("read", disk.engine().get_head(Table::Current, key)), Extent::Head)
+        }
+        row => row,
+    }
 }
 
 /// Logs a reference to the source if that is in memory and as it is said to be. Gives how much of `value` is left to log.

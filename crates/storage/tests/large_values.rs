@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use noise::noise;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Miss, Source, Store, Table};
+use torc_protocol::store::{Change, Extent, Miss, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
 
 const VALUE_BYTES: usize = 3000;
@@ -132,6 +132,7 @@ fn agrees_with_ordered_maps_and_leaves_no_file_behind() {
                 Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
                     drop(model[rows_of(table)].insert(key, value))
                 }
+                Change::Retire { .. } => unreachable!("heads.rs tests those"),
                 Change::Delete { table, key } => drop(model[rows_of(table)].remove(&key)),
                 Change::DeleteRange { table, start, end } => model[rows_of(table)]
                     .retain(|key, _| *key < start || end.as_ref().is_some_and(|end| key >= end)),
@@ -161,8 +162,13 @@ fn no_file_goes_from_under_a_load() {
     let dir = filled(KEYS);
     let mut store = open(dir.path());
     let (loader, is_done) = (store.loader(), AtomicBool::new(false));
-    let all =
-        Miss::Scan { table: Table::Current, start: Vec::new(), end: None, direction: Direction::Ascending };
+    let all = Miss::Scan {
+        table: Table::Current,
+        start: Vec::new(),
+        end: None,
+        direction: Direction::Ascending,
+        extent: Extent::Whole,
+    };
     thread::scope(|scope| {
         for _ in 0..4 {
             scope.spawn(|| {

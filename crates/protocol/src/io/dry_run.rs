@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use crate::types::store::{Miss, Visitor};
-use crate::types::{Change, Direction, Store, Table, Value};
+use crate::types::{Change, Direction, Head, Store, Table, Value};
 
 const MOST_MISSED_ROWS: usize = 1024;
 /// A reader that is told of no rows goes on to further scans, which the real read would seldom reach.
@@ -48,6 +48,40 @@ impl Store for DryRun<'_> {
         visit: Visitor,
     ) -> Result<(), Miss> {
         let scanned = self.store.try_scan(table, start, end, direction, visit);
+        scanned.inspect_err(|miss| self.scans.borrow_mut().push(miss.clone()))
+    }
+
+    fn head(&self, table: Table, key: &[u8]) -> Option<Head> {
+        self.store.try_head(table, key).unwrap_or_else(|miss| {
+            self.rows.borrow_mut().push(miss);
+            None
+        })
+    }
+
+    fn try_head(&self, table: Table, key: &[u8]) -> Result<Option<Head>, Miss> {
+        Ok(self.head(table, key))
+    }
+
+    fn scan_heads(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) {
+        _ = self.try_scan_heads(table, start, end, direction, visit);
+    }
+
+    fn try_scan_heads(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        let scanned = self.store.try_scan_heads(table, start, end, direction, visit);
         scanned.inspect_err(|miss| self.scans.borrow_mut().push(miss.clone()))
     }
 

@@ -44,7 +44,7 @@ fn outside(range: &KeyRange, other: &KeyRange) -> Vec<KeyRange> {
 fn has_rows(store: &dyn Store, range: &KeyRange) -> bool {
     let mut is_found = false;
     let end = range.end.key().map(|end| &end[..]);
-    store.scan(Table::Current, &range.start, end, Direction::Ascending, &mut |_, _| {
+    store.scan_heads(Table::Current, &range.start, end, Direction::Ascending, &mut |_, _| {
         is_found = true;
         ControlFlow::Break(())
     });

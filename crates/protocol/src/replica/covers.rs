@@ -8,7 +8,7 @@ use super::participant::Participant;
 use crate::io::Io;
 use crate::replica::mvcc::layout::parse;
 use crate::replica::mvcc::versions::scan_current;
-use crate::types::{Direction, Key, KeyRange, Timestamp};
+use crate::types::{Direction, Heads, Key, KeyRange, Timestamp};
 use crate::wire::RangeActivity;
 
 /// The writers of so many seconds are counted. `RecentWrites` remembers at least that far back.
@@ -40,7 +40,7 @@ impl Participant {
 
 fn creation_of_first_key(io: &Io, range: &KeyRange, direction: Direction) -> Timestamp {
     let mut created = Timestamp::ZERO;
-    scan_current(io.disk.store(), range, direction, |_, record| {
+    scan_current(&Heads(io.disk.store()), range, direction, |_, record| {
         let (version, _) = parse(record);
         if version.is_live() {
             created = version.created;

@@ -37,6 +37,10 @@ impl Store for Memory {
                 Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
                     drop(self.rows.insert((table, key), value))
                 }
+                Change::Retire { key, from } => {
+                    let value = self.rows.get(&(Table::Current, from)).cloned();
+                    self.rows.extend(value.map(|value| ((Table::History, key), value)));
+                }
                 Change::Delete { table, key } => drop(self.rows.remove(&(table, key))),
                 Change::DeleteRange { table, start, end } => self.rows.retain(|(of, key), _| {
                     *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)

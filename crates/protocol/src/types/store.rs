@@ -40,6 +40,32 @@ pub enum Table {
 
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
+/// A store can give this much of the beginning of a value without reading the rest.
+pub const HEAD_BYTES: usize = 32;
+
+/// The beginning of a value: [`HEAD_BYTES`] of it or more, unless it is shorter.
+#[derive(Clone, Debug)]
+pub struct Head {
+    pub bytes: Bytes,
+    /// The length of the whole value.
+    pub length: usize,
+}
+
+impl Head {
+    pub fn whole(value: Bytes) -> Self {
+        Self { length: value.len(), bytes: value }
+    }
+
+    fn shortest(value: Bytes) -> Self {
+        Self { bytes: value.slice(..value.len().min(HEAD_BYTES)), length: value.len() }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.bytes.len() == self.length
+    }
+}
+
+/// The defaults for heads give no more than they must, so that the simulator catches a reader who takes one for a value.
 pub trait Store {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes>;
 
@@ -65,6 +91,42 @@ pub trait Store {
         Ok(())
     }
 
+    /// Like [`get`](Self::get), but it costs no more for a large value than for a small one.
+    fn head(&self, table: Table, key: &[u8]) -> Option<Head> {
+        self.get(table, key).map(Head::shortest)
+    }
+
+    fn try_head(&self, table: Table, key: &[u8]) -> Result<Option<Head>, Miss> {
+        Ok(self.try_get(table, key)?.map(Head::shortest))
+    }
+
+    /// Like [`scan`](Self::scan), but the visitor may be shown only the [`Head`] of each value.
+    fn scan_heads(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) {
+        self.scan(table, start, end, direction, &mut |key, value| {
+            visit(key, &value[..value.len().min(HEAD_BYTES)])
+        });
+    }
+
+    fn try_scan_heads(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<(), Miss> {
+        self.try_scan(table, start, end, direction, &mut |key, value| {
+            visit(key, &value[..value.len().min(HEAD_BYTES)])
+        })
+    }
+
     /// Keeps loaded rows in memory, unless they may be out of date by now. It changes no row.
     fn learn(&mut self, _: Vec<Loaded>) {}
 
@@ -84,6 +146,7 @@ pub enum Miss {
     Row {
         table: Table,
         key: Vec<u8>,
+        extent: Extent,
     },
     /// The rest of a scan. Only its near end is to be loaded.
     Scan {
@@ -91,7 +154,30 @@ pub enum Miss {
         start: Vec<u8>,
         end: Option<Vec<u8>>,
         direction: Direction,
+        extent: Extent,
     },
+    /// The value of a row that [`Change::Retire`] has written, which the disk may still have under its former key.
+    Retired {
+        key: Vec<u8>,
+        from: Vec<u8>,
+        checksum: u64,
+    },
+}
+
+impl Miss {
+    pub fn table(&self) -> Table {
+        match *self {
+            Miss::Row { table, .. } | Miss::Scan { table, .. } => table,
+            Miss::Retired { .. } => Table::History,
+        }
+    }
+}
+
+/// How much of each value is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    Head,
+    Whole,
 }
 
 /// What the disk had for one miss.
@@ -99,6 +185,7 @@ pub enum Miss {
 pub struct Loaded {
     /// A scan is narrowed to the stretch that `rows` cover.
     pub miss: Miss,
+    /// Heads are in the store's own encoding.
     pub rows: Vec<(Vec<u8>, Bytes)>,
     /// The store's own record of the state that was read, by which it tells whether the rows may be out of date.
     pub as_of: u64,
@@ -140,6 +227,11 @@ pub enum Change {
         value: Bytes,
         source: Source,
     },
+    /// Gives a row of `History` the value that the row `from` of `Current` has, if there is one. Nobody need read it.
+    Retire {
+        key: Vec<u8>,
+        from: Vec<u8>,
+    },
     Delete {
         table: Table,
         key: Vec<u8>,
@@ -172,6 +264,7 @@ impl Change {
     pub fn weight(&self) -> usize {
         match self {
             Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => key.len() + value.len(),
+            Change::Retire { key, from } => key.len() + from.len(),
             Change::Delete { key, .. } | Change::DeleteRange { start: key, .. } => key.len(),
         }
     }

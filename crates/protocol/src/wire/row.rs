@@ -3,11 +3,14 @@
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
+use crate::types::store::HEAD_BYTES;
 use crate::types::{Entry, Key, LeaseId, Timestamp, Value};
 
 const ROW_OVERHEAD: usize = 32;
 /// Set in an encoded generation if a lease follows it. A key without a lease so pays nothing for them.
 const HAS_LEASE: u64 = 1 << 63;
+
+const _: () = assert!(Version::BYTES + size_of::<LeaseId>() <= HEAD_BYTES);
 
 /// The metadata of one version of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,7 +69,12 @@ impl<'a> Draft<'a> {
             self.release_replaced(table)?;
         }
         for (first, last) in self.changes[table as usize].by_row() {
-            if last.action.is_put() && may_point(table) {
+            if last.action == Action::Retire {
+                // The batch has not been written, so the engine still has the newest version as it was.
+                let pointer = self.engine.pointer(Table::Current, last.value)?;
+                let lost = || OpenError::Damaged("its WAL refers to a value that is not there".into());
+                self.put(table, last.key, Stored::Pointer(pointer.ok_or_else(lost)?));
+            } else if last.action.is_put() && may_point(table) {
                 let stored = self.place_value(table, last)?;
                 self.put(table, last.key, stored);
             } else if last.action.is_put() {
@@ -115,7 +120,7 @@ impl<'a> Draft<'a> {
     /// Looks up the rows that are overwritten or deleted, unless it is known that they have no pointers.
     fn release_replaced(&mut self, table: Table) -> Result<(), OpenError> {
         for (first, _) in self.changes[table as usize].by_row() {
-            if matches!(first.action, Action::Put | Action::Delete)
+            if matches!(first.action, Action::Put | Action::Retire | Action::Delete)
                 && let Some(pointer) = self.engine.pointer(table, first.key)?
             {
                 self.release(table, first.key, pointer);
@@ -139,7 +144,7 @@ impl<'a> Draft<'a> {
         let source = put.source?;
         let first_change = self.changes[Table::Current as usize].first_change_of(source);
         let pointer = *self.released[Table::Current as usize].get(source)?;
-        (first_change.is_none_or(|change| change.order > put.order) && pointer.is_to(put.value))
+        (first_change.is_none_or(|change| change.order > put.order) && pointer.digest.is_of(put.value))
             .then_some(pointer)
     }
 

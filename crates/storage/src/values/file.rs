@@ -16,10 +16,9 @@ use bytes::{Buf, BufMut, Bytes};
 use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress};
 use parking_lot::{Mutex, RwLock};
 use torc_wal::Lsn;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::ledger::Ledger;
-use super::pointer::Pointer;
+use super::pointer::{Digest, Pointer};
 use crate::folder::OpenError;
 
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
@@ -54,8 +53,8 @@ impl ValueFiles {
             .and_then(|file| file.read_exact_at(&mut record, pointer.offset.into()))
             .map_err(|error| self.explain(pointer.file, error))?;
         let value = take_record(&mut &record[..])
-            .and_then(|(_, compressed)| decompress(compressed, Some(pointer.length as i32)).ok())
-            .filter(|value| pointer.is_to(value));
+            .and_then(|(_, compressed)| decompress(compressed, Some(pointer.digest.length as i32)).ok())
+            .filter(|value| pointer.digest.is_of(value));
         value.map(Bytes::from).ok_or_else(|| self.damage(pointer.file))
     }
 
@@ -154,14 +153,14 @@ impl ValueWriter {
         front.put_u32_le(key.len() as u32);
         front.put_u32_le(compressed as u32);
         front.put_slice(key);
-        self.end_record(start, value.len() as u32, xxh3_64(value))
+        self.end_record(start, Digest::of(value))
     }
 
     /// Takes over a record of another file. Its checksum comes along, so damage does not go unnoticed.
     pub fn add_copy(&mut self, record: &[u8], former: Pointer) -> io::Result<Pointer> {
         let start = self.buffer.len();
         self.buffer.extend_from_slice(record);
-        self.end_record(start, former.length, former.checksum)
+        self.end_record(start, former.digest)
     }
 
     /// Makes the file durable, and its name.
@@ -174,14 +173,14 @@ impl ValueWriter {
         File::open(self.path.parent().expect("it lies in a folder"))?.sync_all()
     }
 
-    fn end_record(&mut self, start: usize, length: u32, checksum: u64) -> io::Result<Pointer> {
+    fn end_record(&mut self, start: usize, digest: Digest) -> io::Result<Pointer> {
         let offset =
             u32::try_from(self.written + start as u64).expect("a checkpoint is far smaller than 4 GiB");
         let size = (self.buffer.len() - start) as u32;
         if self.buffer.len() >= WRITTEN_AT_ONCE {
             self.write_out()?;
         }
-        Ok(Pointer { file: self.id, offset, size, length, checksum })
+        Ok(Pointer { file: self.id, offset, size, digest })
     }
 
     fn write_out(&mut self) -> io::Result<()> {

@@ -11,7 +11,7 @@ use torc_protocol::store::Table;
 
 pub use file::{ValueFiles, ValueWriter, records};
 pub use ledger::Ledger;
-pub use pointer::{Pointer, Stored};
+pub use pointer::{Digest, Pointer, Stored};
 
 /// Smaller values stay in their rows, where one read from the disk brings several of them.
 pub const LARGE_BYTES: usize = 1024;

@@ -7,13 +7,15 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, ControlFlow};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use strum::VariantArray;
 use torc_protocol::keys::{Direction, Value};
-use torc_protocol::store::{Change, Loaded, Miss, Store, Table, Visitor};
+use torc_protocol::store::{Change, Extent, Loaded, Miss, Store, Table, Visitor};
 
 use super::cache::Cache;
+use super::meter::Metered;
 use super::wal::Wal;
 use crate::dice::Dice;
 
@@ -38,6 +40,10 @@ impl Image {
                 Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
                     drop(self.0[table as usize].insert(key, value))
                 }
+                Change::Retire { key, from } => {
+                    let value = self.0[Table::Current as usize].get(&from).cloned();
+                    self.0[Table::History as usize].extend(value.map(|value| (key, value)));
+                }
                 Change::Delete { table, key } => drop(self.0[table as usize].remove(&key)),
                 Change::DeleteRange { table, start, end } => {
                     let doomed = self.rows(table, &start, end.as_deref()).map(|(key, _)| key.clone());
@@ -55,6 +61,7 @@ struct Platter {
     unsynced: VecDeque<Vec<Change>>,
     keys_scanned: usize,
     scans: usize,
+    value_bytes_read: Arc<AtomicUsize>,
     cold_share: f64,
     logged: Option<Logged>,
 }
@@ -80,12 +87,9 @@ impl Disk {
 
     pub fn mount(&self) -> Box<dyn Store + Send> {
         let visible = self.image();
-        Box::new(Mounted {
-            visible,
-            disk: self.clone(),
-            scanning: Default::default(),
-            cache: Cache::default(),
-        })
+        let store =
+            Mounted { visible, disk: self.clone(), scanning: Default::default(), cache: Cache::default() };
+        Box::new(Metered { store, bytes_read: self.platter().value_bytes_read.clone() })
     }
 
     /// From now on, this share of the reads that may not wait find that their rows are not in memory.
@@ -114,6 +118,10 @@ impl Disk {
     /// How many scans have been made so far, of any table. Each is a search in a real store.
     pub fn scans(&self) -> usize {
         self.platter().scans
+    }
+
+    pub fn value_bytes_read(&self) -> usize {
+        self.platter().value_bytes_read.load(Relaxed)
     }
 
     /// Makes the first `batches` that were ever written durable.
@@ -200,7 +208,7 @@ impl Store for Mounted {
 
     fn try_get(&self, table: Table, key: &[u8]) -> Result<Option<Value>, Miss> {
         let cold_share = self.disk.platter().cold_share;
-        self.cache.check(cold_share, || Miss::Row { table, key: key.to_vec() })?;
+        self.cache.check(cold_share, || Miss::Row { table, key: key.to_vec(), extent: Extent::Whole })?;
         Ok(self.get(table, key))
     }
 
@@ -213,7 +221,13 @@ impl Store for Mounted {
         visit: Visitor,
     ) -> Result<(), Miss> {
         let cold_share = self.disk.platter().cold_share;
-        let miss = || Miss::Scan { table, start: start.to_vec(), end: end.map(<[u8]>::to_vec), direction };
+        let miss = || Miss::Scan {
+            table,
+            start: start.to_vec(),
+            end: end.map(<[u8]>::to_vec),
+            direction,
+            extent: Extent::Whole,
+        };
         self.cache.check(cold_share, miss)?;
         self.visit_rows(table, start, end, direction, visit);
         Ok(())

@@ -276,6 +276,11 @@ impl World {
         self.machines.iter().filter_map(|machine| machine.disk.as_ref()).map(Disk::keys_scanned).sum()
     }
 
+    /// How many bytes of keys' values have been read, on the same disks.
+    pub fn value_bytes_read(&self) -> usize {
+        self.machines.iter().filter_map(|machine| machine.disk.as_ref()).map(Disk::value_bytes_read).sum()
+    }
+
     pub fn copy_disk(&self, id: MachineId) -> Option<Image> {
         self.machines[id.0].disk.as_ref().map(Disk::image)
     }

@@ -12,6 +12,7 @@ mod lease_calls;
 mod lease_host;
 mod lines;
 mod machine;
+mod meter;
 mod network;
 mod process;
 mod processor;

@@ -4,7 +4,7 @@
 
 use std::{io, mem};
 
-use torc_protocol::store::Change;
+use torc_protocol::store::{Change, Table};
 use torc_wal::{Action, BLOCK_BYTES, BlockFile, Contents, Entry, EntryBuffer, Writer};
 
 use crate::dice::Dice;
@@ -96,6 +96,9 @@ fn entry_of(change: &Change) -> Entry<'_> {
         Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
             Entry { action: Action::Put, table: *table, key, operand: value }
         }
+        Change::Retire { key, from } => {
+            Entry { action: Action::Retire, table: Table::History, key, operand: from }
+        }
         Change::Delete { table, key } => Entry { action: Action::Delete, table: *table, key, operand: &[] },
         Change::DeleteRange { table, start, end: Some(end) } => {
             Entry { action: Action::DeleteRange, table: *table, key: start, operand: end }
@@ -110,6 +113,7 @@ fn change_of(Entry { action, table, key, operand }: Entry) -> Change {
     let key = key.to_vec();
     match action {
         Action::Put => Change::Put { table, key, value: operand.to_vec().into() },
+        Action::Retire => Change::Retire { key, from: operand.to_vec() },
         Action::Delete => Change::Delete { table, key },
         Action::DeleteRange => Change::DeleteRange { table, start: key, end: Some(operand.to_vec()) },
         Action::DeleteOnward => Change::DeleteRange { table, start: key, end: None },

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use super::layout::{Timeline, end_of_bucket, parse, timeline_key, whole_buckets};
 use crate::replica::state::Replica;
-use crate::types::{Change, KeyRange, Source, Store, Table, Timestamp, Value};
+use crate::types::{Change, Head, Heads, KeyRange, Source, Store, Table, Timestamp, Value};
 
 /// After this many steps back along a key's versions, the search also works forwards from the wanted timestamp, one
 /// bucket for each step. Either way can be long: one if the key has many versions, the other if it was long
@@ -43,7 +43,8 @@ impl<'a> PastVersions<'a> {
     pub fn version_of(&mut self, key: &[u8], newest: Timestamp) -> Option<Value> {
         self.keys_asked += 1;
         if self.keys_asked == LONGEST_WALK {
-            self.is_empty = self.superseded.scan(self.store, &[], |_| ControlFlow::Break(())).is_none();
+            self.is_empty =
+                self.superseded.scan(&Heads(self.store), &[], |_| ControlFlow::Break(())).is_none();
         }
         if self.is_empty { None } else { as_of(self.store, key, newest, self.superseded.after) }
     }
@@ -73,7 +74,7 @@ impl<'a> FirstVersions<'a> {
         if *asked == LONGEST_WALK {
             let after = whole_buckets(until.previous());
             let bucket = Timeline { table: Table::History, range: self.range, after, until };
-            *is_empty = bucket.scan(self.store, &[], |_| ControlFlow::Break(())).is_none();
+            *is_empty = bucket.scan(&Heads(self.store), &[], |_| ControlFlow::Break(())).is_none();
         }
         self.unknown += usize::from(!*is_empty);
         *is_empty
@@ -98,20 +99,28 @@ pub(super) fn step_over(
         if steps >= LONGEST_WALK {
             let range = &KeyRange::single(key);
             let until = end_of_bucket(searched_to.next()).min(later);
-            Timeline { table: Table::History, range, after: searched_to, until }.scan(store, &[], |row| {
-                later = row.at;
-                ControlFlow::Break(())
-            });
+            Timeline { table: Table::History, range, after: searched_to, until }.scan(
+                &Heads(store),
+                &[],
+                |row| {
+                    later = row.at;
+                    ControlFlow::Break(())
+                },
+            );
             searched_to = until;
         }
     }
 }
 
-/// Files `record` as superseded at `at`, unless no reader can ask for it any more.
-pub(super) fn retire(replica: &Replica, key: &[u8], record: Value, at: Timestamp) -> Option<Change> {
+/// Files `record` as superseded at `at`, unless no reader can ask for it any more. Only of the key's newest version is
+/// the head enough.
+pub(super) fn retire(replica: &Replica, key: &[u8], record: Head, at: Timestamp) -> Option<Change> {
     let change = || {
-        let source = Source::of(Table::Current, key, 0..record.len());
-        Change::put_from(Table::History, timeline_key(key, at), record, source)
+        if !record.is_whole() {
+            return Change::Retire { key: timeline_key(key, at), from: key.to_vec() };
+        }
+        let source = Source::of(Table::Current, key, 0..record.length);
+        Change::put_from(Table::History, timeline_key(key, at), record.bytes, source)
     };
     (at > replica.watermarks.history_gc_ts).then(change)
 }

@@ -7,6 +7,7 @@ use serde::Serialize;
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::report::{Ailment, Report, UnreachablePeer};
 
+use crate::stalls::stalled_repairs;
 use crate::{ReplicaStatus, Segment, Topology, abridge};
 use Severity::{Mending, NeedsPerson, Notice, Well};
 
@@ -83,6 +84,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(unreachable(topology))
         .chain(ailments)
         .chain(sick(topology))
+        .chain(stalled_repairs(topology))
         .chain(flaws)
         .collect()
 }

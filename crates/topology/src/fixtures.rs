@@ -31,6 +31,7 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         voting: true,
         complete: true,
         healthy: 3,
+        stalled_secs: 0,
         silent_secs: Vec::new(),
         outdated: false,
         covers: Vec::new(),

@@ -13,6 +13,7 @@ mod partition;
 mod route;
 mod second_look;
 mod segments;
+mod stalls;
 mod traffic;
 
 use std::collections::{BTreeSet, HashSet};

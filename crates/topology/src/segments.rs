@@ -15,6 +15,8 @@ const PASSING_SILENCE: u64 = 10;
 pub struct Segment {
     pub range: KeyRange,
     pub epoch: u64,
+    /// The longest that a member has seen it short, with no progress in its repair or in those ahead of it.
+    pub stalled_secs: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
     /// The former members whose seats the present ones have taken over.
@@ -216,6 +218,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         range,
         covers: view.covers.clone(),
         epoch: view.epoch,
+        stalled_secs: witnesses.iter().map(|seat| seat.stalled_secs).max().unwrap_or(0),
         bytes: view.bytes,
         members,
         relieved: view.relieved.iter().map(|&(_, peer)| peer).collect(),

@@ -19,6 +19,7 @@ mod precedence;
 mod reconciler;
 mod recovery;
 mod scheduling;
+mod shortages;
 mod state;
 mod status;
 mod thin_offers;

@@ -7,7 +7,7 @@ use super::transfer::catch_up::DiskVerdict;
 use super::transfer::handoff::Handoff;
 use crate::io::Io;
 use crate::quorum::Context;
-use crate::replica::Replica;
+use crate::replica::{Replica, Replicas};
 use crate::types::{CopyReport, Peer};
 
 impl Maintenance {
@@ -29,6 +29,19 @@ impl Maintenance {
         self.reconcilers
             .get(&replica.range.start)
             .is_some_and(|reconciler| reconciler.disk_verdict != DiskVerdict::Undoubted)
+    }
+
+    pub(super) fn note_shortages(&mut self, cx: &Context, replicas: &Replicas) {
+        let is_short = |Replica { range, view, .. }: &&Replica| {
+            let is_healthy = self.reconcilers.get(&range.start).is_some_and(|it| it.all_healthy(cx, view));
+            view.arc_of(cx.io.me.peer.id).is_some() && (!is_healthy || view.has_thin_seat())
+        };
+        let short = replicas.iter().filter(is_short).map(|replica| replica.range.start.clone());
+        self.shortages.update(cx.io.now, short);
+    }
+
+    pub fn stalled_for(&self, io: &Io, replica: &Replica) -> Duration {
+        self.shortages.stalled_for(io.now, &replica.range.start)
     }
 
     pub fn copies(&self) -> Vec<CopyReport> {

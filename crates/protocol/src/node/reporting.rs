@@ -67,6 +67,7 @@ impl Node {
             healthy: maintenance.healthy_members(cx, replica),
             silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
             outdated: maintenance.is_outdated(replica),
+            stalled_secs: maintenance.stalled_for(&cx.io, replica).as_secs(),
             covers: covers_rooted_in(&replica.view),
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,

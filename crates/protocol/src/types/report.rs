@@ -193,6 +193,10 @@ pub struct SeatReport {
     pub trusted: bool,
     /// How many members have told this node lately that they vote, itself included.
     pub healthy: usize,
+    /// For how many seconds the group has been short of a full voter, while none of this node's groups that fell short
+    /// before it or with it has become whole.
+    #[serde(default)]
+    pub stalled_secs: u64,
     /// For how many seconds each member has sent no heartbeat, in this epoch and this run of the node.
     #[serde(default)]
     pub silent_secs: Vec<u64>,

@@ -1,7 +1,7 @@
 //! How long each lease has left, as one node has witnessed it.
 //!
 //! A countdown starts when the node first sees a renewal, which is after the client sent it. It runs only while the
-//! node can read the renewals. So it may be late, but it is never early.
+//! node can read the rows that a renewal needs. So it may be late, but it is never early.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +11,8 @@ use torc_protocol::time::Instant;
 
 use crate::rows::Renewal;
 
+/// If a read takes longer than this, renewals were probably not getting through either.
+pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
 /// A lease that is still there this long after it was found due is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
@@ -41,9 +43,28 @@ impl Stopwatch {
 pub(crate) struct Countdown {
     pub renewal: Renewal,
     pub remaining: Duration,
+    /// How many of the coming scans count as following an outage.
+    unwitnessed_scans: u8,
 }
 
 impl Countdown {
+    /// Notes that the lease's own row could not be read. Its outage may end at any time up to the read after the next
+    /// scan, so the time up to the scan after that does not count either.
+    pub fn note_outage(&mut self, grace: Duration) {
+        self.remaining = self.after_outage(grace);
+        self.unwitnessed_scans = 2;
+    }
+
+    /// The holder could not renew meanwhile, and needs time to find out that it can again.
+    fn after_outage(&self, grace: Duration) -> Duration {
+        self.remaining.max(grace.min(self.renewal.ttl))
+    }
+
+    /// Whether half of the time that an outage would give it has gone.
+    pub fn is_overdue(&self, grace: Duration) -> bool {
+        self.remaining <= grace.min(self.renewal.ttl) / 2
+    }
+
     /// Notes that somebody is now trying to end the lease.
     pub fn retry_later(&mut self) {
         self.remaining = RETRY_AFTER;
@@ -66,13 +87,14 @@ impl Countdowns {
         for renewal in renewals {
             let key = (renewal.ttl, renewal.id);
             let running = earlier.get(&key).filter(|countdown| countdown.renewal == renewal);
-            let remaining = match (running, witnessed) {
+            let unwitnessed_scans = running.map_or(0, |countdown| countdown.unwitnessed_scans);
+            let remaining = match (running, witnessed.filter(|_| unwitnessed_scans == 0)) {
                 (None, _) => renewal.remaining,
                 (Some(countdown), Some(witnessed)) => countdown.remaining.saturating_sub(witnessed),
-                // The holder could not renew meanwhile, and needs time to find out that it can again.
-                (Some(countdown), None) => countdown.remaining.max(grace.min(renewal.ttl)),
+                (Some(countdown), None) => countdown.after_outage(grace),
             };
-            self.0.insert(key, Countdown { renewal, remaining });
+            let unwitnessed_scans = unwitnessed_scans.saturating_sub(1);
+            self.0.insert(key, Countdown { renewal, remaining, unwitnessed_scans });
         }
     }
 

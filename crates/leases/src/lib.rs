@@ -10,6 +10,7 @@ mod expiry;
 mod host;
 mod lease;
 mod named;
+mod reach;
 mod rows;
 
 pub use call::{Call, Error};

@@ -1,0 +1,85 @@
+//! Leases while some of the segments with their rows or their keys have no majority.
+
+use std::time::Duration;
+
+use torc_checker::Span;
+use torc_checker::leases::{Reply, Request};
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Topology};
+
+/// Enough for their rows to fill several segments.
+const LEASES: i64 = 150;
+const LONG: u64 = 100_000;
+
+/// Has idle leases with even ids, and the keys from `a` to `z` in segments of their own.
+fn divided_ring() -> Scenario {
+    let tuning = Tuning { history: Tuning::default().history, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(15, 5) }, tuning);
+    ring.settle();
+    for lease in 1..=LEASES {
+        done(&mut ring, MachineId(0), Request::Grant { lease: lease << 8, seconds: LONG });
+    }
+    write(&mut ring, MachineId(0), filler);
+    ring.run_for(60 * SECOND);
+    ring.settle();
+    ring
+}
+
+fn done(ring: &mut Scenario, via: MachineId, request: Request) {
+    let reply = ring.lease_call(via, request.clone(), PROMISE);
+    assert!(matches!(reply, Reply::Done { .. }), "{request:?}: {reply:?}");
+}
+
+fn grant_with_key(ring: &mut Scenario, via: MachineId, lease: i64, seconds: u64, key: &str) {
+    done(ring, via, Request::Grant { lease, seconds });
+    done(ring, via, Request::Put { key: key.into(), value: String::new(), lease });
+}
+
+fn exists(ring: &mut Scenario, via: MachineId, key: &str) -> bool {
+    match ring.lease_call(via, Request::Scan(Span::new(key, &format!("{key}\0"))), PROMISE) {
+        Reply::Entries { entries, .. } => !entries.is_empty(),
+        other => panic!("a read of {key} gets {other:?}"),
+    }
+}
+
+/// The bytes of the id must be ASCII.
+fn row_of(lease: i64) -> String {
+    format!("\0\0lease/{}", String::from_utf8(lease.to_be_bytes().into()).unwrap())
+}
+
+/// Pauses a majority of the segment with the key `lost`, but of no segment with one of the keys `spared`.
+fn pause_majority(ring: &mut Scenario, lost: &str, spared: &[&str]) -> (Vec<MachineId>, MachineId) {
+    let topology = Topology::of(ring);
+    let members = topology.group_of(lost).machines();
+    let chosen = |mask: u32| Vec::from_iter((0..5).filter(|n| mask >> n & 1 == 1).map(|n| members[n]));
+    let spares = |paused: &Vec<MachineId>, key: &str| {
+        topology.group_of(key).machines().iter().filter(|member| paused.contains(member)).count() < 3
+    };
+    let mut majorities = (0..32u32).filter(|mask| mask.count_ones() == 3).map(chosen);
+    let paused = majorities.find(|paused| spared.iter().all(|key| spares(paused, key)));
+    let paused = paused.expect("the segments have different members");
+    paused.iter().for_each(|&id| ring.pause(id));
+    let via = ring.running().into_iter().find(|id| !paused.contains(id)).unwrap();
+    (paused, via)
+}
+
+#[test]
+fn a_lease_does_not_age_while_its_own_row_is_out_of_reach_but_others_do() {
+    const TTL: Duration = Duration::from_secs(10);
+    let (cut_off, healthy) = (60 << 8 | 1, 1);
+    let mut ring = divided_ring();
+    grant_with_key(&mut ring, MachineId(0), cut_off, TTL.as_secs(), "a-cut-off");
+    grant_with_key(&mut ring, MachineId(0), healthy, TTL.as_secs(), "a-healthy");
+    let spared =
+        ["\0\0attached/", &row_of(healthy), "\0\0receipt/", "\0\0renewal/", "a-cut-off", "a-healthy"];
+    let (paused, via) = pause_majority(&mut ring, &row_of(cut_off), &spared);
+
+    ring.run_for(2 * TTL);
+    assert!(!exists(&mut ring, via, "a-healthy"), "a lease whose rows can be reached has not ended");
+    paused.into_iter().for_each(|id| ring.resume(id));
+    ring.run_for(TTL - SECOND / 2);
+    assert!(exists(&mut ring, via, "a-cut-off"), "the outage has counted");
+    ring.run_for(TTL);
+    assert!(!exists(&mut ring, via, "a-cut-off"));
+}

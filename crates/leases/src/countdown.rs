@@ -43,6 +43,8 @@ impl Stopwatch {
 pub(crate) struct Countdown {
     pub renewal: Renewal,
     pub remaining: Duration,
+    /// How often this node has tried to end the lease.
+    pub tries: u32,
     /// How many of the coming scans count as following an outage.
     unwitnessed_scans: u8,
 }
@@ -68,6 +70,7 @@ impl Countdown {
     /// Notes that somebody is now trying to end the lease.
     pub fn retry_later(&mut self) {
         self.remaining = RETRY_AFTER;
+        self.tries = self.tries.saturating_add(1);
     }
 
     /// Whether enough time has passed to write it down. A countdown that starts from a checkpoint must still give the
@@ -94,7 +97,8 @@ impl Countdowns {
                 (Some(countdown), None) => countdown.after_outage(grace),
             };
             let unwitnessed_scans = unwitnessed_scans.saturating_sub(1);
-            self.0.insert(key, Countdown { renewal, remaining, unwitnessed_scans });
+            let tries = running.map_or(0, |countdown| countdown.tries);
+            self.0.insert(key, Countdown { renewal, remaining, tries, unwitnessed_scans });
         }
     }
 

@@ -3,8 +3,10 @@
 //! Nothing here does I/O or reads a clock. All of that goes through a [`Host`], which is the real node or the
 //! simulator.
 
+mod batch;
 mod call;
 mod countdown;
+mod due;
 mod ending;
 mod expiry;
 mod host;

@@ -37,7 +37,7 @@ fn grant_with_key(ring: &mut Scenario, via: MachineId, lease: i64, seconds: u64,
 }
 
 fn exists(ring: &mut Scenario, via: MachineId, key: &str) -> bool {
-    match ring.lease_call(via, Request::Scan(Span::new(key, &format!("{key}\0"))), PROMISE) {
+    match ring.lease_call(via, Request::Scan(Span::new(key, format!("{key}\0"))), PROMISE) {
         Reply::Entries { entries, .. } => !entries.is_empty(),
         other => panic!("a read of {key} gets {other:?}"),
     }
@@ -82,4 +82,26 @@ fn a_lease_does_not_age_while_its_own_row_is_out_of_reach_but_others_do() {
     assert!(exists(&mut ring, via, "a-cut-off"), "the outage has counted");
     ring.run_for(TTL);
     assert!(!exists(&mut ring, via, "a-cut-off"));
+}
+
+#[test]
+fn leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others() {
+    let mut ring = divided_ring();
+    let stuck = (1..=100).map(|lease| (lease, format!("m31/{lease}")));
+    for (lease, key) in stuck.clone() {
+        grant_with_key(&mut ring, MachineId(0), lease, 60, &key);
+    }
+    ring.run_for(30 * SECOND);
+    // The lease that is to end on time has its rows beside these.
+    let (lease, attachment) = (101, "\0\0attached/\0\0\0\0\0\0\0\x65");
+    let spared = [attachment, &row_of(lease), "\0\0receipt/", "\0\0renewal/", "a"];
+    let (paused, via) = pause_majority(&mut ring, "m31/50", &spared);
+
+    ring.run_for(60 * SECOND);
+    grant_with_key(&mut ring, via, lease, 3, "a");
+    ring.run_for(5 * SECOND);
+    assert!(!exists(&mut ring, via, "a"), "an unrelated lease has not ended");
+    paused.into_iter().for_each(|id| ring.resume(id));
+    ring.run_for(90 * SECOND);
+    assert!(!stuck.into_iter().any(|(_, key)| exists(&mut ring, via, &key)));
 }

@@ -1,0 +1,117 @@
+//! How a lease with many long keys is ended, on a ring that gets through only so many bytes a second.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use torc_leases::{Call, Error, Host};
+use torc_protocol::api::{
+    Answer, Effect, Entry, LeaseId, Operation, Outcome, Page, Read, Refusal, Transaction,
+};
+use torc_protocol::keys::{Key, Value};
+use torc_protocol::reserved::RENEWALS;
+use torc_protocol::time::{Instant, Timestamp};
+
+const LEASE: LeaseId = LeaseId(1);
+const BYTES_PER_MICROSECOND: usize = 8;
+const MAX_COMMIT_BYTES: usize = 24 << 20;
+
+/// Has only the rows of one closed lease.
+struct SlowRing(Mutex<State>);
+
+struct State {
+    rows: BTreeSet<Key>,
+    now: Instant,
+    commits: usize,
+}
+
+impl SlowRing {
+    fn with_keys(count: usize, length: usize) -> Self {
+        let closed = [RENEWALS, &[0; 8], &LEASE.0.to_be_bytes()].concat().into();
+        let attachments = (0..count).map(|number| LEASE.attachment(format!("{number:0length$}").as_bytes()));
+        let rows = attachments.chain([closed]).collect();
+        Self(Mutex::new(State { rows, now: Instant::default(), commits: 0 }))
+    }
+
+    /// Any call that finds the lease closed deletes its keys. Returns the number of commits.
+    fn end_lease(self) -> usize {
+        let find = || Call::new(&self, Duration::from_secs(10)).find(LEASE).now_or_never().unwrap();
+        assert!((0..20).any(|_| matches!(find(), Err(Error::NotFound { .. }))), "the lease never ends");
+        let state = self.0.into_inner().unwrap();
+        assert_eq!(state.rows.len(), 0);
+        state.commits
+    }
+}
+
+impl State {
+    fn read(&self, read: &Read) -> Page {
+        let (created, modified) = (Timestamp(1), Timestamp(1));
+        // This is a closed lease's time left, and means nothing in the other rows.
+        let value = Value::from_static(&[0, 0]);
+        let entry = |key: &Key| {
+            let (key, value) = (key.clone(), value.clone());
+            Entry { key, value, created, modified, generation: 1, lease: LeaseId::NONE }
+        };
+        let mut rows = self.rows.iter().filter(|key| read.range.contains(key));
+        let entries = rows.by_ref().take(read.limit.unwrap_or(usize::MAX)).map(entry).collect();
+        Page { entries, more: rows.next().is_some(), count: 0 }
+    }
+}
+
+impl Host for SlowRing {
+    async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
+        let mut state = self.0.lock().unwrap();
+        let (mut effects, mut doomed, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let weigh = |page: &Page| page.entries.iter().map(|entry| entry.key.len() + 23).sum::<usize>();
+        for operation in &transaction.then {
+            match operation {
+                Operation::Read(read) => {
+                    let page = state.read(read);
+                    bytes += weigh(&page);
+                    effects.push(Effect::Read(page));
+                }
+                Operation::Delete { range } => {
+                    let page = state.read(&Read::of(range.clone()));
+                    // A commit reads and writes both the row and the key that it stands for.
+                    bytes += 4 * weigh(&page);
+                    doomed.extend(page.entries);
+                }
+                _ => {}
+            }
+        }
+        let needed = Duration::from_micros((bytes / BYTES_PER_MICROSECOND) as u64);
+        state.now = state.now + needed.min(timeout);
+        if needed > timeout {
+            return Err(Refusal::Unavailable);
+        }
+        if !doomed.is_empty() && bytes > MAX_COMMIT_BYTES {
+            return Err(Refusal::TooLarge);
+        }
+        state.commits += usize::from(!doomed.is_empty());
+        doomed.iter().for_each(|entry| _ = state.rows.remove(&entry.key));
+        Ok(Answer { timestamp: Timestamp(2), outcome: Outcome { conditions_held: true, effects } })
+    }
+
+    fn now(&self) -> Instant {
+        self.0.lock().unwrap().now
+    }
+
+    async fn sleep(&self, _: Duration) {}
+
+    fn random(&self) -> u64 {
+        0
+    }
+}
+
+#[test]
+fn a_lease_with_thousands_of_long_keys_ends() {
+    assert!(SlowRing::with_keys(5000, 4000).end_lease() > 1);
+}
+
+#[test]
+fn the_keys_go_together_up_to_the_stated_limit() {
+    assert_eq!(SlowRing::with_keys(10_000, 500).end_lease(), 1);
+    assert_eq!(SlowRing::with_keys(1000, 4000).end_lease(), 1);
+    assert_eq!(SlowRing::with_keys(10_001, 10).end_lease(), 2);
+}

@@ -1,0 +1,14 @@
+# Leases that were stuck held up all others
+
+**How it showed.** One segment had no majority, and 100 leases with a key there ran out. A lease of 3 s in healthy segments was still
+there two minutes later.
+
+**The cause.** Each of the 100 was queued again every two seconds, and each attempt kept one of 32 places for ten seconds.
+
+**The fix.** A lease is queued once. First attempts, retries and large leases have separate lanes, and in each a newcomer goes
+first (`crates/leases/src/due.rs`).
+
+**The test** is `leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others`.
+
+**The cost.** A first attempt that takes more than two seconds is given up and repeated. A lease with more than 256 keys takes two
+more reads to end, and can wait up to 30 s if eight other such leases are stuck.

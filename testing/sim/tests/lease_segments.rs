@@ -12,10 +12,10 @@ use torc_sim::{Layout, MachineId, Scenario, Topology};
 const LEASES: i64 = 150;
 const LONG: u64 = 100_000;
 
-/// Has idle leases with even ids, and the keys from `a` to `z` in segments of their own.
-fn divided_ring() -> Scenario {
+/// The rows of its idle leases fill several segments, and so do the keys from `a` to `z`.
+fn divided_ring(seed: u64) -> Scenario {
     let tuning = Tuning { history: Tuning::default().history, ..small_and_forgetful() };
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(15, 5) }, tuning);
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(15, 5) }, tuning);
     ring.settle();
     for lease in 1..=LEASES {
         done(&mut ring, MachineId(0), Request::Grant { lease: lease << 8, seconds: LONG });
@@ -48,32 +48,43 @@ fn row_of(lease: i64) -> String {
     format!("\0\0lease/{}", String::from_utf8(lease.to_be_bytes().into()).unwrap())
 }
 
-/// Pauses a majority of the segment with the key `lost`, but of no segment with one of the keys `spared`.
-fn pause_majority(ring: &mut Scenario, lost: &str, spared: &[&str]) -> (Vec<MachineId>, MachineId) {
-    let topology = Topology::of(ring);
-    let members = topology.group_of(lost).machines();
-    let chosen = |mask: u32| Vec::from_iter((0..5).filter(|n| mask >> n & 1 == 1).map(|n| members[n]));
-    let spares = |paused: &Vec<MachineId>, key: &str| {
-        topology.group_of(key).machines().iter().filter(|member| paused.contains(member)).count() < 3
-    };
-    let mut majorities = (0..32u32).filter(|mask| mask.count_ones() == 3).map(chosen);
-    let paused = majorities.find(|paused| spared.iter().all(|key| spares(paused, key)));
-    let paused = paused.expect("the segments have different members");
-    paused.iter().for_each(|&id| ring.pause(id));
-    let via = ring.running().into_iter().find(|id| !paused.contains(id)).unwrap();
-    (paused, via)
+/// A ring in which, after `prepare`, a majority of the segment with the key `lost` is paused, but of no segment with one
+/// of the keys `spared`. Also gives the paused machines, and one that is not.
+fn ring_in_outage(
+    prepare: impl Fn(&mut Scenario),
+    lost: &str,
+    spared: &[&str],
+) -> (Scenario, Vec<MachineId>, MachineId) {
+    for seed in 1..=20 {
+        let mut ring = divided_ring(seed);
+        prepare(&mut ring);
+        let topology = Topology::of(&ring);
+        let members = topology.group_of(lost).machines();
+        let chosen = |mask: u32| Vec::from_iter((0..5).filter(|n| mask >> n & 1 == 1).map(|n| members[n]));
+        let spares = |paused: &Vec<MachineId>, key: &str| {
+            topology.group_of(key).machines().iter().filter(|member| paused.contains(member)).count() < 3
+        };
+        let mut majorities = (0..32u32).filter(|mask| mask.count_ones() == 3).map(chosen);
+        if let Some(paused) = majorities.find(|paused| spared.iter().all(|key| spares(paused, key))) {
+            paused.iter().for_each(|&id| ring.pause(id));
+            let via = ring.running().into_iter().find(|id| !paused.contains(id)).unwrap();
+            return (ring, paused, via);
+        }
+    }
+    panic!("in no ring do these segments have different members");
 }
 
 #[test]
 fn a_lease_does_not_age_while_its_own_row_is_out_of_reach_but_others_do() {
     const TTL: Duration = Duration::from_secs(10);
     let (cut_off, healthy) = (60 << 8 | 1, 1);
-    let mut ring = divided_ring();
-    grant_with_key(&mut ring, MachineId(0), cut_off, TTL.as_secs(), "a-cut-off");
-    grant_with_key(&mut ring, MachineId(0), healthy, TTL.as_secs(), "a-healthy");
+    let prepare = |ring: &mut Scenario| {
+        grant_with_key(ring, MachineId(0), cut_off, TTL.as_secs(), "a-cut-off");
+        grant_with_key(ring, MachineId(0), healthy, TTL.as_secs(), "a-healthy");
+    };
     let spared =
         ["\0\0attached/", &row_of(healthy), "\0\0receipt/", "\0\0renewal/", "a-cut-off", "a-healthy"];
-    let (paused, via) = pause_majority(&mut ring, &row_of(cut_off), &spared);
+    let (mut ring, paused, via) = ring_in_outage(prepare, &row_of(cut_off), &spared);
 
     ring.run_for(2 * TTL);
     assert!(!exists(&mut ring, via, "a-healthy"), "a lease whose rows can be reached has not ended");
@@ -86,16 +97,17 @@ fn a_lease_does_not_age_while_its_own_row_is_out_of_reach_but_others_do() {
 
 #[test]
 fn leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others() {
-    let mut ring = divided_ring();
     let stuck = (1..=100).map(|lease| (lease, format!("m31/{lease}")));
-    for (lease, key) in stuck.clone() {
-        grant_with_key(&mut ring, MachineId(0), lease, 60, &key);
-    }
-    ring.run_for(30 * SECOND);
+    let prepare = |ring: &mut Scenario| {
+        for (lease, key) in stuck.clone() {
+            grant_with_key(ring, MachineId(0), lease, 60, &key);
+        }
+        ring.run_for(30 * SECOND);
+    };
     // The lease that is to end on time has its rows beside these.
     let (lease, attachment) = (101, "\0\0attached/\0\0\0\0\0\0\0\x65");
     let spared = [attachment, &row_of(lease), "\0\0receipt/", "\0\0renewal/", "a"];
-    let (paused, via) = pause_majority(&mut ring, "m31/50", &spared);
+    let (mut ring, paused, via) = ring_in_outage(prepare, "m31/50", &spared);
 
     ring.run_for(60 * SECOND);
     grant_with_key(&mut ring, via, lease, 3, "a");

@@ -83,7 +83,7 @@ impl Server {
         let replica = self.replicas.get_mut(key).ok_or(Failed)?;
         replica.raise_cursor(io, resolved_ts);
         let range = replica.range.clone();
-        self.participant.discard(io, &mut self.replicas, &range, |intent| expired.contains(&intent.id));
+        self.participant.discard(io, &mut self.replicas, &range, expired);
         Ok(())
     }
 }

@@ -3,9 +3,9 @@
 use super::state_machine::Node;
 use crate::invariants::{Memory, check};
 use crate::io::Fact;
-use crate::replica::versions;
+use crate::replica::{Server, versions};
 use crate::types::{Key, NodeId, RingId, Timestamp, Tuning};
-use crate::wire::Packet;
+use crate::wire::{Intent, Packet};
 
 impl Node {
     /// Returns the facts since the last call, or the invariant that is broken. The first call
@@ -26,6 +26,15 @@ impl Node {
 
     pub fn anchors_of_open_txn_records(&self) -> Vec<Key> {
         self.server.manager.open_txn_records().map(|(_, txn_record)| txn_record.anchor.clone()).collect()
+    }
+
+    /// The transactions that have locks in the segments which this node serves, each as the two parts of its id.
+    pub fn locking_transactions(&self) -> Vec<(Timestamp, u64)> {
+        let Server { replicas, participant, .. } = &self.server;
+        let is_served = |intent: &&Intent| {
+            replicas.overlapping(&intent.part.scope).any(|replica| replica.is_serving(self.cx.io.me))
+        };
+        participant.intents.iter().filter(is_served).map(|intent| (intent.id.at, intent.id.nonce)).collect()
     }
 
     /// Whether the peer has vanished, as this node and another have both found.

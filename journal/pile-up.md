@@ -8,7 +8,7 @@ store for each bucket, and its callers limited only the rows that they took. So 
 buckets in one turn, and a learner asked for all its segments at once. It then timed out and began again. `Timeline::clear` and the reading of changes for
 a watch had the same walk.
 
-**The fix.** Every scan returns a cursor after 64 buckets. A page of changes then ends early, as a full one does. A turn takes at most 16 long
+**The fix.** Every scan returns a cursor after 64 buckets. A page of changes then ends early, as a full one does. A turn takes at most 8 long
 walks for peers, and as many for the node's own pulls, and the others wait for the next turn. A dropped segment's records are deleted by the
 garbage collector, as the last stage of its wipe.
 

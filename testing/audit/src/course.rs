@@ -36,7 +36,15 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Firewall) -> R
 
     let recorder = Arc::new(Recorder::new(ring.endpoints.clone(), seed, args.history_secs));
     let (torc, rng) = (Torc(binary), SmallRng::seed_from_u64(seed));
-    let mut stage = Stage { args, ring, firewall, torc: torc.clone(), recorder: recorder.clone(), rng };
+    let mut stage = Stage {
+        args,
+        ring,
+        firewall,
+        torc: torc.clone(),
+        recorder: recorder.clone(),
+        rng,
+        target: String::new(),
+    };
     let (mut followers, mut clients) = (JoinSet::new(), JoinSet::new());
     load::follow(&recorder, &mut followers).await?;
     load::start(&recorder, &mut clients);

@@ -1,10 +1,11 @@
 //! Faults that lose disks, or bring back old ones.
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use nix::sys::signal::Signal;
 use torc_drill::plumbing::Id;
 
 use super::Stage;
+use super::stage::POLL;
 
 impl Stage<'_> {
     pub async fn wipe(&mut self) -> Result<()> {
@@ -12,7 +13,9 @@ impl Stage<'_> {
         self.ring.kill(victims).await?;
         victims.iter().try_for_each(|id| self.ring.nodes[*id].wipe())?;
         self.wait(0..3000).await?;
-        self.ring.start(victims)
+        let _readers = self.pester(victims);
+        self.ring.start(victims)?;
+        self.wait(3000..4000).await
     }
 
     async fn copy_disks(&mut self, ids: &[Id]) -> Result<()> {
@@ -35,13 +38,14 @@ impl Stage<'_> {
         victims.iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
         self.firewall.heal()?;
         self.separate(&ids[..3], rest)?;
+        let _readers = self.pester(&ids[..3]);
         self.ring.start(victims)?;
         self.wait(4000..8000).await?;
         self.firewall.heal()
     }
 
     /// No group ever has more than two members away, or more than one old disk.
-    pub async fn former_group(&mut self) -> Result<()> {
+    pub async fn former_group(&mut self, is_cut_off: bool) -> Result<()> {
         let former = &self.lineup()[..5];
         self.copy_disks(&former[2..]).await?;
         for step in [&former[..2], &former[2..3], &former[3..4], &former[4..]] {
@@ -51,8 +55,14 @@ impl Stage<'_> {
         }
         former[2..].iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
         self.recorder.note("    the former group returns");
+        if is_cut_off {
+            self.separate(former, &self.ring.running())?;
+        }
+        let readers = self.pester(former);
         self.ring.start(former)?;
         self.wait(8000..9000).await?;
+        self.firewall.heal()?;
+        drop(readers);
         self.ring.await_whole().await?;
         for id in former {
             self.retire(*id).await?;
@@ -67,9 +77,14 @@ impl Stage<'_> {
         self.ring.start(survivors)?;
         self.wait(15_000..16_000).await?;
         let status = self.status_at(survivors).await;
-        if self.ensure_serving(&survivors[..1], super::stage::POLL * 15).await.is_err() {
-            let result = status.map_or(Ok(()), |said| Err(anyhow!("{said:.300}")));
-            self.recorder.demand(&[75], "torc status calls for a person while a range waits for one", result);
+        if self.ensure_serving(&survivors[..1], POLL * 15).await.is_err() {
+            let what = "torc status calls for a person while a range waits for one";
+            self.recorder.demand_that(
+                &[75],
+                what,
+                status.is_err(),
+                status.as_ref().map(|said| said.lines().next()),
+            );
         }
         let said = self.torc.run(&["recover", "--yes"], &self.endpoints(survivors)).await;
         self.recorder.demand(
@@ -85,6 +100,8 @@ impl Stage<'_> {
         let (victim, history) = (&self.lineup()[..1], self.args.history_secs * 1000);
         self.ring.kill(victim).await?;
         self.wait(history + 10_000..history + 15_000).await?;
-        self.ring.start(victim)
+        let _readers = self.pester(victim);
+        self.ring.start(victim)?;
+        self.wait(3000..4000).await
     }
 }

@@ -1,6 +1,7 @@
 //! The faults. Each begins on a whole ring, and takes no more disks than the promises allow.
 
 mod disks;
+mod folders;
 pub mod hindrance;
 mod network;
 mod pressure;
@@ -53,6 +54,18 @@ pub enum Fault {
     RollBack,
     /// A group is replaced one by one, and then comes back, mostly on old disks
     FormerGroup,
+    /// The same, but the former group is at first cut off from all other nodes
+    FormerGroupCutOff,
+    /// Three members of a group die for good, ten seconds apart, while copies are slow
+    Deaths,
+    /// A copy of a paused node's folder is started elsewhere, and the original wakes
+    Twin,
+    /// Bits flip in a node's files
+    Damage,
+    /// Two disks run full
+    FullDisk,
+    /// A node is started twice, on a folder of another format, and in plain text beyond loopback
+    Misuse,
     /// All nodes lose power, two never return, and an operator runs `torc recover`
     Recover,
     /// A node is away for longer than history is kept
@@ -89,7 +102,13 @@ impl Fault {
             Self::SlowLink => stage.slow_link().await,
             Self::Wipe => stage.wipe().await,
             Self::RollBack => stage.roll_back().await,
-            Self::FormerGroup => stage.former_group().await,
+            Self::FormerGroup => stage.former_group(false).await,
+            Self::FormerGroupCutOff => stage.former_group(true).await,
+            Self::Deaths => stage.deaths().await,
+            Self::Twin => stage.twin().await,
+            Self::Damage => stage.damage().await,
+            Self::FullDisk => stage.full_disk().await,
+            Self::Misuse => stage.misuse().await,
             Self::Recover => stage.recover().await,
             Self::LongAbsence => stage.long_absence().await,
             Self::SlowSyncs => stage.slow_syncs().await,
@@ -109,7 +128,11 @@ impl Fault {
             Self::RecoverInPartition => &[10],
             Self::Wipe | Self::SlowLink => &[9],
             Self::RollBack => &[9, 21],
-            Self::FormerGroup => &[9, 10],
+            Self::FormerGroup | Self::FormerGroupCutOff => &[9, 10],
+            Self::Deaths => &[8, 17],
+            Self::Twin => &[20],
+            Self::Damage => &[70],
+            Self::FullDisk => &[71],
             Self::Recover => &[16],
             Self::LongAbsence => &[8, 33],
             Self::Orphans | Self::ManyWatchers | Self::LargeValues => &[8, 24],

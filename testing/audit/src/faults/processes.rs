@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::Instant;
-use torc_drill::plumbing::{Id, retry};
+use torc_drill::plumbing::{Id, Overrides, retry};
 
+use super::folders::files_in;
 use super::stage::{POLL, SERVICE_GAP};
 use super::{Stage, hindrance};
-use crate::record::{Period, SECOND};
+use crate::load::LARGE;
+use crate::load::keys::MIB;
+use crate::record::{Op, Period, SECOND};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -42,6 +45,31 @@ impl Stage<'_> {
         let result = self.ensure_serving(rest, 4 * SERVICE_GAP).await;
         self.recorder.demand(&[14], "mere kills need no operator, with two nodes away", result);
         self.ring.start(absent)
+    }
+
+    /// Copies are so slow that none ends in between.
+    pub async fn deaths(&mut self) -> Result<()> {
+        let (key, mut client) = (format!("{LARGE}heavy"), self.recorder.client());
+        for _ in 0..4 {
+            client.insist(SERVICE_GAP, |recorder| Op::put(&key, recorder.value(4 * MIB))).await?;
+        }
+        self.ring.await_whole().await?;
+        let ids = self.lineup_at(&key);
+        let (victims, rest) = ids.split_at(3);
+        self.ring.set_overrides(&ids, Overrides { copy_mib_per_second: Some(1), ..Overrides::default() })?;
+        self.add_successors(victims)?;
+        for victim in victims {
+            self.ring.kill(&[*victim]).await?;
+            self.wait(10_000..10_001).await?;
+        }
+        let written =
+            self.client_at(rest).insist(SERVICE_GAP, |recorder| Op::put(&key, recorder.value(20))).await;
+        self.recorder.demand(
+            &[17],
+            "a group outlives three deaths that are ten seconds apart",
+            written.map(drop),
+        );
+        self.ring.set_overrides(rest, Overrides::default())
     }
 
     pub async fn pause(&mut self) -> Result<()> {
@@ -98,8 +126,7 @@ impl Stage<'_> {
             let result = self.ensure_serving(&others, SERVICE_GAP).await;
             self.recorder.demand(&[76], "the ring serves without a node that was safe to stop", result);
             // The promised second, and another because the exit is polled on a busy machine.
-            let result = if took.as_secs() < 2 { Ok(()) } else { Err(anyhow!("it took {took:?}")) };
-            self.recorder.demand(&[76], "SIGINT ends a node within a second", result);
+            self.recorder.demand_that(&[76], "SIGINT ends a node within a second", took.as_secs() < 2, took);
             self.ring.start(&[id])?;
             self.ring.await_whole().await?;
         }
@@ -114,12 +141,10 @@ impl Stage<'_> {
 
     pub async fn retire(&mut self, id: Id) -> Result<()> {
         self.ring.stop(id, Signal::SIGTERM).await?;
-        let node = &self.ring.nodes[id];
-        let files = std::fs::read_dir(&node.disk)?.flatten();
-        let left = files.filter(|file| file.metadata().is_ok_and(|it| it.is_dir() || it.len() > 1 << 16));
-        let left = Vec::from_iter(left.map(|file| file.file_name()));
-        let result = if left.is_empty() { Ok(()) } else { Err(anyhow!("{node} has left {left:?}")) };
-        self.recorder.demand(&[19], "a node that leaves hands everything over and wipes its data", result);
+        let left = files_in(&self.ring.nodes[id].disk)?;
+        let is_wiped =
+            left.iter().all(|(path, size)| *size < 4096 || path.to_string_lossy().contains("damaged-"));
+        self.recorder.demand_that(&[19], "a node that leaves wipes its data", is_wiped, left);
         Ok(())
     }
 

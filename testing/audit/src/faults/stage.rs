@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use torc_drill::plumbing::{Firewall, Id, Ring, retry};
 
@@ -32,6 +33,8 @@ pub struct Stage<'a> {
     pub torc: Torc,
     pub recorder: Arc<Recorder>,
     pub rng: SmallRng,
+    /// The key whose group the present fault aims at.
+    pub target: String,
 }
 
 impl Stage<'_> {
@@ -42,6 +45,7 @@ impl Stage<'_> {
     }
 
     pub fn lineup_at(&mut self, key: &str) -> Vec<Id> {
+        key.clone_into(&mut self.target);
         let (members, mut ids) = (self.ring.members_at(key.as_bytes()), self.ring.running());
         ids.shuffle(&mut self.rng);
         ids.sort_by_key(|id| !members.contains(id));
@@ -62,6 +66,15 @@ impl Stage<'_> {
 
     pub fn client_at(&self, ids: &[Id]) -> Client {
         self.recorder.client().only_at(self.endpoints(ids))
+    }
+
+    /// Reads the target through each of these nodes from the moment its port opens, until the result is dropped.
+    pub fn pester(&self, ids: &[Id]) -> JoinSet<()> {
+        let read = async |mut client: Client, span: Span| loop {
+            client.call_within(2 * POLL, Op::read(span.clone())).await;
+            client.rest(10..100).await;
+        };
+        ids.iter().map(|id| read(self.client_at(&[*id]), Span::key(&self.target))).collect()
     }
 
     pub fn separate(&self, one: &[Id], other: &[Id]) -> Result<()> {
@@ -131,12 +144,13 @@ impl Stage<'_> {
         if !recorder.demand(&[13, 18], "the ring becomes whole", mended) {
             let status = self.status_at(&ids).await.unwrap_or_else(|error| format!("{error:#}"));
             recorder.note(format_args!("torc status says: {status:.3000}"));
-            let is_honest = if status.starts_with("All is well") {
-                Err(anyhow::anyhow!("{status:.200}"))
-            } else {
-                Ok(())
-            };
-            recorder.demand(&[75], "torc status does not call a ring well that stays hurt", is_honest);
+            let is_honest = !status.starts_with("All is well");
+            recorder.demand_that(
+                &[75],
+                "torc status does not call a ring well that stays hurt",
+                is_honest,
+                status.lines().next(),
+            );
             return false;
         }
         let is_serving = recorder.demand(

@@ -70,8 +70,8 @@ impl Examiner<'_> {
             Op::Put { .. } => (whole(true), &[3, 34]),
             Op::Delete { previous, .. } => (whole(*previous), &[3, 34]),
             Op::Read(read) if read.revision != 0 => (read.clone(), &[7, 29, 30]),
-            Op::Read(read) if read.span.is_one_key() => (read.clone(), &[2, 3, 7]),
-            Op::Read(read) => (read.clone(), &[2, 3, 6, 7]),
+            Op::Read(read) if read.span.is_one_key() => (read.clone(), &[1, 2, 3, 7]),
+            Op::Read(read) => (read.clone(), &[1, 2, 3, 6, 7]),
         };
         let revision = if read.revision == 0 { view } else { read.revision };
         let mut rows = self.timeline.rows_at(&read.span, revision);

@@ -7,7 +7,7 @@ use crate::promises;
 use crate::record::{Micros, Promise};
 
 /// One defect often shows thousands of times.
-const SHOWN_OF_A_KIND: usize = 3;
+const SHOWN_OF_A_KIND: usize = 2;
 
 #[derive(Default)]
 pub struct Verdict {

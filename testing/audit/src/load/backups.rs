@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use torc_drill::plumbing::Node;
@@ -89,15 +89,8 @@ impl Vault {
         }
         fs::write(file, damaged)?;
         let (result, after) = (self.restore(file, &[]).await, self.scan(backed_up()).await?);
-        let check = || {
-            ensure!(
-                result.is_err() && after == before,
-                "byte {place} of {} was damaged: {result:?}",
-                whole.len()
-            );
-            Ok(())
-        };
-        self.recorder.demand(&[56], "a damaged backup is refused before anything is written", check());
+        let what = format!("a backup that is damaged at byte {place} is refused before anything is written");
+        self.recorder.demand_that(&[56], &what, result.is_err() && after == before, result);
 
         fs::write(file, whole)?;
         self.restore(file, &[]).await?;

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::anyhow;
-
 use super::keys::MIB;
 use super::{Client, FLOOD, Recorder};
 use crate::record::{Op, Span, Txn};
@@ -29,8 +27,8 @@ pub async fn try_all(mut client: Client) {
         let result = client.insist(PATIENCE, |recorder| request(recorder, within)).await;
         client.recorder.demand(&[36], &format!("a request of {within:?} works"), result.map(drop));
         let outcome = client.call_within(PATIENCE, request(&client.recorder, beyond)).await;
-        let result = if outcome.says("InvalidArgument") { Ok(()) } else { Err(anyhow!("{outcome:?}")) };
-        client.recorder.demand(&[36], &format!("a request of {beyond:?} is refused"), result);
+        let what = format!("a request of {beyond:?} is refused");
+        client.recorder.demand_that(&[36], &what, outcome.says("InvalidArgument"), outcome);
     }
     _ = client.insist(PATIENCE, |_| Op::Delete { span: Span::prefix(&prefix), previous: false }).await;
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
 use rand::RngExt;
 
 use super::Client;
@@ -102,11 +101,8 @@ pub async fn cancel(mut client: Client) {
         client.call_within(Duration::from_secs(2), lock(waiter)).await;
         client.rest(3000..3001).await;
         if let Some(queue) = client.call(Op::read(Span::prefix(&format!("{name}/")))).await {
-            let check = || {
-                ensure!(queue.rows().all(|row| row.lease != waiter), "three seconds later it is {queue:?}");
-                Ok(())
-            };
-            client.recorder.demand(&[49], "a cancelled call leaves the queue", check());
+            let has_left = queue.rows().all(|row| row.lease != waiter);
+            client.recorder.demand_that(&[49], "a cancelled call leaves the queue", has_left, queue);
         }
     }
 }

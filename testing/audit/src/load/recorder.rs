@@ -1,10 +1,10 @@
 //! The record of a run in progress, and its clock.
 
-use std::fmt::Display;
+use std::fmt::{Debug, Display};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use torc_drill::plumbing::Endpoints;
@@ -50,6 +50,11 @@ impl Recorder {
 
     pub fn note(&self, what: impl Display) {
         println!("{:9.3} s  {what}", self.now() as f64 / 1e6);
+    }
+
+    /// Like [`demand`](Self::demand), with what was found instead in case it does not hold.
+    pub fn demand_that(&self, promises: &[Promise], what: &str, holds: bool, found: impl Debug) -> bool {
+        self.demand(promises, what, if holds { Ok(()) } else { Err(anyhow!("{found:?}")) })
     }
 
     /// Records whether something that had to happen did, and returns that.

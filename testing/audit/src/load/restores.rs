@@ -78,11 +78,12 @@ async fn compare(
 ) -> Result<()> {
     let (_, rows) = ring.scan(PATIENCE, Span::prefix(prefix), 0).await?;
     let found: Contents = rows.into_iter().map(|row| (row.key, row.value)).collect();
-    let check = || {
-        let wrong = due.keys().chain(found.keys()).find(|key| due.get(*key) != found.get(*key));
-        ensure!(wrong.is_none(), "{wrong:?} is {:?}", wrong.and_then(|key| found.get(key)));
-        Ok(())
-    };
-    ensure!(vault.recorder.demand(promises, what, check()));
+    let wrong = due.keys().chain(found.keys()).find(|key| due.get(*key) != found.get(*key));
+    ensure!(vault.recorder.demand_that(
+        promises,
+        what,
+        wrong.is_none(),
+        wrong.map(|key| (key, found.get(key)))
+    ));
     Ok(())
 }

@@ -53,7 +53,9 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Firewall) -> R
     // Backups come later, because the revisions that they hold are exempt from compaction.
     load::start_copying(&recorder, &torc, folder, &mut clients).await?;
 
-    strike(&mut stage).await;
+    if stage.settle(Ok(())).await {
+        strike(&mut stage).await;
+    }
     clients.shutdown().await;
     stage.take_census().await;
     followers.shutdown().await;

@@ -136,6 +136,7 @@ fn honest() -> Record {
         watches: vec![watch.clone(), watch],
         restores: vec![Restore {
             asked: Some(at(10)),
+            until: Some(at(11)),
             ended: at(12),
             span: everything(),
             revision: 105,
@@ -352,6 +353,7 @@ fn a_wrong_restore_is_caught() {
     assert_breaks(55, |record| {
         record.restores[0] = Restore { asked: None, revision: 40, ..record.restores[0].clone() }
     });
+    assert_breaks(82, |record| record.restores[0].until = Some(at(9)));
     assert_breaks(58, |record| record.restores[0].rows.push(row("e", "7", 1, 1, 1)));
 }
 

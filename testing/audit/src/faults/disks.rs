@@ -1,6 +1,7 @@
 //! Faults that lose disks, or bring back old ones.
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use nix::sys::signal::Signal;
 use torc_drill::plumbing::Id;
 
@@ -18,13 +19,11 @@ impl Stage<'_> {
         self.wait(3000..4000).await
     }
 
-    async fn copy_disks(&mut self, ids: &[Id]) -> Result<()> {
-        for &id in ids {
-            self.hold_still(&[id]).await?;
-            self.ring.nodes[id].back_up().await?;
-            self.ring.signal(&[id], Signal::SIGCONT)?;
-        }
-        self.ring.await_whole().await
+    /// All the copies are of one moment.
+    async fn copy_disks(&self, ids: &[Id]) -> Result<()> {
+        self.hold_still(ids).await?;
+        try_join_all(ids.iter().map(|id| self.ring.nodes[*id].back_up())).await?;
+        self.ring.signal(ids, Signal::SIGCONT)
     }
 
     /// The three are a majority of a group, and none of them has its latest writes.
@@ -32,6 +31,7 @@ impl Stage<'_> {
         let ids = self.lineup();
         let (victims, laggard, rest) = (&ids[..2], &ids[2..3], &ids[3..]);
         self.copy_disks(victims).await?;
+        self.ring.await_whole().await?;
         self.separate(laggard, &[victims, rest].concat())?;
         self.wait(300..1500).await?;
         self.ring.kill(victims).await?;
@@ -46,7 +46,10 @@ impl Stage<'_> {
 
     /// No group ever has more than two members away, or more than one old disk.
     pub async fn former_group(&mut self, is_cut_off: bool) -> Result<()> {
+        self.ring.await_whole().await?;
         let former = &self.lineup()[..5];
+        // The first two must hear of no later view than the one in the copies.
+        self.hold_still(former).await?;
         self.copy_disks(&former[2..]).await?;
         for step in [&former[..2], &former[2..3], &former[3..4], &former[4..]] {
             self.ring.kill(step).await?;
@@ -84,6 +87,15 @@ impl Stage<'_> {
                 what,
                 status.is_err(),
                 status.as_ref().map(|said| said.lines().next()),
+            );
+        }
+        if status.is_err() {
+            let said = self.torc.run(&["recover"], &self.endpoints(survivors)).await;
+            self.recorder.demand_that(
+                &[87],
+                "torc recover does not go ahead unconfirmed",
+                said.is_err(),
+                said,
             );
         }
         let said = self.torc.run(&["recover", "--yes"], &self.endpoints(survivors)).await;

@@ -137,9 +137,11 @@ impl Stage<'_> {
         };
         let has_failed = mended.as_ref().is_err_and(|error| format!("{error:#}").contains("by itself"));
         if has_failed {
-            return recorder.demand(&[23], "no node ends or outgrows its memory", mended);
+            let has_grown = mended.as_ref().is_err_and(|error| error.to_string().contains("grown"));
+            let promises: &[_] = if has_grown { &[23, 85] } else { &[23] };
+            return recorder.demand(promises, "no node ends or outgrows its memory", mended);
         }
-        recorder.demand(&[23], "no node ends or outgrows its memory", Ok(()));
+        recorder.demand(&[23, 85], "no node ends or outgrows its memory", Ok(()));
         let (ids, patience) = (self.ring.running(), self.args.patience);
         if !recorder.demand(&[13, 18], "the ring becomes whole", mended) {
             let status = self.status_at(&ids).await.unwrap_or_else(|error| format!("{error:#}"));

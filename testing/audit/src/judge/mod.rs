@@ -37,7 +37,7 @@ pub fn judge(record: &Record) -> Verdict {
     let lives = leases::check(record, &timeline, &mut verdict);
     locks::check(record, &lives, &timeline, &mut verdict);
     named::check(record, &mut verdict);
-    restores::check(record, &timeline, &mut verdict);
+    restores::check(record, &runs, &timeline, &mut verdict);
     for demand in &record.demands {
         verdict.check(&demand.promises, demand.at, demand.failure.is_none(), || {
             format!("{}: {}", demand.what, demand.failure.as_deref().unwrap_or_default())

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use super::Verdict;
+use super::runs::Run;
 use super::timeline::Timeline;
 use crate::record::{Record, Span};
 
-pub fn check(record: &Record, timeline: &Timeline, verdict: &mut Verdict) {
+pub fn check(record: &Record, runs: &[Run], timeline: &Timeline, verdict: &mut Verdict) {
     for restore in &record.restores {
         let (promise, revision) = (if restore.asked.is_some() { 53 } else { 55 }, restore.revision);
         let rows = timeline.rows_at(&restore.span, revision);
@@ -28,6 +29,15 @@ pub fn check(record: &Record, timeline: &Timeline, verdict: &mut Verdict) {
         for row in leased {
             verdict.check(&[58], restore.ended, !restored.contains(&(&row.key, &row.value)), || {
                 format!("the restore of revision {revision} has {row:?}")
+            });
+        }
+        if let Some(until) = restore.until {
+            let late = timeline
+                .last_writers(&restore.span, revision)
+                .map(|writer| &runs[writer])
+                .find(|run| run.began > until);
+            verdict.check(&[82], restore.ended, late.is_none(), || {
+                format!("the restore until {until} µs has {:?}", late.map(|run| run.call))
             });
         }
         if let Some(asked) = restore.asked {

@@ -92,6 +92,11 @@ impl Timeline {
         last.filter_map(|(_, change)| change.row.as_ref()).collect()
     }
 
+    /// The runs that made each key what it is at this revision.
+    pub fn last_writers(&self, span: &Span, revision: Revision) -> impl Iterator<Item = usize> {
+        self.within(span).filter_map(move |(_, changes)| changes.range(..=revision).next_back()?.1.writer)
+    }
+
     /// A change of these keys above `revision` that a client knew of before `time`.
     pub fn known_above(&self, span: &Span, revision: Revision, time: Micros) -> Option<(&String, Revision)> {
         self.within(span).find_map(|(key, changes)| {

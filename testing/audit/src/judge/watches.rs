@@ -76,10 +76,10 @@ fn check_changes(watch: &Watch, label: &str, timeline: &Timeline, verdict: &mut 
 fn check_beginning(watch: &Watch, label: &str, runs: &[Run], timeline: &Timeline, verdict: &mut Verdict) {
     let Some((created, revision)) = watch.created.filter(|_| watch.start == 0) else { return };
     let early = timeline.known_above(&watch.span, revision, watch.asked);
-    let last_writers = timeline
-        .within(&watch.span)
-        .filter_map(|(_, changes)| changes.range(..=revision).next_back()?.1.writer);
-    let late = last_writers.map(|writer| &runs[writer]).find(|run| run.began > created);
+    let late = timeline
+        .last_writers(&watch.span, revision)
+        .map(|writer| &runs[writer])
+        .find(|run| run.began > created);
     verdict.check(&[41], created, early.is_none(), || {
         format!("{label} began at {revision}, before the change {early:?}, which was known by then")
     });

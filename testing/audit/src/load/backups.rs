@@ -3,13 +3,13 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use tokio::sync::Mutex;
 use torc_drill::plumbing::Node;
 
 use super::{CELLS, Client, LISTING, Recorder, Torc};
@@ -24,6 +24,8 @@ pub struct Vault {
     pub recorder: Arc<Recorder>,
     pub torc: Torc,
     pub folder: PathBuf,
+    /// Held from the start of a restore until its result has been read.
+    pub turn: Mutex<()>,
     nodes: Vec<Node>,
 }
 
@@ -34,7 +36,13 @@ impl Vault {
         let founder = nodes[0].peer;
         nodes[0].start(&torc.0, &["--found".into(), "--replicas=3".into()])?;
         nodes[1..].iter_mut().try_for_each(|node| node.start(&torc.0, &[format!("--join={founder}")]))?;
-        let vault = Self { recorder: recorder.clone(), torc: torc.clone(), folder: folder.to_owned(), nodes };
+        let vault = Self {
+            recorder: recorder.clone(),
+            torc: torc.clone(),
+            folder: folder.to_owned(),
+            turn: Mutex::new(()),
+            nodes,
+        };
         vault.scan(Span::prefix(CELLS)).await.context("the second ring does not serve")?;
         Ok(vault)
     }
@@ -57,15 +65,20 @@ impl Vault {
         Ok(self.private_client().only_at(self.endpoints()).scan(PATIENCE, span, 0).await?.1)
     }
 
-    async fn restore(&self, source: &str, options: &[&str]) -> Result<String> {
+    pub async fn restore(&self, source: &str, options: &[&str]) -> Result<String> {
         self.torc
             .run(&[&["restore", source, "--overwrite", "--yes"], options].concat(), &self.endpoints())
             .await
     }
 
-    async fn record(&self, asked: Option<Micros>, revision: Revision) -> Result<()> {
+    pub async fn record(
+        &self,
+        asked: Option<Micros>,
+        until: Option<Micros>,
+        revision: Revision,
+    ) -> Result<()> {
         let rows = self.scan(backed_up()).await?;
-        let restore = Restore { asked, ended: self.recorder.now(), span: backed_up(), revision, rows };
+        let restore = Restore { asked, until, ended: self.recorder.now(), span: backed_up(), revision, rows };
         self.recorder.record().restores.push(restore);
         Ok(())
     }
@@ -77,8 +90,7 @@ impl Vault {
         _ = fs::remove_file(file);
         let words = ["backup", file, "--start", &start, "--end", &end];
         let Ok(said) = self.torc.run(&words, &self.ring_endpoints()).await else { return Ok(()) };
-        let revision =
-            said.split_once("as of revision ").and_then(|(_, rest)| rest.split('.').next()?.parse().ok());
+        let revision = last_revision_in(&said);
 
         let (whole, before) = (fs::read(file)?, self.scan(backed_up()).await?);
         let (mut damaged, place) = (whole.clone(), client.rng.random_range(0..whole.len()));
@@ -94,52 +106,26 @@ impl Vault {
 
         fs::write(file, whole)?;
         self.restore(file, &[]).await?;
-        self.record(Some(asked), revision.with_context(|| format!("it names no revision: {said}"))?).await
-    }
-
-    /// Chooses a moment after the last full backup, since a gap may lie before that.
-    async fn restore_a_moment(&self, client: &mut Client, series: &str) -> Result<()> {
-        let names = Vec::from_iter(
-            fs::read_dir(series)?.flatten().filter_map(|it| it.file_name().into_string().ok()),
-        );
-        let stretch = |name: &String| {
-            let (after, until) = name.strip_prefix("changes-")?.strip_suffix(".torc")?.split_once('-')?;
-            Some((after.parse::<Revision>().ok()?, until.parse::<Revision>().ok()?))
-        };
-        let full =
-            |name: &String| name.strip_prefix("full-")?.strip_suffix(".torc")?.parse::<Revision>().ok();
-        let Some(first) = names.iter().filter_map(full).max() else { return Ok(()) };
-        let Some(last) = names.iter().filter_map(stretch).map(|it| it.1).max().filter(|it| *it > first)
-        else {
-            return Ok(());
-        };
-        let revision = client.rng.random_range(first..=last);
-        self.restore(series, &["--until-revision", &revision.to_string()]).await?;
-        self.record(None, revision).await
+        self.record(Some(asked), None, revision.with_context(|| format!("it names no revision: {said}"))?)
+            .await
     }
 }
 
-fn backed_up() -> Span {
+/// The last one that a command has printed.
+pub fn last_revision_in(said: &str) -> Option<Revision> {
+    let number = |text: &str| text.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok();
+    said.split("revision ").skip(1).filter_map(number).last()
+}
+
+pub fn backed_up() -> Span {
     Span::new(CELLS, Span::prefix(LISTING).end)
 }
 
-/// The following backup is killed and started again in each round.
 pub async fn back_up(vault: Arc<Vault>) {
-    let (mut client, Span { start, end }) = (vault.private_client(), backed_up());
-    let series = vault.folder.join("series").display().to_string();
-    let follow = ["backup", &series, "--follow", "--save-every=2s", "--start", &start, "--end", &end];
+    let mut client = vault.private_client();
     loop {
-        let mut command = vault.torc.command(&follow, &vault.ring_endpoints());
-        let follower = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn();
-        client.rest(3000..8000).await;
+        client.rest(5000..15_000).await;
+        let _turn = vault.turn.lock().await;
         vault.recorder.demand(&[53], "a backup can be restored", vault.take_full_backup(&mut client).await);
-        client.rest(3000..8000).await;
-        if let Ok(mut follower) = follower {
-            _ = follower.kill().await;
-        }
-        if Path::new(&series).exists() {
-            let result = vault.restore_a_moment(&mut client, &series).await;
-            vault.recorder.demand(&[55], "a following backup can be restored", result);
-        }
     }
 }

@@ -155,6 +155,26 @@ pub async fn read_the_past(mut client: Client) {
     }
 }
 
+/// Reads a revision that nothing may hold any more. It allows four minutes for outages, which do not count as history.
+pub async fn read_the_distant_past(mut client: Client) {
+    let history = client.recorder.record().history_secs * SECOND;
+    loop {
+        client.rest(10_000..20_000).await;
+        let time = client.recorder.now().checked_sub(history + (5 + 4) * 60 * SECOND);
+        let Some(revision) = time.and_then(|time| client.revision_at(time)) else { continue };
+        let read = Read { span: Span::prefix(CELLS), revision, count_only: true, ..Read::default() };
+        let outcome = client.call_within(DEADLINE, Op::Read(read)).await;
+        if outcome.reply().is_some() || outcome.says("compacted") {
+            client.recorder.demand_that(
+                &[83],
+                "holds end, and history expires",
+                outcome.reply().is_none(),
+                revision,
+            );
+        }
+    }
+}
+
 pub async fn compact(mut client: Client) {
     client.rest(8000..9000).await;
     if let Some(revision) = client.revision_at(3 * SECOND) {

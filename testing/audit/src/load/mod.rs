@@ -10,6 +10,7 @@ mod locks;
 mod named;
 mod recorder;
 mod restores;
+mod series;
 pub mod watchers;
 mod wire;
 
@@ -60,6 +61,7 @@ pub fn start(recorder: &Arc<Recorder>, tasks: &mut JoinSet<()>) {
         tasks.spawn(locks::contend(recorder.client(), number % 2));
     }
     tasks.spawn(keys::read_the_past(recorder.client()));
+    tasks.spawn(keys::read_the_distant_past(recorder.client()));
     tasks.spawn(keys::write_large_values(recorder.client()));
 }
 
@@ -81,6 +83,7 @@ pub async fn start_copying(
 ) -> Result<()> {
     let vault = Arc::new(backups::Vault::start(recorder, torc, folder).await?);
     tasks.spawn(backups::back_up(vault.clone()));
+    tasks.spawn(series::follow(vault.clone()));
     tasks.spawn(restores::restore_and_delete(vault));
     Ok(())
 }

@@ -54,6 +54,8 @@ pub struct Episode {
 pub struct Restore {
     /// When the backup was asked for. A moment that was chosen from a following backup has no such time.
     pub asked: Option<Micros>,
+    /// The time that was given with `--until`.
+    pub until: Option<Micros>,
     pub ended: Micros,
     pub span: Span,
     pub revision: Revision,

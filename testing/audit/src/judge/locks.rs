@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Verdict;
 use super::leases::Life;
 use super::timeline::Timeline;
-use crate::record::{Call, Lease, Micros, Record, Request, Revision, Row, Span};
+use crate::record::{Call, Lease, Micros, Record, Request, Revision, Row, Span, Way};
 
 /// From the answer that gave a client the lock, for as long as it may rely on that.
 struct Tenure<'a> {
@@ -61,7 +61,9 @@ pub fn check(record: &Record, lives: &BTreeMap<Lease, Life>, timeline: &Timeline
         tenures.sort_by_key(|tenure| tenure.call.ended);
         for [earlier, later] in tenures.array_windows() {
             let is_alone = earlier.lease == later.lease || earlier.until <= later.call.ended;
-            verdict.check(&[48], later.call.ended, is_alone, || {
+            let is_library = |it: &Tenure| matches!(it.call.request, Request::Lock { way: Way::Library, .. });
+let promises: &[_] = if is_library(earlier) || is_library(later) { &[48, 80] } else { &[48] };
+verdict.check(promises, later.call.ended, is_alone, || {
                 format!(
                     "{} held the lock until {} µs, and so did {}",
                     earlier.call, earlier.until, later.call

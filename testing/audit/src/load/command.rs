@@ -18,8 +18,8 @@ impl Torc {
     /// The kernel ends the command even if the audit is killed.
     pub fn command(&self, words: &[&str], nodes: &[SocketAddr]) -> Command {
         let mut command = Command::new("setpriv");
-        command
-            .args(["--pdeathsig", "KILL"])
+        command.env("RUST_BACKTRACE", "0");
+command.args(["--pdeathsig", "KILL"])
             .arg(&self.0)
             .args(words)
             .kill_on_drop(true)

@@ -1,6 +1,7 @@
 //! The clients. Each kind has a prefix of its own, and all write to one record.
 
 mod backups;
+mod certificates;
 mod client;
 mod command;
 pub mod keys;
@@ -83,7 +84,8 @@ pub async fn start_copying(
 ) -> Result<()> {
     let vault = Arc::new(backups::Vault::start(recorder, torc, folder).await?);
     tasks.spawn(backups::back_up(vault.clone()));
-    tasks.spawn(series::follow(vault.clone()));
+    tasks.spawn(certificates::try_all(vault.clone()));
+tasks.spawn(series::follow(vault.clone()));
     tasks.spawn(restores::restore_and_delete(vault));
     Ok(())
 }

@@ -59,8 +59,8 @@ impl Recorder {
 
     /// Records whether something that had to happen did, and returns that.
     pub fn demand(&self, promises: &[Promise], what: &str, result: Result<()>) -> bool {
-        let failure = result.err().map(|error| format!("{error:#}"));
-        failure.iter().for_each(|failure| self.note(format_args!("NOT MET: {what}: {failure}")));
+        let failure = result.err().map(|error| format!("{error:#}").replace('\n', " "));
+        failure.iter().for_each(|failure| self.note(format_args!("NOT MET: {what}: {failure:.300}")));
         let is_met = failure.is_none();
         let demand = Demand { promises: promises.to_vec(), at: self.now(), what: what.to_owned(), failure };
         self.record().demands.push(demand);

@@ -51,7 +51,7 @@ async fn round(vault: &Vault, ring: &mut Client, prefix: &str) -> Result<()> {
 }
 
 /// Gives the second ring a random choice of keys under the prefix.
-async fn fill(vault: &Vault, prefix: &str) -> Result<Contents> {
+pub async fn fill(vault: &Vault, prefix: &str) -> Result<Contents> {
     let mut client = vault.private_client().only_at(vault.endpoints());
     let keys = (0..300).filter(|_| client.rng.random()).map(|number| format!("{prefix}{number:03}"));
     let contents: Contents = keys.map(|key| (key, vault.recorder.value(100))).collect();

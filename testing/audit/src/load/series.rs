@@ -61,8 +61,7 @@ async fn restore_moments(vault: &Vault, client: &mut Client, series: &str) -> Re
         vault.recorder.demand_that(
             &[82],
             "a restore that needs a missing file is refused",
-            is_refused,
-            (said, latest),
+            is_refused, (said.ok(), latest.ok()),
         );
     }
     Ok(())

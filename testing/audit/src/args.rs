@@ -28,6 +28,9 @@ pub struct Args {
     /// The share of probes on which a node declares a live peer dead
     #[arg(long, value_name = "SHARE", default_value_t = 0.005)]
     pub suspect_rate: f64,
+    /// Every sync takes this much longer during every fault
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub sync_ms: u32,
     /// How long the nodes keep old revisions
     #[arg(long, value_name = "N", default_value_t = 45)]
     pub history_secs: u64,

@@ -6,7 +6,6 @@ use nix::sys::signal::Signal;
 use torc_drill::plumbing::Id;
 
 use super::Stage;
-use super::stage::POLL;
 
 impl Stage<'_> {
     pub async fn wipe(&mut self) -> Result<()> {
@@ -79,17 +78,7 @@ impl Stage<'_> {
         self.ring.cut_power(&ids).await?;
         self.ring.start(survivors)?;
         self.wait(15_000..16_000).await?;
-        let status = self.status_at(survivors).await;
-        if self.ensure_serving(&survivors[..1], POLL * 15).await.is_err() {
-            let what = "torc status calls for a person while a range waits for one";
-            self.recorder.demand_that(
-                &[75],
-                what,
-                status.is_err(),
-                status.as_ref().map(|said| said.lines().next()),
-            );
-        }
-        if status.is_err() {
+        if self.demand_honest_status(survivors).await {
             let said = self.torc.run(&["recover"], &self.endpoints(survivors)).await;
             self.recorder.demand_that(
                 &[87],

@@ -22,6 +22,8 @@ pub enum Fault {
     Kill,
     /// Two nodes stay down while the others are killed again and again
     KillRest,
+    /// Three members of a group are down for 20 seconds
+    LostMajority,
     /// Some nodes are paused
     Pause,
     /// All nodes are paused for longer than a lease
@@ -80,13 +82,17 @@ pub enum Fault {
     LargeValues,
     /// Hundreds of watches of different ranges get one large transaction
     ManyWatchers,
+    /// A lease with thousands of keys ends while a node dies
+    LargeLease,
 }
 
 impl Fault {
     pub async fn strike(self, stage: &mut Stage<'_>) -> Result<()> {
+        stage.set_syncs(&stage.ring.running(), stage.args.sync_ms)?;
         match self {
             Self::Kill => stage.kill().await,
             Self::KillRest => stage.kill_rest().await,
+            Self::LostMajority => stage.lost_majority().await,
             Self::Pause => stage.pause().await,
             Self::Freeze => stage.freeze().await,
             Self::Stalls => stage.stalls().await,
@@ -116,6 +122,7 @@ impl Fault {
             Self::OrphansInBlackout => stage.orphans_in_blackout().await,
             Self::LargeValues => stage.large_values().await,
             Self::ManyWatchers => stage.many_watchers().await,
+            Self::LargeLease => stage.large_lease().await,
         }
     }
 

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use rand::RngExt;
 use tokio::task::JoinSet;
-use torc_drill::plumbing::Id;
+use torc_drill::plumbing::{Id, retry};
 
-use super::stage::SERVICE_GAP;
+use super::stage::{POLL, SERVICE_GAP};
 use super::{Stage, hindrance};
 use crate::load::keys::MIB;
 use crate::load::watchers::watch_for;
 use crate::load::{Client, FLOOD, LARGE, Recorder};
-use crate::record::{Op, Span, Txn, Watch};
+use crate::record::{Op, Reply, Request, Span, Txn, Watch};
 
 const RESOLUTION: Duration = Duration::from_secs(10);
 /// The keys of a flood lie in this many slices, of which each transaction takes three.
@@ -102,10 +102,18 @@ impl Stage<'_> {
         let began = tokio::time::Instant::now();
         let slices = || (0..SLICES).map(|slice| Span::prefix(&format!("{prefix}{slice:02}/")));
         let insist = async |op: Op, patience| self.client_at(through).insist(patience, |_| op.clone()).await;
-        let read = try_join_all(slices().map(|span| insist(Op::read(span), RESOLUTION))).await;
-        let keys = read.as_ref().map(|replies| replies.iter().flat_map(|it| it.rows()).count()).ok();
-        self.recorder.note(format_args!("    {keys:?} keys were read after {:.1?}", began.elapsed()));
-        self.recorder.demand(&[5], "a dead coordinator's keys can be read within 10 s", read.map(drop));
+        let read = try_join_all(slices().map(|span| insist(Op::read(span), 4 * SERVICE_GAP))).await;
+        let (took, keys) =
+            (began.elapsed(), read.map(|replies| replies.iter().flat_map(Reply::rows).count()));
+        self.recorder
+            .note(format_args!("    {} keys were read after {took:.1?}", keys.as_ref().unwrap_or(&0)));
+        let is_in_time = keys.is_ok() && took <= RESOLUTION;
+        self.recorder.demand_that(
+            &[5],
+            "a dead coordinator's keys can be read within 10 s",
+            is_in_time,
+            took,
+        );
         let deletes = slices().map(|span| insist(Op::Delete { span, previous: false }, 4 * SERVICE_GAP));
         self.recorder.demand(
             &[5],
@@ -121,6 +129,31 @@ impl Stage<'_> {
         let mut writers = JoinSet::new();
         writers.spawn(overwrite(self.recorder.client(), key));
         self.wait(6000..10_000).await?;
+        self.ring.start(victim)
+    }
+
+    pub async fn large_lease(&mut self) -> Result<()> {
+        let mut client = self.recorder.client();
+        let Some(lease) = client.grant(12).await else { return Ok(()) };
+        for _ in 0..5 {
+            let put = |_| {
+                let key = format!("{FLOOD}leased/{}", self.recorder.serial());
+                Op::Put { key, value: self.recorder.value(12), lease, previous: false }
+            };
+            client.call(Txn::of((0..1000).map(put))).await;
+        }
+        let victim = &self.lineup_at(&format!("{FLOOD}leased/"))[..1];
+        self.wait(6000..12_000).await?;
+        self.ring.kill(victim).await?;
+        let ended = retry(4 * SERVICE_GAP, POLL, async || {
+            ensure!(
+                client.call(Request::Inspect(lease)).await.is_some_and(|it| !it.succeeded),
+                "it is still there"
+            );
+            Ok(())
+        });
+        self.recorder.demand(&[45, 47], "a lease with thousands of keys ends", ended.await);
+        client.call(Op::read(Span::prefix(&format!("{FLOOD}leased/")))).await;
         self.ring.start(victim)
     }
 

@@ -47,6 +47,16 @@ impl Stage<'_> {
         self.ring.start(absent)
     }
 
+    pub async fn lost_majority(&mut self) -> Result<()> {
+        self.ring.await_whole().await?;
+        let ids = self.lineup();
+        let (victims, rest) = ids.split_at(3);
+        self.ring.kill(victims).await?;
+        self.wait(18_000..20_000).await?;
+        self.demand_honest_status(rest).await;
+        self.ring.start(victims)
+    }
+
     /// Copies are so slow that none ends in between.
     pub async fn deaths(&mut self) -> Result<()> {
         let (key, mut client) = (format!("{LARGE}heavy"), self.recorder.client());

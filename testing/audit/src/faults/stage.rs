@@ -128,6 +128,17 @@ impl Stage<'_> {
         self.torc.run(&["status"], &self.endpoints(ids)).await
     }
 
+    /// If the target cannot be read, long after its nodes have gone, a person is needed. Returns whether the status says so.
+    pub async fn demand_honest_status(&self, ids: &[Id]) -> bool {
+        let status = self.status_at(ids).await;
+        let read = self.client_at(ids).insist(SERVICE_GAP / 3, |_| Op::read(Span::key(&self.target))).await;
+        if read.is_err() {
+            let what = "torc status calls for a person while a range waits for one";
+            self.recorder.demand_that(&[75], what, status.is_err(), status.as_deref().unwrap_or_default());
+        }
+        status.is_err()
+    }
+
     /// After a fault the ring must mend itself. Returns whether it has.
     pub async fn settle(&mut self, struck: Result<()>) -> bool {
         let recorder = self.recorder.clone();

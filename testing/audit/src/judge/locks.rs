@@ -62,8 +62,8 @@ pub fn check(record: &Record, lives: &BTreeMap<Lease, Life>, timeline: &Timeline
         for [earlier, later] in tenures.array_windows() {
             let is_alone = earlier.lease == later.lease || earlier.until <= later.call.ended;
             let is_library = |it: &Tenure| matches!(it.call.request, Request::Lock { way: Way::Library, .. });
-let promises: &[_] = if is_library(earlier) || is_library(later) { &[48, 80] } else { &[48] };
-verdict.check(promises, later.call.ended, is_alone, || {
+            let promises: &[_] = if is_library(earlier) || is_library(later) { &[48, 80] } else { &[48] };
+            verdict.check(promises, later.call.ended, is_alone, || {
                 format!(
                     "{} held the lock until {} µs, and so did {}",
                     earlier.call, earlier.until, later.call

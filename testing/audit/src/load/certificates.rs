@@ -28,7 +28,11 @@ impl Trial {
     async fn torc(&self, name: &str, line: &str, nodes: &[SocketAddr]) -> Result<String> {
         let mut command = self.0.torc.command(&Vec::from_iter(line.split(' ')), nodes);
         if !name.is_empty() {
-            command.args(["--cacert=ca.crt".to_owned(), format!("--cert={name}.crt"), format!("--key={name}.key")]);
+            command.args([
+                "--cacert=ca.crt".to_owned(),
+                format!("--cert={name}.crt"),
+                format!("--key={name}.key"),
+            ]);
         }
         finish(command.current_dir(&self.0.folder)).await
     }
@@ -40,7 +44,8 @@ impl Trial {
 
     async fn found(&self) -> Result<Vec<Node>> {
         let Vault { folder, torc, .. } = &*self.0;
-        let mut nodes = Vec::from_iter((0..3).map(|site| Node::new(FIRST_NUMBER + site, site.into(), folder)));
+        let mut nodes =
+            Vec::from_iter((0..3).map(|site| Node::new(FIRST_NUMBER + site, site.into(), folder)));
         let lines = [
             "create --dir other",
             "certify stranger --role admin --dir other --out foreign",
@@ -82,8 +87,11 @@ impl Trial {
         self.torc("bot", "backup own.backup --prefix t/0", ring).await?;
 
         self.torc("reader", "backup tls.backup", ring).await?;
-        let said = self.torc("", "restore tls.backup --prefix t/ --overwrite --dry-run", &self.0.endpoints()).await?;
-        let is_same = said.contains(&format!("Would skip {} keys", contents.len())) && !said.contains("Would add");
+        let said = self
+            .torc("", "restore tls.backup --prefix t/ --overwrite --dry-run", &self.0.endpoints())
+            .await?;
+        let is_same =
+            said.contains(&format!("Would skip {} keys", contents.len())) && !said.contains("Would add");
         self.0.recorder.demand_that(&[53, 62], "a backup over TLS has all the keys", is_same, said);
         self.refuse(90, "reader", "backup tls.backup", ring).await;
 

@@ -19,7 +19,8 @@ impl Torc {
     pub fn command(&self, words: &[&str], nodes: &[SocketAddr]) -> Command {
         let mut command = Command::new("setpriv");
         command.env("RUST_BACKTRACE", "0");
-command.args(["--pdeathsig", "KILL"])
+        command
+            .args(["--pdeathsig", "KILL"])
             .arg(&self.0)
             .args(words)
             .kill_on_drop(true)

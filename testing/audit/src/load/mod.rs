@@ -85,7 +85,7 @@ pub async fn start_copying(
     let vault = Arc::new(backups::Vault::start(recorder, torc, folder).await?);
     tasks.spawn(backups::back_up(vault.clone()));
     tasks.spawn(certificates::try_all(vault.clone()));
-tasks.spawn(series::follow(vault.clone()));
+    tasks.spawn(series::follow(vault.clone()));
     tasks.spawn(restores::restore_and_delete(vault));
     Ok(())
 }

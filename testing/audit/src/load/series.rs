@@ -61,7 +61,8 @@ async fn restore_moments(vault: &Vault, client: &mut Client, series: &str) -> Re
         vault.recorder.demand_that(
             &[82],
             "a restore that needs a missing file is refused",
-            is_refused, (said.ok(), latest.ok()),
+            is_refused,
+            (said.ok(), latest.ok()),
         );
     }
     Ok(())

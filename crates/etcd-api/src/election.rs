@@ -1,13 +1,16 @@
 //! etcd's Election service. The leader is the candidate at the front of the queue. The texts of the errors are etcd's.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{Stream, stream};
+use prost::Message;
 use tonic::Status;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::Backend;
+use crate::memory::{Account, Charge};
 use crate::pb;
 use crate::pb::compare::{CompareTarget, TargetUnion};
 use crate::pb::request_op::Request;
@@ -82,7 +85,7 @@ pub fn observe<B: Backend>(
     stream::try_unfold((call, None), async |(mut call, observer): (_, Option<Observer>)| {
         let mut observer = match observer {
             Some(observer) => observer,
-            None => Observer::of(&call.only_request().await?),
+            None => Observer::of(&call.only_request().await?, call.account.clone()),
         };
         let leader = observer.next(&call.backend).await?;
         let header = Service(&call.backend).header(Timestamp(leader.mod_revision.cast_unsigned()));
@@ -90,24 +93,60 @@ pub fn observe<B: Backend>(
     })
 }
 
+/// What a candidate takes without its key and value.
+const CANDIDATE_BYTES: usize = 400;
+
 struct Observer {
     read: pb::RangeRequest,
     /// Absent until the queue has been read, and again after falling too far behind.
     cursor: Option<Cursor>,
-    /// In the order of the queue.
-    candidates: Vec<pb::KeyValue>,
+    candidates: Candidates,
     last_told: Option<pb::KeyValue>,
     untold: VecDeque<pb::KeyValue>,
+    account: Account,
+    /// Pays for the candidates and for what is untold.
+    charge: Option<Charge>,
+}
+
+#[derive(Default)]
+struct Candidates {
+    /// In the order of the queue.
+    by_place: BTreeMap<(i64, Bytes), pb::KeyValue>,
+    created: BTreeMap<Bytes, i64>,
+    bytes: usize,
+}
+
+impl Candidates {
+    fn remove(&mut self, key: &Bytes) {
+        let removed =
+            self.created.remove(key).and_then(|created| self.by_place.remove(&(created, key.clone())));
+        self.bytes -= removed.as_ref().map_or(0, weigh);
+    }
+
+    fn insert(&mut self, candidate: pb::KeyValue) {
+        // They are copied, since they may be small parts of a large page.
+        let (key, value) = (Bytes::copy_from_slice(&candidate.key), Bytes::copy_from_slice(&candidate.value));
+        self.bytes += weigh(&candidate);
+        self.created.insert(key.clone(), candidate.create_revision);
+        self.by_place
+            .insert((candidate.create_revision, key.clone()), pb::KeyValue { key, value, ..candidate });
+    }
+}
+
+fn weigh(candidate: &pb::KeyValue) -> usize {
+    CANDIDATE_BYTES + candidate.encoded_len()
 }
 
 impl Observer {
-    fn of(request: &pb::LeaderRequest) -> Self {
+    fn of(request: &pb::LeaderRequest, account: Account) -> Self {
         Self {
             read: waiters_of(&request.name),
             cursor: None,
-            candidates: Vec::new(),
+            candidates: Candidates::default(),
             last_told: None,
             untold: VecDeque::new(),
+            account,
+            charge: None,
         }
     }
 
@@ -127,30 +166,40 @@ impl Observer {
             for transaction in batch.changes.chunk_by(|a, b| a.entry.modified == b.entry.modified) {
                 for change in transaction {
                     let candidate = key_value(change.entry.clone());
-                    self.candidates.retain(|other| other.key != candidate.key);
+                    self.candidates.remove(&candidate.key);
                     if !change.is_deletion() {
-                        let place = self
-                            .candidates
-                            .partition_point(|other| other.create_revision < candidate.create_revision);
-                        self.candidates.insert(place, candidate);
+                        self.candidates.insert(candidate);
                     }
                 }
                 self.note_leader();
             }
+            self.pay_for(self.candidates.bytes + self.untold.iter().map(weigh).sum::<usize>())?;
         }
     }
 
     async fn read_queue(&mut self, backend: &impl Backend) -> Reply<()> {
+        self.candidates = Candidates::default();
         let response = read_patiently(backend, &self.read).await?;
+        self.pay_for(response.kvs.iter().map(weigh).sum())?;
         let revision = Timestamp(response.header.unwrap_or_default().revision.cast_unsigned());
         self.cursor = Some(Cursor::after(key_range(&self.read.key, &self.read.range_end)?, revision));
-        self.candidates = response.kvs;
+        response.kvs.into_iter().for_each(|candidate| self.candidates.insert(candidate));
         self.note_leader();
         Ok(())
     }
 
+    fn pay_for(&mut self, bytes: usize) -> Reply<()> {
+        if self.charge.as_ref().is_none_or(|charge| charge.bytes() != bytes) {
+            self.charge = None;
+            let mut charge = self.account.charge_nothing();
+            charge.add(bytes)?;
+            self.charge = Some(charge.standing());
+        }
+        Ok(())
+    }
+
     fn note_leader(&mut self) {
-        if let Some(leader) = self.candidates.first()
+        if let Some(leader) = self.candidates.by_place.values().next()
             && self.last_told.as_ref() != Some(leader)
         {
             self.last_told = Some(leader.clone());

@@ -98,9 +98,8 @@ impl From<Full> for Status {
 }
 
 /// The call has run, and there is no room for its answer.
-pub fn answer_withheld(path: &str) -> Status {
-    let only_read = ["/Range", "/range"].iter().any(|method| path.ends_with(method));
-    refused(if only_read { Refusal::Overloaded } else { Refusal::OutcomeUnknown })
+pub fn answer_withheld(may_have_written: bool) -> Status {
+    refused(if may_have_written { Refusal::OutcomeUnknown } else { Refusal::Overloaded })
 }
 
 impl From<TooSlow> for Status {

@@ -19,6 +19,7 @@ use serde_json::{Value, json};
 use tonic::{Code, Status};
 use torc_protocol::api::MAX_REQUEST_BYTES;
 
+use crate::answer::Answer;
 use crate::backend::Backend;
 use crate::census::is_crowded_json;
 use crate::deadline;
@@ -135,11 +136,15 @@ impl From<AnswerBody> for Body {
 #[derive(Clone)]
 struct IsStreamed;
 
+/// Marks the answer to a call that has changed nothing.
+#[derive(Clone)]
+struct HasOnlyRead;
+
 /// Has `route` answer any request that is not gRPC, with both bodies on the connection's `account`.
-pub async fn serve<Answer: Future<Output = Response>>(
+pub async fn serve<Routed: Future<Output = Response>>(
     account: &Account,
     request: Request,
-    route: impl FnOnce(Request) -> Answer,
+    route: impl FnOnce(Request) -> Routed,
 ) -> Response<AnswerBody> {
     let answer = async {
         let (mut head, body) = request.into_parts();
@@ -157,7 +162,8 @@ pub async fn serve<Answer: Future<Output = Response>>(
             return Ok(response.map(charged).map(AnswerBody::Streamed));
         }
         let (head, body) = whole(response).await.into_parts();
-        let body = charge.until_sent(body).map_err(|_| answer_withheld(target.path()))?;
+        let may_have_written = head.extensions.get::<HasOnlyRead>().is_none();
+        let body = charge.until_sent(body).map_err(|_| answer_withheld(may_have_written))?;
         Ok(Response::from_parts(head, AnswerBody::Whole(body)))
     };
     match answer.await {
@@ -189,7 +195,7 @@ fn endpoint<B, In, Out, Pending>(
 where
     B: Backend,
     In: DeserializeOwned + Default + Send + 'static,
-    Out: Serialize,
+    Out: Serialize + Answer,
     Pending: Future<Output = Reply<Out>> + Send + 'static,
 {
     endpoint_with_headers(move |backend, call, headers| method(backend, call, deadline::timeout(&headers)))
@@ -201,23 +207,34 @@ fn endpoint_with_headers<B, In, Out, Pending>(
 where
     B: Backend,
     In: DeserializeOwned + Default + Send + 'static,
-    Out: Serialize,
+    Out: Serialize + Answer,
     Pending: Future<Output = Reply<Out>> + Send + 'static,
 {
-    post(move |State(backend), headers: HeaderMap, body: Body| async move {
-        let reply = async {
-            let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
-            if is_crowded_json(&body) {
-                return Err(Invalid::TooManyOperations.into());
+    post(
+        move |State(backend), account: Option<Extension<Account>>, headers: HeaderMap, body: Body| async move {
+            let reply = async {
+                let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
+                if is_crowded_json(&body) {
+                    return Err(Invalid::TooManyOperations.into());
+                }
+                let call = parse(&body).map_err(|error| Status::invalid_argument(error.to_string()))?;
+                method(backend, call, headers).await
+            };
+            match reply.await {
+                Ok(response) => success(account.as_deref(), &response),
+                Err(status) => failure(&status),
             }
-            let call = parse(&body).map_err(|error| Status::invalid_argument(error.to_string()))?;
-            method(backend, call, headers).await
-        };
-        match reply.await {
-            Ok(response) => Json(response).into_response(),
-            Err(status) => failure(&status),
-        }
-    })
+        },
+    )
+}
+
+fn success(account: Option<&Account>, answer: &(impl Serialize + Answer)) -> Response {
+    // JSON takes more room than this, so an answer that fails here is not worth writing.
+    if account.is_some_and(|account| account.charge_nothing().expect_answer(answer.encoded_len()).is_err()) {
+        return failure(&answer_withheld(answer.may_have_written()));
+    }
+    let has_only_read = (!answer.may_have_written()).then_some(Extension(HasOnlyRead));
+    (has_only_read, Json(answer)).into_response()
 }
 
 /// As in etcd's gateway, the body has any number of requests, and each response is a line.

@@ -38,7 +38,10 @@ impl From<Unreadable> for Status {
 }
 
 pub fn encode(message: &impl Message) -> Bytes {
-    let length = message.encoded_len();
+    encode_with_length(message, message.encoded_len())
+}
+
+pub(super) fn encode_with_length(message: &impl Message, length: usize) -> Bytes {
     let mut body = Vec::with_capacity(PREFIX_BYTES + length);
     body.put_u8(0);
     body.put_u32(length as u32);
@@ -48,16 +51,21 @@ pub fn encode(message: &impl Message) -> Bytes {
 
 /// Reads a body to its end. If it came in one frame, the message's keys and values are not copied.
 pub async fn receive<M: Message + Default>(stream: &mut RecvStream, limit: usize) -> Result<M, Unreadable> {
-    Ok(M::decode(receive_bytes(stream, limit, |_| Ok(())).await?)?)
+    Ok(M::decode(receive_bytes(Bytes::new(), stream, limit, |_| Ok(())).await?)?)
 }
 
-/// Gives the message as it is encoded. `make_room` is told the size of each piece that arrives.
+/// Gives the message as it is encoded. `make_room` is told the size of each piece, beginning with `early`.
 pub(super) async fn receive_bytes(
+    early: Bytes,
     stream: &mut RecvStream,
     limit: usize,
     mut make_room: impl FnMut(usize) -> Result<(), Full>,
 ) -> Result<Bytes, Unreadable> {
-    let mut body = next_chunk(stream, &mut make_room).await?.unwrap_or_default();
+    let mut body = if early.is_empty() {
+        next_chunk(stream, &mut make_room).await?.unwrap_or_default()
+    } else {
+        make_room(early.len()).map(|()| early)?
+    };
     if let Some(second) = next_chunk(stream, &mut make_room).await? {
         let mut joined = [body, second].concat();
         while let Some(chunk) = next_chunk(stream, &mut make_room).await? {

@@ -2,7 +2,8 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::task::Poll;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue, Request, Response};
@@ -13,8 +14,8 @@ use h2::{Reason, RecvStream, SendStream};
 use prost::Message;
 use tonic::Status;
 
-use super::MEDIA_TYPE;
 use super::message::{self, PREFIX_BYTES, Unreadable};
+use super::{EarlyBody, MEDIA_TYPE};
 use crate::backend::Backend;
 use crate::memory::{Account, Charge};
 use crate::service::Reply;
@@ -22,6 +23,7 @@ use crate::streaming::Streaming;
 
 /// No request of a stream has more than two keys.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
+const UNPOISONED: &str = "no holder of the lock panics";
 
 /// Answers one call with `method`. It fails only if the client has gone away.
 pub async fn serve<B, In, Out, Responses>(
@@ -37,18 +39,36 @@ where
     Out: Message,
     Responses: Stream<Item = Reply<Out>>,
 {
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     let _charge = match account.begin_call(&head) {
         Ok(charge) => charge.standing(),
         Err(full) => return respond.send_response(Status::from(full).into_http(), true).map(drop),
     };
-    let incoming = Incoming { body, buffer: BytesMut::new(), account: account.clone(), charge: None };
-    let requests = stream::try_unfold(incoming, async |mut incoming| {
-        Ok(incoming.next().await?.map(|message| (message, incoming)))
-    });
-    let mut responses =
-        pin!(method(Streaming::new(backend.clone(), account.clone(), &head.headers, requests.boxed())));
+    let incoming = Arc::new(Mutex::new(Incoming::new(EarlyBody::of(&mut head), body, account)));
+    let requests = {
+        let incoming = incoming.clone();
+        stream::poll_fn(move |context| {
+            let next = incoming.lock().expect(UNPOISONED).poll_next(context);
+            next.map(|next| next.map_err(Status::from).transpose())
+        })
+    };
+    let responses =
+        method(Streaming::new(backend.clone(), account.clone(), &head.headers, requests.fuse().boxed()));
+    let mut answering = pin!(send_responses(account, respond, responses));
+    // The requests are taken from `h2` even while the method wants none, for the reason given in `early_body.rs`.
+    poll_fn(|context| {
+        incoming.lock().expect(UNPOISONED).take_frames(context);
+        answering.as_mut().poll(context)
+    })
+    .await
+}
 
+async fn send_responses<Out: Message>(
+    account: &Account,
+    mut respond: SendResponse<Bytes>,
+    responses: impl Stream<Item = Reply<Out>>,
+) -> Result<(), h2::Error> {
+    let mut responses = pin!(responses);
     let mut response = Response::new(());
     response.headers_mut().insert(CONTENT_TYPE, const { HeaderValue::from_static(MEDIA_TYPE) });
     let mut outgoing = respond.send_response(response, false)?;
@@ -85,41 +105,92 @@ pub async fn send_as_read(outgoing: &mut SendStream<Bytes>, mut bytes: Bytes) ->
     Ok(())
 }
 
+/// The requests of a stream. Its window opens only as they are decoded, so a client cannot get far ahead.
 struct Incoming {
-    body: RecvStream,
+    /// Gone after a failure, so that further frames are thrown away.
+    body: Result<RecvStream, Option<Unreadable>>,
+    has_ended: bool,
     buffer: BytesMut,
+    /// How much of the buffer still counts against the window.
+    unreleased: usize,
     account: Account,
     /// Pays for the buffer.
     charge: Option<Charge>,
 }
 
 impl Incoming {
-    async fn next<In: Message + Default>(&mut self) -> Result<Option<In>, Unreadable> {
-        loop {
-            if let Some((&flag, mut length)) = self.buffer.get(..PREFIX_BYTES).and_then(<[u8]>::split_first) {
-                let length = length.get_u32() as usize;
-                match flag {
-                    0 if length > MAX_MESSAGE_BYTES => return Err(Unreadable::TooLarge(MAX_MESSAGE_BYTES)),
-                    0 => {}
-                    1 => return Err(Unreadable::Compressed),
-                    _ => return Err(Unreadable::Misframed),
-                }
-                if let Some(encoded) = self.buffer.get(PREFIX_BYTES..PREFIX_BYTES + length) {
-                    let message = In::decode(encoded)?;
-                    self.buffer.advance(PREFIX_BYTES + length);
-                    return Ok(Some(message));
-                }
-            }
-            if self.buffer.is_empty() {
-                self.buffer = BytesMut::new();
-                self.charge = None;
-            }
-            let Some(chunk) = self.body.data().await.transpose()? else {
-                return if self.buffer.is_empty() { Ok(None) } else { Err(Unreadable::Misframed) };
-            };
-            self.charge.insert(self.account.charge_nothing()).add(self.buffer.len() + chunk.len())?;
-            self.body.flow_control().release_capacity(chunk.len())?;
-            self.buffer.extend_from_slice(&chunk);
+    fn new(early: Bytes, body: RecvStream, account: &Account) -> Self {
+        let (buffer, account) = (BytesMut::new(), account.clone());
+        let mut incoming =
+            Self { body: Ok(body), has_ended: false, buffer, unreleased: 0, account, charge: None };
+        if !early.is_empty() {
+            incoming.append(&early);
         }
+        incoming
+    }
+
+    fn take_frames(&mut self, context: &mut Context) {
+        while let Ok(body) = &mut self.body
+            && !self.has_ended
+            && let Poll::Ready(frame) = body.poll_data(context)
+        {
+            match frame {
+                Some(Ok(chunk)) => {
+                    self.unreleased += chunk.len();
+                    self.append(&chunk);
+                }
+                Some(Err(error)) => self.body = Err(Some(error.into())),
+                None => self.has_ended = true,
+            }
+        }
+    }
+
+    fn append(&mut self, chunk: &[u8]) {
+        match self.charge.get_or_insert_with(|| self.account.charge_nothing()).add(chunk.len()) {
+            Ok(()) => self.buffer.extend_from_slice(chunk),
+            Err(full) => self.body = Err(Some(full.into())),
+        }
+    }
+
+    fn poll_next<In: Message + Default>(
+        &mut self,
+        context: &mut Context,
+    ) -> Poll<Result<Option<In>, Unreadable>> {
+        self.take_frames(context);
+        if let Some(message) = self.decode()? {
+            return Poll::Ready(Ok(Some(message)));
+        }
+        // What is left is less than one message. It moves to a buffer of its own size.
+        self.buffer = BytesMut::from(&self.buffer[..]);
+        self.charge = None;
+        if !self.buffer.is_empty() {
+            self.charge.insert(self.account.charge_nothing()).add(self.buffer.len())?;
+        }
+        let body = match &mut self.body {
+            Ok(body) => body,
+            Err(failure) => return Poll::Ready(failure.take().map_or(Ok(None), Err)),
+        };
+        if self.has_ended {
+            return Poll::Ready(if self.buffer.is_empty() { Ok(None) } else { Err(Unreadable::Misframed) });
+        }
+        body.flow_control().release_capacity(std::mem::take(&mut self.unreleased))?;
+        Poll::Pending
+    }
+
+    fn decode<In: Message + Default>(&mut self) -> Result<Option<In>, Unreadable> {
+        let Some((&flag, mut length)) = self.buffer.get(..PREFIX_BYTES).and_then(<[u8]>::split_first) else {
+            return Ok(None);
+        };
+        let length = length.get_u32() as usize;
+        match flag {
+            0 if length > MAX_MESSAGE_BYTES => return Err(Unreadable::TooLarge(MAX_MESSAGE_BYTES)),
+            0 => {}
+            1 => return Err(Unreadable::Compressed),
+            _ => return Err(Unreadable::Misframed),
+        }
+        let Some(encoded) = self.buffer.get(PREFIX_BYTES..PREFIX_BYTES + length) else { return Ok(None) };
+        let message = In::decode(encoded)?;
+        self.buffer.advance(PREFIX_BYTES + length);
+        Ok(Some(message))
     }
 }

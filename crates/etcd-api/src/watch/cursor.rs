@@ -13,6 +13,8 @@ use crate::backend::Backend;
 /// Longer than a quiet range goes without an empty batch.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+/// Tens of thousands of watches may be asking again and again.
+const PAUSE_IN_A_CROWD: Duration = Duration::from_millis(500);
 
 /// Asks once. After `Unavailable` or `Overloaded`, the caller may ask again at once.
 pub async fn follow(
@@ -30,7 +32,8 @@ pub async fn follow(
     }
     match result {
         Err(error @ (FollowError::Unavailable | FollowError::Overloaded)) => {
-            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+            let is_crowded_out = error == FollowError::Overloaded && position != FollowFrom::Now;
+            tokio::time::sleep(if is_crowded_out { PAUSE_IN_A_CROWD } else { PAUSE_AFTER_FAILURE }).await;
             Err(error)
         }
         result => result,

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abortable};
 use futures_util::stream::{self, FuturesOrdered, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
+use prost::Message;
 use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 use torc_protocol::api::{Detail, Operation, Read};
-use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, Topic};
+use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, KeyChange, Topic};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
@@ -29,6 +30,8 @@ use crate::streaming::Streaming;
 const NO_WATCH: i64 = -1;
 /// What a watch takes without its keys.
 const WATCH_BYTES: usize = 2 << 10;
+/// A larger batch is passed on only if the connection has plenty of room for it.
+const SMALL_BATCH_BYTES: usize = 16 << 10;
 const MAX_REQUESTS_AT_ONCE: usize = 64;
 /// A watch that asked for it hears this often how far it has got, if it hears nothing else.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -49,6 +52,7 @@ pub fn watch<B: Backend>(
         last_event: Timestamp::ZERO,
         barrier: None,
         unsent: VecDeque::new(),
+        unsent_charge: None,
     };
     stream::try_unfold(session, async |mut session| {
         Ok(session.next().await?.map(|response| (response, session)))
@@ -76,6 +80,8 @@ struct Watch {
     after: Timestamp,
     last_told: Instant,
     following: Option<AbortHandle>,
+    /// The size of its next batch, if there was no room for that when it came.
+    awaited_bytes: Option<usize>,
     _charge: Charge,
 }
 
@@ -88,7 +94,8 @@ struct Barrier {
     behind: usize,
 }
 
-type Followed = (i64, Reply<Result<Arc<ChangeBatch>, FollowError>>);
+/// A watch's id, its next batch, and the room that has been set aside for that.
+type Followed = (i64, Reply<Result<Arc<ChangeBatch>, FollowError>>, Option<Charge>);
 
 struct Session<B> {
     call: Streaming<B, pb::WatchRequest>,
@@ -101,11 +108,13 @@ struct Session<B> {
     last_event: Timestamp,
     barrier: Option<Barrier>,
     unsent: VecDeque<pb::WatchResponse>,
+    unsent_charge: Option<Charge>,
 }
 
 impl<B: Backend> Session<B> {
     async fn next(&mut self) -> Reply<Option<pb::WatchResponse>> {
         while self.unsent.is_empty() {
+            self.unsent_charge = None;
             let takes_requests = self.has_requests && self.preparing.len() < MAX_REQUESTS_AT_ONCE;
             let gives_up = self.barrier.as_ref().map(|barrier| barrier.gives_up);
             tokio::select! {
@@ -115,15 +124,21 @@ impl<B: Backend> Session<B> {
                 },
                 Some(prepared) = self.preparing.next(), if gives_up.is_none() => self.carry_out(prepared?),
                 Some(followed) = self.following.next() => {
-                    if let Ok((id, result)) = followed {
-                        self.take_in(id, result?);
+                    if let Ok((id, result, room)) = followed {
+                        self.take_in(id, result?, room);
                     }
                 }
                 () = sleep_until(gives_up.unwrap_or_else(Instant::now)), if gives_up.is_some() => self.lift_barrier(),
                 else => return Ok(None),
             }
         }
-        Ok(self.unsent.pop_front())
+        let response = self.unsent.pop_front();
+        // Whoever encodes the response is charged for it.
+        self.unsent_charge.take_if(|_| self.unsent.is_empty());
+        if let (Some(charge), Some(response)) = (&mut self.unsent_charge, &response) {
+            charge.give_back(response.encoded_len());
+        }
+        Ok(response)
     }
 
     fn prepare(&mut self, request: pb::WatchRequest) {
@@ -186,8 +201,17 @@ impl<B: Backend> Session<B> {
             self.next_id += 1;
         }
         let last_told = Instant::now();
-        self.watches
-            .insert(id, Watch { watcher, after, last_told, following: None, _charge: charge.standing() });
+        self.watches.insert(
+            id,
+            Watch {
+                watcher,
+                after,
+                last_told,
+                following: None,
+                awaited_bytes: None,
+                _charge: charge.standing(),
+            },
+        );
         self.unsent.push_back(pb::WatchResponse { created: true, ..self.blank(id, after) });
         self.follow(id);
         Ok(id)
@@ -225,6 +249,7 @@ impl<B: Backend> Session<B> {
         let backend = self.call.backend.clone();
         let topic = watch.watcher.topic.clone();
         let requires_leader = self.call.requires_leader;
+        let (account, awaited_bytes) = (self.call.account.clone(), watch.awaited_bytes);
         let next_batch = async move {
             let result = follow(&backend, topic.clone(), position).await;
             // A watch of the future gets no batches either, so only a second question tells.
@@ -233,14 +258,19 @@ impl<B: Backend> Session<B> {
             }
             Ok(result)
         };
-        let (future, handle) = abortable(next_batch.map(move |result| (id, result)).boxed());
+        let followed = async move {
+            let room = OptionFuture::from(awaited_bytes.map(|bytes| account.await_plenty(bytes))).await;
+            (id, next_batch.await, room)
+        };
+        let (future, handle) = abortable(followed.boxed());
         self.following.push(future);
         watch.following = Some(handle);
     }
 
-    fn take_in(&mut self, id: i64, result: Result<Arc<ChangeBatch>, FollowError>) {
+    fn take_in(&mut self, id: i64, result: Result<Arc<ChangeBatch>, FollowError>, room: Option<Charge>) {
         match result {
-            Ok(batch) => self.pass_on(id, &batch),
+            Ok(batch) if self.find_room(id, &batch, room) => self.pass_on(id, &batch),
+            Ok(_) => {}
             Err(FollowError::Unavailable | FollowError::Overloaded) => {}
             Err(FollowError::Collected { oldest }) => self.cancel(id, COMPACTED.to_owned(), oldest.next()),
             Err(error @ FollowError::TooLarge) => {
@@ -248,6 +278,21 @@ impl<B: Backend> Session<B> {
             }
         }
         self.follow(id);
+    }
+
+    /// If there is none, the watch waits for room and then asks for the batch again. It holds nothing meanwhile.
+    fn find_room(&mut self, id: i64, batch: &ChangeBatch, set_aside: Option<Charge>) -> bool {
+        let Some(watch) = self.watches.get_mut(&id) else { return false };
+        let bytes =
+            batch.changes.iter().filter(|change| watch.watcher.wants(change)).map(KeyChange::weight).sum();
+        watch.awaited_bytes = None;
+        if bytes <= SMALL_BATCH_BYTES {
+            return true;
+        }
+        let room = set_aside.filter(|charge| charge.bytes() >= bytes);
+        self.unsent_charge = room.or_else(|| self.call.account.take_if_plenty(bytes));
+        watch.awaited_bytes = self.unsent_charge.is_none().then_some(bytes);
+        self.unsent_charge.is_some()
     }
 
     fn pass_on(&mut self, id: i64, batch: &ChangeBatch) {

@@ -100,6 +100,7 @@ impl<B: Backend> Client<B> {
         tokio::select! {
             biased;
             outcome = self.converse(stream, parting, falling_sick) => outcome.map_err(io::Error::other),
+            () = self.account.evicted() => Err(io::ErrorKind::OutOfMemory.into()),
             () = self.account.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
         }
     }

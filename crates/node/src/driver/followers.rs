@@ -4,7 +4,7 @@
 //! keep a batch in memory for each of its watches.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use torc_protocol::time::Instant;
 
 const MAX_WAITING: usize = 1 << 18;
 const LENT_FOR: Duration = Duration::from_secs(1);
+const MAX_LENT_BYTES: usize = 64 << 20;
 
 type Followed = Result<Arc<ChangeBatch>, FollowError>;
 
@@ -31,7 +32,16 @@ impl Loan {
 #[derive(Default)]
 pub struct Followers {
     waiting: HashMap<RequestId, oneshot::Sender<Loan>>,
-    lent: VecDeque<(Instant, Loan)>,
+    lent: VecDeque<Lent>,
+    lent_bytes: usize,
+    /// The batch that was lent last. Its bytes count for the last of the followers that get it in a row.
+    last_batch: Weak<ChangeBatch>,
+}
+
+struct Lent {
+    loan: Loan,
+    since: Instant,
+    bytes: usize,
 }
 
 impl Followers {
@@ -46,15 +56,34 @@ impl Followers {
 
     pub fn deliver(&mut self, now: Instant, request: RequestId, result: Followed) {
         let reply = self.waiting.remove(&request).expect("each request is answered once");
+        let batch = result.as_ref().ok().cloned();
         let loan = Loan(Arc::new(Mutex::new(Some(result))));
-        if reply.send(loan.clone()).is_ok() {
-            self.lent.push_back((now, loan));
+        if reply.send(loan.clone()).is_ok()
+            && let Some(batch) = batch
+        {
+            let bytes = match self.lent.back_mut() {
+                Some(last) if self.last_batch.as_ptr() == Arc::as_ptr(&batch) => {
+                    std::mem::take(&mut last.bytes)
+                }
+                _ => {
+                    let bytes = batch.weight();
+                    self.lent_bytes += bytes;
+                    bytes
+                }
+            };
+            self.last_batch = Arc::downgrade(&batch);
+            self.lent.push_back(Lent { loan, since: now, bytes });
         }
     }
 
+    /// The latest loan keeps its whole time, however large it is.
     pub fn recall_loans(&mut self, now: Instant) {
-        while let Some((_, loan)) = self.lent.pop_front_if(|(since, _)| now - *since > LENT_FOR) {
-            drop(loan.take());
+        let latest_bytes = self.lent.back().map_or(0, |latest| latest.bytes);
+        while let Some(oldest) = self.lent.pop_front_if(|oldest| {
+            now - oldest.since > LENT_FOR || self.lent_bytes - latest_bytes > MAX_LENT_BYTES
+        }) {
+            self.lent_bytes -= oldest.bytes;
+            drop(oldest.loan.take());
         }
     }
 }

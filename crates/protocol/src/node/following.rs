@@ -12,7 +12,13 @@ use crate::watch::{Feed, Follower, Present};
 use crate::wire::{Reply, TaskId};
 
 const MAX_TOPICS: usize = 1 << 16;
+/// Each new follower looks at all the feeds of its topic. Followers that find no room come back when some have caught up.
+const MAX_FEEDS_OF_TOPIC: usize = 64;
 const MAX_BEGINNING: usize = 256;
+/// A follower that is further ahead than this will have asked again before there is anything for it.
+const FAR_AHEAD: Duration = Duration::from_secs(10);
+/// Such followers all wait in a feed that begins here, and so never reads.
+const END_OF_TIME: Timestamp = Timestamp(1 << 62);
 
 impl Node {
     /// Ends in one [`Output::Changes`](crate::Output::Changes), by its timeout at the latest.
@@ -39,32 +45,38 @@ impl Node {
 
     pub(super) fn add_follower(&mut self, topic: Topic, follower: Follower, after: Timestamp) {
         let Self { cx, tasks, feeds, shared_by_feeds, .. } = self;
-        if feeds.len() >= MAX_TOPICS && !feeds.contains_key(&topic) {
-            return match follower {
-                Follower::Client { request, .. } => {
-                    shared_by_feeds.answer(request, Err(FollowError::Overloaded))
-                }
-                Follower::Child(caller) => cx.io.reply(caller, Reply::NotServing),
-            };
-        }
-        let of_topic = feeds.entry(topic.clone()).or_default();
+        let is_far_ahead = after > cx.io.timestamp() + FAR_AHEAD && !cx.io.clock.may_be_behind(cx.io.now);
+        let after = if is_far_ahead { END_OF_TIME } else { after };
+        let of_topic = feeds.get(&topic).map_or(&[][..], Vec::as_slice);
         let reach = |&id: &TaskId| match tasks.get_mut(id) {
             Some(Task::Feed(feed)) => Some((feed.reach_from(after)?, id)),
             _ => None,
         };
+        let has_room = match of_topic.len() {
+            0 => feeds.len() < MAX_TOPICS,
+            // Followers of the past must not keep out those of the present.
+            count if after < cx.io.timestamp() - FAR_AHEAD => count < MAX_FEEDS_OF_TOPIC / 2,
+            count => count < MAX_FEEDS_OF_TOPIC,
+        };
         // The foremost is chosen, so followers that have caught up come together in one feed.
-        let id = match of_topic.iter().filter_map(reach).max() {
-            Some((_, id)) => id,
-            None => {
-                let id = tasks.spawn(Task::Feed(Box::new(Feed::new(cx.io.now, topic, after))));
-                of_topic.push(id);
+        let id = match (of_topic.iter().filter_map(reach).max(), follower) {
+            (Some((_, id)), _) => id,
+            (None, _) if has_room => {
+                let id = tasks.spawn(Task::Feed(Box::new(Feed::new(cx.io.now, topic.clone(), after))));
+                feeds.entry(topic).or_default().push(id);
                 id
             }
+            (None, Follower::Client { request, .. }) => {
+                return shared_by_feeds.answer(request, Err(FollowError::Overloaded));
+            }
+            (None, Follower::Child(caller)) => return cx.io.reply(caller, Reply::NotServing),
         };
         if let Some(Task::Feed(feed)) = tasks.get_mut(id) {
             feed.add(&mut cx.io, shared_by_feeds, follower, after);
+            if feed.note_newcomer() {
+                tasks.wake(id);
+            }
         }
-        tasks.wake(id);
     }
 }
 

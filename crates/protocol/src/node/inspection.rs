@@ -46,6 +46,15 @@ impl Node {
         self.cx.peers.detector.is_site_away(site)
     }
 
+    /// What the requests and feeds in progress have read, and still keep.
+    pub fn bytes_held_by_readers(&self) -> usize {
+        self.tasks.bytes_held()
+    }
+
+    pub fn count_feeds(&self) -> usize {
+        self.feeds.values().map(Vec::len).sum()
+    }
+
     /// Some settings are read only at the start, and `sample_bytes` must never change.
     pub fn tuning_mut(&mut self) -> &mut Tuning {
         &mut self.cx.io.tuning

@@ -39,6 +39,8 @@ pub(crate) struct Seen {
     pub rows: Vec<Row>,
     pub live: usize,
     pub newest: Timestamp,
+    /// The memory that the rows take.
+    pub bytes: usize,
 }
 
 impl Seen {

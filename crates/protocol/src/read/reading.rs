@@ -51,33 +51,43 @@ pub(crate) struct Reading {
     scans: Vec<Scan>,
     routing: Routing,
     began: Instant,
+    max_bytes: usize,
     is_popular: bool,
     step: Step,
 }
 
 impl Reading {
+    /// It ends as too large once its rows take more than `max_bytes`.
     pub fn new(
         cx: &mut Context,
         consistency: Consistency,
         needs: impl IntoIterator<Item = Need>,
         audience: Audience,
+        max_bytes: usize,
     ) -> Self {
         let scans: Vec<Scan> = needs.into_iter().map(Scan::new).collect();
         let is_shared = audience == Audience::Peers;
-        let routing = Routing { rotation: cx.io.rng.usize(..1 << 16), values_from_all: false };
+        let routing =
+            Routing { rotation: cx.io.rng.usize(..1 << 16), values_from_all: false, is_narrow: false };
         let step = match consistency {
             Consistency::Latest => {
-                Step::Paging(Paging::new(cx.io.timestamp(), ReadMode::Latest, routing, None))
+                Step::Paging(Paging::new(cx.io.timestamp(), ReadMode::Latest, routing, None, max_bytes))
             }
-            Consistency::At(at) => Step::Paging(Paging::new(at, ReadMode::Past, routing, None)),
+            Consistency::At(at) => Step::Paging(Paging::new(at, ReadMode::Past, routing, None, max_bytes)),
             Consistency::Snapshot if scans.iter().all(Scan::is_done) || cx.io.planted(Bug::TrustOneRound) => {
-                Step::Paging(Paging::new(cx.io.timestamp(), ReadMode::Latest, routing, Some(cx.io.now)))
+                Step::Paging(Paging::new(
+                    cx.io.timestamp(),
+                    ReadMode::Latest,
+                    routing,
+                    Some(cx.io.now),
+                    max_bytes,
+                ))
             }
             Consistency::Snapshot => {
                 Step::Choosing(Box::new(TimestampChoice::new(cx.io.now, routing, is_shared)))
             }
         };
-        Self { consistency, scans, routing, began: cx.io.now, is_popular: false, step }
+        Self { consistency, scans, routing, began: cx.io.now, max_bytes, is_popular: false, step }
     }
 
     pub fn waits_in(&self) -> Stage {
@@ -87,12 +97,37 @@ impl Reading {
         }
     }
 
+    pub fn bytes_held(&self) -> usize {
+        self.bytes_in_round() + if let Step::Paging(paging) = &self.step { paging.bytes } else { 0 }
+    }
+
+    fn bytes_in_round(&self) -> usize {
+        match &self.step {
+            Step::Choosing(choice) => choice.bytes_held(),
+            Step::Paging(paging) => paging.bytes_in_round(),
+        }
+    }
+
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Findings, Refusal>> {
+        // A round may ask a thousand views, and each member's reply may have a value of the largest size.
+        if !self.routing.is_narrow && self.bytes_in_round() > cx.io.tuning.read_memory_bytes / 2 {
+            self.routing.is_narrow = true;
+            match &mut self.step {
+                Step::Choosing(choice) => choice.narrow(),
+                Step::Paging(paging) => paging.narrow(),
+            }
+        }
         loop {
             match &mut self.step {
                 Step::Choosing(choice) => {
                     let chosen = ready!(choice.advance(cx, &self.scans))?;
-                    let mut paging = Paging::new(chosen.at, ReadMode::Past, self.routing, Some(self.began));
+                    let mut paging = Paging::new(
+                        chosen.at,
+                        ReadMode::Past,
+                        self.routing,
+                        Some(self.began),
+                        self.max_bytes,
+                    );
                     if let Some(round) = chosen.first_pages {
                         paging.take_pages(&mut cx.io, &mut self.scans, round)?;
                     }

@@ -22,7 +22,13 @@ pub(super) struct Scan {
 
 impl Scan {
     pub fn new(need: Need) -> Self {
-        let seen = Seen { covered: need.range.clone(), rows: Vec::new(), live: 0, newest: Timestamp::ZERO };
+        let seen = Seen {
+            covered: need.range.clone(),
+            rows: Vec::new(),
+            live: 0,
+            newest: Timestamp::ZERO,
+            bytes: 0,
+        };
         Self { unread: need.range.clone(), need, width: 1, is_in_doubt: false, seen }
     }
 
@@ -79,6 +85,7 @@ impl Scan {
             return 0;
         }
         let bytes = rows.iter().map(|row| row.weight() + size_of_val(row)).sum();
+        seen.bytes += bytes;
         if seen.rows.is_empty() {
             seen.rows = rows
         } else {

@@ -67,6 +67,9 @@ pub(crate) struct Feed {
     /// How many batches in a row have shown the topic to be busy, and when the last came.
     busy_batches: u32,
     last_change: Instant,
+    is_evicted: bool,
+    /// Whether a follower has been added since it last ran.
+    has_newcomers: bool,
 }
 
 impl Feed {
@@ -80,7 +83,23 @@ impl Feed {
             children: BTreeMap::new(),
             busy_batches: 0,
             last_change: now,
+            is_evicted: false,
+            has_newcomers: false,
         }
+    }
+
+    pub fn bytes_held(&self) -> usize {
+        if let Source::Replicas(reader) = &self.source { reader.bytes_held() } else { 0 }
+    }
+
+    /// Has it throw its next batch away when it next runs, and read that again later, for lack of memory.
+    pub fn evict(&mut self) {
+        self.is_evicted = true;
+    }
+
+    /// Notes that it is to be run for a new follower. Returns false if that has been arranged already.
+    pub fn note_newcomer(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_newcomers, true)
     }
 
     /// Its head, if it has the changes after `after` or is about to get them.
@@ -125,6 +144,10 @@ impl Feed {
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut SharedByFeeds) -> Poll<()> {
         let now = cx.io.now;
+        self.has_newcomers = false;
+        if std::mem::take(&mut self.is_evicted) {
+            self.let_go(&cx.io, shared);
+        }
         if !self.waiters.is_empty() {
             self.last_wanted = now;
         }
@@ -221,7 +244,13 @@ impl Feed {
             }
         }
         self.backlog.clear(shared);
-        shared.end_catching_up(io);
+        self.let_go(io, shared);
+    }
+
+    fn let_go(&mut self, io: &Io, shared: &mut SharedByFeeds) {
+        if let Source::Replicas(reader) = &mut self.source {
+            reader.let_go(io, shared);
+        }
     }
 }
 
@@ -238,7 +267,9 @@ fn answer(
     match (follower, result) {
         (Follower::Client { request, .. }, result) => shared.answer(request, result),
         (Follower::Child(caller), Ok(batch)) if fits_a_reply(io, &batch) => {
-            io.reply(caller, Reply::Batch(batch))
+            if !io.declines_for_unsent_replies(caller) {
+                io.reply(caller, Reply::Batch(batch));
+            }
         }
         (Follower::Child(caller), Ok(_)) => io.reply(caller, Reply::NotServing),
         (Follower::Child(caller), Err(_)) => io.reply(caller, Reply::NoBatchYet),

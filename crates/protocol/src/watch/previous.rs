@@ -35,6 +35,15 @@ impl PreviousEntries {
         Self { unread, reading: None, entries: BTreeMap::new(), bytes: 0 }
     }
 
+    pub fn bytes_held(&self) -> usize {
+        self.bytes + self.reading.as_ref().map_or(0, Reading::bytes_held)
+    }
+
+    /// Whether the batch has any change that replaced something.
+    pub fn needs_reading(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
     /// If there is too much to hold, it shortens the batch.
     pub fn advance(&mut self, cx: &mut Context, batch: &mut ChangeBatch) -> Poll<Result<(), FollowError>> {
         loop {
@@ -78,7 +87,9 @@ impl PreviousEntries {
                 at: Some(batch.after),
                 ..Need::all(KeyRange::single(key), Detail::Values)
             });
-            self.reading = Some(Reading::new(cx, Consistency::At(batch.after), needs, Audience::OneClient));
+            let room = MAX_ANSWER_BYTES - self.bytes;
+            self.reading =
+                Some(Reading::new(cx, Consistency::At(batch.after), needs, Audience::OneClient, room));
         }
     }
 }

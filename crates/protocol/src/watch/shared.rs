@@ -1,18 +1,23 @@
 //! What all of a node's feeds have in common: their limits, and the answers that wait for the driver.
+//!
+//! A feed needs a *slot* to read a large batch, or to read the past. There are only as many slots as the node's budget for
+//! readers has room for whole batches. A feed without one may still sweep the present, but only for a few bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use super::sweep::CHUNKS_PER_BATCH;
 use crate::io::{Io, Output, RequestId};
+use crate::quorum::Context;
 use crate::types::Instant;
 use crate::types::changes::{ChangeBatch, FollowError};
 use crate::wire::TaskId;
 
-/// Reading the past is bulk work, so only so many feeds do it at once.
-const MAX_CATCHING_UP: usize = 8;
 /// A feed whose segment does not answer must not keep the others waiting.
-const LONGEST_TURN: Duration = Duration::from_secs(1);
+const SLOT_LASTS: Duration = Duration::from_secs(1);
+const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct SharedByFeeds {
@@ -21,7 +26,12 @@ pub(crate) struct SharedByFeeds {
     pub(super) backlog_bytes: usize,
     /// How many new followers are finding out where to begin.
     pub beginning: usize,
-    catching_up: BTreeMap<TaskId, Instant>,
+    /// The feeds that have a slot, and since when.
+    slots: BTreeMap<TaskId, Instant>,
+    /// The feeds that wait for one. Only the first keeps asking.
+    queue: VecDeque<TaskId>,
+    /// Whether something has changed for the first in the queue.
+    has_queue_moved: bool,
 }
 
 impl SharedByFeeds {
@@ -29,17 +39,51 @@ impl SharedByFeeds {
         self.answers.push(Output::Changes { request, result });
     }
 
-    /// Whether the running feed may read a batch of the past now.
-    pub(super) fn begin_catching_up(&mut self, io: &Io) -> bool {
-        self.catching_up.retain(|_, &mut since| io.now - since < LONGEST_TURN);
-        let has_room = self.catching_up.len() < MAX_CATCHING_UP;
-        if has_room {
-            self.catching_up.insert(io.running.task, io.now);
-        }
-        has_room
+    /// The feed that has to be run, since it may get a slot now.
+    pub fn take_woken(&mut self) -> Option<TaskId> {
+        std::mem::take(&mut self.has_queue_moved).then(|| self.queue.front().copied())?
     }
 
-    pub(super) fn end_catching_up(&mut self, io: &Io) {
-        self.catching_up.remove(&io.running.task);
+    /// Gives the running feed a slot, if that takes it from nobody.
+    pub(super) fn take_spare_slot(&mut self, cx: &Context) -> bool {
+        self.queue.is_empty() && self.take_slot(cx)
+    }
+
+    pub(super) fn queue_for_slot(&mut self, io: &Io) {
+        self.queue.push_back(io.running.task);
+    }
+
+    /// For a feed that is in the queue. Ready once it has a slot.
+    pub(super) fn poll_slot(&mut self, cx: &mut Context) -> Poll<()> {
+        if self.queue.front() != Some(&cx.io.running.task) {
+            return Poll::Pending;
+        }
+        if !self.take_slot(cx) {
+            return cx.io.sleep_until(cx.io.now + ASKS_AGAIN_AFTER);
+        }
+        self.queue.pop_front();
+        self.has_queue_moved = true;
+        Poll::Ready(())
+    }
+
+    pub(super) fn leave_queue(&mut self, io: &Io) {
+        if let Some(place) = self.queue.iter().position(|&task| task == io.running.task) {
+            self.queue.remove(place);
+            self.has_queue_moved |= place == 0;
+        }
+    }
+
+    pub(super) fn return_slot(&mut self, io: &Io) {
+        self.has_queue_moved |= self.slots.remove(&io.running.task).is_some();
+    }
+
+    fn take_slot(&mut self, Context { io, flow, .. }: &Context) -> bool {
+        self.slots.retain(|_, &mut since| io.now - since < SLOT_LASTS);
+        let most = io.tuning.read_memory_bytes / (CHUNKS_PER_BATCH * io.tuning.chunk_bytes);
+        let has_room = self.slots.is_empty() || (self.slots.len() < most && !flow.read_memory.is_crowded(io));
+        if has_room {
+            self.slots.insert(io.running.task, io.now);
+        }
+        has_room
     }
 }

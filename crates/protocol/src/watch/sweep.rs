@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
+use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::types::changes::{ChangeBatch, FollowError, KeyChange};
 use crate::types::{Bug, End, Event, Key, KeyRange, Timestamp};
@@ -17,7 +18,16 @@ use crate::wire::{ChangePage, ChangeQuery, Reply, Request, Row, View};
 /// How many segments are asked at once.
 const WIDEST_WAVE: usize = 512;
 /// The most that a sweep holds, in replies' worth, unless one transaction is larger.
-const CHUNKS_PER_BATCH: usize = 64;
+pub(super) const CHUNKS_PER_BATCH: usize = 64;
+/// How many segments are asked at once after a wave has brought more than may be held.
+const NARROW_WAVE: usize = 4;
+/// What a call takes without its replies.
+const CALL_BYTES: usize = 1 << 10;
+
+/// The most that a feed reads in one sweep if it has no slot.
+pub(super) fn frugal_bytes(io: &Io) -> usize {
+    io.tuning.chunk_bytes / 4
+}
 
 /// What has set the end of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +45,8 @@ pub(super) struct Swept {
     pub limit: Limit,
     /// How many times a segment was asked.
     pub calls: usize,
+    /// The size of the batch.
+    pub bytes: usize,
 }
 
 /// Some keys whose changes have yet to be read, from `after` to the end of the sweep.
@@ -57,11 +69,21 @@ pub(super) struct Sweep {
     calls: usize,
     rows: BTreeMap<(Timestamp, Key), Row>,
     bytes: usize,
+    widest_wave: usize,
+    /// Whether it is to give up as soon as it finds more than a few bytes.
+    pub is_frugal: bool,
+    has_found_too_much: bool,
 }
 
 impl Sweep {
     /// The sweep marks `goal`, so that must not be above this node's clock.
-    pub fn new(range: KeyRange, after: Timestamp, goal: Timestamp, values_from_all: bool) -> Self {
+    pub fn new(
+        range: KeyRange,
+        after: Timestamp,
+        goal: Timestamp,
+        values_from_all: bool,
+        is_frugal: bool,
+    ) -> Self {
         Self {
             after,
             until: goal,
@@ -71,10 +93,27 @@ impl Sweep {
             calls: 0,
             rows: BTreeMap::new(),
             bytes: 0,
+            widest_wave: WIDEST_WAVE,
+            is_frugal,
+            has_found_too_much: false,
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Swept, FollowError>> {
+    pub fn bytes_held(&self) -> usize {
+        self.bytes + self.bytes_in_wave() + self.wave.len() * CALL_BYTES
+    }
+
+    fn bytes_in_wave(&self) -> usize {
+        self.wave.iter().map(|(_, call)| call.bytes_held()).sum()
+    }
+
+    /// Ready with nothing if it is frugal, and has found too much.
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<Result<Option<Swept>, FollowError>> {
+        // Each member's reply may have a value of the largest size.
+        if self.widest_wave > NARROW_WAVE && self.bytes_in_wave() > cx.io.tuning.read_memory_bytes / 2 {
+            self.widest_wave = NARROW_WAVE;
+            self.unread.extend(self.wave.drain(..).map(|(piece, _)| piece));
+        }
         loop {
             let mut index = 0;
             while let Some((_, call)) = self.wave.get_mut(index) {
@@ -88,13 +127,17 @@ impl Sweep {
                     Err(_) => self.unread.push_back(piece),
                 }
             }
+            if self.is_frugal && self.has_found_too_much {
+                return Poll::Ready(Ok(None));
+            }
             let is_empty = self.limit != Limit::Goal && self.until <= self.after;
             if is_empty || (self.wave.is_empty() && self.unread.is_empty()) {
-                return Poll::Ready(Ok(self.finish()));
+                return Poll::Ready(Ok(Some(self.finish())));
             }
             if !self.wave.is_empty() {
                 return Poll::Pending;
             }
+            ready!(cx.flow.read_memory.poll_room(&mut cx.io));
             ready!(self.send_wave(cx));
         }
     }
@@ -102,17 +145,17 @@ impl Sweep {
     fn send_wave(&mut self, cx: &mut Context) -> Poll<()> {
         self.unread.retain(|piece| piece.after < self.until || piece.after == self.after);
         let mut pieces = Vec::new();
-        while pieces.len() < WIDEST_WAVE
+        while pieces.len() < self.widest_wave
             && let Some(piece) = self.unread.pop_front()
         {
             let Poll::Ready(mut tiles) = cx.tile(&piece.range) else {
                 self.unread.push_front(piece);
                 break;
             };
-            if let Some(beyond) = tiles.get(WIDEST_WAVE) {
+            if let Some(beyond) = tiles.get(self.widest_wave) {
                 let range = KeyRange { start: beyond.range.start.clone(), end: piece.range.end.clone() };
                 self.unread.push_back(Piece { range, ..piece });
-                tiles.truncate(WIDEST_WAVE);
+                tiles.truncate(self.widest_wave);
             }
             pieces.extend(tiles.into_iter().map(|tile| (Piece { range: tile.range, ..piece }, tile.view)));
         }
@@ -120,7 +163,12 @@ impl Sweep {
             return if self.unread.is_empty() { Poll::Ready(()) } else { Poll::Pending };
         }
         let chunk = cx.io.tuning.chunk_bytes;
-        let max_bytes = (chunk * CHUNKS_PER_BATCH / pieces.len()).clamp(chunk / 4, 4 * chunk);
+        let least = frugal_bytes(&cx.io);
+        let max_bytes = if self.is_frugal {
+            least
+        } else {
+            (chunk * CHUNKS_PER_BATCH / pieces.len()).clamp(least, 4 * chunk)
+        };
         for (piece, view) in pieces {
             let call = self.ask(cx, &piece, &view, max_bytes);
             self.wave.push((piece, call));
@@ -137,8 +185,14 @@ impl Sweep {
         for (rank, member) in cx.nearest_first(view, rotation).into_iter().enumerate() {
             // A reserve may stand in for the nearest.
             let with_values = rank == 0 || rank >= majority || values_from_all;
-            let query =
-                ChangeQuery { range: range.clone(), after, until: self.until, max_bytes, with_values };
+            let query = ChangeQuery {
+                range: range.clone(),
+                after,
+                until: self.until,
+                max_bytes,
+                with_values,
+                is_frugal: self.is_frugal,
+            };
             targets.push((member.peer, Request::Changes(query)));
         }
         // The replies may be large, so their times say nothing of the network.
@@ -163,6 +217,7 @@ impl Sweep {
         if cx.io.planted(Bug::ChangesFromOneReplica) {
             pages.truncate(1);
         }
+        let is_cut_short = pages.iter().any(|page| page.is_full);
         let mut listed = Vec::new();
         for ChangePage { rows, listed: keys, .. } in pages {
             rows.into_iter().for_each(|row| self.add(row));
@@ -172,6 +227,7 @@ impl Sweep {
             let is_covered = at <= reached && stops_before.as_ref().is_none_or(|end| key < *end);
             is_covered && !self.rows.contains_key(&(at, key))
         });
+        self.has_found_too_much |= is_cut_short || lacks_values || self.bytes > frugal_bytes(&cx.io);
         if lacks_values {
             cx.io.count(Event::ValueRefetched);
             self.unread.push_back(Piece { values_from_all: true, ..piece });
@@ -226,6 +282,6 @@ impl Sweep {
         let rows = std::mem::take(&mut self.rows).into_values();
         let changes = rows.map(|row| KeyChange { entry: row.into_entry(), previous: None }).collect();
         let batch = ChangeBatch { after: self.after, until: self.until, changes };
-        Swept { batch, limit: self.limit, calls: self.calls }
+        Swept { batch, limit: self.limit, calls: self.calls, bytes: self.bytes }
     }
 }

@@ -14,6 +14,8 @@ pub(crate) struct ChangeQuery {
     /// The reply ends once it has this many bytes.
     pub max_bytes: usize,
     pub with_values: bool,
+    /// Whether a write whose value alone is beyond `max_bytes` is only to be listed.
+    pub is_frugal: bool,
 }
 
 /// The writes that one replica has after the query's `after` and up to `until`, for the keys below `stops_before`.

@@ -2,6 +2,8 @@
 //! leaves in one write. Requests that are not gRPC go to the same routes as over HTTP/1.
 
 #[cfg(test)]
+mod memory_tests;
+#[cfg(test)]
 mod tests;
 
 use std::future::poll_fn;
@@ -17,9 +19,10 @@ use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Semaphore;
 use tokio::task::unconstrained;
 use torc_etcd_api::Backend;
-use torc_etcd_api::grpc::{self, Cork};
+use torc_etcd_api::grpc::{self, Cork, EarlyBody};
 use torc_etcd_api::json::AnswerBody;
 
 use super::Client;
@@ -58,6 +61,7 @@ async fn take_calls(
         .max_pending_accept_reset_streams(streams)
         .handshake(stream)
         .await?;
+    let places = Semaphore::new(streams);
     let mut calls = FuturesUnordered::new();
     let mut parting = pin!(parting.fuse());
     poll_fn(|context| {
@@ -67,25 +71,32 @@ async fn take_calls(
         loop {
             // All go to the node at once. Held back here, they would queue where nobody sees an overload.
             while let Poll::Ready(Some(())) = unconstrained(calls.next()).poll_unpin(context) {}
-            let running = calls.len();
-            // A call that its client has cancelled no longer counts as a stream, but runs to its end.
-            if running >= streams {
-                return connection.poll_closed(context);
+            let waiting_or_running = calls.len();
+            while let Poll::Ready(accepted) = connection.poll_accept(context)? {
+                let Some((request, respond)) = accepted else { return Poll::Ready(Ok(())) };
+                calls.push(answer(client, &places, request, respond));
             }
-            while calls.len() < streams {
-                match connection.poll_accept(context)? {
-                    Poll::Ready(Some((request, respond))) => calls.push(answer(client, request, respond)),
-                    Poll::Ready(None) => return Poll::Ready(Ok(())),
-                    Poll::Pending if calls.len() == running => return Poll::Pending,
-                    Poll::Pending => break,
-                }
+            if calls.len() == waiting_or_running {
+                return Poll::Pending;
             }
         }
     })
     .await
 }
 
-async fn answer(client: &Client<impl Backend>, request: Request<RecvStream>, respond: SendResponse<Bytes>) {
+async fn answer(
+    client: &Client<impl Backend>,
+    places: &Semaphore,
+    mut request: Request<RecvStream>,
+    mut respond: SendResponse<Bytes>,
+) {
+    // A call that its client has cancelled no longer counts as a stream, but runs to its end. So a new one may have to wait.
+    let mut place = places.try_acquire().ok();
+    if place.is_none() {
+        let waiting = grpc::read_while_waiting(&client.account, &mut request, &mut respond, places.acquire());
+        place = Box::pin(waiting).await.and_then(Result::ok);
+    }
+    let Some(_place) = place else { return };
     // Failing to answer means that the client has gone away, and there is nobody to tell.
     if grpc::is_call(&request) {
         client.slot.mark_used();
@@ -100,7 +111,10 @@ async fn route(
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
-    let (head, body) = client.route(request.map(body_of)).await.into_parts();
+    let (mut head, rest) = request.into_parts();
+    let early = stream::iter([Ok(EarlyBody::of(&mut head))]);
+    let body = Body::from_stream(early.chain(body_of(rest).into_data_stream()));
+    let (head, body) = client.route(Request::from_parts(head, body)).await.into_parts();
     let mut outgoing = respond.send_response(Response::from_parts(head, ()), false)?;
     let mut pieces = match body {
         AnswerBody::Whole(bytes) => return outgoing.send_data(bytes, true),

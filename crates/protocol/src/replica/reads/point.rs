@@ -63,6 +63,9 @@ impl Participant {
         key: &Key,
         at: Timestamp,
     ) {
+        if io.declines_for_unsent_replies(caller) {
+            return;
+        }
         let reply = self.fetch(io, replica, key, at, true);
         self.reply_marked(io, caller, at, reply);
     }

@@ -1,0 +1,96 @@
+//! Bounds the memory that a node's readers hold between them: its clients' requests, and the feeds of its watches.
+//!
+//! Nobody knows the size of a reply before it has come, so the bound is kept in two steps. Once half of the budget is
+//! taken, large readers wait before they ask for more. If the replies that were under way fill the rest, the largest
+//! reader has to let go of all that it holds. The oldest large reader stands outside the budget, so that it can always
+//! finish. It is bounded by the limit on one answer.
+
+use std::collections::BTreeMap;
+use std::task::Poll;
+use std::time::Duration;
+
+use crate::io::Io;
+use crate::types::Instant;
+use crate::wire::TaskId;
+
+/// A reader that holds no more than this share of the budget is bounded by the number of readers instead.
+const UNCOUNTED_SHARE: usize = 1 << 15;
+/// A reader is large if it holds more than this share of the budget.
+const LARGE_SHARE: usize = 128;
+/// A reader that has got nothing for this long may be waiting for a segment without a majority, so another goes first.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+#[derive(Debug)]
+struct Holding {
+    bytes: usize,
+    since: Instant,
+    /// When it last got something, or asked for room.
+    active_at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ReadMemory {
+    holdings: BTreeMap<TaskId, Holding>,
+    total: usize,
+}
+
+impl ReadMemory {
+    /// Notes that `task` now holds so many bytes.
+    pub fn note(&mut self, io: &Io, task: TaskId, bytes: usize) {
+        if bytes <= io.tuning.read_memory_bytes / UNCOUNTED_SHARE {
+            self.total -= self.holdings.remove(&task).map_or(0, |holding| holding.bytes);
+            return;
+        }
+        let holding =
+            self.holdings.entry(task).or_insert(Holding { bytes: 0, since: io.now, active_at: io.now });
+        if holding.bytes != bytes {
+            self.total = self.total - holding.bytes + bytes;
+            holding.bytes = bytes;
+            holding.active_at = io.now;
+        }
+    }
+
+    /// Whether large readers have to wait.
+    pub fn is_crowded(&self, io: &Io) -> bool {
+        self.exceeds(io, io.tuning.read_memory_bytes / 2)
+    }
+
+    /// Ready once the running task may ask for more rows.
+    pub fn poll_room(&mut self, io: &mut Io) -> Poll<()> {
+        let task = io.running.task;
+        let Some(holding) = self.holdings.get_mut(&task).filter(|holding| is_large(io, holding)) else {
+            return Poll::Ready(());
+        };
+        holding.active_at = io.now;
+        if !self.is_crowded(io) || self.oldest(io) == Some(task) {
+            return Poll::Ready(());
+        }
+        io.sleep_until(io.now + ASKS_AGAIN_AFTER)
+    }
+
+    /// The reader that has to let go, if the budget is exceeded.
+    pub fn next_to_evict(&self, io: &Io) -> Option<TaskId> {
+        if !self.exceeds(io, io.tuning.read_memory_bytes) {
+            return None;
+        }
+        let oldest = self.oldest(io);
+        let others = self.holdings.iter().filter(|&(&task, _)| Some(task) != oldest);
+        others.max_by_key(|(_, holding)| holding.bytes).map(|(&task, _)| task)
+    }
+
+    fn exceeds(&self, io: &Io, limit: usize) -> bool {
+        self.total > limit
+            && self.total - self.oldest(io).map_or(0, |task| self.holdings[&task].bytes) > limit
+    }
+
+    fn oldest(&self, io: &Io) -> Option<TaskId> {
+        let large = self.holdings.iter().filter(|(_, holding)| is_large(io, holding));
+        let rank = |holding: &Holding| (io.now - holding.active_at >= STALLED_AFTER, holding.since);
+        large.min_by_key(|(_, holding)| rank(holding)).map(|(&task, _)| task)
+    }
+}
+
+fn is_large(io: &Io, holding: &Holding) -> bool {
+    holding.bytes > io.tuning.read_memory_bytes / LARGE_SHARE
+}

@@ -1,0 +1,13 @@
+# One transaction froze a node
+
+**How it showed.** One read-only transaction with 1,024 reads of a range of 500,000 keys kept a node's only thread busy for 35 s.
+
+**The cause.** The evaluation copied the whole range for each operation, even after the answer had passed its limit. Counts and deletes did the same without adding to the answer.
+
+**The fix.** The evaluation copies only the rows that it gives out or deletes, and stops once the transaction is sure to be refused. It also counts the rows that it goes through, and
+refuses the transaction as too large after 33 million. Large evaluations of different transactions run in separate turns. The node now stands still for 0.3 s in that case.
+
+**The tests.** The three in `crates/protocol/src/request/evaluate.rs`.
+
+**The cost.** A transaction that compares or deletes one range of more than 32,000 keys in each of 1,024 operations is now refused. That is more than ten times
+the 256 MiB that a node may have to read for an answer, if each operation's rows are counted.

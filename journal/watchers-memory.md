@@ -1,0 +1,17 @@
+# One write killed the watchers' node
+
+**How it showed.** With 1,000 watches of different, overlapping ranges, one put of 4 MiB took their node past 2 GiB, and then the node at which they
+resumed. Replicas without any watcher died too.
+
+**The cause.** Each range has a feed of its own, and all of them read the change at once. Only feeds that were far behind had to take turns. Each replica
+copied the value for every request, and what a watch had yet to send was not charged to its connection.
+
+**The fix.** A feed needs one of eight slots to read more than 64 KiB, and what it holds counts against [the budget for readers](unbudgeted-reads.md). A watch
+takes a large batch only if its connection has plenty of room. Otherwise it drops the batch, waits for room, and asks again. The batches that wait for their
+watches are bounded too. The watchers' node now peaks at 359 MiB, and the replicas at 138.
+
+**The tests.** `watchers_of_different_ranges_get_a_large_write_a_few_at_a_time` in `testing/sim/tests/read_memory.rs`, and
+`watchers_wait_for_room_and_all_get_a_large_change` in `crates/node/src/client_port/http2/memory_tests.rs`.
+
+**The cost.** A query for changes has one more field. Where more than eight different ranges at one node have large changes, or are watched with `prev_kv`, their
+events come later than before.

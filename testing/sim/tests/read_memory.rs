@@ -1,0 +1,184 @@
+//! Whatever clients read or watch, a node holds little more than its budget for them, and they are all served in the end.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use torc_checker::{Outcome, Request, Span};
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
+use torc_protocol::config::Tuning;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
+use torc_sim::script::{PROMISE, SECOND, get, put, range, write};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
+
+const BUDGET: usize = 512 << 10;
+const VALUE_BYTES: usize = 16 << 10;
+const VIA: MachineId = MachineId(0);
+
+fn ring(tuning: Tuning) -> Scenario {
+    let tuning = Tuning { read_memory_bytes: BUDGET, chunk_bytes: 4 << 10, ..tuning };
+    let mut ring = Scenario::calm(1, Layout::even(7, 5), tuning);
+    ring.settle();
+    ring
+}
+
+fn key(number: usize) -> String {
+    format!("k{number:03}")
+}
+
+fn fill(ring: &mut Scenario, keys: usize) {
+    for number in 0..keys {
+        let value = |attempt| format!("{number} {attempt} {}", "x".repeat(VALUE_BYTES));
+        write(ring, VIA, |attempt| Request::of([put(&key(number), value(attempt))]));
+    }
+}
+
+/// Runs until `is_done`, and returns the most that the readers at [`VIA`] have held.
+fn peak_until(ring: &mut Scenario, mut is_done: impl FnMut(&mut Scenario) -> bool) -> usize {
+    let deadline = ring.now() + 6 * PROMISE;
+    let mut peak = 0;
+    while !is_done(ring) {
+        assert!(ring.step(deadline).is_some(), "the readers were not served");
+        peak = peak.max(ring.node(VIA).expect("it runs").bytes_held_by_readers());
+    }
+    peak
+}
+
+#[test]
+fn many_scans_at_once_keep_to_the_budget_and_the_oldest_finishes() {
+    let mut ring = ring(Tuning::default());
+    let range_bytes = 2 * BUDGET;
+    fill(&mut ring, range_bytes / VALUE_BYTES);
+    let scan = || Request::of([range("k", "l")]);
+    let oldest = ring.submit(VIA, 0, scan(), 6 * PROMISE);
+    ring.run_for(SECOND / 5);
+    let calls: Vec<_> = (1..30).map(|client| ring.submit(VIA, client, scan(), 5 * PROMISE)).collect();
+    let peak = peak_until(&mut ring, |ring| calls.iter().all(|&call| ring.outcome(call).is_some()));
+    assert!(peak < BUDGET + range_bytes + range_bytes / 4, "the readers held {peak} bytes");
+    assert!(matches!(ring.outcome(oldest), Some(Outcome::Answered(_))));
+    assert!(matches!(ring.call(VIA, scan(), PROMISE), Outcome::Answered(_)));
+    ring.judge().unwrap();
+}
+
+#[test]
+fn one_request_for_large_values_in_many_segments_does_not_hold_every_members_reply() {
+    let segment_bytes = 2 * VALUE_BYTES as u64;
+    let mut ring = ring(Tuning {
+        min_segment_bytes: segment_bytes,
+        max_segment_bytes: segment_bytes,
+        ..Tuning::default()
+    });
+    let keys = 64;
+    fill(&mut ring, keys);
+    assert!(ring.settle().groups.len() >= keys / 4);
+    // A slow member keeps the round from ending, and makes the reader ask the reserves, which send values too.
+    let slow = Topology::of(&ring).group_of(&key(0)).machines();
+    for &member in slow.iter().filter(|&&member| member != VIA).take(3) {
+        ring.pause(member);
+    }
+    let call = ring.submit(VIA, 0, Request::of((0..keys).map(|number| get(&key(number)))), 3 * PROMISE);
+    let resumes_at = ring.now() + SECOND;
+    let peak = peak_until(&mut ring, |ring| ring.now() >= resumes_at);
+    assert!(peak <= BUDGET, "the reader held {peak} bytes");
+    slow.into_iter().for_each(|member| ring.resume(member));
+    peak_until(&mut ring, |ring| ring.outcome(call).is_some());
+    assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))));
+    ring.judge().unwrap();
+}
+
+fn revision_of_a_write(ring: &mut Scenario, key: &str, value: String) -> Timestamp {
+    let Outcome::Answered(response) = ring.call(VIA, Request::of([put(key, value)]), PROMISE) else {
+        panic!("the write has failed");
+    };
+    Timestamp(response.revision.cast_unsigned())
+}
+
+#[test]
+fn watchers_of_different_ranges_get_a_large_write_a_few_at_a_time() {
+    let mut ring = ring(Tuning::default());
+    let before = revision_of_a_write(&mut ring, "a", "start".into());
+    let written = revision_of_a_write(&mut ring, "m", "x".repeat(VALUE_BYTES));
+    let sent_at_once = Rc::new(RefCell::new(BTreeMap::new()));
+    let mut open = BTreeMap::new();
+    let follow = |ring: &mut Scenario, number: usize, after| {
+        let topic = Topic { range: KeyRange::new(key(number), "z".to_owned()), with_previous: false };
+        ring.follow_unrecorded(VIA, Follow { topic, position: FollowFrom::After(after) }, 6 * PROMISE)
+    };
+    for number in 0..300 {
+        open.insert(follow(&mut ring, number, before), number);
+    }
+    let sums = sent_at_once.clone();
+    ring.intercept(move |envelope| {
+        *sums.borrow_mut().entry((envelope.from, envelope.packet.clock())).or_insert(0) +=
+            envelope.packet.weight();
+        Fate::Deliver
+    });
+    let peak = peak_until(&mut ring, |ring| {
+        while let Some((call, until)) = ring.next_progress() {
+            let number = open.remove(&call).expect("the call was made");
+            if until < written {
+                open.insert(follow(ring, number, until), number);
+            }
+        }
+        open.is_empty()
+    });
+    assert!(peak < BUDGET + 8 * VALUE_BYTES, "the feeds held {peak} bytes");
+    let most_sent = sent_at_once.borrow().values().copied().max().unwrap();
+    assert!(most_sent < BUDGET, "a node sent {most_sent} bytes in one turn");
+}
+
+#[test]
+fn a_replica_does_not_answer_a_crowd_of_readers_all_at_once() {
+    let mut ring = ring(Tuning::default());
+    fill(&mut ring, 1);
+    let members = Topology::of(&ring).group_of(&key(0)).machines();
+    let member = members.into_iter().find(|&member| member != VIA).unwrap();
+    let sent_at_once = Rc::new(RefCell::new(BTreeMap::new()));
+    let sums = sent_at_once.clone();
+    ring.intercept(move |envelope| {
+        *sums.borrow_mut().entry((envelope.from, envelope.packet.clock())).or_insert(0) +=
+            envelope.packet.weight();
+        Fate::Deliver
+    });
+    let read = || Request::of([range(&key(0), &key(1))]);
+    ring.pause(member);
+    let calls: Vec<_> = (0..100).map(|client| ring.submit(member, client, read(), 5 * PROMISE)).collect();
+    ring.resume(member);
+    peak_until(&mut ring, |ring| calls.iter().all(|&call| ring.outcome(call).is_some()));
+    let most_sent = sent_at_once.borrow().values().copied().max().unwrap();
+    assert!(most_sent < BUDGET, "a node sent {most_sent} bytes in one turn");
+    ring.judge().unwrap();
+}
+
+#[test]
+fn watchers_of_one_key_share_a_few_feeds_wherever_they_begin() {
+    let mut ring = ring(Tuning::default());
+    let now = revision_of_a_write(&mut ring, "k", "first".into());
+    let future = (1..1000).map(|hours| now + Duration::from_secs(3600 * hours));
+    let past = (1..1000).map(|millis| now - Duration::from_millis(10 * millis));
+    ring.pause(VIA);
+    for after in future.chain(past) {
+        let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+        ring.follow_unrecorded(VIA, Follow { topic, position: FollowFrom::After(after) }, PROMISE);
+    }
+    ring.resume(VIA);
+    ring.run_for(SECOND / 2);
+    let feeds = ring.node(VIA).expect("it runs").count_feeds();
+    assert!(feeds <= 64, "{feeds} feeds");
+}
+
+#[test]
+fn a_watcher_of_the_far_future_is_served_when_that_has_come() {
+    let mut ring = ring(Tuning::default());
+    let now = revision_of_a_write(&mut ring, "k", "first".into());
+    let watcher = ring.add_scripted_watcher(Span::key("k"), Some((now + 2 * PROMISE).0.cast_signed()));
+    for second in 0..40 {
+        ring.poll_watcher(watcher, VIA);
+        revision_of_a_write(&mut ring, "k", second.to_string());
+        ring.run_for(SECOND);
+    }
+    ring.demand_watchers_at((now + 3 * PROMISE).0.cast_signed()).unwrap();
+    ring.judge().unwrap();
+}

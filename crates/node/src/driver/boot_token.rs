@@ -115,6 +115,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_documented_container_keeps_its_token_from_one_start_to_the_next() {
+        let guide = include_str!("../../../../docs/joining.md");
+        let command = guide.lines().find(|line| line.starts_with("docker run --detach")).unwrap();
+        assert!(command.contains(&format!("--volume {MEMORY}:{MEMORY} ")), "{command}");
+    }
+
+    #[test]
     fn a_token_outlives_its_holder_and_has_only_one_at_a_time() {
         let folder = tempfile::tempdir().unwrap();
         let token = BootToken { run: Incarnation(7), position: 9 };

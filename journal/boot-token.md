@@ -81,5 +81,4 @@ in a row. A recovery therefore waits for the same answers as before.
 A reboot clears the token, so two lost members and a rebooted third still need an operator. A clean stop could be made to count
 across a reboot if each record of one could be used only once, but that would not help with two members gone, and was not built.
 
-A disk lists 256 runs. A node that is restarted more often than that without ever being seated again counts as rebooted. So does a
-founder that is replaced before it has heard of the first view.
+A disk at first listed only 256 runs, which [has been mended](many-restarts.md). A founder that is replaced before it has heard of the first view counts as rebooted.

@@ -63,9 +63,19 @@ pub fn repair_beside_a_crash_loop(
             Some((machine, group)) if world.now() >= deadline => {
                 return Err(complaint(machine, looper, group));
             }
+            // The node that was meant for its seat has taken another, and no site may be crowded for its sake.
+            Some((machine, group)) if machine == looper && !has_node_to_spare(world, looper, group) => {
+                world.add_machine_at(world.site(looper));
+            }
             Some(_) => {}
         }
     }
+}
+
+/// Whether the looper's site has a machine without a seat in the group.
+fn has_node_to_spare(world: &World, looper: MachineId, group: &Group) -> bool {
+    let is_spare = |&machine: &MachineId| world.node_on(machine).is_none_or(|node| !group.names(node));
+    world.running().iter().filter(|&&machine| world.site(machine) == world.site(looper)).any(is_spare)
 }
 
 fn complaint(seated: MachineId, looper: MachineId, group: impl std::fmt::Display) -> String {

@@ -29,7 +29,7 @@ pub(in crate::maintenance) struct Group<'a, 'b> {
 /// What speaks against a node in a seat, the gravest first. A seat moves only to a node with less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
-    /// A whole site that keeps restarting is like one that is away, and is no reason to crowd another.
+    /// If its site has no steady node to spare, a node that keeps restarting is no reason to crowd another site.
     restarts_unlike_its_site: bool,
     crowded_sites: usize,
     pub restarts: bool,
@@ -122,7 +122,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let Shortfall { sites, hosts } = Shortfall::with(&self.replica.view, arc, location);
         let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
         Drawbacks {
-            restarts_unlike_its_site: restarts && self.has_steady_node(&location.site),
+            restarts_unlike_its_site: restarts && self.has_steady_node_for(arc, &location.site),
             crowded_sites: sites,
             restarts,
             crowded_hosts: hosts,
@@ -138,11 +138,13 @@ impl<'a, 'b> Group<'a, 'b> {
         self.drawbacks(arc, candidate.peer.id, &candidate.location)
     }
 
-    fn has_steady_node(&self, site: &str) -> bool {
+    /// A node that has another seat in the group is of no use for this one.
+    fn has_steady_node_for(&self, arc: usize, site: &str) -> bool {
         let members = self.replica.view.members.iter().map(|member| (member.peer, &member.location));
         let contacts = self.candidates.present.iter().map(|contact| (contact.peer, &contact.location));
         members
             .chain(contacts)
+            .filter(|(peer, _)| self.replica.view.arc_of(peer.id).is_none_or(|seat| seat == arc))
             .any(|(peer, location)| *location.site == *site && self.candidates.is_steady(peer.id))
     }
 

@@ -13,4 +13,7 @@ outbid is itself an acceptor, and waits for four of its own syncs, and for a ran
 
 **The tests.** `coordinator_crash/duels.rs`. The random runs have a new ordeal, `ordeals/orphans.rs`, which demands the ten seconds with syncs of up to 500 ms.
 
+**On real processes**, 50 edits with syncs of 500 ms were readable after 4.4 s. After a power cut of all nodes it took 7.4 s with syncs of 250 ms. With 500 ms it took
+12.9 s from the cut, of which the first 4.3 s passed before all the nodes ran again. That leaves little margin.
+
 **The cost.** If the leading recovery's node dies too, the next one takes over after 2.4 s, where it took some tens of milliseconds on fast disks.

@@ -14,15 +14,15 @@ const KEY: &[u8] = b"ceiling";
 const FIRST_TIME_KEY: &[u8] = b"first time";
 const LEAST_HEADROOM: Duration = Duration::from_millis(250);
 pub(super) const MOST_HEADROOM: Duration = Duration::from_secs(2);
-/// A longer time between two runs cannot be told from a wall clock that has been set ahead.
-const QUICK_RESTART: Duration = Duration::from_secs(5);
+/// How often the ring's time is logged while it is below the ceiling of an earlier run.
+pub(super) const PROGRESS_STEP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LoggedCeiling {
     pub ceiling: Timestamp,
-    /// The ring's time and the wall clock when it was logged.
-    reached: Timestamp,
-    wall: Timestamp,
+    /// The ring's time when it was logged, where the next run's clock begins. To begin nearer to the ceiling would hurry
+    /// the ring's time on with every restart, and no wall clock can be trusted to say how long a restart took.
+    pub reached: Timestamp,
 }
 
 impl LoggedCeiling {
@@ -36,18 +36,8 @@ impl LoggedCeiling {
     }
 
     pub(super) fn log(io: &mut Io, reached: Timestamp, ceiling: Timestamp) -> SyncTicket {
-        let logged = Self { ceiling, reached, wall: io.wall_clock.read(io.now) };
+        let logged = Self { ceiling, reached };
         io.disk.write(vec![Change::put(Table::Meta, KEY, &logged)])
-    }
-
-    /// Where the next run's clock begins. To begin at the ceiling would hurry the ring's time on with every restart. So
-    /// it gets only as far towards the ceiling as the wall clock says that time has passed, if that is believable.
-    pub(super) fn resume_at(&self, io: &Io) -> Timestamp {
-        let passed = Duration::from_micros(io.wall_clock.read(io.now).0.saturating_sub(self.wall.0));
-        if passed > QUICK_RESTART {
-            return self.reached;
-        }
-        self.ceiling.min(self.reached + passed)
     }
 }
 

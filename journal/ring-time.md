@@ -47,4 +47,4 @@ either a pause, after which the peers will tell the time, or a jump of the monot
   none of the runs committed before, and at least 15 must now.
 - At first that move believed any wall clock. A recorder that restarts nodes with clocks that are hours off then saw the ring's time gain 4.6 s in
   three minutes, and history end a second early. The wall clock now counts only if it says that five seconds or less have passed. A clock that is set
-  ahead by less than that during a restart can still cost up to two seconds of history.
+  ahead by less than that during a restart could still cost up to two seconds of history, so [the wall clock is now left out](restarts-and-the-wall-clock.md).

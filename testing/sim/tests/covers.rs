@@ -241,6 +241,23 @@ fn nothing_is_written_under_a_cover_while_its_root_is_out_of_reach() {
     log.ring.judge().unwrap();
 }
 
+/// An open bug: a range without a majority is meant to stop only the requests for its own keys.
+#[test]
+#[should_panic(expected = "a healthy segment cannot be written while its cover's root is down")]
+fn a_healthy_segment_is_written_while_the_root_of_its_cover_is_down() {
+    let mut log = Log::new(3, true);
+    log.read_until_covered(log.newest());
+    let topology = Topology::of(&log.ring);
+    let root = topology.group_of("log/~").machines();
+    let is_apart = |key: &String| topology.group_of(key).machines().iter().all(|node| !root.contains(node));
+    let key = (0..ROWS).map(|age| log.key(age)).find(is_apart).expect("some segment shares no node with it");
+    root.iter().for_each(|&member| log.ring.crash(member));
+    let (via, deadline) = (topology.group_of(&key).machines()[0], log.ring.now() + 6 * PROMISE);
+    let written =
+        log.ring.insist(via, deadline, |attempt| Request::of([put(&key, format!("down {attempt}"))]));
+    assert!(written.is_some(), "a healthy segment cannot be written while its cover's root is down");
+}
+
 #[test]
 fn a_cover_that_nobody_reads_is_closed_and_frees_its_writers() {
     let mut log = Log::new(4, true);

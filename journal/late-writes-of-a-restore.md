@@ -11,3 +11,4 @@ and need no name. So `torc delete-range` writes no receipts, and still works on 
 **The test** is `a_late_copy_of_a_write_does_not_bring_a_deleted_key_back` in `crates/torc/tests/copy/restore.rs`. It records what the command sends, and sends it again.
 
 **The cost.** Each such batch reads its lease and writes a receipt, so it takes more round trips, and needs the segments of those rows to be in service and to have room.
+A restore of 150,000 keys into five nodes on three cores took 7.2 and 9.5 s, where it had taken 4.1 and 4.6 s. The machine was busy, so those figures are rough.

@@ -1,12 +1,11 @@
 # A view that came back
 
-**This defect is open, and it can give wrong answers.** Members of a view that has long ended can come back on old disks, choose a second
-successor for it, and serve. The ring then has two groups for one range, and does not notice.
+Members of a view that had long ended could come back on old disks, choose a second successor for it, and serve beside the real
+group. [Witnesses](../docs/protocol/membership.md#witnesses) now prevent that, except in one case that no protocol can tell from a power cut.
 
-## How it was found
+## How it showed
 
-Seed 25699 broke the invariant that an epoch has one view, on `7c6dcb7`. The ring had three replicas. A segment's epoch 9 had the members
-A, B and C, and copies of all three disks had been taken long before.
+Seed 25699 broke the invariant that an epoch has one view. The ring had three replicas, and copies of three disks had been taken long before.
 
 ```text
  14.6 s   C is rolled back, and stays down.    Epoch 11 replaces it:   A B D
@@ -16,47 +15,53 @@ A, B and C, and copies of all three disks had been taken long before.
           They answer a roll call, none remembers a promise, and they choose a second epoch 10.
 ```
 
-```
-cargo run -p torc-sim -- replay 25699
-```
+With copies that date from the view itself, the former members answered without an acknowledged key, on 12 real processes and a whole network too.
+The seed's form was no better: each restart raised the false epoch, and once that was above the real one, the real members deleted their data.
+After a recovery that had found no spares, one old disk was enough, since the lost seats were excused from its roll call.
 
-Our assumptions said that an old disk stops counting once its node has been replaced. That is true of the data, but not of the knowledge that a view has ended.
-In this run the copies were older than the seats, so the three could not vote. No answer was wrong, and the ring healed.
+## The cause
 
-## The worse case
+A roll call assumed that only a minority of the disks is old, and checked nothing. That holds for a segment's present members, but a
+replaced node stops counting against the limit, and so all the members of a former view can be old at once.
 
-A reviewer then scripted it with copies that date from the view itself, on 15 simulated nodes with the default settings:
+## The fix
 
-1. Write a key, and copy the disks of its five members.
-2. Crash two members, whose disks stay intact, and wait 100 s for them to be replaced.
-3. Roll each of the other three back to its copy, 100 s apart, and leave it down. The group has five voters before each.
-4. Write a second key through another node.
-5. Start all five former members, read through one of them, and write a third key there.
+Each disk passes a milestone when it accepts or adopts a view, and up to 15 other nodes remember its latest. After a reboot a member counts as
+vouched for only if more than half of its witnesses outside the view have answered, and none knows a milestone that the disk lacks. A roll call
+chooses nothing without enough such members. It is the choice that is stopped, and not only the vote, because a false view that never votes still raises its epoch.
 
-The former members answered without the second key, and acknowledged the third. That happened in nine runs of nine when they were cut off from the rest, and
-**in eight of nine on a whole network**. These runs include variants with all five rolled back, and with two of three. After 900 s one node still read the first and the second key, and another the first and the third. Two runs with 20 further restarts did
-come together again, and lost the third key. `22531ea` does the same, and the rule for roll calls is much older than that.
+The tests are the stories in `holes/revived.rs`, `witness_safety.rs`, `witness_progress.rs` and `witness_operator.rs`, the real processes in `faults/witnesses.rs`,
+and the model `witness`, which refutes ten weaker rules. A seed's run changes with the protocol, so the schedule above is kept as
+`three_disks_from_before_their_seats_choose_no_second_view`. The simulator's budget of faults is as it was, and its operator gives up only witnesses whose disks are destroyed.
 
-So it takes a majority of a former view on old copies, with the rest of it away since before it ended, and all of them up at once.
+## What stays impossible
 
-## What can be done
+If some set of nodes may restart a range by itself after a power cut, then the same set does so when it is put back into its state of that time and
+cut off from everybody else. It has the same disks and gets the same packets. A rule can only choose how large that set is. It was the members, and is now
+the members and most of their witnesses.
 
-Compare two histories. In the first, the whole ring loses power while the view is current, and its members are the first to come back. They must
-then serve, or no ring would ever start without an operator. The second is the script above, with those members cut off. They have the same disks and get the same messages in
-both, so no protocol can be right in both. For that case the limit on old disks has to hold for former views too, and [the assumptions](../docs/assumptions.md#the-same-goes-for-every-former-group) now say so.
+A ring that has no other nodes must start by itself too. So the smallest case is a ring of three: A and B are copied, C is switched off, the ring grows
+and replaces all three, and they come back behind a partition with A and B restored. That is `a_whole_former_ring_cut_off`, which is expected to fail. Such nodes ask
+every contact, and wait two seconds for an objection, but a network that comes up later than that is the same case. Only an operator at every power cut, or storage
+that cannot be rolled back, would close it.
 
-The other cases can be told apart, and should be. None of this is built or modelled yet.
+## What it costs
 
-| case | what could be done |
-|---|---|
-| The disks are older than their seats, as in the seed | Choose no view without an operator. The members can see this for themselves. |
-| Nodes that know the real view can be reached | Before a roll call's view may vote, look the range up through nodes outside it, and wait for those that answer. |
-| Two lines of views exist already | Let a view name its ancestry, so that a node which meets both stops serving the range and calls for an operator. |
-
-The simulator's budget of faults should then remember former views, and put off only a rollback that would make a majority of one of them forget its end.
+- After a power cut a range serves about two seconds later.
+- It also needs most of its members' witnesses. In a large ring that hardly matters, since some member is then missing too. But a ring with one or two spares needs
+  all of them, and `torc recover` if one stays away. That loses nothing. A spare that left properly, or died more than about a minute before, is not needed,
+  unless half of a node's witnesses fell silent together. Three stories that lost their only spare in a power cut were given two more.
+- The survivors of a recovery without spares need their operator again if they are rebooted before the group is whole.
+- A node sends each witness one small message, and each witness syncs once, for a burst of changes of view and for every ten seconds of writes. An idle node asks one witness every four seconds.
+  Nothing waits for that.
+- There are four new messages and two new kinds of row. A witness keeps about 50 bytes for good for each node that it has witnessed.
 
 ## Wrong guesses
 
-- The latest changes to commits and storage were suspected first. They have nothing to do with it.
-- The first conclusion was that it takes *all* the members on old disks, that a lookup soon ends it, and that the test was therefore wrong to inject it. A change of the
-  budget made the seed pass. The review showed all three to be false, and that change was dropped. The seed still fails, as it should.
+- The first conclusion was that it takes *all* the members on old disks, that a lookup soon ends it, and that the test was wrong to inject it. All three were false.
+- The next was that no protocol can be right both here and after a power cut. That supposed that the members must then serve alone, and nothing requires it.
+- A first design had a plain count, which a node could not raise while any seat was in doubt, lest an old copy pass by growing. One stuck segment then
+  stopped the count for all. A milestone names its run, so growing gains nothing.
+- A refuted disk could replace the objecting witness's milestone with one that it had passed before the objection. The model rolled it back a second time, to
+  that very moment, and nobody objected any more.
+- Half of the witnesses seemed enough. In a ring of seven, that is one spare which was away together with the absent members.

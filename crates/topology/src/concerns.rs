@@ -187,7 +187,8 @@ fn two_groups(topology: &Topology) -> Option<Concern> {
 
 /// Silence alone is no concern, as long as every key is served on this side.
 fn partition(topology: &Topology) -> Option<Concern> {
-    let is_stranded = |segment: &Segment| !segment.serves() && !segment.may_soon_serve();
+    let is_stranded =
+        |segment: &Segment| !segment.serves() && !segment.may_soon_serve() || awaits_witnesses(segment);
     let lacks_keys = !topology.uncovered.is_empty() || topology.segments.iter().any(is_stranded);
     let silence = topology.likely_partition().filter(|_| lacks_keys)?;
     let text = format!("{silence} Look at the network, and ask one of them, before you give anything up.");
@@ -210,7 +211,9 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
     };
     let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
     let is_short = |segment: &Segment| segment.serves() && segment.voters() < replicas;
-    let is_whole_but_stuck = |segment: &Segment| !segment.serves() && !lacks_disks(segment);
+    let is_whole_but_stuck = |segment: &Segment| {
+        !segment.serves() && !lacks_disks(segment) && !segment.is_refuted && !awaits_witnesses(segment)
+    };
     let has_lost_one = |segment: &Segment| segment.members.iter().any(|member| member.is_gone);
     let may_be_cut_off = topology.likely_partition().is_some();
     let unless_cut_off = |advice| match may_be_cut_off {
@@ -234,6 +237,20 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
             "No majority serves",
             ranges(&|segment| !segment.serves() && lacks_disks(segment) && segment.may_soon_serve()),
             too_soon_to_tell,
+        ),
+        (
+            "Witnesses object to the disks that hold",
+            ranges(&|segment| !segment.serves() && segment.is_refuted),
+            (
+                NeedsPerson,
+                "Those are old copies, and a later group may be serving these keys. Look for it, and start those nodes \
+                 on their latest disks or empty.",
+            ),
+        ),
+        (
+            "Restarted members are waiting for witnesses before they serve",
+            ranges(&awaits_witnesses),
+            unless_cut_off("They go on by themselves when those are back. If they never will be, see `torc recover`."),
         ),
         (
             "Most disks are too old for",
@@ -287,6 +304,11 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
     })
 }
 
+fn awaits_witnesses(segment: &Segment) -> bool {
+    let is_whole = segment.missing().next().is_none();
+    !segment.serves() && is_whole && !segment.is_refuted && !segment.missing_witnesses.is_empty()
+}
+
 fn needs_full_copy(segment: &Segment) -> bool {
     segment.lost_past.is_some() && (segment.missing().next().is_none() || !segment.may_soon_serve())
 }
@@ -297,6 +319,9 @@ fn awaited(topology: &Topology) -> Option<Concern> {
     let mut missing: BTreeSet<Peer> = stranded.flat_map(Segment::missing).collect();
     for segment in topology.segments.iter().filter(|segment| needs_full_copy(segment)) {
         missing.extend(&segment.missing_holders);
+    }
+    for segment in topology.segments.iter().filter(|segment| awaits_witnesses(segment)) {
+        missing.extend(&segment.missing_witnesses);
     }
     if missing.is_empty() {
         return None;
@@ -353,7 +378,7 @@ fn name_some(names: Vec<String>, most: usize) -> String {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::report::{ContactReport, Report, SeatReport};
+    use torc_protocol::report::{ContactReport, Report, SeatReport, WitnessVerdict};
 
     use super::*;
     use crate::fixtures::{node, seat, thin_seat, topology};
@@ -414,6 +439,31 @@ mod tests {
             topology([1, 2, 3].map(|at| node(at, [seat.clone()]))).verdict().severity
         };
         assert_eq!([severity(false), severity(true)], [Mending, NeedsPerson]);
+    }
+
+    #[test]
+    fn tells_waiting_for_witnesses_from_their_objection() {
+        let verdict = |witnesses, answering: &[u16]| {
+            let spare = node(6, []);
+            let awaited_witnesses = vec![(spare.peer, spare.location)];
+            let seat = SeatReport {
+                voting: false,
+                witnesses: Some(witnesses),
+                awaited_witnesses,
+                ..seat("", "", 1, [1, 2, 3])
+            };
+            let nodes =
+                answering.iter().map(|&at| if at == 6 { node(at, []) } else { node(at, [seat.clone()]) });
+            let Verdict { severity, concerns, .. } = topology(Vec::from_iter(nodes)).verdict();
+            (severity, concerns.into_iter().map(|concern| concern.text).collect::<String>())
+        };
+        let (severity, text) = verdict(WitnessVerdict::Awaited, &[1, 2, 3]);
+        assert_eq!(severity, NeedsPerson);
+        assert!(text.contains("waiting for witnesses") && text.contains("host-6"), "{text}");
+        assert_eq!(verdict(WitnessVerdict::Awaited, &[1, 2, 3, 6]).0, Mending);
+        let (severity, text) = verdict(WitnessVerdict::Objection, &[1, 2, 3]);
+        assert_eq!(severity, NeedsPerson);
+        assert!(text.contains("Witnesses object") && !text.contains("torc recover"), "{text}");
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         stalled_secs: 0,
         silent_secs: Vec::new(),
         outdated: false,
+        witnesses: None,
+        awaited_witnesses: Vec::new(),
         covers: Vec::new(),
         bytes: 0,
         ops_per_second: 0,

@@ -155,12 +155,15 @@ impl Topology {
         Some(report.client_address.to_string())
     }
 
-    /// Where a node is or last was, if some view names it.
+    /// Where a node is or last was, if some view names it or some member waits for it.
     pub fn location_of(&self, node: NodeId) -> Option<&Location> {
         let members = self.segments.iter().flat_map(|it| &it.members).map(|it| (it.peer.id, &it.location));
         let seats = self.nodes.iter().flat_map(|it| &it.seats);
         let former = seats.flat_map(|seat| &seat.former_locations).map(|(id, location)| (*id, location));
-        members.chain(former).find(|(id, _)| *id == node).map(|(_, location)| location)
+        let seats = self.nodes.iter().flat_map(|it| &it.seats);
+        let witnesses =
+            seats.flat_map(|seat| &seat.awaited_witnesses).map(|(peer, location)| (peer.id, location));
+        members.chain(former).chain(witnesses).find(|(id, _)| *id == node).map(|(_, location)| location)
     }
 
     /// The index of the segment that holds `key`.

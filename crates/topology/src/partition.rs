@@ -22,6 +22,10 @@ impl Topology {
         let members = self.segments.iter().flat_map(|segment| segment.with(ReplicaStatus::Unreachable));
         let mut silent: BTreeMap<_, _> =
             contacts.chain(members.map(|member| (member.peer.id, &*member.location.site))).collect();
+        // Members that have been rebooted may know of the other nodes only as their witnesses.
+        let witnesses =
+            self.nodes.iter().flat_map(|node| &node.seats).flat_map(|seat| &seat.awaited_witnesses);
+        silent.extend(witnesses.map(|(peer, location)| (peer.id, &*location.site)));
         // A node that has moved is silent at its old address.
         self.nodes.iter().for_each(|node| _ = silent.remove(&node.peer.id));
 

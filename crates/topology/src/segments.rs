@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::Serialize;
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
-use torc_protocol::report::{CoverReport, Report, SeatReport, base_to_reach};
+use torc_protocol::report::{CoverReport, Report, SeatReport, WitnessVerdict, base_to_reach};
 use torc_protocol::time::Timestamp;
 
 /// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
@@ -31,6 +31,10 @@ pub struct Segment {
     pub lost_past: Option<LostPast>,
     /// Whether its members have found that too few of their disks are recent enough to restore it.
     pub is_outdated: bool,
+    /// Whether witnesses know of later copies of so many of its members' disks that a later group may be serving it.
+    pub is_refuted: bool,
+    /// The witnesses that its restarted members are waiting for, and that do not answer.
+    pub missing_witnesses: Vec<Peer>,
     /// The covers that have their roots here.
     pub covers: Vec<CoverReport>,
 }
@@ -173,10 +177,10 @@ pub fn find_rivals(nodes: &[Report], segments: &[Segment]) -> Vec<Segment> {
 
 fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>) -> Segment {
     let seats = view.members.iter().filter_map(|(peer, _)| nodes.get(&peer.id)).flat_map(|node| &node.seats);
-    let witnesses =
+    let accounts =
         Vec::from_iter(seats.filter(|seat| seat.epoch == view.epoch && seat.range.overlaps(&range)));
     let member = |(arc, (peer, location)): (usize, &(Peer, Location))| {
-        let silence = witnesses.iter().filter_map(|seat| seat.silent_secs.get(arc)).max();
+        let silence = accounts.iter().filter_map(|seat| seat.silent_secs.get(arc)).max();
         let node = nodes.get(&peer.id);
         let mut status = node.map_or(ReplicaStatus::Unreachable, |node| status(node, &range, view.epoch));
         if status == ReplicaStatus::Voting
@@ -210,15 +214,19 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         missing_holders.extend(holders.iter().filter(|holder| !nodes.contains_key(&holder.id)));
         lost_past = find_lost_past(&range, view, &members, nodes);
     }
+    let awaited = accounts.iter().flat_map(|seat| &seat.awaited_witnesses).map(|&(peer, _)| peer);
+    let missing_witnesses = BTreeSet::from_iter(awaited.filter(|peer| !nodes.contains_key(&peer.id)));
     Segment {
+        is_refuted: accounts.iter().any(|seat| seat.witnesses == Some(WitnessVerdict::Objection)),
+        missing_witnesses: missing_witnesses.into_iter().collect(),
         holders,
         missing_holders,
         lost_past,
-        is_outdated: witnesses.iter().any(|seat| seat.outdated),
+        is_outdated: accounts.iter().any(|seat| seat.outdated),
         range,
         covers: view.covers.clone(),
         epoch: view.epoch,
-        stalled_secs: witnesses.iter().map(|seat| seat.stalled_secs).max().unwrap_or(0),
+        stalled_secs: accounts.iter().map(|seat| seat.stalled_secs).max().unwrap_or(0),
         bytes: view.bytes,
         members,
         relieved: view.relieved.iter().map(|&(_, peer)| peer).collect(),

@@ -10,11 +10,13 @@ use torc_models::cover::Cover;
 use torc_models::handover::Handover;
 use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
+use torc_models::witness::Witness;
 use torc_models::{exhaust, walk};
 
 #[derive(Parser)]
 enum Command {
     Choice(Choice),
+    Witness(Witness),
     Handover(Handover),
     Commit(Commit),
     Cover(Cover),
@@ -39,6 +41,7 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Choice(model) => exhaust(model),
+        Command::Witness(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),

@@ -1,6 +1,7 @@
 //! The protocol's most delicate rules, restated so briefly that every schedule can be tried.
 //!
 //! - [`choice`]: one view never gets two successors, though members restart and disks roll back;
+//! - [`witness`]: nor does it long after its end, when any number of its members come back on old disks;
 //! - [`handover`]: given that, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
@@ -17,6 +18,7 @@ pub mod cover;
 pub mod handover;
 pub mod sequencer;
 pub mod thin;
+pub mod witness;
 
 mod exhaust;
 mod set;

@@ -8,6 +8,7 @@ use torc_models::cover::{self, Cover};
 use torc_models::handover::{self, Handover};
 use torc_models::sequencer::{self, Sequencer};
 use torc_models::thin::{self, Thin};
+use torc_models::witness::{self, Witness};
 use torc_models::{Refutation, exhaust, walk};
 
 fn check<F: Copy + Debug>(flaws: &[F], run: impl Fn(Option<F>) -> Result<usize, Refutation>) {
@@ -38,6 +39,24 @@ fn a_view_has_one_successor_when_tokens_attest_restarts() {
         FailedStartForgotten,
     ];
     check(&flaws, |flaw| exhaust(Choice { members: 3, proposers: 2, token_starts: Some(2), flaw }));
+}
+
+#[test]
+fn a_view_that_has_ended_stays_ended_on_any_number_of_old_disks() {
+    use witness::Flaw::*;
+    let flaws = [
+        AcceptanceWithoutMilestone,
+        OldCopyGrows,
+        WitnessForgetsUnasked,
+        ObjectionIsOverwritten,
+        ObjectionIsNotLogged,
+        NewWitnessesConfirm,
+        MembersAreWitnesses,
+        HalfConfirms,
+        OneVouchedMemberSuffices,
+        LostBeforeTelling,
+    ];
+    check(&flaws, |flaw| exhaust(Witness { witnesses: 2, starts: 2, other_milestones: 2, flaw }));
 }
 
 const HANDOVER: Handover =

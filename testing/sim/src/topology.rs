@@ -5,7 +5,7 @@ use std::fmt;
 
 use torc_protocol::identity::{NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
-use torc_protocol::report::{Report, SeatReport};
+use torc_protocol::report::{Report, SeatReport, WitnessVerdict};
 
 use crate::world::{MachineId, World};
 
@@ -120,6 +120,7 @@ impl Topology {
 
     /// The destroyed disks that the restart rule makes a group wait for. It needs none while a majority
     /// has kept its vote. Otherwise it needs every member's, and the predecessors' of one that is incomplete or gone.
+    /// Once those have answered, it needs most of their witnesses.
     pub(crate) fn awaited_in_vain(&self, group: &Group, world: &World) -> Vec<NodeId> {
         let seats_of = |member: &Peer| {
             let seats = self.reports.get(&member.id).into_iter().flat_map(|report| &report.seats);
@@ -135,7 +136,10 @@ impl Topology {
         let needed =
             group.relieved.iter().filter(|(arc, _)| is_doubtful(group.members[usize::from(*arc)].id));
         let predecessors = needed.map(|(_, peer)| peer.id);
-        members.chain(predecessors).filter(is_destroyed).collect()
+        let seats = group.members.iter().flat_map(seats_of);
+        let is_waiting = seats.clone().any(|seat| seat.witnesses == Some(WitnessVerdict::Awaited));
+        let witnesses = seats.flat_map(|seat| &seat.awaited_witnesses).filter(|_| is_waiting);
+        members.chain(predecessors).chain(witnesses.map(|(peer, _)| peer.id)).filter(is_destroyed).collect()
     }
 
     /// Every node must point first at the next one by position; spares come first, by id.

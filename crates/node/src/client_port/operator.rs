@@ -31,6 +31,8 @@ pub enum Loss {
     Lost(Vec<NodeId>),
     /// Keys whose members all run, but on disks that are too old, and whose newer disks will never return.
     Outdated(KeyRange),
+    /// Keys whose members all run, but on disks of which witnesses know later copies, and which no later group serves.
+    Refuted(KeyRange),
     /// Keys of which only thin copies are left, and at best a full one that has the writes up to `kept_to`.
     OlderData { range: KeyRange, kept_to: Timestamp },
     /// Keys that are about to lose data in one of these ways, so that no cover may stay over them.
@@ -109,6 +111,7 @@ async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl Int
     match loss {
         Loss::Lost(nodes) => node.declare_lost(nodes).await,
         Loss::Outdated(range) => node.declare_outdated(range).await,
+        Loss::Refuted(range) => node.overrule_witnesses(range).await,
         Loss::OlderData { range, kept_to } => node.declare_older_data_lost(range, kept_to).await,
         Loss::Covered(range) => node.close_covers(range).await,
         Loss::Abandoned { range, survivors } => node.found_anew(range, survivors).await,

@@ -39,6 +39,7 @@ pub enum Command {
     WindDown(watch::Sender<bool>),
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
+    OverruleWitnesses(KeyRange),
     DeclareOlderDataLost(KeyRange, Timestamp),
     CloseCovers(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
@@ -159,6 +160,10 @@ impl Handle {
 
     pub async fn declare_outdated(&self, range: KeyRange) -> Option<()> {
         self.command(Command::DeclareOutdated(range)).await
+    }
+
+    pub async fn overrule_witnesses(&self, range: KeyRange) -> Option<()> {
+        self.command(Command::OverruleWitnesses(range)).await
     }
 
     pub async fn declare_older_data_lost(&self, range: KeyRange, kept_to: Timestamp) -> Option<()> {

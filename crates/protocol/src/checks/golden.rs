@@ -13,8 +13,8 @@ use std::{env, fs, iter};
 use strum::VariantArray;
 
 use super::shapes::Shapes;
-use crate::io::Runs;
-use crate::node::Identity;
+use crate::io::{Lineage, Runs};
+use crate::node::{Identity, Witnessed};
 use crate::replica::{LoggedCeiling, Replica, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
@@ -116,6 +116,8 @@ fn records_are_as_their_version_says() {
         .with::<TxnRecordRow>()
         .with::<Retained>()
         .with::<Runs>()
+        .with::<Lineage>()
+        .with::<Witnessed>()
         // The receipt of a named request.
         .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()

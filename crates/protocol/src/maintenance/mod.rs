@@ -13,6 +13,7 @@ mod job;
 mod leave;
 mod offer_pace;
 mod offers;
+mod outranking;
 mod placement;
 mod position;
 mod precedence;

@@ -8,7 +8,7 @@ use super::transfer::handoff::Handoff;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
-use crate::types::{CopyReport, Peer};
+use crate::types::{CopyReport, Peer, WitnessVerdict};
 
 impl Maintenance {
     pub fn healthy_members(&self, cx: &Context, replica: &Replica) -> usize {
@@ -42,6 +42,10 @@ impl Maintenance {
 
     pub fn stalled_for(&self, io: &Io, replica: &Replica) -> Duration {
         self.shortages.stalled_for(io.now, &replica.range.start)
+    }
+
+    pub fn witness_verdict(&self, replica: &Replica) -> Option<WitnessVerdict> {
+        self.reconcilers.get(&replica.range.start)?.witness_verdict
     }
 
     pub fn copies(&self) -> Vec<CopyReport> {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::state_machine::Node;
+use crate::io::Io;
 use crate::types::{
-    ContactReport, CoverReport, FormerCopy, Instant, RELEASE, Report, SeatReport, Timestamp, Vitals, WIRE,
+    ContactReport, CoverReport, FormerCopy, Instant, Location, Peer, RELEASE, Report, SeatReport, Timestamp,
+    Vitals, WIRE,
 };
 use crate::wire::{Cover, Message, NodeDescriptor, View};
 
@@ -68,6 +70,8 @@ impl Node {
             silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
             outdated: maintenance.is_outdated(replica),
             stalled_secs: maintenance.stalled_for(&cx.io, replica).as_secs(),
+            witnesses: maintenance.witness_verdict(replica),
+            awaited_witnesses: awaited_witnesses(&cx.io, &replica.view),
             covers: covers_rooted_in(&replica.view),
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,
@@ -105,6 +109,12 @@ impl Node {
             sequencer: cx.io.appointments.sequencer().map(|sequencer| sequencer.peer),
         }
     }
+}
+
+fn awaited_witnesses(io: &Io, view: &View) -> Vec<(Peer, Location)> {
+    let run = view.member(io.me.peer.id).map(|seat| seat.incarnation).filter(|&run| !io.disk.has_all_of(run));
+    let awaited = run.into_iter().flat_map(|run| io.testimony.awaited(run, view));
+    awaited.map(|witness| (witness.peer, witness.location)).collect()
 }
 
 fn covers_rooted_in(view: &View) -> Vec<CoverReport> {

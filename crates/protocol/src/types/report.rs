@@ -204,11 +204,27 @@ pub struct SeatReport {
     /// seats.
     #[serde(default)]
     pub outdated: bool,
+    /// Set if all the members have answered this node's roll call, and their witnesses keep it from choosing a view.
+    #[serde(default)]
+    pub witnesses: Option<WitnessVerdict>,
+    /// The witnesses that would have to answer before this node's disk is believed.
+    #[serde(default)]
+    pub awaited_witnesses: Vec<(Peer, Location)>,
     /// The covers that have their roots here.
     #[serde(default)]
     pub covers: Vec<CoverReport>,
     pub bytes: u64,
     pub ops_per_second: u64,
+}
+
+/// Why the members of a segment, which have restarted, cannot tell that they are still its members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WitnessVerdict {
+    /// Too few of their witnesses have answered. This passes when those come back.
+    Awaited,
+    /// Witnesses know of later copies of their disks, so a later group may be serving the segment.
+    Objection,
 }
 
 /// A range whose first pages ask one segment in place of all, and whose writers all depend on that segment.

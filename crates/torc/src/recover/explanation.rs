@@ -55,7 +55,10 @@ fn former_members(topology: &Topology) -> Vec<String> {
 
 /// The nodes that a recovery of the segment declares lost.
 pub fn to_be_given_up(segment: &Segment) -> BTreeSet<Peer> {
-    segment.missing().chain(segment.missing_holders.iter().copied()).collect()
+    segment
+        .missing()
+        .chain(segment.missing_holders.iter().chain(&segment.missing_witnesses).copied())
+        .collect()
 }
 
 fn missing_nodes(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
@@ -98,10 +101,16 @@ fn paragraph(heading: &str, lines: Vec<String>) -> String {
 
 fn stakes(segment: &Segment) -> &'static str {
     let whole_disks = segment.members.iter().filter(|member| member.status.has_caught_up()).count();
-    if segment.is_outdated {
+    if segment.is_refuted {
+        "Witnesses know of later copies of its members' disks. A LATER GROUP MAY BE SERVING THESE KEYS."
+    } else if segment.is_outdated {
         "Most of the disks are older than their seats. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
     } else if segment.missing().next().is_none() && segment.lost_past.is_none() {
-        "Every member is reachable, so no help is needed."
+        if segment.missing_witnesses.is_empty() {
+            "Every member is reachable, so no help is needed."
+        } else {
+            "Its members are waiting for witnesses. Nothing is lost, unless they were replaced and have come back on old disks."
+        }
     } else if whole_disks >= segment.majority() {
         "A majority still has the data. Nothing is lost, unless one of those disks is an old copy."
     } else if whole_disks > 0 {

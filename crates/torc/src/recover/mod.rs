@@ -34,9 +34,12 @@ pub struct Args {
     /// Let segments go on from their thin members, although no full copy has all the older data
     #[arg(long)]
     give_up_older_data: bool,
-    /// Give up a majority although much of the ring is silent: you have seen that those nodes are not merely cut off
+    /// Give up a majority or witnesses although much of the ring is silent: you have seen that those nodes are not merely cut off
     #[arg(long)]
     not_a_partition: bool,
+    /// Go on from disks that witnesses know to be old copies: you have seen that no later group has these keys
+    #[arg(long)]
+    overrule_witnesses: bool,
     /// How long to wait for the segments to serve again
     #[arg(long, value_name = "N", default_value_t = 120)]
     wait_secs: u32,
@@ -53,6 +56,9 @@ pub async fn run(args: Args) -> Result<()> {
     let lost: BTreeSet<_> = given_up.map(|peer| peer.id).collect();
     let outdated = stuck.iter().filter(|segment| segment.is_outdated);
     let mut losses = Vec::from_iter(outdated.map(|segment| Loss::Outdated(segment.range.clone())));
+    heed_witnesses(&args, &stuck)?;
+    let refuted = stuck.iter().filter(|segment| segment.is_refuted);
+    losses.extend(refuted.map(|segment| Loss::Refuted(segment.range.clone())));
     if !losses.is_empty() {
         println!("This goes on from the old disks. No later copy of them may ever run again.");
     }
@@ -101,13 +107,27 @@ pub async fn run(args: Args) -> Result<()> {
 fn rule_out_partition(args: &Args, topology: &Topology, stuck: &[&Segment]) -> Result<()> {
     let gives_up_majority = stuck.iter().any(|segment| segment.missing().count() >= segment.majority())
         || args.found_anew && !topology.uncovered.is_empty();
-    if gives_up_majority && let Some(silence) = topology.likely_partition() {
+    // Witnesses that are only out of reach may know that the members were replaced long ago.
+    let gives_up_witnesses = stuck.iter().any(|segment| !segment.missing_witnesses.is_empty());
+    if (gives_up_majority || gives_up_witnesses)
+        && let Some(silence) = topology.likely_partition()
+    {
         println!("{silence}");
         ensure!(
             args.not_a_partition,
             "nothing was changed; mend the network, or if you have seen that those nodes do not run, add --not-a-partition"
         );
     }
+    Ok(())
+}
+
+/// Witnesses object when former members have come back on old disks. To recover those would make a second group.
+fn heed_witnesses(args: &Args, stuck: &[&Segment]) -> Result<()> {
+    ensure!(
+        args.overrule_witnesses || !stuck.iter().any(|segment| segment.is_refuted),
+        "witnesses object to the members' disks; look for the later group, and start these nodes on their latest disks or \
+         empty, or if no later disk will ever return, add --overrule-witnesses"
+    );
     Ok(())
 }
 
@@ -145,6 +165,7 @@ async fn declare_until_served(
         if waiting.is_empty() && !topology.uncovered.iter().any(was_stuck) {
             return Ok(());
         }
+        heed_witnesses(args, &waiting)?;
         if Instant::now() >= deadline {
             bail!("the loss is declared, but some segments do not serve yet; `torc status` shows which");
         }

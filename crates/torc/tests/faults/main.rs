@@ -12,5 +12,6 @@ mod slow_requests;
 mod support;
 mod thin;
 mod transitions;
+mod witnesses;
 
 use support::receipts;

@@ -109,7 +109,7 @@ impl World {
     }
 
     /// What the node would know if it were started now from what it has synced.
-    pub(crate) fn report_from_disk(&self, id: MachineId) -> Option<Report> {
+    pub fn report_from_disk(&self, id: MachineId) -> Option<Report> {
         let store = Disk::holding(self.copy_disk(id)?).mount();
         Some(Node::start(self.config(id), store, None, id.0 as u64, Instant(0), WALL_CLOCK_AT_ZERO).report())
     }
@@ -292,6 +292,17 @@ impl World {
         self.note(format_args!("{id:?} has its disk rolled back"));
     }
 
+    /// Takes a snapshot of a machine together with its memory, which holds the boot token.
+    pub fn snapshot(&self, id: MachineId) -> Option<(Image, Option<BootToken>)> {
+        Some((self.copy_disk(id)?, self.machines[id.0].token))
+    }
+
+    /// Leaves the machine down, with the disk and the boot token of such a snapshot.
+    pub fn restore_snapshot(&mut self, id: MachineId, (copy, token): (Image, Option<BootToken>)) {
+        self.roll_back(id, copy);
+        self.machines[id.0].token = token;
+    }
+
     pub fn hang_disk(&mut self, id: MachineId, span: Duration) {
         self.note(format_args!("{id:?} has its disk hang for {span:.3?}"));
         let busy_until = &mut self.machines[id.0].disk_busy_until;
@@ -334,6 +345,13 @@ impl World {
         self.note(format_args!("an operator gives up the past of {range:?}"));
         for id in self.running() {
             self.feed(id, Input::DeclareOutdated(range.clone()));
+        }
+    }
+
+    pub fn overrule_witnesses(&mut self, range: &KeyRange) {
+        self.note(format_args!("an operator overrules the witnesses of {range:?}"));
+        for id in self.running() {
+            self.feed(id, Input::OverruleWitnesses(range.clone()));
         }
     }
 

@@ -85,6 +85,7 @@ impl World {
                 Input::Leave
                 | Input::DeclareLost(_)
                 | Input::DeclareOutdated(_)
+                | Input::OverruleWitnesses(_)
                 | Input::CloseCovers(_)
                 | Input::DeclareOlderDataLost(..)
                 | Input::FoundAnew(..)

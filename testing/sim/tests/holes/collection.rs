@@ -33,7 +33,8 @@ fn ranges_can_be_read_after_a_clock_from_the_future_and_a_power_cut() {
 }
 
 fn cut_the_power_after_a_clock_from_the_future(wait: Duration) {
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    // The two spares are the witnesses that the members need after the power cut, when the visitor is gone.
+    let mut ring = Scenario::calm(1, Layout::even(7, 5), Tuning::default());
     let visitor = ring.add_machine();
     ring.crash(visitor);
     write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));

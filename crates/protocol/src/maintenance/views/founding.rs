@@ -11,7 +11,7 @@ use crate::maintenance::placement::spread::Shortfall;
 use crate::quorum::Context;
 use crate::replica::whole_buckets;
 use crate::ring::Ring;
-use crate::types::{KeyRange, NodeId};
+use crate::types::{KeyRange, NodeId, Timestamp};
 use crate::wire::{Epoch, Member, Merging, NodeDescriptor, Origin, View};
 
 /// Returns nothing until enough nodes have been heard from first-hand.
@@ -27,9 +27,6 @@ pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Opti
 }
 
 /// Returns nothing until enough of the `survivors` have been heard from first-hand.
-///
-/// Nobody knows the epochs of the lost views, yet this one must be higher. Epochs rise by one with each change, and no
-/// segment sustains a change every millisecond, so the ring's time in milliseconds is above them all.
 pub(crate) fn view_anew(
     cx: &mut Context,
     ring: &Ring,
@@ -37,18 +34,22 @@ pub(crate) fn view_anew(
     range: KeyRange,
     survivors: &[NodeId],
 ) -> Option<View> {
-    // The ring's time may have fallen back in an outage, to the last that the survivors had logged.
-    let now = cx.io.timestamp() + Duration::from_micros(ring.median_wall_lead(cx).try_into().unwrap_or(0));
+    let now = latest_time(cx, ring);
     let origin = Origin::Refounder { since: whole_buckets(now) };
     // The lost nodes may have been heard from only a moment ago, so being heard from is not enough.
     let members = choose_members(cx, ring, replicas, origin, |node| survivors.contains(&node))?;
-    Some(View {
-        range,
-        epoch: Epoch(now.0 / 1000),
-        members,
-        merging: Merging::No,
-        covers: Default::default(),
-    })
+    Some(View { range, epoch: epoch_at(now), members, merging: Merging::No, covers: Default::default() })
+}
+
+/// The ring's time may have fallen back in an outage, to the last that the survivors had logged.
+pub(in crate::maintenance) fn latest_time(cx: &mut Context, ring: &Ring) -> Timestamp {
+    cx.io.timestamp() + Duration::from_micros(ring.median_wall_lead(cx).try_into().unwrap_or(0))
+}
+
+/// Nobody knows the epochs of lost views, yet their successor's must be higher. Epochs rise by one with each change, and no
+/// segment sustains a change every millisecond, so the ring's time in milliseconds is above them all.
+pub(in crate::maintenance) fn epoch_at(now: Timestamp) -> Epoch {
+    Epoch(now.0 / 1000)
 }
 
 fn choose_members(

@@ -10,3 +10,4 @@ mod quorum;
 pub(super) mod summary;
 #[cfg(test)]
 mod tests;
+pub(super) mod vouching;

@@ -31,7 +31,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             }
             reseat(&mut next, promises)?;
         }
-        ViewProposal::Recover { stand_ins, range, kept_to, .. } => {
+        ViewProposal::Recover { stand_ins, range, kept_to, least_epoch, .. } => {
             // A member that has not promised would go on waiting for its lost predecessors, and ask for another recovery.
             let has_promised = |node| promises.iter().any(|(from, _)| from.peer.id == node);
             if voters(promises).count() < view.majority() && !is_roll_call(view, has_promised, proposal) {
@@ -40,6 +40,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             reseat(&mut next, promises)?;
             give_up(&mut next, promises, stand_ins, proposal);
             next.range = range.clone();
+            next.epoch = next.epoch.max(*least_epoch);
             for thin in next.members.iter_mut().filter_map(|member| member.thin.as_mut()) {
                 thin.base = thin.base.min(kept_to.unwrap_or(Timestamp::MAX));
             }

@@ -1,0 +1,98 @@
+//! Which nodes are to be this one's witnesses.
+//!
+//! Any choice is safe for the runs that have ended, since those keep the witnesses that they had. A good one is spread
+//! over the sites, so that most witnesses outlast the loss of any site, and has few dead nodes in it.
+
+use std::collections::BTreeMap;
+
+use crate::io::Witness;
+use crate::quorum::Context;
+use crate::ring::Ring;
+
+pub(super) const WITNESSES: usize = 15;
+/// In probe intervals: how long a witness is suspected before another is wanted in its place.
+const PATIENCE: u32 = 10;
+
+/// Keeps the `present` ones as far as it can, and adds live contacts for which `is_eligible` holds.
+pub(super) fn choose_witnesses(
+    cx: &Context,
+    ring: &Ring,
+    present: &[Witness],
+    is_eligible: impl Fn(&Witness) -> bool,
+) -> Vec<Witness> {
+    let detector = &cx.peers.detector;
+    let is_gone = |witness: &Witness| {
+        let since = detector.suspected_since(witness.peer.id);
+        since.is_some_and(|since| cx.io.now - since > cx.io.tuning.probe_interval * PATIENCE)
+    };
+    let (mut gone, mut chosen): (Vec<_>, Vec<_>) = present.iter().cloned().partition(is_gone);
+    for witness in &mut chosen {
+        if let Some(contact) = ring.contacts.get(witness.peer.id) {
+            *witness = Witness { peer: contact.peer, location: contact.location.clone() };
+        }
+    }
+
+    let live = ring.contacts.live(cx).into_iter().filter(|contact| !contact.leaving);
+    let mut free = Vec::from_iter(
+        live.filter(|contact| present.iter().all(|witness| witness.peer.id != contact.peer.id))
+            .map(|contact| Witness { peer: contact.peer, location: contact.location.clone() })
+            .filter(is_eligible),
+    );
+    // Each node has its own order, so that the work is shared out.
+    free.sort_by_key(|witness| witness.peer.id.0 ^ cx.io.me.peer.id.0);
+    spread_over_sites(&mut chosen, free);
+
+    // A node that hears few of its witnesses may be cut off itself, and the silent ones may be all who know better.
+    let silent = present.iter().filter(|witness| detector.suspects(witness.peer.id)).count();
+    if 2 * silent >= present.len() {
+        gone.truncate(WITNESSES - chosen.len());
+        chosen.extend(gone);
+    }
+    chosen.sort_by_key(|witness| witness.peer.id);
+    chosen
+}
+
+/// Fills `chosen` up from the sites that have the fewest, and then swaps for as long as that evens them out.
+fn spread_over_sites(chosen: &mut Vec<Witness>, mut free: Vec<Witness>) {
+    loop {
+        let mut by_site = BTreeMap::new();
+        chosen.iter().for_each(|it| *by_site.entry(it.location.site.clone()).or_insert(0) += 1);
+        let at_site_of = |witness: &Witness| by_site.get(&witness.location.site).copied().unwrap_or(0usize);
+        let Some(best) = (0..free.len()).min_by_key(|&index| at_site_of(&free[index])) else { return };
+        if chosen.len() >= WITNESSES {
+            let is_crowded = |&index: &usize| at_site_of(&chosen[index]) > at_site_of(&free[best]) + 1;
+            let crowded =
+                (0..chosen.len()).filter(is_crowded).max_by_key(|&index| at_site_of(&chosen[index]));
+            let Some(worst) = crowded else { return };
+            chosen.remove(worst);
+        }
+        chosen.push(free.remove(best));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::{Location, NodeId, Peer};
+
+    fn at_sites(sites: &str) -> Vec<Witness> {
+        let peer = Peer { id: NodeId(0), address: ([127, 0, 0, 1], 1).into() };
+        let location = |site: char| Location { site: site.to_string().into(), ..Location::default() };
+        sites.chars().map(|site| Witness { peer, location: location(site) }).collect()
+    }
+
+    fn spread(chosen: &str, free: &str) -> String {
+        let mut chosen = at_sites(chosen);
+        spread_over_sites(&mut chosen, at_sites(free));
+        chosen.sort_by_key(|witness| witness.location.site.clone());
+        chosen.iter().map(|witness| &*witness.location.site).collect()
+    }
+
+    #[test]
+    fn no_site_has_more_witnesses_than_it_must() {
+        assert_eq!(spread("", "aaaaaaaaaaaaaaaabbbbbbcccccc"), "aaaaabbbbbccccc");
+        assert_eq!(spread("aaaaaaaaaaaaaaa", "abbbbbbcc"), "aaaaaaabbbbbbcc");
+        assert_eq!(spread("aaaaaaaabbbbbbb", "ab"), "aaaaaaaabbbbbbb");
+        assert_eq!(spread("a", "ab"), "aab");
+    }
+}

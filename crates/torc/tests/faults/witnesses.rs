@@ -1,0 +1,87 @@
+//! What `torc status` and `torc recover` do when witnesses keep a group from starting after a power cut.
+
+use std::fs;
+use std::process::Command;
+
+use crate::receipts::Receipts;
+use crate::recover::recover_with;
+use crate::support::fleet::{Fleet, eventually};
+use crate::support::torc;
+
+const NODES: usize = 6;
+
+async fn await_status(fleet: &Fleet, any_of: &[&str]) -> String {
+    eventually(async || {
+        let output = torc().args(["status", &format!("--endpoint={}", fleet.endpoint())]).output().unwrap();
+        let said = String::from_utf8(output.stdout).unwrap();
+        if any_of.iter().any(|words| said.contains(words)) { Ok(said) } else { Err(said) }
+    })
+    .await
+}
+
+/// The ring loses power, and its only spare stays away. Gives the members.
+async fn leave_the_members_waiting(fleet: &mut Fleet) -> Vec<usize> {
+    // The spare may be too new to be their witness yet.
+    for _ in 0..5 {
+        let members = fleet.members();
+        fleet.kill(0..NODES).await;
+        members.iter().for_each(|&member| fleet.start_after_power_cut(member));
+        let endings =
+            ["waiting for witnesses", "every key has all its replicas", "Every key has all its replicas"];
+        if await_status(fleet, &endings).await.contains(endings[0]) {
+            return members;
+        }
+        (0..NODES).filter(|node| !members.contains(node)).for_each(|spare| fleet.start(spare));
+        fleet.await_whole().await;
+    }
+    panic!("the members never wait for the spare");
+}
+
+#[tokio::test]
+async fn a_plain_recovery_ends_the_wait_for_a_witness() {
+    let mut fleet = Fleet::found(NODES).await;
+    let receipts = Receipts::collect(&fleet).await;
+    leave_the_members_waiting(&mut fleet).await;
+
+    let (succeeded, said) = recover_with(&fleet, &[], "recover");
+    assert!(succeeded && said.contains("waiting for witnesses. Nothing is lost"), "{said}");
+    receipts.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn a_plain_recovery_refuses_when_a_witness_objects() {
+    let mut fleet = Fleet::found(NODES).await;
+    let receipts = Receipts::collect(&fleet).await;
+    let members = leave_the_members_waiting(&mut fleet).await;
+    fleet.kill(members.clone()).await;
+    let folders = Vec::from_iter(members.iter().map(|&member| fleet[member].data.clone()));
+    for folder in &folders {
+        assert!(
+            Command::new("cp")
+                .arg("-a")
+                .arg(folder)
+                .arg(folder.with_extension("old"))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
+    (0..NODES).for_each(|node| fleet.start_after_power_cut(node));
+    receipts.assert_honoured(&fleet).await;
+    fleet.kill(members.clone()).await;
+    for folder in &folders {
+        fs::remove_dir_all(folder).and_then(|()| fs::rename(folder.with_extension("old"), folder)).unwrap();
+    }
+    members.iter().for_each(|&member| fleet.start_after_power_cut(member));
+    await_status(&fleet, &["Witnesses object"]).await;
+
+    let (succeeded, said) = recover_with(&fleet, &["--yes"], "");
+    assert!(
+        !succeeded && said.contains("A LATER GROUP MAY BE") && said.contains("--overrule-witnesses"),
+        "{said}"
+    );
+    let (succeeded, said) = recover_with(&fleet, &["--overrule-witnesses"], "recover");
+    assert!(succeeded && said.contains("serve again"), "{said}");
+    receipts.assert_honoured(&fleet).await;
+}

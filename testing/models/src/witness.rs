@@ -1,0 +1,252 @@
+//! A view of three that has ended, and whose members come back on old disks, as in the protocol's `io/lineage.rs`,
+//! `io/testimony.rs` and `maintenance/views/vouching.rs`.
+//!
+//! Members have their own witnesses, so it is enough to follow the one in which the two quorums overlap. Its disk may be
+//! rolled back to any time, and again and again.
+//! The one assumption is that a disk which has accepted the next view
+//! is lost only after at least half of its witnesses have heard from it since. Run 0 is the one that the view seats.
+
+use stateright::{Model, Property};
+
+use crate::set::Set;
+use crate::{demand, majority};
+
+const MEMBERS: u8 = 3;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Witness {
+    /// How many each member has outside the view. There is one more node, which a later run may choose in their place.
+    #[arg(long, default_value_t = 2)]
+    pub witnesses: u8,
+    /// How many starts there are in all, each after a reboot.
+    #[arg(long, default_value_t = 3)]
+    pub starts: u8,
+    /// How many milestones are passed in all for the sake of other segments.
+    #[arg(long, default_value_t = 2)]
+    pub other_milestones: u8,
+    #[arg(long)]
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Flaw {
+    AcceptanceWithoutMilestone,
+    /// A disk takes any milestone for its own whose count it has reached.
+    OldCopyGrows,
+    /// A witness takes any higher milestone, although the disk has not seen the one that it replaces.
+    WitnessForgetsUnasked,
+    /// An objecting witness is given a milestone from before the objection, which a copy from that time has too.
+    ObjectionIsOverwritten,
+    ObjectionIsNotLogged,
+    NewWitnessesConfirm,
+    MembersAreWitnesses,
+    HalfConfirms,
+    OneVouchedMemberSuffices,
+    /// No rule is weakened, but a disk is lost before its witnesses have heard from it.
+    LostBeforeTelling,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Milestone {
+    run: u8,
+    count: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Disk {
+    has_accepted: bool,
+    /// The runs for which it speaks, each with the count that it reached.
+    runs: Vec<Milestone>,
+    latest: Milestone,
+    floor: u8,
+    /// Whether a later run has chosen the other node as its witness.
+    has_new_witness: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Member {
+    disk: Disk,
+    backup: Disk,
+    run: u8,
+    /// Whether a witness has objected in this run.
+    is_refuted: bool,
+    /// For each witness, what it holds, and what this run takes it to hold.
+    held: Vec<Milestone>,
+    seen: Vec<Milestone>,
+    /// The witnesses that have answered this run.
+    answered: Set,
+    /// Whether it has ever accepted the next view, and the witnesses that have heard from it since.
+    has_ever_accepted: bool,
+    told: Set,
+    other_milestones: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Accept,
+    PassMilestone,
+    Tell { witness: u8, is_answered: bool },
+    ChooseNewWitness,
+    BackUp,
+    Reboot,
+    RollBack,
+}
+
+impl Member {
+    fn pass_milestone(&mut self) {
+        let disk = &mut self.disk;
+        disk.latest = Milestone { run: self.run, count: disk.latest.count.max(disk.floor) + 1 };
+        *disk.runs.last_mut().expect("the present run is listed") = disk.latest;
+    }
+
+    fn start(&mut self) {
+        self.run += 1;
+        self.disk.runs.push(Milestone { run: self.run, count: self.disk.latest.count });
+        self.seen.fill(self.disk.latest);
+        self.answered = Set::default();
+        self.is_refuted = false;
+    }
+}
+
+impl Witness {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn tell(&self, member: &mut Member, witness: u8, is_answered: bool) {
+        let index = usize::from(witness);
+        let (latest, held) = (member.disk.latest, &mut member.held[index]);
+        let may_replace = latest.count > member.disk.floor || self.has(Flaw::ObjectionIsOverwritten);
+        let is_seen = may_replace && *held == member.seen[index] || self.has(Flaw::WitnessForgetsUnasked);
+        if latest.count > held.count && (latest.run == held.run || is_seen) {
+            *held = latest;
+        }
+        let held = *held;
+        if member.disk.has_accepted && held == latest && witness < self.witnesses {
+            member.told.add(witness);
+        }
+        if !is_answered {
+            return;
+        }
+        member.seen[index] = held;
+        member.answered.add(witness);
+        let disk = &mut member.disk;
+        let is_same_run = |it: &Milestone| it.run == held.run || self.has(Flaw::OldCopyGrows);
+        if held.count > disk.floor && !disk.runs.iter().any(|it| is_same_run(it) && it.count >= held.count) {
+            member.is_refuted = true;
+            disk.floor = held.count;
+            if !self.has(Flaw::ObjectionIsNotLogged) {
+                disk.floor = disk.floor.max(disk.latest.count);
+                disk.runs.drain(..disk.runs.len() - 1);
+            }
+        }
+    }
+
+    fn is_vouched(&self, member: &Member) -> bool {
+        let mut asked = self.witnesses;
+        let mut confirmed = member.answered.iter().filter(|&witness| witness < self.witnesses).count() as u8;
+        if self.has(Flaw::NewWitnessesConfirm) && member.disk.has_new_witness {
+            (asked, confirmed) = (1, member.answered.has(self.witnesses).into());
+        }
+        if self.has(Flaw::MembersAreWitnesses) {
+            // Their disks are as old as this one.
+            (asked, confirmed) = (asked + MEMBERS - 1, confirmed + MEMBERS - 1);
+        }
+        let is_confirmed = 2 * confirmed + u8::from(self.has(Flaw::HalfConfirms)) > asked;
+        member.run == 0 || member.disk.runs[0].run == 0 && !member.is_refuted && is_confirmed
+    }
+
+    /// Whether a roll call would choose a view of its own. One of the other two members was away, and is rightly vouched for.
+    /// The other accepted the next view too, and is back on an old disk that has been refuted.
+    fn roll_call_chooses(&self, member: &Member) -> bool {
+        let needed = if self.has(Flaw::OneVouchedMemberSuffices) { 1 } else { majority(MEMBERS) };
+        1 + u8::from(self.is_vouched(member)) >= needed && !member.disk.has_accepted
+    }
+}
+
+impl Model for Witness {
+    type State = Member;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<Member> {
+        let disk = Disk { runs: vec![Milestone::default()], ..Disk::default() };
+        let blank = vec![Milestone::default(); usize::from(self.witnesses) + 1];
+        vec![Member {
+            backup: disk.clone(),
+            disk,
+            run: 0,
+            is_refuted: false,
+            held: blank.clone(),
+            seen: blank,
+            answered: Set::default(),
+            has_ever_accepted: false,
+            told: Set::default(),
+            other_milestones: 0,
+        }]
+    }
+
+    fn actions(&self, _: &Member, actions: &mut Vec<Step>) {
+        use Step::*;
+        actions.extend([Accept, PassMilestone, ChooseNewWitness, BackUp, Reboot, RollBack]);
+        for witness in 0..=self.witnesses {
+            actions.extend([false, true].map(|is_answered| Tell { witness, is_answered }));
+        }
+    }
+
+    fn next_state(&self, state: &Member, step: Step) -> Option<Member> {
+        let mut next = state.clone();
+        let member = &mut next;
+        match step {
+            Step::Accept => {
+                demand(self.is_vouched(member) && !member.has_ever_accepted)?;
+                member.disk.has_accepted = true;
+                member.has_ever_accepted = true;
+                if !self.has(Flaw::AcceptanceWithoutMilestone) {
+                    member.pass_milestone();
+                }
+            }
+            Step::PassMilestone => {
+                demand(member.other_milestones < self.other_milestones)?;
+                member.other_milestones += 1;
+                member.pass_milestone();
+            }
+            Step::Tell { witness, is_answered } => {
+                demand(witness < self.witnesses || member.disk.has_new_witness)?;
+                // Nothing depends on the answers to a run that is continuous.
+                demand(member.run > 0 || !is_answered)?;
+                self.tell(member, witness, is_answered);
+            }
+            Step::ChooseNewWitness => {
+                demand(member.run > 0 && !member.disk.has_new_witness)?;
+                member.disk.has_new_witness = true;
+            }
+            // A copy that knows of the end does no harm.
+            Step::BackUp => member.backup = Some(&member.disk).filter(|disk| !disk.has_accepted)?.clone(),
+            Step::Reboot | Step::RollBack => {
+                demand(member.run < self.starts)?;
+                if step == Step::RollBack {
+                    let has_told = 2 * member.told.count() >= self.witnesses;
+                    demand(!member.has_ever_accepted || has_told || self.has(Flaw::LostBeforeTelling))?;
+                    member.disk = member.backup.clone();
+                }
+                member.start();
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(
+                "a view that has ended gets no second successor",
+                |model: &Self, member: &Member| {
+                    !(member.has_ever_accepted && model.roll_call_chooses(member))
+                },
+            ),
+            Property::sometimes(
+                "a member is vouched for after two reboots",
+                |model: &Self, member: &Member| member.run > 1 && model.is_vouched(member),
+            ),
+        ]
+    }
+}

@@ -1,0 +1,91 @@
+//! What an operator sees and can do when witnesses keep a roll call from choosing a view.
+
+use torc_protocol::config::Tuning;
+use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::report::WitnessVerdict;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+use super::revived::{Past, keys, write_key};
+
+fn verdict(ring: &Scenario, members: &[MachineId]) -> Option<WitnessVerdict> {
+    members.iter().filter_map(|&member| ring.report(member)?.seats.first()?.witnesses).max()
+}
+
+fn ids(ring: &Scenario, machines: &[MachineId]) -> Vec<NodeId> {
+    machines.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect()
+}
+
+/// A ring of six loses power, and its spare stays away. Gives the members, the spare and its id.
+fn without_the_only_spare() -> (Scenario, Vec<MachineId>, MachineId, Vec<NodeId>) {
+    let past = Past::of(1, Layout::even(6, 5), Tuning::default());
+    let spare = past.outsider();
+    let Past { mut ring, members, .. } = past;
+    let id = ids(&ring, &[spare]);
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    members.iter().for_each(|&member| ring.start(member));
+    ring.run_for(6 * PROMISE);
+    assert_eq!(keys(&mut ring, members[0]), None);
+    assert_eq!(verdict(&ring, &members), Some(WitnessVerdict::Awaited));
+    let awaited = &ring.report(members[0]).expect("it runs").seats[0].awaited_witnesses;
+    assert_eq!(Vec::from_iter(awaited.iter().map(|(peer, _)| peer.id)), id);
+    (ring, members, spare, id)
+}
+
+#[test]
+fn the_wait_ends_when_the_witness_is_back() {
+    let (mut ring, members, spare, _) = without_the_only_spare();
+    ring.start(spare);
+    assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
+}
+
+#[test]
+fn the_wait_ends_when_the_witness_is_declared_lost() {
+    let (mut ring, members, _, id) = without_the_only_spare();
+    ring.declare_lost(id);
+    assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
+}
+
+/// A majority of the present group is rolled back, which is beyond the promise, and used to go unnoticed.
+#[test]
+fn an_objection_yields_to_nothing_but_being_overruled() {
+    let Past { mut ring, members, copies } = Past::of(1, Layout::even(9, 5), Tuning::default());
+    write_key(&mut ring, members[0], "second");
+    ring.run_for(2 * PROMISE);
+    let mut spares = ring.running();
+    spares.retain(|node| !members.contains(node));
+    let spares = ids(&ring, &spares);
+    members.iter().zip(copies).for_each(|(&member, copy)| ring.roll_back(member, copy));
+    members.iter().for_each(|&member| ring.start(member));
+    ring.run_for(PROMISE);
+    assert_eq!(verdict(&ring, &members), Some(WitnessVerdict::Objection));
+
+    ring.declare_lost(spares);
+    ring.declare_outdated(&KeyRange::ALL);
+    assert_eq!(keys(&mut ring, members[0]), None);
+    // The disks remember it.
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    members.iter().for_each(|&member| ring.start(member));
+    assert_eq!(keys(&mut ring, members[0]), None);
+    assert_eq!(verdict(&ring, &members), Some(WitnessVerdict::Objection));
+
+    ring.overrule_witnesses(&KeyRange::ALL);
+    assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
+}
+
+#[test]
+fn a_survivor_that_is_rebooted_before_its_group_is_whole_needs_its_operator_again() {
+    let Past { mut ring, members, .. } = Past::of(1, Layout::even(5, 5), Tuning::default());
+    let lost = ids(&ring, &members[1..]);
+    members[1..].iter().for_each(|&node| ring.destroy(node));
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost.clone());
+    ring.run_for(PROMISE);
+    ring.crash(members[0]);
+    ring.start(members[0]);
+    (0..4).for_each(|_| _ = ring.add_machine());
+    assert_eq!(keys(&mut ring, members[0]), None);
+    ring.declare_lost(lost);
+    assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
+}

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use crate::receipts::Receipts;
 use crate::recover::recover_with;
@@ -21,8 +22,9 @@ async fn await_status(fleet: &Fleet, any_of: &[&str]) -> String {
 
 /// The ring loses power, and its only spare stays away. Gives the members.
 async fn leave_the_members_waiting(fleet: &mut Fleet) -> Vec<usize> {
-    // The spare may be too new to be their witness yet.
-    for _ in 0..5 {
+    // It takes the spare about a second to become their witness, and longer on a busy machine.
+    for attempt in 1..=5 {
+        tokio::time::sleep(Duration::from_secs(3 * attempt)).await;
         let members = fleet.members();
         fleet.kill(0..NODES).await;
         members.iter().for_each(|&member| fleet.start_after_power_cut(member));

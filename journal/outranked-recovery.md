@@ -10,7 +10,7 @@ survivors that were replaced long ago would then outrank a whole group that is o
 [witnesses](../docs/protocol/membership.md#witnesses) outside the view answer within two seconds of the operator's word. Meanwhile it asks them, and all its contacts,
 whether they have a seat in a later view. The recovery that merely fills lost seats never leaps.
 
-**The tests** are in `holes/outranked_recovery.rs`, and the two `a_recovery_of_a_former_view_*` in `holes/witness_safety.rs` show the need for the gate.
+**The tests** are in `holes/outranked_recovery.rs`, and the three `a_recovery_*` in `holes/witness_safety.rs` show the need for the gate and for the question.
 
 **What it costs.** Such a recovery takes two seconds longer. Without witnesses in reach it counts on from the survivors' epoch, as before. A later group whose
 every member is away while the witnesses answer is outranked, which is what the operator has agreed to.

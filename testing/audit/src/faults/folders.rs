@@ -8,10 +8,11 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use torc_drill::plumbing::{Id, retry};
+use torc_drill::plumbing::{Id, Node, retry};
 
 use super::Stage;
 use super::stage::POLL;
+use crate::load::SECOND_RING;
 
 /// Every file in the folder and below it, with its size.
 pub fn files_in(folder: &Path) -> Result<Vec<(PathBuf, u64)>> {
@@ -104,7 +105,21 @@ impl Stage<'_> {
             "it has changed",
         );
         fs::write(&format, original)?;
-        self.ring.start(&[victim])
+        self.lure(victim).await
+    }
+
+    /// Starts a node that has data with the address of another ring to join.
+    async fn lure(&mut self, id: Id) -> Result<()> {
+        let stranger = Node::new(SECOND_RING, 0, Path::new("")).peer;
+        self.ring.nodes[id].start(&self.torc.0, &[format!("--join={stranger}")])?;
+        let status = self.ring.await_exit(id).await?;
+        self.recorder.demand_that(
+            &[78, 88],
+            "a node with data refuses another ring",
+            status.code() == Some(1),
+            status,
+        );
+        self.ring.start(&[id])
     }
 
     async fn ensure_refused(&self, id: Id, client: &str) -> Result<()> {

@@ -66,7 +66,7 @@ pub enum Fault {
     Damage,
     /// Two disks run full
     FullDisk,
-    /// A node is started twice, on a folder of another format, and in plain text beyond loopback
+    /// A node is started twice, on a folder of another format, in plain text beyond loopback, and to join another ring
     Misuse,
     /// All nodes lose power, two never return, and an operator runs `torc recover`
     Recover,

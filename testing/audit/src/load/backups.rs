@@ -17,7 +17,7 @@ use crate::record::{Micros, Restore, Revision, Row, Span};
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 /// The second ring's nodes have the numbers from here on.
-const FIRST_NUMBER: u16 = 60_000;
+pub const SECOND_RING: u16 = 60_000;
 
 /// A small ring that no fault touches.
 pub struct Vault {
@@ -31,8 +31,7 @@ pub struct Vault {
 
 impl Vault {
     pub async fn start(recorder: &Arc<Recorder>, torc: &Torc, folder: &Path) -> Result<Self> {
-        let mut nodes =
-            Vec::from_iter((0..3).map(|site| Node::new(FIRST_NUMBER + site, site.into(), folder)));
+        let mut nodes = Vec::from_iter((0..3).map(|site| Node::new(SECOND_RING + site, site.into(), folder)));
         let founder = nodes[0].peer;
         nodes[0].start(&torc.0, &["--found".into(), "--replicas=3".into()])?;
         nodes[1..].iter_mut().try_for_each(|node| node.start(&torc.0, &[format!("--join={founder}")]))?;

@@ -48,6 +48,14 @@ impl Client {
         }
     }
 
+    /// It may be very recent, or older than the history.
+    pub fn past_revision(&mut self) -> Option<Revision> {
+        let history = self.recorder.record().history_secs * SECOND;
+        let reach = *[SECOND / 5, history, history * 5 / 4].choose(&mut self.rng)?;
+        let age = self.rng.random_range(0..reach);
+        self.revision_at(self.recorder.now().saturating_sub(age))
+    }
+
     /// The revision of a plain put that was sent at about this time.
     fn revision_at(&self, time: u64) -> Option<Revision> {
         let record = self.recorder.record();
@@ -143,12 +151,9 @@ pub async fn write_large_values(mut client: Client) {
 }
 
 pub async fn read_the_past(mut client: Client) {
-    let history = client.recorder.record().history_secs * SECOND;
     loop {
         client.rest(0..100).await;
-        let reach = *[SECOND / 5, history, history * 5 / 4].choose(&mut client.rng).expect("it is not empty");
-        let time = client.recorder.now().saturating_sub(client.rng.random_range(0..reach));
-        let Some(revision) = client.revision_at(time) else { continue };
+        let Some(revision) = client.past_revision() else { continue };
         let span = client.some_cells(CELL_COUNT);
         let read = Read { revision, ..client.any_read(span) };
         client.call(Op::Read(read)).await;

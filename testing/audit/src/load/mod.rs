@@ -21,6 +21,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use tokio::task::JoinSet;
 
+pub use backups::SECOND_RING;
 pub use client::Client;
 pub use command::Torc;
 pub use recorder::Recorder;

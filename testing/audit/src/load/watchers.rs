@@ -47,8 +47,11 @@ pub async fn sample(mut client: Client) {
         let spans =
             [client.some_cells(CELL_COUNT), client.some_cells(4), Span::prefix(LEASED), Span::prefix(FLOOD)];
         let span = spans.choose(&mut client.rng).expect("it is not empty").clone();
-        let start =
-            if client.rng.random() { present(&mut client, &span).await.map_or(0, |it| it + 1) } else { 0 };
+        let start = match client.rng.random_range(0..3) {
+            0 => 0,
+            1 => present(&mut client, &span).await.map_or(0, |revision| revision + 1),
+            _ => client.past_revision().unwrap_or(0),
+        };
         client.rest(0..1000).await;
         let rng = &mut client.rng;
         let filter = *[None, None, Some(Filter::NoPuts), Some(Filter::NoDeletes)]

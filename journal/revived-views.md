@@ -43,7 +43,7 @@ the members and most of their witnesses.
 A ring that has no other nodes must start by itself too. So the smallest case is a ring of three: A and B are copied, C is switched off, the ring grows
 and replaces all three, and they come back behind a partition with A and B restored. That is `a_whole_former_ring_cut_off`, which is expected to fail. Such nodes ask
 every contact, and wait two seconds for an objection, but a network that comes up later than that is the same case. So are copies from a time when a small ring's spares were all away, since those are dropped as witnesses. Only an operator at every power cut, or storage
-that cannot be rolled back, would close it.
+that cannot be rolled back, would close it. When such a group meets the real one, [both stop](rival-groups.md), and neither deletes anything.
 
 ## What it costs
 

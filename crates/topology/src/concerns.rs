@@ -177,12 +177,17 @@ fn strangers(topology: &Topology) -> impl Iterator<Item = Concern> {
 }
 
 fn two_groups(topology: &Topology) -> Option<Concern> {
-    let ranges = Vec::from_iter(topology.rivals.iter().map(|rival| rival.range.clone()));
+    let disputed = topology.segments.iter().filter(|segment| is_disputed(topology, segment));
+    let ranges = Vec::from_iter(disputed.map(|segment| segment.range.clone()));
     let text = format!(
-        "Two groups hold {}, and each may have writes that the other lacks. Stop their clients.",
+        "Two groups hold {}, and each may have writes that the other lacks. Run `torc recover`, which shows both, to choose one.",
         abridge::ranges(&ranges)
     );
     (!ranges.is_empty()).then_some(Concern { severity: NeedsPerson, text })
+}
+
+fn is_disputed(topology: &Topology, segment: &Segment) -> bool {
+    !segment.disputes.is_empty() || topology.rivals.iter().any(|rival| rival.range.overlaps(&segment.range))
 }
 
 /// Silence alone is no concern, as long as every key is served on this side.
@@ -203,7 +208,13 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
     let seats_within_limit: usize = sites.iter().map(|&nodes| nodes.min(site_limit)).sum();
 
     let ranges = |flawed: &dyn Fn(&Segment) -> bool| {
-        Vec::from_iter(topology.segments.iter().filter(|it| flawed(it)).map(|it| it.range.clone()))
+        Vec::from_iter(
+            topology
+                .segments
+                .iter()
+                .filter(|it| flawed(it) && !is_disputed(topology, it))
+                .map(|it| it.range.clone()),
+        )
     };
     let mended_given = |places: usize, otherwise| match places >= replicas {
         true => (Mending, "The ring sees to this by itself."),

@@ -36,6 +36,7 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         outdated: false,
         witnesses: None,
         awaited_witnesses: Vec::new(),
+        dispute: None,
         covers: Vec::new(),
         bytes: 0,
         ops_per_second: 0,

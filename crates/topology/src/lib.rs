@@ -166,6 +166,18 @@ impl Topology {
         members.chain(former).chain(witnesses).find(|(id, _)| *id == node).map(|(_, location)| location)
     }
 
+    /// Every group whose keys another group lays claim to, in key order.
+    pub fn disputed(&self) -> Vec<&Segment> {
+        let is_disputed = |segment: &&Segment| {
+            let mut rivals = self.rivals.iter().filter(|rival| rival.range.overlaps(&segment.range));
+            (!segment.disputes.is_empty() || rivals.clone().next().is_some())
+                && !rivals.any(|rival| rival.is_same_view(segment))
+        };
+        let mut groups = Vec::from_iter(self.segments.iter().filter(is_disputed).chain(&self.rivals));
+        groups.sort_by_key(|group| (&group.range.start, group.epoch));
+        groups
+    }
+
     /// The index of the segment that holds `key`.
     pub fn segment_at(&self, key: &[u8]) -> Option<usize> {
         let index = self.segments.partition_point(|segment| !segment.range.end.is_above(key));

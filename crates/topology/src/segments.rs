@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 use serde::Serialize;
+use torc_protocol::disputes::DisputeReport;
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
 use torc_protocol::report::{CoverReport, Report, SeatReport, WitnessVerdict, base_to_reach};
@@ -35,6 +36,10 @@ pub struct Segment {
     pub is_refuted: bool,
     /// The witnesses that its restarted members are waiting for, and that do not answer.
     pub missing_witnesses: Vec<Peer>,
+    /// The members that hold this very view. The others may be behind, or in a rival group.
+    pub adherents: Vec<NodeId>,
+    /// What those say of rival groups, if they have met any.
+    pub disputes: Vec<DisputeReport>,
     /// The covers that have their roots here.
     pub covers: Vec<CoverReport>,
 }
@@ -117,6 +122,11 @@ impl Segment {
         gone + self.missing_predecessors.len() == 0 || trusted + returning >= self.majority()
     }
 
+    /// Whether both stand for the same view, or for parts of it.
+    pub fn is_same_view(&self, other: &Segment) -> bool {
+        self.epoch == other.epoch && self.range.overlaps(&other.range) && self.adherents == other.adherents
+    }
+
     pub fn serves(&self) -> bool {
         self.voters() >= self.majority()
     }
@@ -153,25 +163,34 @@ pub fn piece_together(nodes: &[Report]) -> (Vec<Segment>, Vec<KeyRange>) {
     (segments, uncovered)
 }
 
-/// The views that have lost to those of the `segments`, although a majority still votes in them.
+/// The views that have lost to those of the `segments`, although a majority still votes in them, or a member does not give way.
 ///
 /// Voters that the winner names as well do not count, since they may only be about to hear of it.
 pub fn find_rivals(nodes: &[Report], segments: &[Segment]) -> Vec<Segment> {
     let mut dissent = BTreeMap::<_, Vec<_>>::new();
     for node in nodes {
         let is_member = |seat: &SeatReport| seat.members.iter().any(|(peer, _)| peer.id == node.peer.id);
-        for seat in node.seats.iter().filter(|seat| seat.voting && is_member(seat)) {
+        for seat in
+            node.seats.iter().filter(|seat| (seat.voting || seat.dispute.is_some()) && is_member(seat))
+        {
             let first = segments.partition_point(|winner| !winner.range.end.is_above(&seat.range.start));
             let mut winners =
                 segments[first..].iter().take_while(|winner| winner.range.overlaps(&seat.range));
-            if winners.any(|winner| winner.members.iter().all(|member| member.peer.id != node.peer.id)) {
+            let has_lost = |winner: &Segment| match seat.dispute {
+                Some(_) => !winner.adherents.contains(&node.peer.id),
+                None => winner.members.iter().all(|member| member.peer.id != node.peer.id),
+            };
+            if winners.any(has_lost) {
                 let members = Vec::from_iter(seat.members.iter().map(|(peer, _)| peer.id));
                 dissent.entry((&seat.range.start, seat.epoch, members)).or_default().push(seat);
             }
         }
     }
     let by_id: HashMap<_, _> = nodes.iter().map(|node| (node.peer.id, node)).collect();
-    let groups = dissent.into_values().filter(|seats| 2 * seats.len() > seats[0].members.len());
+    let stands = |seats: &Vec<&SeatReport>| {
+        2 * seats.len() > seats[0].members.len() || seats.iter().any(|seat| seat.dispute.is_some())
+    };
+    let groups = dissent.into_values().filter(stands);
     groups.map(|seats| segment(seats[0].range.clone(), seats[0], &by_id)).collect()
 }
 
@@ -216,7 +235,19 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     }
     let awaited = accounts.iter().flat_map(|seat| &seat.awaited_witnesses).map(|&(peer, _)| peer);
     let missing_witnesses = BTreeSet::from_iter(awaited.filter(|peer| !nodes.contains_key(&peer.id)));
+    let own_seat = |peer: &Peer| {
+        let mut seats = nodes.get(&peer.id)?.seats.iter();
+        Some((
+            peer.id,
+            seats.find(|seat| {
+                seat.epoch == view.epoch && seat.range.overlaps(&range) && seat.members == view.members
+            })?,
+        ))
+    };
+    let adherents = Vec::from_iter(view.members.iter().filter_map(|(peer, _)| own_seat(peer)));
     Segment {
+        disputes: adherents.iter().filter_map(|(_, seat)| seat.dispute.clone()).collect(),
+        adherents: adherents.iter().map(|&(node, _)| node).collect(),
         is_refuted: accounts.iter().any(|seat| seat.witnesses == Some(WitnessVerdict::Objection)),
         missing_witnesses: missing_witnesses.into_iter().collect(),
         holders,

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use torc_etcd_api::{Backend, COMPACTED};
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
+use torc_protocol::disputes::Ruling;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
@@ -35,6 +36,8 @@ pub enum Loss {
     Refuted(KeyRange),
     /// Keys of which only thin copies are left, and at best a full one that has the writes up to `kept_to`.
     OlderData { range: KeyRange, kept_to: Timestamp },
+    /// What other groups have of some keys, beside the one that is to keep them.
+    Rivals(Ruling),
     /// Keys that are about to lose data in one of these ways, so that no cover may stay over them.
     Covered(KeyRange),
     /// Keys of which no replica will return, and which this node is to found anew with some of the survivors.
@@ -113,6 +116,7 @@ async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl Int
         Loss::Outdated(range) => node.declare_outdated(range).await,
         Loss::Refuted(range) => node.overrule_witnesses(range).await,
         Loss::OlderData { range, kept_to } => node.declare_older_data_lost(range, kept_to).await,
+        Loss::Rivals(ruling) => node.rule(ruling).await,
         Loss::Covered(range) => node.close_covers(range).await,
         Loss::Abandoned { range, survivors } => node.found_anew(range, survivors).await,
     }

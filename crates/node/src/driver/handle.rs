@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, Rights};
 use torc_protocol::api::{Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
+use torc_protocol::disputes::Ruling;
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
@@ -41,6 +42,7 @@ pub enum Command {
     DeclareOutdated(KeyRange),
     OverruleWitnesses(KeyRange),
     DeclareOlderDataLost(KeyRange, Timestamp),
+    Rule(Ruling),
     CloseCovers(KeyRange),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold { at: Timestamp, has_read: bool, reply: oneshot::Sender<Result<(), Refusal>> },
@@ -168,6 +170,10 @@ impl Handle {
 
     pub async fn declare_older_data_lost(&self, range: KeyRange, kept_to: Timestamp) -> Option<()> {
         self.command(Command::DeclareOlderDataLost(range, kept_to)).await
+    }
+
+    pub async fn rule(&self, ruling: Ruling) -> Option<()> {
+        self.command(Command::Rule(ruling)).await
     }
 
     pub async fn close_covers(&self, range: KeyRange) -> Option<()> {

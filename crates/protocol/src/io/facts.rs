@@ -38,6 +38,11 @@ pub enum Fact {
         listed_covers: Vec<Digest>,
         open_covers: Vec<(KeyRange, Digest)>,
     },
+    /// It has met a view that seems not to be of the same line as its own, or a claim to its keys.
+    MetRival {
+        range: KeyRange,
+        epochs: [u64; 2],
+    },
     /// It has accepted a proposal for a segment's next views. No two proposers share such a ballot.
     AcceptedViews {
         ballot: Ballot,
@@ -99,6 +104,10 @@ impl Facts {
                 .map(|cover| (cover.range.clone(), Digest::of(cover)))
                 .collect(),
         });
+    }
+
+    pub fn met_rival(&mut self, own: &View, rival: &View) {
+        self.note(|| Fact::MetRival { range: own.range.clone(), epochs: [own.epoch.0, rival.epoch.0] });
     }
 
     pub fn accepted_views(&mut self, ballot: wire::Ballot, views: &impl Serialize) {

@@ -6,6 +6,7 @@
 
 mod balance;
 mod covers;
+mod disputes;
 mod evictions;
 mod heartbeats;
 mod invitations;
@@ -19,6 +20,7 @@ mod position;
 mod precedence;
 mod reconciler;
 mod recovery;
+mod rivals;
 mod scheduling;
 mod shortages;
 mod state;

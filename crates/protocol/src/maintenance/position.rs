@@ -37,9 +37,12 @@ impl Maintenance {
             });
             let every = ANNOUNCE_EVERY
                 * if reconciler.is_some_and(|reconciler| reconciler.is_quiescent) { 3 } else { 1 };
-            if next_owned == Some(position_of(seat, arc)) {
+            let is_owned = next_owned == Some(position_of(seat, arc));
+            if is_owned {
                 next_owned = seat.range.end.key().map(|end| Position { arc: arc as u8, key: end.clone() });
-            } else if is_news || (self.ticks + index as u64).is_multiple_of(every) {
+            }
+            // The announcement of an owned seat leaves only if another node is in the same place, such as a rival.
+            if is_news && !is_owned || (self.ticks + index as u64).is_multiple_of(every) {
                 ring.announce(cx, seat.view.clone(), arc as u8);
             }
         }

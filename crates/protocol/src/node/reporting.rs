@@ -72,6 +72,7 @@ impl Node {
             stalled_secs: maintenance.stalled_for(&cx.io, replica).as_secs(),
             witnesses: maintenance.witness_verdict(replica),
             awaited_witnesses: awaited_witnesses(&cx.io, &replica.view),
+            dispute: maintenance.dispute(replica),
             covers: covers_rooted_in(&replica.view),
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,

@@ -132,7 +132,13 @@ impl Replicas {
         let range = self.unaware_of(view).filter(|range| is_member || *range == view.range)?;
         let touched = self.overlapping(&range).fold(range.clone(), |all, old| all.hull(&old.range));
         let mut batch: Vec<Change> = self.overlapping(&range).map(Replica::deletion).collect();
-        let pieces = self.0.carve(&range);
+        let mut pieces = self.0.carve(&range);
+        for old in pieces.iter_mut().filter(|old| old.contents != Contents::Nothing) {
+            // Such a copy is not even a head start.
+            if old.is_foreign_to(view, io.me) {
+                old.invalidate(Contents::Fragments);
+            }
+        }
         let mut replica = Replica { range: range.clone(), ..Replica::empty(view) };
         match &pieces[..] {
             [old] if old.range == range => {
@@ -152,6 +158,7 @@ impl Replicas {
             }
             _ => {}
         }
+        replica.halted_by = pieces.iter().find_map(|old| old.halted_in(view, io.me));
         if let Some(seat) = view.member(io.me.peer.id)
             && let Some(since) = seat.origin.founded_at()
             && io.disk.has_all_of(seat.incarnation)

@@ -40,8 +40,14 @@ impl Node {
         let peer = self.io.me.peer;
         let members =
             vec![Member { peer, location: Location::default(), incarnation, replica_id, origin, thin: None }];
-        let view =
-            View { range, epoch: Epoch(epoch), members, merging: Merging::No, covers: Default::default() };
+        let view = View {
+            range,
+            epoch: Epoch(epoch),
+            members,
+            merging: Merging::No,
+            ancestry: Default::default(),
+            covers: Default::default(),
+        };
         self.server.adopt(&mut self.io, &Arc::new(view));
     }
 

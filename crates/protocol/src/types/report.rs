@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use strum::{Display, IntoStaticStr, VariantArray};
 
+use super::disputes::DisputeReport;
 use super::formats::Versions;
 use super::identity::{Location, NodeId, Peer, RingConfig};
 use super::keys::{Key, KeyRange};
@@ -210,6 +211,8 @@ pub struct SeatReport {
     /// The witnesses that would have to answer before this node's disk is believed.
     #[serde(default)]
     pub awaited_witnesses: Vec<(Peer, Location)>,
+    /// Set if another group lays claim to these keys.
+    pub dispute: Option<DisputeReport>,
     /// The covers that have their roots here.
     #[serde(default)]
     pub covers: Vec<CoverReport>,

@@ -44,6 +44,11 @@ pub enum Transition {
     EvictedAlive {
         view: ViewName,
     },
+    /// A majority of another group has copies of these keys, and neither view descends from the other.
+    Halted {
+        view: ViewName,
+        rival: ViewName,
+    },
     /// This node was a learner, and may now vote.
     CaughtUp {
         view: ViewName,
@@ -239,6 +244,7 @@ impl Transition {
             Self::SequencerAppointed { cause, .. } => *cause != SuccessionCause::Silent,
             Self::MemberEvicted { .. }
             | Self::EvictedAlive { .. }
+            | Self::Halted { .. }
             | Self::CommitRecovered { .. }
             | Self::CommitRetained { .. }
             | Self::SiteAway { .. }
@@ -269,6 +275,9 @@ impl fmt::Display for Transition {
                 changes.iter().try_for_each(|change| write!(f, "; {change}"))
             }
             Self::EvictedAlive { view } => write!(f, "this node was running, but {view} has evicted it"),
+            Self::Halted { view, rival } => {
+                write!(f, "stopped serving {view}, because another group has {rival}; see `torc status`")
+            }
             Self::CaughtUp { view, sources, by_roll_call } => {
                 let quorum = if *by_roll_call { "a roll call" } else { "a majority" };
                 let addresses: Vec<_> = sources.iter().map(|source| source.address).collect();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::ancestry::Ancestry;
 use super::cover::{Cover, Covers};
 use super::epoch::Epoch;
 use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Timestamp};
@@ -25,6 +26,7 @@ pub(crate) struct View {
     /// Whether the segment is being merged with a neighbour.
     pub merging: Merging,
     pub covers: Covers,
+    pub ancestry: Ancestry,
 }
 
 /// Two neighbours with the same members are merged in three views: the left one offers, the right one pledges itself,

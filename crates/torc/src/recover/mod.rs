@@ -5,6 +5,7 @@
 
 mod covers;
 mod explanation;
+mod rivals;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::caller::Caller;
 use crate::flags::Entrance;
 
 const CONFIRMATION: &str = "recover";
+const CHOOSE: &str = "say with --keep-group-of which group is to keep its keys";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -40,6 +42,9 @@ pub struct Args {
     /// Go on from disks that witnesses know to be old copies: you have seen that no later group has these keys
     #[arg(long)]
     overrule_witnesses: bool,
+    /// Where two groups hold the same keys, keep the one with this host, site or node, and delete the other's copies
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    keep_group_of: Vec<String>,
     /// How long to wait for the segments to serve again
     #[arg(long, value_name = "N", default_value_t = 120)]
     wait_secs: u32,
@@ -48,6 +53,12 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
     let topology = caller.topology(&args.entrance.endpoint).await?;
+    print!("{}", rivals::explain(&topology));
+    if !args.keep_group_of.is_empty() {
+        return rivals::choose(&caller, &args, &topology).await;
+    }
+    // To recover one of two groups would be to choose it unasked.
+    ensure!(topology.rivals.is_empty(), "nothing was changed; {CHOOSE}");
     let stuck: Vec<_> = topology.segments.iter().filter(|segment| !segment.serves()).collect();
     print!("{}", explanation::of(&topology, &stuck));
     rule_out_partition(&args, &topology, &stuck)?;
@@ -83,6 +94,8 @@ pub async fn run(args: Args) -> Result<()> {
         covers::close_over(&caller, &args, stuck.iter().map(|segment| &segment.range).collect()).await?;
         declare_until_served(&caller, &args, &topology, &stuck, &losses).await?;
         println!("These segments serve again.");
+    } else if !topology.disputed().is_empty() {
+        bail!("nothing was changed; {CHOOSE}");
     } else if stuck.is_empty() && topology.uncovered.is_empty() {
         println!("Every segment has a majority. There is nothing to recover.");
     }

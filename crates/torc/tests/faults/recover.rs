@@ -87,6 +87,39 @@ async fn no_majority_is_given_up_unasked_while_most_of_the_ring_is_silent() {
 }
 
 #[tokio::test]
+async fn a_majority_that_was_given_up_and_wakes_stops_both_groups_until_one_is_chosen() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::collect(&fleet).await;
+    (2..5).for_each(|number| fleet[number].signal(Signal::SIGSTOP));
+    (0..3).for_each(|_| fleet.add());
+    eventually(async || {
+        let status = fleet.status();
+        status["nodes"].get(4).map(drop).ok_or(format!("the new nodes have not joined: {status:#}"))
+    })
+    .await;
+    let (succeeded, said) = recover_with(&fleet, &["--not-a-partition"], "recover");
+    assert!(succeeded && said.contains("serve again"), "{said}");
+
+    (2..5).for_each(|number| fleet[number].signal(Signal::SIGCONT));
+    for number in 0..5 {
+        fleet[number].await_log("stopped serving").await;
+    }
+    assert_refuses(&fleet).await;
+    for number in [0, 2] {
+        let status =
+            torc().args(["status", &format!("--endpoint={}", fleet[number].client)]).output().unwrap();
+        let said = String::from_utf8_lossy(&status.stdout);
+        assert!(!status.status.success() && said.contains("Two groups hold all keys"), "{said}");
+    }
+    assert!(matches!(recover(&fleet, "recover"), (false, said) if said.contains("--keep-group-of")));
+
+    let (succeeded, said) = recover_with(&fleet, &["--keep-group-of=node2", "--wait-secs=60"], "recover");
+    assert!(succeeded && said.contains("one group again"), "{said}");
+    fleet.await_whole().await;
+    receipts.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
 async fn keys_without_any_replica_begin_again_only_if_that_is_asked_for_and_confirmed() {
     let mut fleet = Fleet::found(10).await;
     Receipts::collect(&fleet).await;

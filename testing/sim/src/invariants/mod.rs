@@ -54,6 +54,9 @@ impl RingRecord {
                 self.views.add(range.clone(), epoch, members, view)?;
                 self.newest_views.add(ViewCovers { range, epoch, listed, open })
             }
+            Fact::MetRival { range, epochs } => {
+                Err(format!("{range:?} seems to have two lines of views, in the epochs {epochs:?}"))
+            }
             Fact::AcceptedViews { ballot, views } => {
                 agree(&mut self.proposed_views, ballot, views, "a ballot has two views")
             }

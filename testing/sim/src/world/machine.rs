@@ -9,6 +9,7 @@ use torc_checker::Revision;
 use torc_protocol::BootToken;
 use torc_protocol::Node;
 use torc_protocol::config::{Bug, Config};
+use torc_protocol::disputes::Ruling;
 use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::Report;
@@ -361,6 +362,13 @@ impl World {
         self.ignore_invariants();
         for id in self.running() {
             self.feed(id, Input::DeclareOlderDataLost(range.clone(), kept_to));
+        }
+    }
+
+    pub fn rule(&mut self, ruling: &Ruling) {
+        self.note(format_args!("an operator chooses between two groups: {ruling:?}"));
+        for id in self.running() {
+            self.feed(id, Input::Rule(ruling.clone()));
         }
     }
 

@@ -88,6 +88,7 @@ impl World {
                 | Input::OverruleWitnesses(_)
                 | Input::CloseCovers(_)
                 | Input::DeclareOlderDataLost(..)
+                | Input::Rule(_)
                 | Input::FoundAnew(..)
                 | Input::WallClock
                 | Input::UsurpSequencer

@@ -120,6 +120,7 @@ mod tests {
             epoch: Epoch(3),
             members: Vec::new(),
             merging: Merging::No,
+            ancestry: Default::default(),
             covers,
         }
     }

@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::forks::add_fork;
 use super::newcomer::newcomer;
 use crate::maintenance::placement::spread::Shortfall;
 use crate::quorum::Context;
 use crate::replica::whole_buckets;
 use crate::ring::Ring;
 use crate::types::{KeyRange, NodeId, Timestamp};
-use crate::wire::{Epoch, Member, Merging, NodeDescriptor, Origin, View};
+use crate::wire::{Epoch, ForkCause, Member, Merging, NodeDescriptor, Origin, View};
 
 /// Returns nothing until enough nodes have been heard from first-hand.
 pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Option<View> {
@@ -22,6 +23,7 @@ pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Opti
         epoch: Epoch::default().next(),
         members,
         merging: Merging::No,
+        ancestry: Default::default(),
         covers: Default::default(),
     })
 }
@@ -38,7 +40,16 @@ pub(crate) fn view_anew(
     let origin = Origin::Refounder { since: whole_buckets(now) };
     // The lost nodes may have been heard from only a moment ago, so being heard from is not enough.
     let members = choose_members(cx, ring, replicas, origin, |node| survivors.contains(&node))?;
-    Some(View { range, epoch: epoch_at(now), members, merging: Merging::No, covers: Default::default() })
+    let mut view = View {
+        range,
+        epoch: epoch_at(now),
+        members,
+        merging: Merging::No,
+        ancestry: Default::default(),
+        covers: Default::default(),
+    };
+    add_fork(&cx.io, &mut view, Epoch::default(), ForkCause::FoundedAnew);
+    Some(view)
 }
 
 /// The ring's time may have fallen back in an outage, to the last that the survivors had logged.

@@ -2,6 +2,9 @@
 
 pub(super) mod change;
 pub(super) mod cover_steps;
+mod forks;
+#[cfg(test)]
+mod forks_tests;
 pub(super) mod founding;
 pub(super) mod newcomer;
 mod next_view;

@@ -6,7 +6,7 @@
 use super::proposal::ViewProposal;
 use super::quorum::is_roll_call;
 use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender, Timestamp};
-use crate::wire::{Covers, Member, Merging, Origin, Reason, View, ViewPromise};
+use crate::wire::{Covers, Epoch, Member, Merging, Origin, Reason, View, ViewPromise};
 
 /// A promise, and the run of the member that made it.
 pub(super) type Promise<'a> = (Sender, &'a ViewPromise);
@@ -49,6 +49,11 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
         }
         // Without a majority of voters nothing else may change, because that could leave the only copies behind.
         _ if voters(promises).count() < view.majority() => return None,
+        ViewProposal::Prevail(ruling) => {
+            next.epoch = next.epoch.max(Epoch(ruling.rival_epoch).next());
+            // The rival line may have closed the covers that have their roots here.
+            next.covers.retain(|cover| !view.range.contains(&cover.root));
+        }
         ViewProposal::Replace { arc, newcomer, reason } => {
             let incumbent = &next.members[*arc];
             // The voters that stay must be a majority by themselves, since the newcomer does not vote yet.
@@ -137,16 +142,22 @@ fn give_up(next: &mut View, promises: &[Promise], stand_ins: &[(usize, Member)],
     }
 }
 
-fn split(whole: View, border: &Key) -> Vec<View> {
+pub(super) fn split(whole: View, border: &Key) -> Vec<View> {
     let lower = KeyRange::new(whole.range.start.clone(), border.clone());
     let upper = KeyRange { start: border.clone(), end: whole.range.end.clone() };
-    let half = |range| View { covers: whole.covers.within(&range), range, ..whole.clone() };
+    let half = |range| View {
+        covers: whole.covers.within(&range),
+        ancestry: whole.ancestry.within(&range),
+        range,
+        ..whole.clone()
+    };
     vec![half(lower), half(upper)]
 }
 
 /// A merge is proposed only when every member votes in both halves, so all of them are established.
-fn merge(next: &mut View, right: &View) {
+pub(super) fn merge(next: &mut View, right: &View) {
     next.covers = Covers::of_both(next, right);
+    next.ancestry.merge(&right.ancestry);
     next.range.end = right.range.end.clone();
     next.epoch = next.epoch.max(right.epoch.next());
     for (member, theirs) in next.members.iter_mut().zip(&right.members) {

@@ -70,6 +70,7 @@ impl Node {
                 epoch: Epoch::default().next(),
                 members: Vec::new(),
                 merging: Merging::No,
+                ancestry: Default::default(),
                 covers: Default::default(),
             };
             server.replicas.adopt(&mut io, &Arc::new(view));

@@ -89,6 +89,7 @@ fn choose(replicas: u64, origins: &[(usize, Origin)], answers: &[(u64, Answer)])
         epoch: Epoch(2),
         members,
         merging: Merging::No,
+        ancestry: Default::default(),
         covers: Default::default(),
     };
     let statuses = answers.iter().map(|&(node, answer)| status(node, answer)).collect();

@@ -1,0 +1,141 @@
+//! Lets an operator choose between two groups that hold the same keys.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::{Instant, sleep};
+use torc_node::Loss;
+use torc_protocol::disputes::Ruling;
+use torc_protocol::report::Report;
+use torc_topology::{Segment, Topology, abridge};
+
+use super::{Args, CONFIRMATION, POLL_INTERVAL, covers};
+use crate::caller::Caller;
+
+/// Names the disputed groups and their nodes. It is empty if there are none.
+pub(super) fn explain(topology: &Topology) -> String {
+    let mut text = String::new();
+    for group in topology.disputed() {
+        let state = if group.serves() { "serves" } else { "does not serve" };
+        _ = writeln!(text, "  {}, in epoch {}, {state}:", abridge::range(&group.range), group.epoch);
+        for Report { location, peer, .. } in adherents(topology, group) {
+            _ = writeln!(
+                text,
+                "    {} (site {}), {:?} at {}",
+                location.host, location.site, peer.id, peer.address
+            );
+        }
+    }
+    if text.is_empty() {
+        return text;
+    }
+    format!(
+        "Other groups lay claim to the keys of these, and each may have writes that the others lack:\n{text}\n"
+    )
+}
+
+pub(super) async fn choose(caller: &Caller, args: &Args, topology: &Topology) -> Result<()> {
+    let rulings = rulings(topology, &args.keep_group_of)?;
+    for Ruling { range, epoch, .. } in &rulings {
+        println!("This keeps the group of epoch {epoch} for {}.", abridge::range(range));
+    }
+    println!(
+        "It DELETES THE OTHER GROUPS' COPIES, with the writes that only they have. Transactions may be left in part."
+    );
+    crate::confirm::confirm(CONFIRMATION, args.yes)?;
+    covers::close_over(caller, args, rulings.iter().map(|ruling| &ruling.range).collect()).await?;
+
+    // A ruling names its view, so a repetition gives up nothing more.
+    let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
+    loop {
+        for ruling in &rulings {
+            for member in ruling.members.iter().filter_map(|&member| topology.client_port_of(member)) {
+                if let Err(error) = caller.declare(&member, &Loss::Rivals(ruling.clone())).await {
+                    eprintln!("could not tell {member}: {error}");
+                }
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+        let topology = caller.topology(&args.entrance.endpoint).await?;
+        let unsettled =
+            topology.disputed().into_iter().chain(topology.segments.iter().filter(|it| !it.serves()));
+        if !unsettled
+            .into_iter()
+            .any(|group| rulings.iter().any(|ruling| ruling.range.overlaps(&group.range)))
+        {
+            println!("These keys have one group again.");
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "some of these keys are not settled yet; run the command again");
+    }
+}
+
+/// One for each disputed group that has a node with one of these `names`.
+fn rulings(topology: &Topology, names: &[String]) -> Result<Vec<Ruling>> {
+    let is_named = |node: &Report| {
+        let known_as =
+            [node.location.host.to_string(), node.location.site.to_string(), format!("{:?}", node.peer.id)];
+        known_as.iter().any(|name| names.contains(name))
+    };
+    let (kept, others): (Vec<_>, Vec<_>) =
+        topology.disputed().into_iter().partition(|group| adherents(topology, group).any(is_named));
+    ensure!(!kept.is_empty(), "nothing was changed; no disputed group has a node of that name");
+
+    let rule = |group: &&Segment| {
+        let keys = abridge::range(&group.range);
+        let overlaps = |other: &&&Segment| other.range.overlaps(&group.range);
+        ensure!(
+            kept.iter().filter(overlaps).all(|other| other.is_same_view(group)),
+            "nothing was changed; these names fit two groups for {keys}"
+        );
+        ensure!(
+            group.adherents.len() >= group.majority(),
+            "nothing was changed; too few members are left of that group for {keys}, so stop the nodes of the other and recover as usual"
+        );
+        let rivals = || others.iter().filter(overlaps);
+        let members = rivals().flat_map(|rival| &rival.members).map(|member| member.peer);
+        let former = rivals().flat_map(|rival| rival.relieved.iter().chain(&rival.holders));
+        let met = group.disputes.iter().flat_map(|dispute| &dispute.rivals);
+        let epochs = rivals().map(|rival| rival.epoch).chain(group.disputes.iter().map(|it| it.rival_epoch));
+        Ok(Ruling {
+            range: group.range.clone(),
+            epoch: group.epoch,
+            members: group.members.iter().map(|member| member.peer.id).collect(),
+            rival_epoch: epochs.max().unwrap_or_default(),
+            overruled: members
+                .chain(former.chain(met).copied())
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
+        })
+    };
+    kept.iter().map(rule).collect()
+}
+
+fn adherents<'a>(topology: &'a Topology, group: &'a Segment) -> impl Iterator<Item = &'a Report> {
+    topology.nodes.iter().filter(|node| group.adherents.contains(&node.peer.id))
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_topology::fixtures::{node, seat, topology};
+
+    use super::*;
+
+    #[test]
+    fn a_name_must_fit_exactly_one_of_the_groups() {
+        let mut nodes = Vec::from([1, 2, 3].map(|at| node(at, [seat("", "", 7, [1, 2, 3])])));
+        nodes.extend([4, 5, 6].map(|at| node(at, [seat("m", "", 9, [4, 5, 6])])));
+        let topology = topology(nodes);
+        let choose = |name: &str| rulings(&topology, &[name.to_owned()]);
+        let outline = |name| {
+            let [ruling] = &choose(name).unwrap()[..] else { panic!("one group is kept") };
+            (ruling.epoch, ruling.rival_epoch, Vec::from_iter(ruling.overruled.iter().map(|peer| peer.id.0)))
+        };
+        assert_eq!(outline("host-2"), (7, 9, vec![4, 5, 6]));
+        assert_eq!(outline("host-4"), (9, 7, vec![1, 2, 3]));
+        assert!(choose("site-1").is_err() && choose("host-9").is_err());
+    }
+}

@@ -1,0 +1,284 @@
+//! A range has got two groups while the network was cut. Once they meet, both stop, and neither loses its writes until an
+//! operator has chosen the other.
+
+use std::collections::BTreeSet;
+
+use torc_checker::{Outcome, Request, Span};
+use torc_protocol::MessageKind;
+use torc_protocol::config::Tuning;
+use torc_protocol::disputes::Ruling;
+use torc_protocol::identity::{Location, Peer};
+use torc_protocol::keys::KeyRange;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Topology};
+
+const SEEDS: std::ops::Range<u64> = 0..3;
+
+/// A ring with the key `before`, whose nodes `inside` are cut off from those `outside`.
+struct Divided {
+    ring: Scenario,
+    inside: Vec<MachineId>,
+    outside: Vec<MachineId>,
+}
+
+impl Divided {
+    fn cut(mut ring: Scenario, inside: Vec<MachineId>) -> Self {
+        ring.ignore_invariants();
+        let outside = ring.running().into_iter().filter(|node| !inside.contains(node)).collect();
+        let side = inside.clone();
+        lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+        Self { ring, inside, outside }
+    }
+
+    /// Cuts off so many members and spares. An operator there gives up the rest.
+    fn recovered(seed: u64, nodes: usize, [members, spares]: [usize; 2], tuning: Tuning) -> Self {
+        let mut ring = Scenario::calm(seed, Layout::even(nodes, 5), tuning);
+        write_key(&mut ring, MachineId(0), "before");
+        let group = ring.settle().group_of("k").machines();
+        let free = ring.running().into_iter().filter(|node| !group.contains(node));
+        let inside = free.take(spares).chain(group[..members].iter().copied()).collect();
+        let mut divided = Self::cut(ring, inside);
+        let Self { ring, inside, outside } = &mut divided;
+        ring.run_for(3 * PROMISE);
+        if members == 0 {
+            ring.found_anew(inside[0], KeyRange::ALL);
+        } else {
+            let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+            ring.declare_lost(lost);
+        }
+        ring.run_for(PROMISE);
+        divided
+    }
+
+    /// Each side acknowledges a write, and the cut heals.
+    fn meet(&mut self) {
+        write_key(&mut self.ring, self.inside[0], "inside");
+        write_key(&mut self.ring, self.outside[0], "outside");
+        // The groups are told apart by the sides of their members, so no seat may cross over before they have stopped.
+        lose(&mut self.ring, |it| it.carries(MessageKind::Invite));
+        self.ring.run_for(3 * PROMISE);
+        heal(&mut self.ring);
+    }
+
+    fn assert_halted(&mut self) {
+        for via in self.ring.running() {
+            for key in ["before", "outside"] {
+                let outcome = self.ring.call(via, Request::of([get(key)]), SECOND);
+                assert_eq!(outcome, Outcome::Refused, "{via:?} answers although there are two groups");
+            }
+        }
+    }
+
+    /// What `torc recover --keep-group-of` would send, to keep the groups that are mostly on one `side`.
+    fn rulings_for(&self, side: &[MachineId]) -> Vec<Ruling> {
+        let is_on_side = |(peer, _): &&(Peer, Location)| side.contains(&MachineId::at(peer.address));
+        let seats =
+            self.ring.running().into_iter().flat_map(|node| self.ring.report(node).expect("it runs").seats);
+        let (kept, others): (Vec<_>, Vec<_>) =
+            seats.partition(|seat| 2 * seat.members.iter().filter(is_on_side).count() > seat.members.len());
+        let mut rulings = Vec::new();
+        for seat in kept {
+            let dispute = seat.dispute.expect("every member calls for a person");
+            let rivals = || others.iter().filter(|other| other.range.overlaps(&seat.range));
+            let mut overruled = BTreeSet::from_iter(dispute.rivals);
+            overruled.extend(rivals().flat_map(|rival| &rival.members).map(|(peer, _)| *peer));
+            rulings.push(Ruling {
+                range: seat.range.clone(),
+                epoch: seat.epoch,
+                members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
+                rival_epoch: rivals().map(|rival| rival.epoch).fold(dispute.rival_epoch, u64::max),
+                overruled: overruled.into_iter().collect(),
+            });
+        }
+        rulings
+    }
+
+    fn keep(&mut self, side: &[MachineId]) -> Vec<String> {
+        self.rulings_for(side).iter().for_each(|ruling| self.ring.rule(ruling));
+        self.keys_once_settled()
+    }
+
+    /// The keys that every node reads, apart from the filler.
+    fn keys_once_settled(&mut self) -> Vec<String> {
+        self.ring.run_for(3 * PROMISE);
+        self.ring.settle();
+        let mut answers = BTreeSet::new();
+        for via in self.ring.running() {
+            let report = self.ring.report(via).expect("it runs");
+            assert!(
+                report.seats.iter().all(|seat| seat.dispute.is_none()),
+                "{via:?} still calls for a person"
+            );
+            let mut keys = read(&mut self.ring, via, Span::new("a", "z"));
+            keys.retain(|key| !key.starts_with('m'));
+            answers.insert(keys);
+        }
+        assert_eq!(answers.len(), 1, "{answers:?}");
+        answers.pop_first().expect("there is one")
+    }
+}
+
+fn write_key(ring: &mut Scenario, via: MachineId, key: &'static str) {
+    write(ring, via, |attempt| Request::of([put(key, format!("{key} {attempt}"))]));
+}
+
+/// `inside` is what the side that was cut off has written or kept.
+fn either_can_be_kept(inside: &[&str], story: impl Fn(u64) -> Divided) {
+    for (seed, keeps_inside) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        println!("seed {seed}, keeps inside: {keeps_inside}");
+        let mut divided = story(seed);
+        divided.assert_halted();
+        let (side, expected) = match keeps_inside {
+            true => (divided.inside.clone(), inside),
+            false => (divided.outside.clone(), &["before", "outside"][..]),
+        };
+        assert_eq!(divided.keep(&side), expected);
+    }
+}
+
+fn met(mut divided: Divided) -> Divided {
+    divided.meet();
+    divided
+}
+
+#[test]
+fn a_recovery_on_one_side_of_a_partition() {
+    either_can_be_kept(&["before", "inside"], |seed| {
+        met(Divided::recovered(seed, 15, [2, 3], Tuning::default()))
+    });
+}
+
+/// The majority has no spare, so it is still in the view that the recovery has ended.
+#[test]
+fn a_majority_that_has_gone_on_without_a_new_view() {
+    either_can_be_kept(&["before", "inside"], |seed| {
+        met(Divided::recovered(seed, 6, [2, 1], Tuning::default()))
+    });
+}
+
+#[test]
+fn a_range_that_was_founded_anew_on_one_side() {
+    either_can_be_kept(&["inside"], |seed| met(Divided::recovered(seed, 12, [0, 5], Tuning::default())));
+}
+
+#[test]
+fn one_line_has_been_split_meanwhile() {
+    for splits_inside in [false, true] {
+        either_can_be_kept(&["before", "inside"], |seed| {
+            let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
+            let via = if splits_inside { divided.inside[0] } else { divided.outside[0] };
+            write(&mut divided.ring, via, filler);
+            divided.ring.run_for(3 * PROMISE);
+            met(divided)
+        });
+    }
+}
+
+#[test]
+fn both_groups_stay_halted_through_a_power_cut_and_another_partition() {
+    either_can_be_kept(&["before", "inside"], |seed| {
+        let Divided { mut ring, inside, .. } = met(Divided::recovered(seed, 15, [2, 3], Tuning::default()));
+        ring.running().into_iter().for_each(|node| ring.crash(node));
+        ring.machines().into_iter().for_each(|node| ring.start(node));
+        ring.run_for(PROMISE);
+        let mut divided = Divided::cut(ring, inside);
+        divided.ring.run_for(3 * PROMISE);
+        divided.assert_halted();
+        heal(&mut divided.ring);
+        divided.ring.run_for(3 * PROMISE);
+        divided
+    });
+}
+
+#[test]
+fn two_operators_who_choose_opposite_groups_at_once_do_not_lose_both() {
+    for (seed, delay) in SEEDS.flat_map(|seed| [0, 100, 250, 500].map(|delay| (seed, SECOND * delay / 1000)))
+    {
+        let mut divided = met(Divided::recovered(seed, 15, [2, 3], Tuning::default()));
+        let sides = [divided.inside.clone(), divided.outside.clone()];
+        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+        for rulings in sides.each_ref().map(|side| divided.rulings_for(side)) {
+            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
+            divided.ring.run_for(delay);
+        }
+        divided.ring.run_for(3 * PROMISE);
+        heal(&mut divided.ring);
+        // Members that have accepted the losing ruling may hold out, so it can take a third.
+        let seats = |side: &[MachineId]| -> Vec<_> {
+            side.iter().flat_map(|&node| divided.ring.report(node).expect("it runs").seats).collect()
+        };
+        let larger = sides.iter().max_by_key(|side| seats(side).len()).expect("there are two");
+        if seats(larger).iter().any(|seat| seat.dispute.is_some()) {
+            divided.keep(larger);
+        }
+        assert_eq!(divided.keys_once_settled().len(), 2);
+    }
+}
+
+/// A ring of three is copied and outgrown, and comes back cut off. Its first `rebooted` nodes then lose power again and
+/// again, which raises its epoch above the real one.
+fn outgrown_ring(seed: u64, rebooted: usize) -> Divided {
+    let mut ring = Scenario::calm(seed, Layout::even(3, 3), Tuning::default());
+    write_key(&mut ring, MachineId(0), "before");
+    let former = ring.settle().group_of("k").machines();
+    let copies = Vec::from_iter(former.iter().map(|&it| ring.copy_disk(it).expect("it has a disk")));
+    (0..6).for_each(|_| _ = ring.add_machine());
+    ring.settle();
+    for (&member, copy) in former.iter().zip(copies) {
+        ring.roll_back(member, copy);
+        ring.run_for(3 * PROMISE);
+        ring.settle();
+    }
+    let mut divided = Divided::cut(ring, former.clone());
+    former.iter().for_each(|&member| divided.ring.start(member));
+    for _ in 0..30 {
+        divided.ring.run_for(PROMISE / 2);
+        former[..rebooted].iter().for_each(|&member| divided.ring.crash(member));
+        former[..rebooted].iter().for_each(|&member| divided.ring.start(member));
+    }
+    divided.ring.run_for(PROMISE);
+    met(divided)
+}
+
+#[test]
+fn a_whole_former_ring_that_has_served_while_it_was_cut_off() {
+    either_can_be_kept(&["before", "inside"], |seed| outgrown_ring(seed, 1));
+}
+
+/// Each power cut of the whole former ring is a fork, and its view lists only the last eight.
+#[test]
+#[should_panic(expected = "answers although there are two groups")]
+fn a_line_that_has_forgotten_where_it_parted_is_noticed_too() {
+    SEEDS.for_each(|seed| outgrown_ring(seed, 3).assert_halted());
+}
+
+/// The recovery was right, but one of the nodes that were given up returns, with a view that the survivors missed.
+#[test]
+fn a_minority_of_another_line_keeps_its_copies_and_stops_nothing() {
+    for seed in SEEDS {
+        let mut divided = Divided::recovered(seed, 15, [2, 3], Tuning::default());
+        let Divided { ring, inside, outside } = &mut divided;
+        let is_seated =
+            |node: &&MachineId| ring.report(**node).expect("it runs").seats.iter().any(|it| it.voting);
+        let latecomers = Vec::from_iter(outside.iter().filter(is_seated).take(2).copied());
+        outside.iter().filter(|node| !latecomers.contains(node)).for_each(|&node| ring.destroy(node));
+        heal(ring);
+        ring.run_for(6 * PROMISE);
+        for &node in &latecomers {
+            let seats = ring.report(node).expect("it runs").seats;
+            assert!(
+                seats.iter().any(|seat| seat.complete && seat.dispute.is_some()),
+                "{node:?} has given way"
+            );
+        }
+        for &node in &*inside {
+            assert!(
+                ring.report(node).expect("it runs").seats.iter().all(|seat| seat.voting),
+                "{node:?} has stopped"
+            );
+        }
+        let inside = inside.clone();
+        assert_eq!(divided.keep(&inside), ["before"]);
+        assert_eq!(Topology::of(&divided.ring).groups.len(), 1);
+    }
+}

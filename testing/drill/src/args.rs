@@ -75,7 +75,7 @@ pub struct Args {
 
     /// Fail unless the nodes count EVENT at least N times; may be repeated. Runs of 5 minutes or more with every
     /// fault require evicted_alive once in 5 minutes, and commit_straddled_handoff 10 times a minute, even if they
-    /// leave out the garbled writes, twins, crash loop and wrong clocks
+    /// leave out the garbled writes, twins, revivals, crash loop and wrong clocks
     #[arg(long, value_name = "EVENT=N", value_parser = parse_requirement)]
     pub require: Vec<(String, u64)>,
 

@@ -44,6 +44,10 @@ pub enum Fault {
     TwinDies,
     /// The same, but the copy is still running when the node wakes; one of the two must exit and say why
     TwinStays,
+    /// The members of a group are replaced, and later all come back, most of them on copies of their disks from before
+    Revival,
+    /// The same, but they come back cut off from the rest
+    RevivalCutOff,
     /// One node is lost, and another is killed every 3 s while copies are slow; both must be replaced
     CrashLoop,
     /// The wall clocks of two running nodes jump by hours, one forwards and one backwards
@@ -64,6 +68,8 @@ impl Fault {
                 | Self::Twin
                 | Self::TwinDies
                 | Self::TwinStays
+                | Self::Revival
+                | Self::RevivalCutOff
                 | Self::CrashLoop
                 | Self::ClockJump
                 | Self::ClockAtRestart
@@ -79,6 +85,7 @@ impl Fault {
                 | Self::PartitionOneWay
                 | Self::TwinDies
                 | Self::TwinStays
+                | Self::RevivalCutOff
         )
     }
 }

@@ -39,6 +39,11 @@ impl Drill<'_> {
                 nodes = self.ring.members_at(&self.load.on_the_wire(cell));
                 1
             }
+            Fault::Revival | Fault::RevivalCutOff => {
+                let cell = &self.load.cells()[self.rng.random_range(0..self.args.keys)];
+                nodes = self.ring.members_at(&self.load.on_the_wire(cell));
+                nodes.len()
+            }
             Fault::CrashLoop => {
                 nodes = self.ring.members_at(&self.load.ballast_key());
                 self.args.spare().min(2)
@@ -124,6 +129,9 @@ impl Drill<'_> {
             Fault::Twin => self.run_twin_beside(victims[0]).await,
             Fault::TwinDies => self.run_twin_instead_of(victims[0], Fate::Dies).await,
             Fault::TwinStays => self.run_twin_instead_of(victims[0], Fate::Stays).await,
+            Fault::Revival | Fault::RevivalCutOff => {
+                self.revive_group(victims, fault == Fault::RevivalCutOff).await
+            }
             Fault::CrashLoop => self.crash_loop(victims).await,
             Fault::ClockJump => self.falsify_clocks(victims, When::WhileRunning).await,
             Fault::ClockAtRestart => self.falsify_clocks(victims, When::AtRestart).await,

@@ -17,6 +17,7 @@ mod inject;
 mod load;
 mod report;
 mod retry;
+mod revival;
 mod ring;
 mod twins;
 mod witness;

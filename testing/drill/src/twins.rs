@@ -122,7 +122,7 @@ impl Drill<'_> {
     }
 
     /// A refusal is as good as the right answer.
-    async fn read_through(&self, ids: &[Id], key: &Key) {
+    pub async fn read_through(&self, ids: &[Id], key: &Key) {
         let read = async |id: &Id| {
             let mut client = self.load.client();
             client.connect_to(self.ring.nodes[*id].client).await;
@@ -153,7 +153,7 @@ impl Drill<'_> {
         self.ring.nodes[ended].wipe()
     }
 
-    fn peers(&self, ids: &[Id]) -> Vec<SocketAddr> {
+    pub fn peers(&self, ids: &[Id]) -> Vec<SocketAddr> {
         ids.iter().map(|id| self.ring.nodes[*id].peer).collect()
     }
 }

@@ -35,6 +35,13 @@ fn two_runs_of_one_disk_lose_no_write_and_one_of_them_stops() {
 }
 
 #[test]
+fn a_former_group_that_comes_back_on_old_disks_gives_no_wrong_answer() {
+    // In a ring's first seconds the seats move so fast that the victims may be no group by the time they are copied.
+    let faults = if can_partition() { "--faults=kill,revival-cut-off" } else { "--faults=kill,revival" };
+    assert_passes(&["--once", "--rate=200", faults]);
+}
+
+#[test]
 fn a_crash_loop_does_not_stop_repair() {
     assert_passes(&["--once", "--rate=200", "--faults=crash-loop"]);
 }

@@ -87,6 +87,11 @@ impl<'a> Ring<'a> {
         self.status.segments_on(&ids.iter().map(|id| self.nodes[*id].client).collect())
     }
 
+    /// The segments in which all of these nodes had seats when the ring was last whole.
+    pub fn segments_shared_by(&self, ids: &[Id]) -> Vec<Borders> {
+        self.status.segments_shared_by(&ids.iter().map(|id| self.nodes[*id].client).collect())
+    }
+
     /// The nodes that had a seat for this key when the ring was last whole.
     pub fn members_at(&self, key: &[u8]) -> Vec<Id> {
         let mut ids = self.running();
@@ -114,15 +119,21 @@ impl<'a> Ring<'a> {
     /// Copies a node's disk as of one instant to a new machine, which it returns. The node is left paused.
     pub async fn pause_and_copy(&mut self, original: Id) -> Result<Id> {
         let twin = self.add_machine(self.nodes[original].site)?;
-        let node = &self.nodes[original];
-        node.signal(Signal::SIGSTOP)?;
+        self.pause(&[original]).await?;
+        self.nodes[original].copy_disk_to(&self.nodes[twin]).await?;
+        Ok(twin)
+    }
+
+    /// Returns once none of them writes any more.
+    pub async fn pause(&self, ids: &[Id]) -> Result<()> {
+        self.signal(ids, Signal::SIGSTOP)?;
         retry(self.settings.patience, Duration::from_millis(5), async || {
-            ensure!(node.is_paused(), "{node} did not pause");
+            for node in ids.iter().map(|id| &self.nodes[*id]) {
+                ensure!(node.is_paused(), "{node} did not pause");
+            }
             Ok(())
         })
-        .await?;
-        node.copy_disk_to(&self.nodes[twin]).await?;
-        Ok(twin)
+        .await
     }
 
     pub fn start(&mut self, ids: &[Id]) -> Result<()> {

@@ -94,6 +94,11 @@ impl Status {
         held.map(|segment| segment.borders.clone()).collect()
     }
 
+    pub fn segments_shared_by(&self, nodes: &BTreeSet<SocketAddr>) -> Vec<Borders> {
+        let shared = self.segments.iter().filter(|segment| segment.members.is_superset(nodes));
+        shared.map(|segment| segment.borders.clone()).collect()
+    }
+
     /// Fails unless the `running` nodes are one ring, in which each segment has all its members caught up.
     pub fn ensure_whole(&self, running: &BTreeSet<SocketAddr>, replicas: usize) -> Result<()> {
         let listed = self.nodes.iter().map(|node| node.client).collect();

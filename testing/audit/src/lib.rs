@@ -11,6 +11,7 @@ mod load;
 mod promises;
 pub mod record;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
@@ -21,7 +22,7 @@ use torc_drill::plumbing::Firewall;
 
 pub use args::Args;
 pub use judge::{Verdict, judge};
-use record::Record;
+use record::{Outcome, Record};
 
 /// Runs the audit in a network namespace of its own, and prints the table of promises.
 pub fn run(args: &Args) -> Result<ExitCode> {
@@ -60,7 +61,14 @@ fn report(record: &Record) -> bool {
         record.restores.len(),
         record.episodes.len(),
     );
-    println!("Broken promises: {:?}", Vec::from_iter(verdict.broken()));
+    let mut errors = BTreeMap::new();
+    for call in &record.calls {
+        if let Outcome::Refused(error) | Outcome::Unknown(error) = &call.outcome {
+            *errors.entry(error).or_insert(0) += 1;
+        }
+    }
+    errors.iter().for_each(|(error, count)| println!("{count:7} calls ended with {error:.150}"));
+    println!("\nBroken promises: {:?}", Vec::from_iter(verdict.broken()));
     verdict.broken().is_empty()
 }
 

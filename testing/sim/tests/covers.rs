@@ -97,9 +97,24 @@ impl Log {
         open.len()
     }
 
+    /// Seats move after a split. A reader that has just learned of a new member asks a reserve as well, in case that is
+    /// still a learner. So this lets the reader learn the views, and waits until they have outlasted that probation.
+    fn learn_views(&mut self, page: &Read) {
+        let epochs = |ring: &Scenario| Vec::from_iter(Topology::of(ring).groups.iter().map(|it| it.epoch));
+        for _ in 0..20 {
+            let before = epochs(&self.ring);
+            self.ask(MachineId(0), page.clone());
+            self.ring.run_for(3 * SECOND);
+            if epochs(&self.ring) == before {
+                return;
+            }
+        }
+        panic!("the views keep changing");
+    }
+
     /// How many packets carry the reads of one page, from a node that knows the views.
     fn cost_of(&mut self, page: Read) -> usize {
-        self.ask(MachineId(0), page.clone());
+        self.learn_views(&page);
         let packets = Rc::new(Cell::new(0));
         let counter = packets.clone();
         self.ring.intercept(move |packet| {

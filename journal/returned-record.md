@@ -11,9 +11,15 @@ added to the learner's own records, and a roll call took the records of everyone
 **The fix.** A learner takes proposals and the transaction GC timestamp only from the nodes that speak for a seat
 (`replica/transfer/inheritance.rs`). If it is not one of them itself, it ends its catch-up by replacing its own proposals with theirs, and
 keeps its promises. The timestamp can come back in the same way as a record. So a learner's heartbeat does not spread it, and a learner
-that has forgotten a transaction for which the speakers still have a proposal waits until they have closed that record.
+that has forgotten a transaction for which the speakers still have votes to commit waits until they have closed that record.
 
-**The tests.** `holes/returning_managers.rs` tells both stories. In the model of commits the leaver now returns, and
+**Two holes in that fix.** At first the learner waited for an open abort too, which the recovery of any late prepare leaves. If two other
+members were killed just as it took its seat back from a thin member, nobody could close that record, and the range was down with three
+of five members running. And two disks that went back to earlier copies and then forward again spoke for their seats in roll calls. One brought the
+votes back, the other later brought the timestamp, and half of the transaction took effect. Now a replica notes when a view names a run for its seat that
+is not in its disk's lineage. Until it has caught up again it is *superseded*, and a roll call does without it as without any old disk.
+
+**The tests.** `holes/returning_managers.rs` tells both stories, and `holes/returning_collectors.rs` those of the two holes. In the model of commits the leaver now returns, and
 `a_manager_that_returns_revives_no_forgotten_votes` finds the bug if it keeps its own proposal.
 
-**The cost.** A returning member's catch-up is repeated in the rare case above. No format has changed.
+**The cost.** A returning member's catch-up is repeated in the rare case above. A replica's record and a source's status have one more flag.

@@ -175,6 +175,7 @@ impl Replicas {
             replica.contents = Contents::Whole;
             replica.replica_id = Some(seat.replica_id);
             replica.caught_up_in = Some(io.me.incarnation);
+            replica.is_superseded = false;
             replica.vote.caught_up_this_run = true;
             #[cfg(feature = "invariants")]
             io.facts.caught_up(&replica.range, view.epoch);
@@ -188,6 +189,7 @@ impl Replicas {
         if view.member(io.me.peer.id).is_some_and(|seat| !io.disk.has_all_of(seat.incarnation)) {
             replica.caught_up_in = None;
         }
+        replica.is_superseded |= replica.is_held_by_another_copy(io);
         #[cfg(feature = "invariants")]
         io.facts.adopted(view);
         self.0.insert(replica);

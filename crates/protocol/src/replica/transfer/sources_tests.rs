@@ -20,6 +20,8 @@ enum Answer {
     NeverVoted,
     /// Its disk has caught up with its seat, but not during this run.
     Restarted,
+    /// Like `Restarted`, but another copy of the disk has held the seat since.
+    Superseded,
     /// Its disk is from an earlier stay in the group.
     OldDisk,
     /// Its disk has never caught up.
@@ -67,6 +69,7 @@ fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
     };
     let status = SourceStatus {
         is_trusted: matches!(answer, Voter | Replaced | AnotherSeat),
+        is_superseded: matches!(answer, Superseded),
         voteless_stays: if matches!(answer, NeverVoted) { vec![ReplicaId(node)] } else { Vec::new() },
         caught_up_this_run: matches!(answer, Voter | Replaced | AnotherSeat),
         replica_id,
@@ -79,19 +82,23 @@ fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
 }
 
 /// Members that are not among the `origins` are established.
-fn choose(replicas: u64, origins: &[(usize, Origin)], answers: &[(u64, Answer)]) -> Outcome {
+fn view(replicas: u64, origins: &[(usize, Origin)]) -> View {
     let mut members: Vec<Member> = (0..replicas).map(|node| member(node, Origin::Established)).collect();
     for (arc, origin) in origins {
         members[*arc].origin = origin.clone();
     }
-    let view = View {
+    View {
         range: KeyRange::ALL,
         epoch: Epoch(2),
         members,
         merging: Merging::No,
         ancestry: Default::default(),
         covers: Default::default(),
-    };
+    }
+}
+
+fn choose(replicas: u64, origins: &[(usize, Origin)], answers: &[(u64, Answer)]) -> Outcome {
+    let view = view(replicas, origins);
     let statuses = answers.iter().map(|&(node, answer)| status(node, answer)).collect();
     match choose_sources(&view, statuses, view.majority(), false) {
         SourceChoice::Found(sources) if sources.is_roll_call() => {
@@ -184,6 +191,20 @@ fn a_roll_call_needs_every_answer_and_a_majority_of_disks_that_held_their_seats(
         (7, &[OldDisk, Voter, Voter, Voter, OldDisk, OldDisk, Blank], Outdated),
     ] {
         assert_eq!(choose(replicas, &[], &in_order(answers)), expected, "{answers:?} of {replicas}");
+    }
+}
+
+#[test]
+fn a_superseded_disk_speaks_in_a_roll_call_only_if_there_is_no_majority_without_such_disks() {
+    for (answers, expected) in [
+        ([Restarted, Superseded, Voter, Superseded, Restarted], &[0, 2, 4][..]),
+        ([Restarted, Superseded, Voter, Superseded, Blank], &[0, 1, 2, 3]),
+    ] {
+        let statuses = (0..).zip(answers).map(|(node, answer)| status(node, answer)).collect();
+        let SourceChoice::Found(sources) = choose_sources(&view(5, &[]), statuses, 3, false) else {
+            panic!("{answers:?} should suffice")
+        };
+        assert_eq!(Vec::from_iter(sources.speakers().iter().map(|node| node.0)), expected);
     }
 }
 

@@ -3,14 +3,28 @@
 //! That spreads the work as the rows are spread, and gives each lease as many watchers as it has replicas. A node only
 //! looks at its own disk, so a ring without leases sends nothing for them.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use super::state_machine::Node;
 use crate::io::Output;
 use crate::replica::Replica;
 use crate::types::keys::prefix_range;
 use crate::types::reserved::RENEWALS;
-use crate::types::{Direction, KeyRange, Store, Table};
+use crate::types::{Direction, Instant, KeyRange, Store, Table};
+
+/// Longer than any lease goes without a checkpoint at its end. A node that loses a seat in a range goes on counting there for
+/// twice as long. Half way it begins to count anew in the parts that it has kept.
+const HANDOVER: Duration = Duration::from_secs(90);
+
+/// The ranges in which this node counts. A range that changes has its countdowns begin anew, so it outlasts the splits, merges
+/// and moves of its segments.
+#[derive(Debug, Default)]
+pub(super) struct Renewals {
+    /// Each with the instant at which the node lost a seat there, if it has.
+    ranges: BTreeMap<KeyRange, Option<Instant>>,
+}
 
 impl Node {
     pub(super) fn announce_renewals(&mut self) {
@@ -18,21 +32,29 @@ impl Node {
         let all = prefix_range(RENEWALS);
         let replicas = &self.server.replicas;
         let is_seat = |replica: &Replica| replica.view.arc_of(io.me.peer.id).is_some();
-        // A range that changes has its countdowns begin anew, so it outlasts the splits and merges of its segments.
-        let mut renewals = self.renewals.clone();
-        renewals.retain(|range| replicas.overlapping(range).all(is_seat));
+        let mut ranges = self.renewals.ranges.clone();
+        for (range, lost_at) in &mut ranges {
+            if !replicas.overlapping(range).all(is_seat) {
+                lost_at.get_or_insert(io.now);
+            }
+        }
         for seat in replicas.overlapping(&all).filter(|replica| is_seat(replica)) {
             let mut unwatched = vec![seat.range.intersect(&all)];
-            for watched in renewals.iter().filter(|range| range.overlaps(&seat.range)) {
+            let lasting =
+                ranges.iter().filter(|(_, lost_at)| lost_at.is_none_or(|at| io.now - at < HANDOVER));
+            for (watched, _) in lasting.filter(|(range, _)| range.overlaps(&seat.range)) {
                 unwatched = unwatched.iter().flat_map(|range| outside(range, watched)).collect();
             }
-            renewals.extend(unwatched);
+            ranges.extend(unwatched.into_iter().map(|range| (range, None)));
         }
-        renewals.retain(|range| has_rows(io.disk.store(), range));
-        if renewals != self.renewals {
-            self.renewals = renewals.clone();
-            self.notices.push(Output::Renewals(renewals));
+        ranges.retain(|range, lost_at| match *lost_at {
+            Some(at) => io.now - at < 2 * HANDOVER,
+            None => has_rows(io.disk.store(), range),
+        });
+        if !ranges.keys().eq(self.renewals.ranges.keys()) {
+            self.notices.push(Output::Renewals(ranges.keys().cloned().collect()));
         }
+        self.renewals.ranges = ranges;
     }
 }
 

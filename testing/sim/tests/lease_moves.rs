@@ -1,0 +1,65 @@
+//! A lease ends on time while the segment with its renewal changes hands.
+
+use std::time::Duration;
+
+use torc_checker::Span;
+use torc_checker::leases::{Reply, Request};
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Topology};
+
+const TTL: Duration = Duration::from_secs(60);
+
+fn done(ring: &mut Scenario, via: MachineId, request: Request) {
+    let reply = ring.lease_call(via, request.clone(), PROMISE);
+    assert!(matches!(reply, Reply::Done { .. }), "{request:?}: {reply:?}");
+}
+
+/// Grants a lease with a key, lets `meanwhile` happen, and returns whether the key is gone two seconds after the lease's time.
+fn ends_on_time(ring: &mut Scenario, meanwhile: impl FnOnce(&mut Scenario)) -> bool {
+    done(ring, MachineId(0), Request::Grant { lease: 1, seconds: TTL.as_secs() });
+    let due = ring.now() + TTL;
+    done(ring, MachineId(0), Request::Put { key: "a".into(), value: String::new(), lease: 1 });
+    ring.run_for(PROMISE);
+    meanwhile(ring);
+    let left = due - ring.now();
+    ring.run_for(left + 2 * SECOND);
+    let via = ring.running()[0];
+    match ring.lease_call(via, Request::Scan(Span::new("a", "b")), PROMISE) {
+        Reply::Entries { entries, .. } => entries.is_empty(),
+        other => panic!("the read gets {other:?}"),
+    }
+}
+
+#[test]
+fn a_lease_ends_on_time_although_its_segment_is_split_and_spread() {
+    for seed in 1..=3 {
+        let tuning = Tuning { history: Tuning::default().history, ..small_and_forgetful() };
+        let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(20, 5) }, tuning);
+        ring.settle();
+        let grant_others = |ring: &mut Scenario| {
+            for lease in 2..400 {
+                done(ring, MachineId(0), Request::Grant { lease, seconds: 100 });
+            }
+        };
+        assert!(ends_on_time(&mut ring, grant_others), "seed {seed}: the lease is late");
+    }
+}
+
+/// An open bug: what a node has counted in a lease's last minute goes with it.
+#[test]
+#[should_panic(expected = "a lease is late after all the nodes that counted for it have gone")]
+fn a_lease_ends_on_time_although_all_its_replicas_leave_the_ring() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(12, 5) }, Tuning::default());
+    ring.settle();
+    let leave_in_turn = |ring: &mut Scenario| {
+        for member in Topology::of(ring).group_of("a").machines() {
+            ring.leave(member);
+            ring.run_for(8 * SECOND);
+        }
+    };
+    assert!(
+        ends_on_time(&mut ring, leave_in_turn),
+        "a lease is late after all the nodes that counted for it have gone"
+    );
+}

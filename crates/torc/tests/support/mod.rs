@@ -8,8 +8,10 @@ pub mod receipts;
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::{LazyLock, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -138,9 +140,19 @@ impl Drop for Server {
 }
 
 /// The first of `count` free ports in a row, below those that the kernel gives to outgoing connections.
+///
+/// They are bound only later, so they are handed out in turn. Random ones were now and then given to two tests at once.
 pub fn free_ports(count: u16) -> u16 {
+    const PORTS: Range<u16> = 10_000..32_000;
+    static NEXT: LazyLock<Mutex<u16>> = LazyLock::new(|| Mutex::new(rand::random_range(PORTS)));
+    let take = || {
+        let mut next = NEXT.lock().unwrap();
+        let first = if *next + count <= PORTS.end { *next } else { PORTS.start };
+        *next = first + count;
+        first
+    };
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    std::iter::repeat_with(|| rand::random_range(10_000..32_000 - count))
+    std::iter::repeat_with(take)
         .take(1000)
         .find(|&first| (first..first + count).all(is_free))
         .expect("some loopback ports are free")

@@ -47,7 +47,8 @@ that cannot be rolled back, would close it. When such a group meets the real one
 
 ## What it costs
 
-- After a power cut a range serves about two seconds later.
+- After a power cut a range serves about two seconds later in a ring of up to a dozen nodes, and one round trip later in a larger one. With syncs of 500 ms, the
+  witnesses' own writes put the release of the last orphaned lock about a second later.
 - It also needs most of its members' witnesses. In a large ring that hardly matters, since some member is then missing too. But a ring with one or two spares needs
   all of them, and `torc recover` if one stays away. That loses nothing. A spare that left properly, or died more than about a minute before, is not needed,
   unless half of a node's witnesses fell silent together. Three stories that lost their only spare in a power cut were given two more.

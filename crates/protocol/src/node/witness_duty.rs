@@ -30,9 +30,10 @@ impl Node {
         let answer = Message::Witnessed { asker: from.incarnation, held: milestone };
         if row.is_some_and(|row| row.milestone == milestone && row.peer == from.peer) {
             // The asker may have just started, and be waiting for this.
-            io.send_synced(from.peer, answer);
+            io.send_after(self.witnessed, from.peer, answer);
         } else {
-            io.disk.write(vec![Change::put(Table::Meta, key, &Witnessed { peer: from.peer, milestone })]);
+            self.witnessed =
+                io.disk.write(vec![Change::put(Table::Meta, key, &Witnessed { peer: from.peer, milestone })]);
             io.send_synced_soon(Urgency::Unhurried, from.peer, answer);
         }
         if self.ticks_since_leave > 0 {

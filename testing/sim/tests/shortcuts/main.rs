@@ -22,6 +22,8 @@ use stage::{Casting, Stage};
 
 /// A story depends a little on who is nearest and on what shares a packet, so it is told several times.
 const TELLINGS: u64 = 8;
+/// Some stories expose their bug only in one casting of twenty. The search ends at the first that does.
+const MOST_TELLINGS: u64 = 240;
 
 /// The bugs without a story are left to random seeds, in `tests/blind_spots.rs` and `tests/leases.rs`.
 fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
@@ -111,9 +113,16 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
 
 fn wrong_answer(bug: Bug, is_planted: bool, at_one_site: bool) -> Option<String> {
     let story = story(bug)?;
-    (0..TELLINGS).into_par_iter().find_map_first(|seed| {
+    let tellings = if is_planted { MOST_TELLINGS } else { TELLINGS };
+    (0..tellings as usize).into_par_iter().by_uniform_blocks(TELLINGS as usize).find_map_first(|seed| {
+        let seed = seed as u64;
         let verdict = story(Casting { seed, bug: is_planted.then_some(bug), at_one_site }).judge();
-        verdict.err().map(|violation| format!("{bug}, seed {seed}: {violation}"))
+        // It must be the bug that makes the difference, in this very casting.
+        let is_bugs_fault =
+            || seed < TELLINGS || story(Casting { seed, bug: None, at_one_site }).judge().is_ok();
+        let violation = verdict.err()?;
+        assert!(is_bugs_fault(), "the story of {bug} ends badly without it too, with seed {seed}");
+        Some(format!("{bug}, seed {seed}: {violation}"))
     })
 }
 

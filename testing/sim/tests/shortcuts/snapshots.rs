@@ -57,10 +57,13 @@ pub fn a_view_changes_in_the_middle_of_a_round(casting: Casting) -> Stage {
 
 /// Begins a read that finds its range busy, and holds it where it asks for a fence.
 fn ask_for_fence<const N: usize>(stage: &mut Stage, via: MachineId, steps: [Step; N]) -> (CallId, Rc<Rule>) {
+    // Without a pending writer, a retry may get through just before the read would ask for a fence.
+    let decision = stage.hold(move |packet| packet.from == via && packet.carries(RequestKind::Decide));
     stage.put(via, "k0");
     let asking = stage.hold(|packet| packet.carries(RequestKind::Establish));
     let reading = stage.begin(via, steps);
     stage.await_catch(&asking);
+    stage.lift(decision);
     (reading, asking)
 }
 

@@ -1,6 +1,7 @@
 //! The head of a large value is read, and the value passes into history, without reading the value.
 
 mod noise;
+mod power_cut;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -168,4 +169,59 @@ fn neither_a_head_nor_a_retirement_reads_the_value() {
 
     fs::write(&file, values).unwrap();
     assert!((0..10).all(|key| store.get(Table::History, &[key]) == Some(noise(key.into(), 3000))));
+}
+
+/// The child retires values that are in the engine alone. Its checkpoints hand their pointers over and let some of
+/// them expire, while later retirements are on their way into the WAL.
+#[test]
+fn a_power_cut_in_the_wal_or_a_checkpoint_loses_no_retired_value() {
+    const KEYS: u8 = 10;
+    const BATCHES: u8 = 3;
+    let put = |key, value| Change::Put { table: Table::Current, key: vec![key], value };
+    let filling = || (0..KEYS).map(|key| put(key, noise(key.into(), 1500))).collect::<Vec<_>>();
+    let batch = |number: u8| {
+        let (first, second, end) = (3 * number, 3 * number + 1, Some(vec![3 * number + 3]));
+        vec![
+            Change::DeleteRange { table: Table::History, start: Vec::new(), end: Some(vec![number]) },
+            Change::Retire { key: vec![first], from: vec![first] },
+            Change::Retire { key: vec![second], from: vec![second] },
+            put(first, Bytes::new()),
+            Change::DeleteRange { table: Table::Current, start: vec![second], end },
+        ]
+    };
+    if let Some(path) = power_cut::child_folder() {
+        let sizes = Sizes { cache: 0, wal_file: 1 << 10 };
+        let mut store = DiskStore::open_with(Folder::claim(&path).unwrap(), sizes).unwrap();
+        for number in 0..BATCHES {
+            store.write(batch(number));
+            store.syncer().sync();
+            println!("synced");
+        }
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    open(dir.path(), 0).write(filling());
+    drop(open(dir.path(), 0));
+
+    let check = |path: &Path, output: &str| {
+        let store = open(path, 0);
+        assert!(!store.replaces_damaged(), "the store was set aside");
+        let mut found = Model::new();
+        for table in TABLES {
+            store.scan(table, &[], None, Direction::Ascending, &mut |key, value| {
+                found.insert((table, key.to_vec()), Bytes::copy_from_slice(value));
+                ControlFlow::Continue(())
+            });
+        }
+        let after = |batches| {
+            let mut model = Model::new();
+            filling().into_iter().chain((0..batches).flat_map(batch)).for_each(|it| apply(&mut model, it));
+            model
+        };
+        let synced = output.matches("synced").count() as u8;
+        assert!((synced..=BATCHES).any(|batches| after(batches) == found), "{synced} batches were synced");
+    };
+    for files in ["/store/changes-", "/store/MANIFEST-"] {
+        assert!(power_cut::during_each_write(dir.path(), files, check) > 0);
+    }
 }

@@ -23,6 +23,9 @@ use crate::{checkpoint, recovery};
 const EXIT_DELAY: Duration = Duration::from_millis(250);
 /// A writer who is this far ahead of the disk waits for it.
 const MAX_UNWRITTEN_WEIGHT: usize = 64 << 20;
+/// One commit may change so many rows that it fills several files. Rather than hold the node up for a checkpoint after
+/// each, a file takes up to this many times the usual weight, as long as its entries are no longer than usual.
+const HEAVIEST_FILE_FACTOR: usize = 4;
 /// After this long, a file is checkpointed even if it is only a little full, which frees the memory of its changes.
 /// Each file draws its own age, or nodes that share a machine and were loaded together would all checkpoint at once.
 const OLD_FILE_SECONDS: Range<u64> = 60..240;
@@ -36,8 +39,15 @@ pub struct Syncer(pub(crate) Arc<Disk>);
 impl Syncer {
     /// Returns once every write that came before the call is on the disk.
     pub fn sync(&self) {
-        self.0.sync();
+        self.0.sync(Caller::Syncer);
     }
+}
+
+#[derive(PartialEq)]
+enum Caller {
+    Syncer,
+    /// The node's own thread, which serves nobody while it waits.
+    Writer,
 }
 
 pub struct Disk {
@@ -127,7 +137,7 @@ impl Disk {
         unwritten.weight += size + weight;
         if unwritten.weight > MAX_UNWRITTEN_WEIGHT {
             drop(unwritten);
-            self.sync();
+            self.sync(Caller::Writer);
         }
         size
     }
@@ -141,7 +151,7 @@ impl Disk {
         self.tables.or_stop(action, result)
     }
 
-    fn sync(&self) {
+    fn sync(&self, caller: Caller) {
         let active = &mut *self.active.lock();
         let wants_checkpoint = mem::take(&mut self.unwritten.lock().wants_checkpoint);
         self.or_stop("write", self.write_out(active));
@@ -158,6 +168,9 @@ impl Disk {
         }
         // Each sync takes at least a block, so a file of many small ones is far longer than their weight.
         let is_full = active.weight.max(synced.offset as usize) >= self.full_size(is_busy);
+        if caller == Caller::Writer && !wants_checkpoint && active.may_grow(self.tables.sizes) {
+            return;
+        }
         // The file after an empty one would have the same name, and be removed by its checkpoint.
         if (is_full || wants_checkpoint) && synced.end > synced.file_start {
             self.or_stop("write", self.begin_next_file(active, is_busy));
@@ -219,6 +232,13 @@ impl Drop for Disk {
 }
 
 impl ActiveFile {
+    /// Whether it may take more although it is full, since it could not end without waiting.
+    fn may_grow(&self, sizes: Sizes) -> bool {
+        self.checkpoint.as_ref().is_some_and(|thread| !thread.is_finished())
+            && self.weight < HEAVIEST_FILE_FACTOR * sizes.wal_file
+            && self.wal.end() - self.wal.start() < sizes.wal_file as u64
+    }
+
     fn await_checkpoint(&mut self) -> Contents {
         match self.checkpoint.take() {
             Some(thread) => thread.join().expect("a checkpoint does not panic"),
@@ -270,5 +290,37 @@ impl Tables {
         thread::sleep(EXIT_DELAY);
         // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
         signal_hook::low_level::exit(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use torc_wal::{Action, Entry};
+
+    use super::*;
+
+    #[test]
+    fn a_writer_of_many_rows_waits_for_a_checkpoint_only_once_the_next_file_is_far_too_heavy() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = &Disk::open(Folder::claim(dir.path()).unwrap(), Sizes::default()).unwrap();
+        let (sender, written) = mpsc::channel();
+        thread::scope(|scope| {
+            // No checkpoint can end while this is held.
+            let hold = disk.tables.empty_ends.lock();
+            scope.spawn(move || {
+                for key in 0..=HEAVIEST_FILE_FACTOR as u8 {
+                    let entry = Entry { action: Action::Put, table: Table::Meta, key: &[key], operand: &[] };
+                    disk.append(MAX_UNWRITTEN_WEIGHT, |wal| wal.entries.add(entry));
+                    sender.send(()).unwrap();
+                }
+            });
+            for _ in 0..HEAVIEST_FILE_FACTOR {
+                written.recv_timeout(Duration::from_secs(60)).expect("the writer waits for the checkpoint");
+            }
+            assert!(written.recv_timeout(Duration::from_millis(200)).is_err(), "the file has no bound");
+            drop(hold);
+        });
     }
 }

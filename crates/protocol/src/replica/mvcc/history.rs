@@ -22,7 +22,8 @@ pub(crate) fn before(store: &dyn Store, key: &[u8], at: Timestamp) -> Option<Val
 
 /// The stored version that was the newest at `at`. The key's newest now is at `newest`, above that.
 pub(crate) fn as_of(store: &dyn Store, key: &[u8], newest: Timestamp, at: Timestamp) -> Option<Value> {
-    step_over(store, key, newest, at).1
+    let (later, head) = step_over(store, key, newest, at);
+    head.and_then(|head| if head.is_whole() { Some(head.bytes) } else { before(store, key, later) })
 }
 
 /// [`as_of`] for the keys of a range. Where keys are being appended, hundreds are newer than a reader's timestamp,
@@ -81,18 +82,18 @@ impl<'a> FirstVersions<'a> {
     }
 }
 
-/// The timestamp of the first version above `at`, and the stored version before that one.
+/// The timestamp of the first version above `at`, and the head of the stored version before that one.
 pub(super) fn step_over(
     store: &dyn Store,
     key: &[u8],
     mut later: Timestamp,
     at: Timestamp,
-) -> (Timestamp, Option<Value>) {
+) -> (Timestamp, Option<Head>) {
     let mut steps = 0;
     let mut searched_to = at;
     loop {
-        match before(store, key, later) {
-            Some(record) if parse(&record).0.at > at => later = parse(&record).0.at,
+        match store.head(Table::History, &timeline_key(key, later)) {
+            Some(head) if parse(&head.bytes).0.at > at => later = parse(&head.bytes).0.at,
             found => return (later, found),
         }
         steps += 1;

@@ -72,10 +72,12 @@ impl LeaseId {
         let magnitude = self.0.unsigned_abs();
         // Some languages print a negative number in hexadecimal without a sign, as its two's complement.
         let spellings = [magnitude.to_string(), format!("{:x}", self.0), format!("{magnitude:x}")];
-        let mut name = spellings.iter().find_map(|digits| {
+        let names = spellings.iter().filter_map(|digits| {
             let (name, end) = key.split_at(key.len().checked_sub(digits.len())?);
             end.eq_ignore_ascii_case(digits.as_bytes()).then_some(name)
-        })?;
+        });
+        // One spelling may end in another, as the two's complement of -8 does.
+        let mut name = names.min_by_key(|name| name.len())?;
         // Padding and the sign differ from one id to the next. If they are part of the name, queues merely share a row.
         while let [rest @ .., b'0' | b'-'] = name {
             name = rest;
@@ -119,7 +121,7 @@ mod tests {
             let queue_of = |id: i64, digits| LeaseId(id).queue_of(format!("{name}{digits}").as_bytes());
             let queue = queue_of(0x1f, "1f".to_owned());
             assert!(queue.is_some());
-            for id in [0x0123_4567_89ab_cdef, 0x7123_4567_89ab_cdef, 0x2a0, -0x2f, i64::MIN] {
+            for id in [0x0123_4567_89ab_cdef, 0x7123_4567_89ab_cdef, 0x2a0, -0x2f, -8, i64::MIN] {
                 let sign = if id < 0 { "-" } else { "" };
                 let signed = format!("{sign}{:016x}", id.unsigned_abs());
                 for digits in [signed, format!("{id:016x}"), format!("{id:X}"), format!("{id:020}")] {

@@ -9,7 +9,14 @@ got through. Within half a second of its return, up to 20 of 20 leases of 10 s w
 for the leases around those that it cannot read. Counting all the rows was the simpler way. But that reads the long leases as often as
 the short ones, and lets one segment stop the expiry of all.
 
-**The test** is `a_lease_does_not_age_while_its_own_row_is_out_of_reach_but_others_do`.
+An even sample missed a segment with few of the scanned leases, so that a short outage of it still counted. The sample therefore has
+the rows on both sides of every border that the node knows.
 
-**The cost.** Each scan is followed by one read of up to about 290 rows, which delays the end of a lease by a round trip. When such
+The scans are reads, so they would not notice if only writes were stopped, as they are under a cover whose root is down. A client's listing of
+the keys that begin with a zero byte could ask for a cover of the store's own rows too. It now asks only for the client's keys.
+
+**The tests** are `a_lease_does_not_age_while_its_own_row_is_out_of_reach_but_others_do`,
+`a_short_outage_does_not_count_for_the_only_short_lease_of_a_segment` and `a_clients_listing_never_takes_in_the_stores_own_rows`.
+
+**The cost.** Each scan is followed by one read of up to about 290 rows, and two for each segment of them, which delays the end of a lease by a round trip. When such
 an outage begins, the leases in healthy segments may get their time again, once or for some seconds.

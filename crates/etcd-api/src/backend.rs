@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 use torc_protocol::trace::Trace;
 
@@ -27,6 +28,11 @@ pub trait Backend: Clone + Send + Sync + 'static {
 
     /// The revision of the compaction that forbids reading at `at`, if this node has heard of one.
     fn compaction_above(&self, at: Timestamp) -> impl Future<Output = Option<Timestamp>> + Send;
+
+    /// The borders of the segments that overlap a range, in order, as far as this node has heard of them.
+    fn borders(&self, _: KeyRange) -> impl Future<Output = Vec<Key>> + Send {
+        async { Vec::new() }
+    }
 
     /// The rights of the client on whose behalf this handle is used.
     fn rights(&self) -> &Rights;

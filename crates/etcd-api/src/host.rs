@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use torc_leases::Host;
 use torc_protocol::api::{Answer, Refusal, Transaction};
-use torc_protocol::keys::KeyRange;
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Instant;
 
 use crate::backend::Backend;
@@ -17,6 +17,10 @@ pub(crate) struct OnRuntime<'a, B>(pub &'a B);
 impl<B: Backend> Host for OnRuntime<'_, B> {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
         self.0.execute(transaction, timeout).await.result
+    }
+
+    async fn borders(&self, range: KeyRange) -> Vec<Key> {
+        self.0.borders(range).await
     }
 
     fn now(&self) -> Instant {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::config::Bug;
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Instant;
 
 pub trait Host: Sync {
@@ -13,6 +14,12 @@ pub trait Host: Sync {
         transaction: Transaction,
         timeout: Duration,
     ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
+
+    /// The borders of the segments that overlap a range, in order, as far as the node has heard of them. A read tells it
+    /// of the segments that it goes to.
+    fn borders(&self, _: KeyRange) -> impl Future<Output = Vec<Key>> + Send {
+        async { Vec::new() }
+    }
 
     /// Reads a monotonic clock.
     fn now(&self) -> Instant;

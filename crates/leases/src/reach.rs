@@ -1,13 +1,14 @@
 //! Finds out which leases cannot be renewed because their own rows are out of reach.
 //!
 //! A renewal needs the `lease` row as well as the `renewal` row, and the two may lie in different segments. Reading every
-//! lease's row at every scan would cost too much. But segments are ranges, so a sample speaks for the rows between.
+//! lease's row at every scan would cost too much. But segments are ranges, so the first and the last row in each
+//! speak for those between. Some more are read, in case the node has yet to hear of a border.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use torc_protocol::api::{Detail, Operation, Read, Refusal, Transaction};
-use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::keys::{Key, KeyRange, successor};
 
 use crate::call::Call;
 use crate::countdown::OUTAGE;
@@ -24,7 +25,12 @@ pub(crate) struct Reach(BTreeMap<Key, bool>);
 impl Reach {
     /// `overdue` is a part of `all`, and both are sorted.
     pub async fn probe(&mut self, host: &impl Host, all: &[Key], overdue: &[Key]) {
-        let sample = Vec::from_iter(self.sample(all, overdue));
+        let mut sample = self.sample(all, overdue);
+        if all.len() > SAMPLES_OF_ALL {
+            let span = KeyRange::new(all[0].clone(), successor(&all[all.len() - 1]));
+            sample.extend(host.borders(span).await.iter().flat_map(|border| beside(all, border)).cloned());
+        }
+        let sample = Vec::from_iter(sample);
         let was_whole = self.0.values().all(|&is_read| is_read);
         let results = if sample.is_empty() || was_whole && read(host, &sample).await.is_ok() {
             vec![Ok(()); sample.len()]
@@ -57,6 +63,12 @@ impl Reach {
         }
         sample
     }
+}
+
+/// The last of the sorted `rows` below `border`, and the first from there on.
+fn beside<'a>(rows: &'a [Key], border: &Key) -> impl Iterator<Item = &'a Key> + use<'a> {
+    let (below, above) = rows.split_at(rows.partition_point(|row| row < border));
+    below.last().into_iter().chain(above.first())
 }
 
 /// Reads at this node's own clock, as a scan does, and so delays no writer.

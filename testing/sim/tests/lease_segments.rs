@@ -95,6 +95,29 @@ fn a_lease_does_not_age_while_its_own_row_is_out_of_reach_but_others_do() {
     assert!(!exists(&mut ring, via, "a-cut-off"));
 }
 
+/// The lease is one of too many for all their rows to be read, and the only one of them in its segment.
+#[test]
+fn a_short_outage_does_not_count_for_the_only_short_lease_of_a_segment() {
+    const TTL: Duration = Duration::from_secs(40);
+    let (cut_off, highest) = (60 << 8 | 1, 1 << 16);
+    let prepare = |ring: &mut Scenario| {
+        for lease in (1..=17).chain(highest..highest + 17) {
+            done(ring, MachineId(0), Request::Grant { lease, seconds: TTL.as_secs() });
+        }
+        grant_with_key(ring, MachineId(0), cut_off, TTL.as_secs(), "a");
+        ring.run_for(3 * SECOND);
+    };
+    let spared = [&row_of(1), &row_of(17), &row_of(highest), &row_of(highest + 16), "\0\0renewal/"];
+    let (mut ring, paused, via) = ring_in_outage(prepare, &row_of(cut_off), &spared);
+
+    ring.run_for(TTL / 4);
+    paused.into_iter().for_each(|id| ring.resume(id));
+    ring.run_for(TTL - SECOND / 2);
+    assert!(exists(&mut ring, via, "a"), "the outage has counted");
+    ring.run_for(TTL / 4);
+    assert!(!exists(&mut ring, via, "a"));
+}
+
 #[test]
 fn leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others() {
     let stuck = (1..=100).map(|lease| (lease, format!("m31/{lease}")));

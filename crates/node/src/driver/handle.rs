@@ -12,7 +12,7 @@ use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::disputes::Ruling;
 use torc_protocol::events::Events;
 use torc_protocol::identity::NodeId;
-use torc_protocol::keys::KeyRange;
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::{Ailment, Report};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Packet, SyncTicket};
@@ -33,6 +33,7 @@ pub enum Command {
     Follow { follow: Follow, timeout: Duration, reply: oneshot::Sender<Loan> },
     Compact { at: Timestamp, timeout: Duration, reply: Reply },
     CompactionAbove(Timestamp, oneshot::Sender<Option<Timestamp>>),
+    Borders(KeyRange, oneshot::Sender<Vec<Key>>),
     Synced(SyncTicket),
     Loaded(FinishedLoad),
     SetCopyBandwidth(u64),
@@ -245,6 +246,12 @@ impl Backend for Handle {
         let (reply, compaction) = oneshot::channel();
         self.command(Command::CompactionAbove(at, reply)).await?;
         compaction.await.ok()?
+    }
+
+    async fn borders(&self, range: KeyRange) -> Vec<Key> {
+        let (reply, borders) = oneshot::channel();
+        self.command(Command::Borders(range, reply)).await;
+        borders.await.unwrap_or_default()
     }
 
     async fn compact(&self, at: Timestamp, timeout: Duration) -> Executed {

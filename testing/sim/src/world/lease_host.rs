@@ -15,7 +15,7 @@ use futures_util::{FutureExt, StreamExt};
 use torc_leases::{Host, Settings, expire_leases};
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::config::Bug;
-use torc_protocol::keys::KeyRange;
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::{Instant, Timestamp};
 use torc_protocol::{Node, Output, RequestId};
 
@@ -40,6 +40,7 @@ struct State {
     serial: u64,
     unsent: Vec<(RequestId, Ask, Duration)>,
     unanswered: BTreeMap<RequestId, oneshot::Sender<Result<Answer, Refusal>>>,
+    wanted_borders: Vec<(KeyRange, oneshot::Sender<Vec<Key>>)>,
     timers: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
 }
 
@@ -73,6 +74,12 @@ impl LeaseHost {
 impl Host for LeaseHost {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
         self.ask(Ask::Transaction(transaction), timeout).await
+    }
+
+    async fn borders(&self, range: KeyRange) -> Vec<Key> {
+        let (sender, borders) = oneshot::channel();
+        self.state().wanted_borders.push((range, sender));
+        borders.await.expect("a node answers every request")
     }
 
     fn now(&self) -> Instant {
@@ -127,6 +134,7 @@ impl LeaseRuntime {
             serial: 0,
             unsent: Vec::new(),
             unanswered: BTreeMap::new(),
+            wanted_borders: Vec::new(),
             timers: BTreeMap::new(),
         };
         Self {
@@ -155,6 +163,9 @@ impl LeaseRuntime {
         let waker = Waker::from(self.is_woken.clone());
         loop {
             let polled = self.futures.poll_next_unpin(&mut Context::from_waker(&waker));
+            for (range, sender) in self.host.state().wanted_borders.drain(..) {
+                _ = sender.send(node.borders(&range));
+            }
             let was_woken = self.is_woken.0.swap(false, Relaxed);
             if polled != Poll::Ready(Some(())) && !was_woken {
                 break;

@@ -11,6 +11,7 @@ use crate::quorum::Context;
 use crate::read::round::{Slices, timeout};
 use crate::read::scan::Scan;
 use crate::types::keys::prefix_range;
+use crate::types::reserved::CLIENT_KEYS;
 use crate::types::{Direction, Event, Instant, KeyRange};
 use crate::wire::Cover;
 
@@ -162,6 +163,10 @@ fn listing_of(range: &KeyRange) -> KeyRange {
         return prefix_range(&range.start);
     }
     match range.start.get(..end.len()).map(prefix_range) {
+        // The prefix of a zero byte has the store's own rows too, whose writers must not depend on a client's cover.
+        Some(prefix) if prefix.end == range.end && CLIENT_KEYS.covers(range) => {
+            prefix.intersect(&CLIENT_KEYS)
+        }
         Some(prefix) if prefix.end == range.end => prefix,
         _ => range.clone(),
     }
@@ -170,6 +175,16 @@ fn listing_of(range: &KeyRange) -> KeyRange {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::reserved::escape_range;
+
+    /// Renewals would otherwise stop with the cover's root, while the leases went on ageing.
+    #[test]
+    fn a_clients_listing_never_takes_in_the_stores_own_rows() {
+        let zeros = escape_range(&prefix_range(b"\0"));
+        for range in [zeros.clone(), KeyRange::new("\0\x01cursor", "\x01")] {
+            assert_eq!(listing_of(&range), zeros);
+        }
+    }
 
     #[test]
     fn the_readers_of_one_prefix_ask_for_one_cover_wherever_their_cursors_are() {

@@ -13,3 +13,8 @@ therefore holds its revision before it begins, and chooses another if a compacti
 `crates/torc/tests/leases/compaction.rs`, and `a_backups_hold_outranks_a_compaction_in_a_crowd_of_other_holds` in `crates/protocol/src/wire/holds.rs`.
 
 **The cost.** Each request for a hold is also a read. A follower whose hold has run out can no longer get past a compaction, and has a gap.
+
+**Two holes were left.** Two nodes that came back together with a hold that had run out took the ring's time for a jump, prolonged the hold and spread it, so that a compacted
+revision could be read again. Such a hold now keeps only the versions (`nodes_that_come_back_with_a_hold_that_has_run_out_do_not_undo_a_compaction`). And if the
+node's read failed, a new hold was answered with 200 although it outranked nothing, which was always so while the segment of the key `health` was out of service. It is now answered
+with 503, as the test in `compaction.rs` shows, and a backup names a key of its own range to be read.

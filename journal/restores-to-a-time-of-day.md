@@ -12,3 +12,7 @@ is refused, and the error names both revisions.
 **The tests** are the last two in `crates/torc/src/copy/series/tests.rs`.
 
 **The cost.** A moment at which no follower was running has to be named by its revision. That includes the time whose readings a killed follower had not saved.
+
+**The fix at first refused too much.** A follower that was killed lost its readings of up to a minute, and now notes them in the folder for its next run
+(`a_follower_that_is_killed_keeps_the_times_of_its_unsaved_changes`). And a time in an outage of the ring is accepted again if the ring's time has hardly moved between the two readings
+(`a_time_in_an_outage_that_the_follower_has_sat_out_is_placed_before_it`). A time at which no follower ran is still refused after the first 12 seconds, since the folder cannot show whether the ring ran.

@@ -125,8 +125,12 @@ impl Caller {
         Ok(serde_json::from_slice(&soon(self.0.get(node, path)).await?)?)
     }
 
-    pub async fn hold(&self, node: &str, revision: i64) -> Result<()> {
-        soon(self.0.post(node, &format!("/hold/{revision}"), "text/plain", Vec::new())).await.map(drop)
+    /// The node reads `key` first, which may take longer than other calls do.
+    pub async fn hold(&self, node: &str, revision: i64, key: &[u8]) -> Result<()> {
+        let path = format!("/hold/{revision}");
+        timeout(2 * TIMEOUT, self.0.post(node, &path, "application/octet-stream", key.into()))
+            .await?
+            .map(drop)
     }
 
     pub async fn declare(&self, node: &str, loss: &Loss) -> Result<()> {

@@ -1,7 +1,8 @@
 //! A held revision outlives the history window, whatever becomes of its replicas, and then expires.
 
-use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
+use torc_checker::{Outcome, Read, Request, Revision, Span, Step, leases};
 use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -90,4 +91,33 @@ fn a_hold_of_the_far_future_keeps_nothing_for_ever() {
     }
     ring.run_for(HOLD_LASTS + PROMISE);
     assert!(!matches!(page(&mut ring, MachineId(0), Some(revision + 7)), Outcome::Answered(_)));
+}
+
+/// Two nodes that come back together answer each other first, and then take the ring's time for a jump.
+#[test]
+fn nodes_that_come_back_with_a_hold_that_has_run_out_do_not_undo_a_compaction() {
+    let tuning = Tuning { history: 10 * HOLD_LASTS, repair_after: 10 * HOLD_LASTS, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    let [held, compacted] = [0, 100].map(|first| {
+        write(&mut ring, MachineId(0), |attempt| filler(first + attempt));
+        let Outcome::Answered(answer) = page(&mut ring, MachineId(0), None) else { panic!("no page") };
+        answer.revision
+    });
+    ring.hold(MachineId(0), held);
+    ring.lease_call(MachineId(0), leases::Request::Compact { revision: compacted }, PROMISE);
+    ring.run_for(PROMISE);
+    let is_readable =
+        |ring: &mut Scenario| matches!(page(ring, MachineId(0), Some(held)), Outcome::Answered(_));
+    assert!(is_readable(&mut ring));
+
+    let away = [MachineId(3), MachineId(4)];
+    away.into_iter().for_each(|node| ring.kill(node));
+    ring.run_for(2 * HOLD_LASTS);
+    assert!(!is_readable(&mut ring));
+    lose(&mut ring, move |envelope| away.contains(&envelope.from) != away.contains(&envelope.to));
+    away.into_iter().for_each(|node| ring.start(node));
+    ring.run_for(PROMISE);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    assert!(!is_readable(&mut ring), "a compacted revision can be read again");
 }

@@ -6,6 +6,7 @@
 //! so gRPC clients back off and use their other endpoints. HTTP/1 is still served, and its health check fails.
 
 mod access;
+mod hold;
 mod http2;
 mod metrics;
 mod operator;
@@ -62,7 +63,10 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
         let access = Access::of(certificate.as_ref());
         let node = node.on_behalf_of(access.rights.clone());
         let routes = access.routes;
-        let build = || access::guard(json::routes(node.clone()).merge(pages.clone()), routes);
+        let build = || {
+            let by_rights = json::routes(node.clone()).merge(hold::routes(node.clone()));
+            access::guard(by_rights.merge(pages.clone()), routes)
+        };
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();
         let parting = node.parting();
         let account = node.meters.budget.open_account();

@@ -11,18 +11,20 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use torc_etcd_api::{Backend, COMPACTED};
+use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
 use torc_protocol::disputes::Ruling;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
+use torc_protocol::reserved::escape;
 use torc_protocol::time::Timestamp;
 
 use super::{metrics, relay};
 use crate::driver::Handle;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
-const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
+pub(super) const ANY_KEY: &[u8] = b"health";
+pub(super) const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
 
 /// The body of `POST /recover`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +52,6 @@ pub fn routes(node: Handle) -> Router {
         .route("/metrics", get(metrics))
         .route("/node", get(report))
         .route("/node/{peer}", get(report_of_peer))
-        .route("/hold/{revision}", post(hold))
         .route("/recover", post(recover))
         .with_state(node)
 }
@@ -73,12 +74,13 @@ async fn check_health(node: &Handle) -> Result<(), String> {
     if let Some(ailment) = node.sickness() {
         return Err(format!("this node has long been slower than its peers: {ailment}"));
     }
-    read_any_key(node).await.map_err(|refusal| refusal.to_string())
+    try_read(node, ANY_KEY, HEALTH_TIMEOUT).await.map_err(|refusal| refusal.to_string())
 }
 
-async fn read_any_key(node: &Handle) -> Result<(), Refusal> {
-    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(b"health")) };
-    node.execute(Operation::Read(read).into(), HEALTH_TIMEOUT).await.result.map(drop)
+/// Takes a client's key.
+pub(super) async fn try_read(node: &Handle, key: &[u8], timeout: Duration) -> Result<(), Refusal> {
+    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&escape(key))) };
+    node.execute(Operation::Read(read).into(), timeout).await.result.map(drop)
 }
 
 async fn metrics(State(node): State<Handle>) -> impl IntoResponse {
@@ -91,22 +93,6 @@ async fn report(State(node): State<Handle>) -> impl IntoResponse {
 
 async fn report_of_peer(State(node): State<Handle>, Path(peer): Path<SocketAddr>) -> impl IntoResponse {
     relay::report_of(node, peer).await.map(Json).ok_or((StatusCode::BAD_GATEWAY, "no node answers there"))
-}
-
-/// Keeps a revision readable throughout the ring for a while longer, as a backup needs.
-async fn hold(State(node): State<Handle>, Path(revision): Path<u64>) -> impl IntoResponse {
-    let at = Timestamp(revision);
-    // The read may be slow or fail, and old versions are to be kept all the same.
-    _ = node.hold(at, false).await;
-    let has_read = read_any_key(&node).await.is_ok();
-    node.hold(at, has_read).await.ok_or(STOPPING)?.map_err(|refusal| match refusal {
-        Refusal::Collected => (StatusCode::GONE, COMPACTED),
-        _ if has_read => (StatusCode::BAD_REQUEST, "that revision lies in the future"),
-        _ => (
-            StatusCode::SERVICE_UNAVAILABLE,
-            "that revision is ahead of this node, which cannot read the ring",
-        ),
-    })
 }
 
 async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl IntoResponse {

@@ -32,7 +32,7 @@ impl Io {
     }
 
     /// A client's hold outranks only the compactions that come after it. So unless it renews one that does, it outranks
-    /// none if this node may have missed one.
+    /// none if this node may have missed one. It then only keeps old versions, and the client is told to ask again.
     pub fn hold_for_client(&mut self, at: Timestamp, knows_compactions: bool) -> Result<(), Refusal> {
         let now = self.timestamp();
         // Crowded holds pass their ends on to older ones, so none may end far in the future.
@@ -42,13 +42,9 @@ impl Io {
         if self.is_compacted(at) {
             return Err(Refusal::Collected);
         }
-        let is_renewal = self.holds_in_force(now).oldest_requested() <= at;
-        self.add_hold(Hold {
-            at,
-            until: now.max(at) + HOLD_LASTS,
-            is_requested: knows_compactions || is_renewal,
-        });
-        Ok(())
+        let is_requested = knows_compactions || self.holds_in_force(now).oldest_requested() <= at;
+        self.add_hold(Hold { at, until: now.max(at) + HOLD_LASTS, is_requested });
+        if is_requested { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 
     /// Takes in what every packet says of the ring's time and its past.
@@ -75,6 +71,8 @@ impl Io {
     /// jumps, and neither history nor holds may run out for that.
     pub fn hear_clock(&mut self, theirs: Timestamp) {
         if let Some(jump) = self.clock.jump_to(self.now, theirs) {
+            // It may be this node that was away, while the ring has been refusing what such a hold kept readable.
+            self.holds.yield_to_compaction(self.compacted_ts, theirs);
             let before = self.timestamp();
             self.holds.add(Hold {
                 at: before - self.tuning.history,

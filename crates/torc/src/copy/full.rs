@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 use torc_bench::Progress;
 use torc_etcd_api::COMPACTED;
-use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::api::{HOLD_LASTS, MAX_KEY_BYTES};
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
 use torc_topology::{Segment, Topology};
@@ -113,7 +113,7 @@ impl Snapshot {
         let held = Cell::new(revision);
         tokio::select! {
             summary = read_and_write => summary,
-            error = keep_holding(&caller, ring, &held) => Err(error),
+            error = keep_holding(&caller, ring, &range, &held) => Err(error),
         }
     }
 }
@@ -127,7 +127,7 @@ async fn choose_and_hold(
 ) -> Result<Glance> {
     for _ in 0..CHOICES_OF_REVISION {
         let chosen = choose_revision(ring, range, tiles).await?;
-        if hold(caller, ring, chosen.revision).await? {
+        if hold(caller, ring, range, chosen.revision).await? {
             return Ok(chosen);
         }
     }
@@ -147,10 +147,10 @@ async fn choose_revision(ring: &Store, range: &KeyRange, tiles: &[KeyRange]) -> 
 }
 
 /// Returns only if no node can be asked for a long time.
-pub async fn keep_holding(caller: &Caller, ring: &Store, revision: &Cell<i64>) -> Error {
+pub async fn keep_holding(caller: &Caller, ring: &Store, range: &KeyRange, revision: &Cell<i64>) -> Error {
     loop {
         // Whoever reads at a revision that is compacted finds that out too, and knows what to do about it.
-        if let Err(error) = hold(caller, ring, revision.get()).await {
+        if let Err(error) = hold(caller, ring, range, revision.get()).await {
             return error;
         }
         sleep(HOLD_LASTS / RENEWALS_PER_HOLD).await;
@@ -158,8 +158,9 @@ pub async fn keep_holding(caller: &Caller, ring: &Store, revision: &Cell<i64>) -
 }
 
 /// Gives false if the revision has been compacted.
-async fn hold(caller: &Caller, ring: &Store, revision: i64) -> Result<bool> {
-    let ask = async |node: &str| match caller.hold(node, revision).await {
+async fn hold(caller: &Caller, ring: &Store, range: &KeyRange, revision: i64) -> Result<bool> {
+    let key = &range.start[..range.start.len().min(MAX_KEY_BYTES)];
+    let ask = async |node: &str| match caller.hold(node, revision, key).await {
         Err(error) if error.to_string().contains(COMPACTED) => Err(Status::out_of_range(COMPACTED)),
         outcome => outcome.map_err(|error| Status::from_error(error.into())),
     };

@@ -289,3 +289,28 @@ async fn a_large_transaction_is_saved_over_a_slow_link() {
     let said = run(node, &["restore", folder, "--check"]).await.unwrap();
     assert!(said.contains("96 changes"), "{said}");
 }
+
+/// The follower is killed after longer than a time of day may lie from a reading of the clocks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_is_killed_keeps_the_times_of_its_unsaved_changes() {
+    let fleet = Fleet::found(5).await;
+    let node = fleet.endpoint();
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let mut follower = command(node, &["backup", folder, "--follow", "--save-every=1h"]);
+    let mut follower = follower.stdout(Stdio::null()).spawn().unwrap();
+    await_file(folder, "full", 1).await;
+    write(node, "page", "honest").await;
+    sleep(Duration::from_secs(14)).await;
+    let moment = humantime::format_rfc3339_micros(SystemTime::now());
+    write(node, "page", "spoilt").await;
+    follower.kill().await.unwrap();
+
+    let follower = follow(node, folder, &[]);
+    let contents = eventually(async || {
+        await_file(folder, "changes", write(node, "page", "latest").await).await;
+        restored(node, folder, &[&format!("--until={moment}")]).await
+    })
+    .await;
+    assert_eq!(contents[&b"page"[..]], "honest");
+    stop(follower).await;
+}

@@ -1,6 +1,7 @@
 //! `Compact`.
 
 use etcd_client::{Error, GetOptions, WatchOptions};
+use nix::sys::signal::Signal;
 
 use crate::connect;
 use crate::support::fleet::{Fleet, eventually};
@@ -59,10 +60,11 @@ async fn a_hold_outranks_only_a_compaction_that_comes_after_it() -> Result<(), E
     assert_eq!(hold(0, compacted).await, 410);
     assert_eq!(hold(0, 1 << 62).await, 400);
 
-    // A hold outranks nothing unless its node has been able to read the ring in time, so a backup asks again and again.
-    for _ in 0..10 {
-        assert_eq!(hold(0, held).await, 200);
-    }
+    // A node that cannot read the ring may have missed a compaction, so it must not vouch for the hold.
+    fleet.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    assert_eq!(hold(0, held).await, 503);
+    fleet.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    eventually(async || (hold(0, held).await == 200).then_some(()).ok_or("no hold".into())).await;
     client.compact(latest, None).await?;
     client.get("key", at(held)).await?;
     assert!(is_compacted(client.get("key", at(compacted)).await));

@@ -6,6 +6,7 @@ mod folder;
 pub mod follow;
 mod overlay;
 mod past;
+mod readings;
 mod recorder;
 mod spans;
 #[cfg(test)]

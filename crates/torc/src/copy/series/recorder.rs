@@ -1,6 +1,6 @@
 //! Watches a range through whichever node serves, and writes its changes into one file after another.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::fs::File;
 use std::io::BufWriter;
 use std::path::Path;
@@ -13,6 +13,7 @@ use torc_etcd_api::pb::event::EventType;
 use torc_protocol::keys::KeyRange;
 
 use super::folder::changes_path;
+use super::readings::Readings;
 use crate::copy::archive::{ClockReading, Edit, EditWriter, Origin};
 use crate::copy::output::Draft;
 use crate::copy::selection::ZERO;
@@ -53,16 +54,11 @@ pub struct Recorder<'a> {
     /// With the open file, it has every change up to here.
     through: i64,
     file: Option<OpenFile>,
-    /// The clock readings that no file has yet.
-    readings: &'a RefCell<Vec<ClockReading>>,
+    readings: &'a Readings,
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(
-        settings: Settings<'a>,
-        saved: &'a Cell<i64>,
-        readings: &'a RefCell<Vec<ClockReading>>,
-    ) -> Self {
+    pub fn new(settings: Settings<'a>, saved: &'a Cell<i64>, readings: &'a Readings) -> Self {
         Self { settings, saved, through: saved.get(), file: None, readings }
     }
 
@@ -139,10 +135,10 @@ impl<'a> Recorder<'a> {
 
     pub fn close_file(&mut self) -> Result<()> {
         let Some(OpenFile { draft, writer, .. }) = self.file.take() else { return Ok(()) };
-        writer.end(self.readings.take(), self.through)?;
+        writer.end(self.readings.unsaved(), self.through)?;
         draft.keep_as(&changes_path(self.settings.folder, self.saved.get(), self.through))?;
         self.saved.set(self.through);
-        Ok(())
+        Ok(self.readings.clear()?)
     }
 }
 
@@ -162,19 +158,15 @@ fn whole_revisions(
     Ok((whole > 0).then(|| (pending.drain(..whole).collect(), divided - 1)))
 }
 
-/// Returns only if the ring cannot be read for a long time.
-pub async fn read_clocks(
-    ring: &Store,
-    range: &KeyRange,
-    readings: &RefCell<Vec<ClockReading>>,
-) -> Result<()> {
+/// Returns only if the ring cannot be read for a long time, or the folder cannot be written.
+pub async fn read_clocks(ring: &Store, range: &KeyRange, readings: &Readings) -> Result<()> {
     let any_key = pb::RangeRequest { key: range.start.clone().into(), keys_only: true, ..Default::default() };
     loop {
         let answer =
             ring.range(&any_key).await.map_err(|it| anyhow!("cannot read the ring: {}", it.message()))?;
         let revision = answer.header.context("the answer names no revision")?.revision;
         let unix_micros = UNIX_EPOCH.elapsed()?.as_micros() as i64;
-        readings.borrow_mut().push(ClockReading { revision, unix_micros });
+        readings.add(ClockReading { revision, unix_micros }).context("cannot write")?;
         sleep(READ_CLOCK_EVERY).await;
     }
 }

@@ -153,3 +153,12 @@ fn a_time_at_which_nobody_read_the_clock_is_not_guessed() {
     // Nothing was written between these two readings.
     assert_eq!(backups.find(&["--until=1970-01-01 00:00:45"]), Ok(11 * SECOND));
 }
+
+/// However long the outage was, the earlier reading lacks no more than the ring can do in two seconds.
+#[test]
+fn a_time_in_an_outage_that_the_follower_has_sat_out_is_placed_before_it() {
+    let backups = Backups::new();
+    backups.full(10);
+    backups.changes(10, 13, &[(11, 11), (12, 12), (14, 70)]);
+    assert_eq!(backups.find(&["--until=1970-01-01 00:01:00"]), Ok(12 * SECOND));
+}

@@ -44,9 +44,11 @@ impl Bracket {
         forwards.min(backwards).max(before.revision)
     }
 
-    /// Whether the revision may be much older than the time that was asked for.
+    /// Whether the revision may be much older than the time that was asked for. Time in which the ring stood still
+    /// does not count.
     pub fn is_vague(&self) -> bool {
-        self.unix_micros - self.before.unix_micros > LONGEST_READ_MICROS
+        let Self { before, after, unix_micros } = self;
+        (unix_micros - before.unix_micros).min(after.revision - before.revision) > LONGEST_READ_MICROS
     }
 }
 

@@ -12,3 +12,6 @@ and need no name. So `torc delete-range` writes no receipts, and still works on 
 
 **The cost.** Each such batch reads its lease and writes a receipt, so it takes more round trips, and needs the segments of those rows to be in service and to have room.
 A restore of 150,000 keys into five nodes on three cores took 7.2 and 9.5 s, where it had taken 4.1 and 4.6 s. The machine was busy, so those figures are rough.
+
+**An interrupted command** at first left its lease behind, so a batch that was under way could still run for seven minutes. It now catches SIGINT and SIGTERM, and may take
+up to 30 s to revoke the lease. The test is `a_write_that_is_under_way_when_a_restore_is_interrupted_does_nothing`.

@@ -1,7 +1,10 @@
 use std::fs;
+use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -10,6 +13,7 @@ use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::support::Ring;
 use crate::support::client::{Client, Request, Transport, ZERO, put, txn};
+use crate::support::fleet::eventually;
 use crate::taps::tapped_ring;
 use crate::{Contents, command, contents, run, run_with_input};
 
@@ -126,4 +130,24 @@ async fn a_late_copy_of_a_write_does_not_bring_a_deleted_key_back() {
     late.write_all(&copies[0]).await.unwrap();
     sleep(Duration::from_secs(2)).await;
     assert_eq!(contents(endpoint, 0).await, Contents::new());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_is_under_way_when_a_restore_is_interrupted_does_nothing() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let endpoint = fleet.endpoint();
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/src/copy/archive/format-1.torc");
+    taps.lock().unwrap().swallows = Some("bluestem");
+    let mut restore = command(proxy, &["restore", file]);
+    let restore = restore.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let first_copy = || taps.lock().unwrap().connections_with("bluestem").into_iter().next();
+    eventually(async || first_copy().ok_or("nothing has been sent".into())).await;
+    kill(Pid::from_raw(restore.id().unwrap().cast_signed()), Signal::SIGINT).unwrap();
+    assert!(!restore.wait_with_output().await.unwrap().status.success());
+
+    let before = contents(endpoint, 0).await;
+    let mut late = TcpStream::connect(endpoint).await.unwrap();
+    late.write_all(&first_copy().unwrap()).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(contents(endpoint, 0).await, before);
 }

@@ -17,6 +17,8 @@ pub struct Taps {
     sent: Vec<Vec<u8>>,
     /// A connection that has carried this text stands still before it is passed on.
     pub stops_at: Option<&'static str>,
+    /// A connection passes on no more requests from this text on.
+    pub swallows: Option<&'static str>,
     /// Requests for a hold are answered, and never reach the ring.
     pub swallows_holds: bool,
     /// How fast each connection carries answers.
@@ -70,9 +72,9 @@ async fn pass_on(mut client: TcpStream, node: SocketAddr, taps: Arc<Mutex<Taps>>
         taps.sent.push(Vec::new());
         taps.sent.len() - 1
     };
-    let is_stopped = || {
+    let has_carried = |text: fn(&Taps) -> Option<&'static str>| {
         let taps = taps();
-        taps.stops_at.is_some_and(|text| contains(&taps.sent[number], text))
+        text(&taps).is_some_and(|text| contains(&taps.sent[number], text))
     };
     // Gives whether it has swallowed a hold.
     let requests = async {
@@ -83,7 +85,10 @@ async fn pass_on(mut client: TcpStream, node: SocketAddr, taps: Arc<Mutex<Taps>>
                 return io::Result::Ok(count > 0);
             }
             taps().sent[number].extend(&buffer[..count]);
-            while is_stopped() {
+            if has_carried(|taps| taps.swallows) {
+                continue;
+            }
+            while has_carried(|taps| taps.stops_at) {
                 sleep(Duration::from_millis(10)).await;
             }
             to_node.write_all(&buffer[..count]).await?;

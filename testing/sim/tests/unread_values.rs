@@ -68,7 +68,7 @@ fn a_read_of_the_past_steps_over_versions_without_reading_them() {
 
 #[test]
 fn a_page_of_the_past_ends_before_it_has_passed_many_newer_values() {
-    let (mut ring, revision) = overwritten(1, Tuning { chunk_bytes: VALUE_BYTES, ..Tuning::default() });
+    let (mut ring, revision) = overwritten(1, Tuning { chunk_bytes: VALUE_BYTES / 10, ..Tuning::default() });
     let past = Read { revision: Some(revision), ..Read::of(Span::new(key(0), key(KEYS))) };
     let call = ring.submit(MachineId(0), 0, Request::of([Step::Read(past)]), PROMISE);
     let (read, most_in_a_turn) = (Cell::new(ring.value_bytes_read()), Cell::new(0));

@@ -150,6 +150,7 @@ fn a_time_at_which_nobody_read_the_clock_is_not_guessed() {
     assert_eq!(backups.find(&["--until=1970-01-01 00:00:55"]), Ok(50 * SECOND));
     let complaint = backups.find(&["--until=1970-01-01 00:01:15"]).unwrap_err();
     assert!(complaint.contains("--until-revision 50000000"), "{complaint}");
+    assert!(complaint.contains("no outage then, give --until-revision 75000000"), "{complaint}");
     // Nothing was written between these two readings.
     assert_eq!(backups.find(&["--until=1970-01-01 00:00:45"]), Ok(11 * SECOND));
 }

@@ -35,10 +35,13 @@ impl Bracket {
     /// Counting forwards goes too far after a standstill, and counting backwards stops too soon before a jump. If there
     /// is room for both, only the earlier reading itself is certain.
     pub fn revision(&self) -> i64 {
+        let is_close = self.after.unix_micros - self.before.unix_micros <= CLOSE_MICROS;
+        if is_close { self.estimate() } else { self.before.revision }
+    }
+
+    /// Is too late only if the ring's time has both stood still and jumped between the readings.
+    pub fn estimate(&self) -> i64 {
         let Self { before, after, unix_micros } = self;
-        if after.unix_micros - before.unix_micros > CLOSE_MICROS {
-            return before.revision;
-        }
         let forwards = before.revision + (unix_micros - before.unix_micros);
         let backwards = after.revision - (after.unix_micros - unix_micros);
         forwards.min(backwards).max(before.revision)

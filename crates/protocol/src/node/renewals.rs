@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use super::state_machine::Node;
-use crate::io::Output;
-use crate::replica::Replica;
+use crate::io::{Io, Output};
+use crate::replica::{Replica, Replicas};
 use crate::types::keys::prefix_range;
 use crate::types::reserved::RENEWALS;
 use crate::types::{Direction, Instant, KeyRange, Store, Table};
@@ -26,13 +25,12 @@ pub(super) struct Renewals {
     ranges: BTreeMap<KeyRange, Option<Instant>>,
 }
 
-impl Node {
-    pub(super) fn announce_renewals(&mut self) {
-        let io = &self.cx.io;
+impl Renewals {
+    /// Returns a notice for the driver if the ranges have changed.
+    pub fn update(&mut self, io: &Io, replicas: &Replicas) -> Option<Output> {
         let all = prefix_range(RENEWALS);
-        let replicas = &self.server.replicas;
         let is_seat = |replica: &Replica| replica.view.arc_of(io.me.peer.id).is_some();
-        let mut ranges = self.renewals.ranges.clone();
+        let mut ranges = self.ranges.clone();
         for (range, lost_at) in &mut ranges {
             if !replicas.overlapping(range).all(is_seat) {
                 lost_at.get_or_insert(io.now);
@@ -51,10 +49,9 @@ impl Node {
             Some(at) => io.now - at < 2 * HANDOVER,
             None => has_rows(io.disk.store(), range),
         });
-        if !ranges.keys().eq(self.renewals.ranges.keys()) {
-            self.notices.push(Output::Renewals(ranges.keys().cloned().collect()));
-        }
-        self.renewals.ranges = ranges;
+        let has_changed = !ranges.keys().eq(self.ranges.keys());
+        self.ranges = ranges;
+        has_changed.then(|| Output::Renewals(self.ranges.keys().cloned().collect()))
     }
 }
 

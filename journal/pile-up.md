@@ -16,3 +16,9 @@ garbage collector, as the last stage of its wipe.
 
 **The cost.** A catch-up takes a round trip for every 64 buckets, which is some 700 for each timeline after 12 hours. Its total work is still
 buckets times segments. A dropped segment lingers for one more tick.
+
+## What the fix left
+
+- **An open record on the disk alone.** The last stage of a wipe began by dropping the open records from memory. A merge can cut that stage short, and a catch-up replaces
+  only the proposals that are in memory, so a former member's votes could have come back later. They now leave memory last. This was found by reading, and
+  `an_open_record_stays_in_memory_for_as_long_as_it_is_on_the_disk` shows the state, but no wrong answer.

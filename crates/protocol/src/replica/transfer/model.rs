@@ -18,11 +18,14 @@ use crate::replica::mvcc::layout::{parse, whole_buckets};
 use crate::replica::mvcc::versions;
 use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
+use crate::replica::txn_manager::TxnManager;
 use crate::types::memory_store::Memory;
 use crate::types::{
     Direction, Incarnation, Instant, Key, KeyRange, NodeId, Peer, Sender, Table, Timestamp, Tuning, Value,
 };
-use crate::wire::{Epoch, Merging, PullPosition, Reply, Row, TaskId, Version, View, Watermarks};
+use crate::wire::{
+    Ballot, Epoch, Merging, PullPosition, Reply, Row, TaskId, TxnId, Version, View, Watermarks,
+};
 
 const KEYS: [&[u8]; 7] = [b"", b"\0", b"a", b"b", b"b\0", b"b\0\0", b"c"];
 /// The second segment begins at this one of the keys.
@@ -335,4 +338,21 @@ fn a_source_that_is_replaced_between_two_chunks_gives_no_resolved_ts() {
     group.pull_everything(3, 0, 2);
     while group.pull(1, 0) {}
     assert_eq!(group.nodes[1].replica(0).watermarks.resolved_ts, Timestamp::ZERO);
+}
+
+/// A merge can end the wipe after any of its steps.
+#[test]
+fn an_open_record_stays_in_memory_for_as_long_as_it_is_on_the_disk() {
+    let mut node = Node::new(&mut Rng::with_seed(0));
+    let (key, id) = (start_of(0), TxnId { at: Timestamp(SECOND), nonce: 0 });
+    let replica = node.server.replicas.get_mut(&key).unwrap();
+    replica.contents = Contents::Whole;
+    node.server.manager.on_ballot(&mut node.io, replica, id, &key, Ballot::default(), Some(Arc::default()));
+    assert!(TxnManager::load(&node.io).is_open(id));
+    while node.replica(0).contents != Contents::Nothing {
+        node.server.drop_contents(&mut node.io, &key);
+        assert!(node.server.manager.is_open(id) || !TxnManager::load(&node.io).is_open(id));
+        node.collect_garbage(0);
+    }
+    assert!(!node.server.manager.is_open(id));
 }

@@ -22,3 +22,6 @@ buckets times segments. A dropped segment lingers for one more tick.
 - **An open record on the disk alone.** The last stage of a wipe began by dropping the open records from memory. A merge can cut that stage short, and a catch-up replaces
   only the proposals that are in memory, so a former member's votes could have come back later. They now leave memory last. This was found by reading, and
   `an_open_record_stays_in_memory_for_as_long_as_it_is_on_the_disk` shows the state, but no wrong answer.
+- **A read of an old version** took one step for each later version of its key, or for each second in which that was unchanged, whichever were fewer. It now also tries
+  buckets in between, so 20,000 of each take under 1,000 reads of the store, where 1,800 took 3,600. The work still grows with the square root of the history's length. The test is
+  `nor_do_many_versions_after_a_long_quiet_time`.

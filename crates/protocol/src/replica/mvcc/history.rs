@@ -14,6 +14,9 @@ use crate::types::{Change, Head, Heads, KeyRange, Source, Store, Table, Timestam
 /// bucket for each step. Either way can be long: one if the key has many versions, the other if it was long
 /// unchanged.
 const LONGEST_WALK: usize = 8;
+/// Both are long if it was first unchanged and then busy. So each such step also tries a bucket in between. Multiples of
+/// this, which is the golden ratio's share of 2^64, spread those tries evenly.
+const GOLDEN_STRIDE: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// The stored version that the one at `at` superseded.
 pub(crate) fn before(store: &dyn Store, key: &[u8], at: Timestamp) -> Option<Value> {
@@ -98,19 +101,25 @@ pub(super) fn step_over(
         }
         steps += 1;
         if steps >= LONGEST_WALK {
-            let range = &KeyRange::single(key);
-            let until = end_of_bucket(searched_to.next()).min(later);
-            Timeline { table: Table::History, range, after: searched_to, until }.scan(
-                &Heads(store),
-                &[],
-                |row| {
-                    later = row.at;
-                    ControlFlow::Break(())
-                },
-            );
-            searched_to = until;
+            let searched_from = searched_to;
+            searched_to = end_of_bucket(searched_from.next()).min(later);
+            later = first_in_bucket(store, key, searched_from, later);
+            let gap = u128::from(later.0.saturating_sub(searched_to.0));
+            let offset = (gap * u128::from(GOLDEN_STRIDE.wrapping_mul(steps as u64))) >> u64::BITS;
+            let between = whole_buckets(Timestamp(searched_to.0 + offset as u64)).max(searched_to);
+            later = first_in_bucket(store, key, between, later);
         }
     }
+}
+
+/// The key's first version above `after`, if that lies in the next timestamp's bucket and below `later`, or else `later`.
+fn first_in_bucket(store: &dyn Store, key: &[u8], after: Timestamp, mut later: Timestamp) -> Timestamp {
+    let (range, until) = (&KeyRange::single(key), end_of_bucket(after.next()).min(later));
+    Timeline { table: Table::History, range, after, until }.scan(&Heads(store), &[], |row| {
+        later = row.at;
+        ControlFlow::Break(())
+    });
+    later
 }
 
 /// Files `record` as superseded at `at`, unless no reader can ask for it any more. Only of the key's newest version is
@@ -156,5 +165,13 @@ mod tests {
     fn neither_many_versions_nor_a_long_quiet_time_make_old_reads_expensive() {
         assert!(reads_back_over(1..3600) < 20);
         assert!(reads_back_over([3000; 10].into_iter()) < 20);
+    }
+
+    #[test]
+    fn nor_do_many_versions_after_a_long_quiet_time() {
+        for (quiet, every) in [(1800, 1), (20_000, 1), (20_000, 10)] {
+            let reads = reads_back_over((quiet..2 * quiet).step_by(every));
+            assert!(reads < 1000, "{reads} reads after {quiet} quiet seconds");
+        }
     }
 }

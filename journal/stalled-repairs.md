@@ -13,3 +13,6 @@ brings plenty. Only the mending of a group that fell short before it or with it 
 
 **The cost.** A report has one more number for each seat. A repair over a line far slower than 10 Mbit/s calls for a person although it would end. The time is kept in memory, so
 it begins anew if all the members restart.
+
+**A bad spread** was also said to be mending for ever, if the only nodes at which it could be mended were full. That now calls for a person at once, and the test is
+`a_bad_spread_needs_a_person_if_the_only_node_that_could_mend_it_is_full`.

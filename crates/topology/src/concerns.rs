@@ -220,6 +220,24 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         true => (Mending, "The ring sees to this by itself."),
         false => (NeedsPerson, otherwise),
     };
+    // A replica moves only to a node that has room for it.
+    let can_move = |domain: Domain, limit: usize| {
+        let is_crowded = |it: &&Segment| it.holders.is_empty() && most_sharing(it, domain) > limit;
+        topology.segments.iter().filter(is_crowded).any(|segment| {
+            topology.nodes.iter().any(|node| {
+                let sharers =
+                    segment.members.iter().filter(|it| domain(&it.location) == domain(&node.location));
+                sharers.count() < limit
+                    && node.max_bytes.is_none_or(|most| node.bytes + segment.bytes <= most)
+            })
+        })
+    };
+    let unless_full = |can_move: bool, prospect| match prospect {
+        (Mending, _) if !can_move => {
+            (NeedsPerson, "The nodes that could take them are full: add some, or raise --max-data-gib.")
+        }
+        prospect => prospect,
+    };
     let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
     let is_short = |segment: &Segment| segment.serves() && segment.voters() < replicas;
     let is_whole_but_stuck = |segment: &Segment| {
@@ -296,15 +314,15 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         (
             "Replicas share a host for",
             ranges(&|segment| segment.holders.is_empty() && most_sharing(segment, host) > 1),
-            mended_given(
+            unless_full(can_move(host, 1), mended_given(
                 hosts.len(),
                 "Add nodes on other hosts; if their names are alike, give each its own --host.",
-            ),
+            )),
         ),
         (
             "One site holds too many replicas of",
             ranges(&|segment| segment.holders.is_empty() && most_sharing(segment, site) > site_limit),
-            mended_given(seats_within_limit, "Add nodes at the other sites."),
+            unless_full(can_move(site, site_limit), mended_given(seats_within_limit, "Add nodes at the other sites.")),
         ),
     ]
     .into_iter()
@@ -412,6 +430,17 @@ mod tests {
         check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves", "The ring is waiting for host-2"]);
         check([1, 2, 4], &[1, 2, 3, 4], Mending, &["One site"]);
         check([1, 4, 7], &[1, 2, 4, 7], Mending, &["One site"]);
+    }
+
+    #[test]
+    fn a_bad_spread_needs_a_person_if_the_only_node_that_could_mend_it_is_full() {
+        let severity = |max_bytes| {
+            let seat = SeatReport { bytes: 10, ..seat("", "", 1, [1, 2, 4]) };
+            let mut nodes = Vec::from([1, 2, 4].map(|at| node(at, [seat.clone()])));
+            nodes.push(Report { bytes: 95, max_bytes: Some(max_bytes), ..node(3, []) });
+            topology(nodes).verdict().severity
+        };
+        assert_eq!([severity(105), severity(100)], [Mending, NeedsPerson]);
     }
 
     #[test]

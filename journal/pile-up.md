@@ -25,3 +25,5 @@ buckets times segments. A dropped segment lingers for one more tick.
 - **A read of an old version** took one step for each later version of its key, or for each second in which that was unchanged, whichever were fewer. It now also tries
   buckets in between, so 20,000 of each take under 1,000 reads of the store, where 1,800 took 3,600. The work still grows with the square root of the history's length. The test is
   `nor_do_many_versions_after_a_long_quiet_time`.
+- **A watch from far back heard nothing for a long time.** Its sweeps double while they find nothing, and now took a round trip for every 64 buckets. After ten seconds of that, a watch
+  that asks for a leader is ended. A sweep that has taken two seconds now ends with its next full page. The test is `a_distant_watch_keeps_hearing_of_progress_in_a_long_history`.

@@ -50,7 +50,7 @@ impl Present {
         ready!(self.hear_clocks(cx));
         let marking = self.marking.get_or_insert_with(|| {
             let at = cx.io.timestamp();
-            Sweep::new(self.range.clone(), at, at, false, false)
+            Sweep::new(cx.io.now, self.range.clone(), at, at, false, false)
         });
         // A timestamp that has taken this long to mark is of no use, but another may be.
         marking.advance(cx).map(|swept| Ok(swept.ok().flatten().ok_or(FollowError::Unavailable)?.batch))

@@ -8,11 +8,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::types::changes::{ChangeBatch, FollowError, KeyChange};
-use crate::types::{Bug, End, Event, Key, KeyRange, Timestamp};
+use crate::types::{Bug, End, Event, Instant, Key, KeyRange, Timestamp};
 use crate::wire::{ChangePage, ChangeQuery, Reply, Request, Row, View};
 
 /// How many segments are asked at once.
@@ -21,6 +22,8 @@ const WIDEST_WAVE: usize = 512;
 pub(super) const CHUNKS_PER_BATCH: usize = 64;
 /// How many segments are asked at once after a wave has brought more than may be held.
 const NARROW_WAVE: usize = 4;
+/// A sweep that has taken this long ends where its full pages do, so that its followers hear of progress.
+const LONGEST_SWEEP: Duration = Duration::from_secs(2);
 /// What a call takes without its replies.
 const CALL_BYTES: usize = 1 << 10;
 
@@ -60,6 +63,7 @@ struct Piece {
 
 #[derive(Debug)]
 pub(super) struct Sweep {
+    began: Instant,
     after: Timestamp,
     /// It only falls.
     until: Timestamp,
@@ -78,6 +82,7 @@ pub(super) struct Sweep {
 impl Sweep {
     /// The sweep marks `goal`, so that must not be above this node's clock.
     pub fn new(
+        now: Instant,
         range: KeyRange,
         after: Timestamp,
         goal: Timestamp,
@@ -85,6 +90,7 @@ impl Sweep {
         is_frugal: bool,
     ) -> Self {
         Self {
+            began: now,
             after,
             until: goal,
             limit: Limit::Goal,
@@ -196,7 +202,7 @@ impl Sweep {
             targets.push((member.peer, Request::Changes(query)));
         }
         // The replies may be large, so their times say nothing of the network.
-        Call::hedged(cx, view, &range.start, targets, majority).with_double_timeout(cx)
+        Call::hedged(cx, view, &range.start, targets, majority).with_double_timeout(cx).with_bulk_answers()
     }
 
     /// Unites a majority's pages, and notes what is left to read of the piece.
@@ -218,6 +224,9 @@ impl Sweep {
             pages.truncate(1);
         }
         let is_cut_short = pages.iter().any(|page| page.is_full);
+        if is_cut_short && reached > self.after && cx.io.now - self.began > LONGEST_SWEEP {
+            self.end_at(reached, Limit::Size);
+        }
         let mut listed = Vec::new();
         for ChangePage { rows, listed: keys, .. } in pages {
             rows.into_iter().for_each(|row| self.add(row));

@@ -4,12 +4,13 @@
 use std::ops::Range;
 
 use torc_checker::{Request, Span};
+use torc_protocol::RequestKind;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Topology};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 const SECONDS: usize = 600;
 
@@ -99,5 +100,32 @@ fn a_watch_passes_a_long_history_in_short_turns() {
         ring.follow_unrecorded(MachineId(0), Follow { topic, position: FollowFrom::After(after) }, PROMISE);
         ring.run_for(SECOND);
         (_, after) = ring.next_progress().expect("the watch should advance");
+    }
+}
+
+/// Its sweeps grow while they find nothing, and each page of a sweep takes a round trip.
+#[test]
+fn a_distant_watch_keeps_hearing_of_progress_in_a_long_history() {
+    let mut ring = ring_with_keys(0, Tuning { history: 3600 * SECOND, ..Tuning::default() });
+    let revision = |ring: &mut Scenario, value: &str| {
+        let deadline = ring.now() + PROMISE;
+        let written = ring
+            .insist(MachineId(0), deadline, |attempt| Request::of([put("b", format!("{value} {attempt}"))]));
+        Timestamp(written.expect("the write should succeed").revision as u64)
+    };
+    let mut after = revision(&mut ring, "first");
+    write_every_second(&mut ring, 0..2100);
+    let last = revision(&mut ring, "last");
+
+    ring.intercept(|it| if it.carries(RequestKind::Changes) { Fate::Hold } else { Fate::Deliver });
+    while after < last {
+        let topic = Topic { range: KeyRange::new("y", "zz"), with_previous: false };
+        ring.follow_unrecorded(MachineId(0), Follow { topic, position: FollowFrom::After(after) }, PROMISE);
+        let progress = (0..10).find_map(|_| {
+            ring.run_for(SECOND);
+            ring.release(|_| true);
+            ring.next_progress()
+        });
+        (_, after) = progress.expect("the watch has heard nothing for ten seconds");
     }
 }

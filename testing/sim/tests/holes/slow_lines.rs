@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use torc_checker::Request;
+use torc_checker::{Outcome, Request};
 use torc_protocol::api::MAX_VALUE_BYTES;
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
 use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
@@ -14,6 +17,10 @@ const BITS_A_SECOND: u64 = 10_000_000;
 const MIB: usize = 1 << 20;
 
 fn ring_with_segments_of(bytes: usize) -> Scenario {
+    ring_of(3, bytes)
+}
+
+fn ring_of(replicas: u8, bytes: usize) -> Scenario {
     let tuning = Tuning {
         min_segment_bytes: bytes as u64,
         max_segment_bytes: bytes as u64,
@@ -21,7 +28,7 @@ fn ring_with_segments_of(bytes: usize) -> Scenario {
         site_grace: SECOND,
         ..Tuning::default()
     };
-    let mut ring = Scenario::calm(1, Layout::even(3, 3), tuning);
+    let mut ring = Scenario::calm(1, Layout::even(replicas.into(), replicas), tuning);
     ring.settle();
     ring
 }
@@ -118,4 +125,87 @@ fn a_lost_request_or_chunk_is_sent_again_and_the_copy_goes_on() {
     });
     await_repair(&mut ring, &[newcomer], 4 * MAX_VALUE_BYTES);
     assert!(ring.events().get(Event::BytesCopied) < 5 * MAX_VALUE_BYTES as u64);
+}
+
+/// Restarts a member every two seconds, until `learner` is a full voter. Returns whether that took less than a minute.
+fn gets_its_vote_beside_restarts(ring: &mut Scenario, learner: MachineId) -> bool {
+    (0..30).any(|_| {
+        ring.kill(MachineId(1));
+        ring.start(MachineId(1));
+        ring.run_for(2 * SECOND);
+        let topology = Topology::of(ring);
+        let group = topology.group_of("k");
+        group.thin_machines().is_empty() && topology.voters(group).contains(&learner)
+    })
+}
+
+#[test]
+fn a_copy_ends_although_views_change_faster_than_a_chunk_travels() {
+    let mut ring = ring_of(5, 512 * MIB);
+    fill(&mut ring, 4, MAX_VALUE_BYTES);
+    ring.destroy(MachineId(2));
+    let newcomer = ring.add_machine();
+    ring.limit_line(newcomer, BITS_A_SECOND);
+    assert!(gets_its_vote_beside_restarts(&mut ring, newcomer), "the copy does not end");
+    assert!(ring.bytes_on_line(newcomer) < 5 * MAX_VALUE_BYTES as u64);
+}
+
+/// An open bug: each change of view makes a catch-up begin anew.
+#[test]
+#[should_panic(expected = "the catch-up does not end while another member keeps restarting")]
+fn a_catch_up_ends_although_views_change_faster_than_a_chunk_travels() {
+    let mut ring = ring_of(5, 512 * MIB);
+    let absent = MachineId(2);
+    ring.kill(absent);
+    write(&mut ring, MachineId(0), |attempt| Request::of([largest_put("k", attempt)]));
+    ring.limit_line(absent, BITS_A_SECOND);
+    ring.start(absent);
+    let votes = gets_its_vote_beside_restarts(&mut ring, absent);
+    assert!(votes, "the catch-up does not end while another member keeps restarting");
+}
+
+fn largest_put(key: &str, attempt: usize) -> torc_checker::Step {
+    put(key, format!("{key} {attempt:03}") + &"v".repeat(MAX_VALUE_BYTES - 1000))
+}
+
+fn write_through_a_line_of(bits_a_second: u64, keys: &[&str]) -> bool {
+    let mut ring = ring_of(5, 512 * MIB);
+    ring.limit_line(MachineId(0), bits_a_second);
+    let request = Request::of(keys.iter().map(|key| largest_put(key, 0)));
+    matches!(ring.call(MachineId(0), request, PROMISE), Outcome::Answered(_))
+}
+
+#[test]
+fn the_largest_request_commits_through_a_line_of_100_mbit() {
+    assert!(write_through_a_line_of(100_000_000, &["a", "b"]), "the write fails");
+}
+
+/// An open bug: the line could carry its copies in six seconds.
+#[test]
+#[should_panic(expected = "a large write does not commit through a slow line")]
+fn the_largest_value_commits_through_a_line_of_25_mbit() {
+    assert!(write_through_a_line_of(25_000_000, &["a"]), "a large write does not commit through a slow line");
+}
+
+#[test]
+fn a_watch_of_the_largest_values_does_not_flood_its_line() {
+    let mut ring = ring_of(5, 512 * MIB);
+    let revision_of = |ring: &mut Scenario, key| {
+        let deadline = ring.now() + PROMISE;
+        let written = ring.insist(MachineId(0), deadline, |attempt| Request::of([largest_put(key, attempt)]));
+        Timestamp(written.expect("the write should succeed").revision as u64)
+    };
+    let (mut after, last) = (revision_of(&mut ring, "a"), revision_of(&mut ring, "b"));
+    ring.run_for(PROMISE);
+    let via = MachineId(4);
+    ring.limit_line(via, BITS_A_SECOND);
+    while after < last {
+        let topic = Topic { range: KeyRange::new("a", "c"), with_previous: false };
+        ring.follow_unrecorded(via, Follow { topic, position: FollowFrom::After(after) }, 3 * PROMISE);
+        ring.run_for(3 * PROMISE);
+        (_, after) = ring.next_progress().expect("the watch should advance");
+    }
+    // Each of the other members may send the value once.
+    let sent = ring.bytes_on_line(via);
+    assert!(sent < 5 * MAX_VALUE_BYTES as u64, "{sent} bytes were sent");
 }

@@ -5,13 +5,14 @@
 //! sends a marker on the connection for bulk packets, where that queues behind the answer. The request is repeated only if the
 //! marker arrives first.
 
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use crate::quorum::{Call, Context};
 use crate::replica::{Failed, Replica};
 use crate::types::{Instant, Key, Sender};
-use crate::wire::{CallId, Reply, Request};
+use crate::wire::{CallId, Reply, Request, View};
 
 const FIRST_PING_AFTER: Duration = Duration::from_millis(250);
 const PING_INTERVAL: Duration = Duration::from_millis(700);
@@ -26,6 +27,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(300);
 pub(super) struct Download {
     source: Sender,
     key: Key,
+    /// It is later than the call's view if the request has been carried over.
+    view: Arc<View>,
+    request: Request,
     call: Call,
     pub asked_at: Instant,
     /// When the source last answered a ping.
@@ -44,7 +48,9 @@ impl Download {
         Self {
             source,
             key: key.clone(),
-            call: Call::each(cx, &replica.view, key, [(source.peer, request)]).with_timeout(LONGEST_WAIT),
+            view: replica.view.clone(),
+            call: ask(cx, &replica.view, key, source, &request),
+            request,
             asked_at: cx.io.now,
             confirmed_at: Instant(0),
             marker: cx.io.new_call_id(),
@@ -54,16 +60,24 @@ impl Download {
         }
     }
 
+    /// Goes on under the segment's next view. An answer that is on its way is still taken, since views may change more
+    /// often than one arrives.
+    pub fn carry_over(&mut self, view: &Arc<View>) {
+        self.view = view.clone();
+        self.ping = None;
+    }
+
     /// Ready once the answer has come.
     pub fn poll(&mut self, cx: &mut Context) -> Poll<Result<(), Failed>> {
         if cx.io.sleep_until(self.asked_at + LONGEST_WAIT).is_ready() {
             return Poll::Ready(Err(Failed));
         }
-        if self.call.poll_count(cx, 1).map_err(|_| Failed)?.is_ready() {
-            return Poll::Ready(Ok(()));
-        }
-        if cx.io.take_reply(self.marker).is_some() {
-            self.repeat(cx)?;
+        match self.call.poll_count(cx, 1) {
+            Poll::Ready(Ok(())) => return Poll::Ready(Ok(())),
+            Poll::Ready(Err(_)) if !self.was_carried_over() => return Poll::Ready(Err(Failed)),
+            Poll::Ready(Err(_)) => self.repeat(cx)?,
+            Poll::Pending if cx.io.take_reply(self.marker).is_some() => self.repeat(cx)?,
+            Poll::Pending => {}
         }
         self.keep_pinging(cx)?;
         Poll::Pending
@@ -75,12 +89,19 @@ impl Download {
         answered.map(|it| it.reply).ok_or(Failed)
     }
 
+    fn was_carried_over(&self) -> bool {
+        self.call.view().epoch < self.view.epoch
+    }
+
     fn repeat(&mut self, cx: &mut Context) -> Result<(), Failed> {
-        if self.repeats == MOST_REPEATS {
+        if self.was_carried_over() {
+            self.call = ask(cx, &self.view, &self.key, self.source, &self.request);
+        } else if self.repeats < MOST_REPEATS {
+            self.repeats += 1;
+            self.call.repeat(cx);
+        } else {
             return Err(Failed);
         }
-        self.repeats += 1;
-        self.call.repeat(cx);
         self.marker = cx.io.new_call_id();
         self.ping = None;
         self.ping_at = cx.io.now + PING_INTERVAL;
@@ -94,7 +115,7 @@ impl Download {
                     return Ok(());
                 }
                 let request = Request::Ping { awaited: self.call.id(), marker: self.marker };
-                self.ping = Some(Call::each(cx, self.call.view(), &self.key, [(self.source.peer, request)]));
+                self.ping = Some(Call::each(cx, &self.view, &self.key, [(self.source.peer, request)]));
                 self.ping_at = cx.io.now;
                 continue;
             };
@@ -113,4 +134,8 @@ impl Download {
             self.ping_at = cx.io.now + PING_INTERVAL;
         }
     }
+}
+
+fn ask(cx: &mut Context, view: &Arc<View>, key: &Key, source: Sender, request: &Request) -> Call {
+    Call::each(cx, view, key, [(source.peer, request.clone())]).with_timeout(LONGEST_WAIT)
 }

@@ -88,7 +88,7 @@ impl Handoff {
         let source_in =
             |view: &View| view.member(source.peer.id).map(|seat| (seat.incarnation, seat.replica_id));
         let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
-        self.pull.ask_again();
+        self.pull.carry_over(new);
         self.is_copying()
             && replica.is_intact()
             && new.range == old.range

@@ -17,3 +17,4 @@ later than before, and a lost request for changes one round trip later.
 
 **Still open.** Below about 60 Mbit/s the timer still repeats the largest prepares too soon. At 50 Mbit/s, four of five writes of 4 MiB timed out. A slower timer would only move that limit.
 A prepare would have to be followed by pings too, and its replicas would have to know that the coordinator is still sending.
+Votes and decisions are also repeated by a timer. An overwrite of 1,000 keys of 4,000 bytes committed in 2 s at 100 Mbit/s in the simulator, but put 181 MiB on the line.

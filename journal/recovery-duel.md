@@ -16,4 +16,10 @@ outbid is itself an acceptor, and waits for four of its own syncs, and for a ran
 **On real processes**, 50 edits with syncs of 500 ms were readable after 4.4 s. After a power cut of all nodes it took 7.4 s with syncs of 250 ms. With 500 ms it took
 12.9 s from the cut, of which the first 4.3 s passed before all the nodes ran again. That leaves little margin.
 
+**After a power cut** that was not enough once [witnesses](revived-views.md) had to confirm the disks first: the story took 10 to 16 s. Every attempt at a view that came too
+soon cost a sync and a new ballot, and the members outbid each other in turns. Now, early in a run, the first proposer repeats its ballot until the witnesses have answered,
+which takes no sync, and the other members leave it to that one. A recovery keeps asking managers that are catching up every 250 ms, and the news that a record is
+closed waits for no disk. The simulator had also hidden how slow its disks were, by answering several requests for a sync at one instant. The story now takes 7 to 9 s.
+In return, a range that really lacks its witnesses says so only 8 s after the start.
+
 **The cost.** If the leading recovery's node dies too, the next one takes over after 2.4 s, where it took some tens of milliseconds on fast disks.

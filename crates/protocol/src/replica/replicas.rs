@@ -146,6 +146,7 @@ impl Replicas {
                 let promised = Ballot::default();
                 let replica_id = old.replica_id_in(view, io.me);
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
+                (replica.promise_write, replica.promised_at) = (None, None);
                 replica
                     .caught_up_as
                     .retain(|&id| view.stays_of(io.me.peer.id).any(|stay| stay.replica_id == id));

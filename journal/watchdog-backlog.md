@@ -10,5 +10,6 @@ segment's closed timestamp, and the end of each round of anti-entropy, walked ov
 own range, which are indexed by key, and anti-entropy looks up only the intents that have expired.
 
 **The tests.** `coordinator_crash/crowds.rs` has that story, and one with 8,192 orphans and syncs of 500 ms. The walk shows only in how long they take to run, which no test asserts.
+`replica/closed_ts_tests.rs` compares the closed timestamp with a walk over the intents that write. Those that only read no longer hold it back, since they bring no version.
 
 **The cost.** A turn in which the watchdog finds thousands of orphans is longer.

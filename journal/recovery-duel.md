@@ -6,8 +6,8 @@ were locked for 28 s on real processes. After a power cut, the members' rival vi
 **The cause.** Both kinds of proposer backed off for a time that left out the disks. Some rival always came back with a higher ballot before
 the leading one had finished its second phase.
 
-**The fix.** A recovery that is outbid leaves each new rival 2.4 s and two round trips, which is what two phases can take with syncs of 500 ms. It does not
-estimate this, because its own disk says nothing about the managers'. Meanwhile it repeats its beaten ballot, which disturbs nobody and
+**The fix.** A recovery that is outbid waits for a majority of the answers, which come with the same syncs as its rival's promises. If its node is a manager, it then leaves
+each new rival 400 ms for each attempt of its own, up to 2.4 s, and two round trips. Any other node leaves it 4.8 s, so that the managers take over first. Meanwhile it repeats its beaten ballot, which disturbs nobody and
 brings the outcome once the record is closed. Its pauses have no random part any more, so thousands of recoveries share their packets. A member whose view change is
 outbid is itself an acceptor, and waits for four of its own syncs, and for a random time that grows with its defeats.
 
@@ -19,7 +19,11 @@ outbid is itself an acceptor, and waits for four of its own syncs, and for a ran
 **After a power cut** that was not enough once [witnesses](revived-views.md) had to confirm the disks first: the story took 10 to 16 s. Every attempt at a view that came too
 soon cost a sync and a new ballot, and the members outbid each other in turns. Now, early in a run, the first proposer repeats its ballot until the witnesses have answered,
 which takes no sync, and the other members leave it to that one. A recovery keeps asking managers that are catching up every 250 ms, and the news that a record is
-closed waits for no disk. The simulator had also hidden how slow its disks were, by answering several requests for a sync at one instant. The story now takes 7 to 9 s.
+closed waits for no disk. The simulator had also hidden how slow its disks were, by answering several requests for a sync at one instant. The story now takes 6 s, and 7 to 8 s in a ring of nine.
+In that ring it also showed that two nodes reminded each other of their milestones without pause, for as long as their answers waited for the disks. Each does so once now.
 In return, a range that really lacks its witnesses says so only 8 s after the start.
 
-**The cost.** If the leading recovery's node dies too, the next one takes over after 2.4 s, where it took some tens of milliseconds on fast disks.
+**Recovering nodes that die in turn.** At first every node left every rival 2.4 s, so each death cost that much, and the replicas of a wide edit
+could put its outcome off for 30 s. Only a minority of the managers can die, which is why they come first now.
+
+**The cost.** If the leading recovery's node dies too, a manager takes over after 400 ms or more, where it took some tens of milliseconds on fast disks.

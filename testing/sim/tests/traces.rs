@@ -68,19 +68,24 @@ fn reads_wait_behind_a_writer_whose_packets_were_lost() {
     assert_eq!(wait.resend, Some(Resend::Repeated));
 }
 
+/// A peer reports its disk as slow once a sync has taken 250 ms. From then on the trace may name the disk outright, if the
+/// awaited peer's report has come in time.
 #[test]
 fn a_write_waits_for_disks_and_its_stages_add_up() {
-    let mut ring = ring(Tuning::default());
-    for machine in A_MAJORITY {
-        ring.hang_disk(machine, 300 * MILLISECOND);
+    for (millis, causes) in [(240, &["lock/lock_or_disk"][..]), (300, &["lock/lock_or_disk", "lock/disk"])] {
+        let mut ring = ring(Tuning::default());
+        for machine in A_MAJORITY {
+            ring.hang_disk(machine, millis * MILLISECOND);
+        }
+        let began = ring.now();
+        let write = submit(&mut ring, put("k", "v"));
+        while ring.outcome(write).is_none() {
+            run_with_traffic(&mut ring, 1);
+        }
+        let trace = ring.trace_of(write).expect("the call was slow");
+        assert!(causes.contains(&&*trace.cause().to_string()), "{trace}");
+        assert!(trace.total().abs_diff(ring.now() - began) < 2 * MILLISECOND, "{trace}");
     }
-    let began = ring.now();
-    let write = submit(&mut ring, put("k", "v"));
-    while ring.outcome(write).is_none() {
-        run_with_traffic(&mut ring, 1);
-    }
-    let trace = expect_cause(&ring, write, "lock/lock_or_disk");
-    assert!(trace.total().abs_diff(ring.now() - began) < 2 * MILLISECOND, "{trace}");
 }
 
 #[test]

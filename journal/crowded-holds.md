@@ -1,0 +1,16 @@
+# Holds in a crowd lasted twice as long
+
+**How it showed.** Beside a following backup that saved every two seconds, [the audit](../docs/testing-audit.md) could still read a revision that was 585 s old. A hold is promised to end after five minutes.
+
+**The cause.** Every packet carries the holds, so a node keeps only eight, and merges two when there are more. It always took the two youngest. The eighth hold thus took over the end of
+each new one until the oldest had run out.
+
+**The fix.** The two are merged whose ends share the most leading bits. Among nine holds that end within five minutes, two always end within the same aligned span of 67 s. Those spans are
+the same at every node, so no series of merges takes an end out of its span.
+
+**The test.** `a_crowd_prolongs_a_hold_by_little_more_than_a_minute` in `crates/protocol/src/wire/holds.rs`. With the old rule a hold lasted 273 s too long there.
+
+**The cost.** None.
+
+**Still open.** With more than eight holds at once, one can last up to 67 s too long, or 134 s if the nodes have made several holds of their own. To end each on time, packets would have to carry any
+number of them, or a node would have to refuse a backup's hold. `a_hold_in_a_crowd_ends_on_time` is expected to fail.

@@ -116,7 +116,7 @@ impl Stage<'_> {
         self.recorder.demand_that(
             &[78, 88],
             "a node with data refuses another ring",
-            status.code() == Some(1),
+            status.code() == Some(1) && self.ring.nodes[id].read_log()?.contains("belongs to another ring"),
             status,
         );
         self.ring.start(&[id])

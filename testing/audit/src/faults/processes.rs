@@ -152,8 +152,10 @@ impl Stage<'_> {
     pub async fn retire(&mut self, id: Id) -> Result<()> {
         self.ring.stop(id, Signal::SIGTERM).await?;
         let left = files_in(&self.ring.nodes[id].disk)?;
-        let is_wiped =
-            left.iter().all(|(path, size)| *size < 4096 || path.to_string_lossy().contains("damaged-"));
+        let is_wiped = left.iter().all(|(path, size)| {
+            let is_note = *size < 4096 && !path.parent().is_some_and(|folder| folder.ends_with("store"));
+            is_note || path.to_string_lossy().contains("damaged-")
+        });
         self.recorder.demand_that(&[19], "a node that leaves wipes its data", is_wiped, left);
         Ok(())
     }

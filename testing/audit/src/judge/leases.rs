@@ -151,20 +151,14 @@ impl Life<'_> {
             && self.ttl <= 60 * SECOND
             && !self.alive.is_empty()
         {
-            // The disks of a shared machine stall at times. That is an outage, after which a lease has its whole TTL again.
-            let is_slow =
-                |call: &Call| matches!(call.request, Request::Inspect(_)) && call.ended > call.began + SECOND;
-            if record
-                .calls
-                .iter()
-                .take_while(|call| call.began < due)
-                .any(|call| is_slow(call) && call.ended > self.renewals[0].began)
-            {
-                return;
-            }
             let late = self.alive.iter().find(|call| call.began > due);
             verdict.check(&[45], due, late.is_none(), || {
-                format!("lease {lease} had to end by {due} µs: {late:?}")
+                // A stall of the whole machine is an outage, which this lets a person tell from a late lease.
+                let meanwhile =
+                    record.calls.iter().filter(|it| it.began < due && it.ended > self.renewals[0].began);
+                let inspections = meanwhile.filter(|call| matches!(call.request, Request::Inspect(_)));
+                let slowest = inspections.map(|call| call.ended - call.began).max().unwrap_or_default();
+                format!("lease {lease} had to end by {due} µs, and no look at a lease took over {slowest} µs: {late:?}")
             });
         }
     }

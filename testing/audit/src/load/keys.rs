@@ -160,13 +160,12 @@ pub async fn read_the_past(mut client: Client) {
     }
 }
 
-/// Reads a revision that nothing may hold any more. A following backup keeps ten minutes, as docs/backup.md says, and two
-/// more allow for outages, which do not count as history.
+/// Reads a revision that nothing may hold any more. It allows four minutes for outages, which do not count as history.
 pub async fn read_the_distant_past(mut client: Client) {
     let history = client.recorder.record().history_secs * SECOND;
     loop {
         client.rest(10_000..20_000).await;
-        let time = client.recorder.now().checked_sub(history.max(10 * 60 * SECOND) + 2 * 60 * SECOND);
+        let time = client.recorder.now().checked_sub(history + (5 + 4) * 60 * SECOND);
         let Some(revision) = time.and_then(|time| client.revision_at(time)) else { continue };
         let read = Read { span: Span::prefix(CELLS), revision, count_only: true, ..Read::default() };
         let outcome = client.call_within(DEADLINE, Op::Read(read)).await;

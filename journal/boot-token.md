@@ -81,4 +81,4 @@ in a row. A recovery therefore waits for the same answers as before.
 A reboot clears the token, so two lost members and a rebooted third still need an operator. A clean stop could be made to count
 across a reboot if each record of one could be used only once, but that would not help with two members gone, and was not built.
 
-A disk at first listed only 256 runs, which [has been mended](many-restarts.md). A founder that is replaced before it has heard of the first view counts as rebooted.
+A disk at first listed only 256 runs, which [has been mended](many-restarts.md). A founder that is replaced before it has heard of the first view [cannot stand in for its successor](founder-without-a-view.md).

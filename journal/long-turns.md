@@ -112,5 +112,5 @@ Charging the lookups of moves for balance to the throttle that repairs share was
 - A copy still reads some old versions on the node's thread, when the history's cache has evicted what the dry run loaded.
 - In the second run, the collector's search through what RocksDB has in memory was the commonest work in long turns. It never waits for the disk, but nothing bounds its length.
 - The transaction records of a dropped replica are deleted in one turn. A node that came back on an old disk and had lost 50 seats once stood still for 63 s, and stacks of a second such case confirmed this cause.
-  It is now done once for each segment, as its wipe ends. The same faults then brought no long stall, but nothing bounds one segment's share.
+  It is now done once for each segment, as its wipe ends. The same faults then brought no long stall, and [one segment's share has since been cut into steps](pile-up.md).
 - In the second after a site returns, some hundreds of edits and shared pages are late. The edits wait for locks, probably those of the returning site's backlog.

@@ -123,3 +123,29 @@ fn of_two_runs_of_a_spare_one_stops() {
         assert_ne!(runs(&ring, spare), runs(&ring, copy), "seed {seed}");
     }
 }
+
+/// The original is cut off from its copy alone, or from the copy and some of the members.
+#[test]
+fn writes_go_on_beside_two_runs_that_cannot_talk() {
+    for companions in [None, Some(1), Some(2)] {
+        let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning::default());
+        let members = ring.settle().group_of("k").machines();
+        let original = members[4];
+        let copy = start_copy_of(&mut ring, original);
+        let side = members[4 - companions.unwrap_or(0)..].to_vec();
+        lose(&mut ring, move |it| match companions {
+            None => [it.from, it.to].iter().all(|end| [original, copy].contains(end)),
+            Some(_) => side.contains(&it.from) != side.contains(&it.to),
+        });
+        for n in 0..150 {
+            let deadline = ring.now() + SECOND;
+            let request = |attempt| Request::of([put("k", format!("{n} {attempt}"))]);
+            assert!(ring.insist(members[2], deadline, request).is_some(), "with {companions:?}, write {n}");
+            ring.run_for(SECOND / 5);
+        }
+        heal(&mut ring);
+        ring.run_for(2 * PROMISE);
+        assert_ne!(runs(&ring, original), runs(&ring, copy));
+        ring.judge().unwrap();
+    }
+}

@@ -31,6 +31,12 @@ pub struct Options {
     /// Gives every run clients of leases and named requests, and not only a quarter of them
     #[arg(long)]
     pub leases: bool,
+    /// Reboots no machine, as in a quarter of the runs, so that the ring must heal without an operator
+    #[arg(long)]
+    pub only_kills: bool,
+    /// Runs several rounds of faults, with long absences, very old disks and very old packets
+    #[arg(long, conflicts_with_all = ["leases", "only_kills"])]
+    pub long_life: bool,
     /// Switches on a known wrong shortcut, which some seed should then expose
     #[arg(long, value_parser = named::<Bug>)]
     pub bug: Option<Bug>,
@@ -72,6 +78,8 @@ impl fmt::Display for Options {
             self.suspect_rate.map(|rate| format!("suspect-rate {rate}")),
             self.default_tuning.then(|| "default-tuning".into()),
             self.leases.then(|| "leases".into()),
+            self.only_kills.then(|| "only-kills".into()),
+            self.long_life.then(|| "long-life".into()),
             self.bug.map(|bug| format!("bug {bug}")),
             self.no_invariants.then(|| "no-invariants".into()),
         ];

@@ -70,6 +70,18 @@ fn so_does_a_ring_of_a_hundred() {
     pass(seeds(1), Options { nodes: Some(100), ..Options::default() });
 }
 
+/// So many nodes always have some wrong suspicion, and must place their replicas all the same.
+#[test]
+fn so_does_a_larger_ring_with_wrong_suspicions() {
+    let options = Options { nodes: Some(120), suspect_rate: Some(0.005), ..Options::default() };
+    pass((0..2).into_par_iter(), options);
+}
+
+#[test]
+fn so_do_long_lives() {
+    pass(seeds(2), Options { long_life: true, ..Options::default() });
+}
+
 #[test]
 fn a_seed_always_runs_the_same_way() {
     let options = Options::default();

@@ -30,7 +30,6 @@ pub(super) fn check(view: &View, promises: &[Promise], proposal: &ViewProposal) 
         is_any_refuted |= promise.standing == Standing::Refuted;
         match promise.standing {
             _ if is_outdated && consent == Consent::None => outdated += 1,
-            Standing::Refuted if is_outdated && consent == Consent::OutdatedDisks => vouched += 1,
             Standing::Vouched => vouched += 1,
             Standing::Unconfirmed => unconfirmed += 1,
             Standing::Refuted => refuted += 1,

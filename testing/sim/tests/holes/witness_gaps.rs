@@ -1,0 +1,136 @@
+//! Former groups whose witnesses are slow, were not told, or object only after an operator has spoken.
+
+use torc_protocol::MessageKind;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::report::WitnessVerdict;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+use super::packets::spreads_views;
+use super::revived::{Past, in_every_seed, keys, write_key};
+
+fn demand_no_stale_read(ring: &mut Scenario, via: &[MachineId]) -> Result<(), String> {
+    let stale = via.iter().filter_map(|&via| keys(ring, via)).find(|keys| keys.len() != 2);
+    stale.map_or(Ok(()), |keys| Err(format!("a former member read {keys:?}")))
+}
+
+/// No witness hears from the third member between its copy and its rollback, so it is vouched for like the two absentees.
+fn with_lost_milestones(seed: u64, nodes: usize, reaches_the_group: bool) -> Result<(), String> {
+    let mut past = Past::of(seed, Layout::even(nodes, 5), Tuning::default());
+    let (members, unheard) = (past.members.clone(), past.members[2]);
+    lose(&mut past.ring, move |it| it.from == unheard && it.carries(MessageKind::Milestone));
+    members[..2].iter().for_each(|&member| past.ring.crash(member));
+    run_until(&mut past.ring, Event::CaughtUpFromMajority);
+    past.ring.run_for(SECOND / 2);
+    past.ring.roll_back(unheard, past.copies[2].clone());
+    heal(&mut past.ring);
+    past.await_repair();
+    past.roll_back_from(3);
+    let outsider = past.outsider();
+    write_key(&mut past.ring, outsider, "second");
+    if !reaches_the_group {
+        let (real, old) = (past.ring.settle().group_of("first").machines(), members.clone());
+        lose(&mut past.ring, move |it| real.contains(&it.from) && old.contains(&it.to));
+    }
+    members.iter().for_each(|&member| past.ring.start(member));
+    demand_no_stale_read(&mut past.ring, &members)
+}
+
+#[test]
+fn a_disk_whose_milestones_were_lost_on_a_whole_network() {
+    for nodes in [10, 15, 30] {
+        in_every_seed(|seed| with_lost_milestones(seed, nodes, true));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a former member read [\"first\"]")]
+fn a_disk_whose_milestones_were_lost_and_that_reaches_no_real_member() {
+    in_every_seed(|seed| with_lost_milestones(seed, 30, false));
+}
+
+/// All five folders are carried to new machines, and are later started on the old ones, whose boot tokens are good. They
+/// are half of each other's witnesses, and the others take a third of a second to answer.
+#[test]
+fn folders_that_were_left_behind_do_not_vouch_for_each_other() {
+    in_every_seed(|seed| {
+        let Past { mut ring, members, .. } = Past::of(seed, Layout::even(9, 5), Tuning::default());
+        members.iter().for_each(|&member| ring.kill(member));
+        let mut moved = Vec::new();
+        for &member in &members {
+            let folder = ring.copy_disk(member).expect("it has a disk");
+            moved.push(ring.start_copy(member, folder));
+        }
+        run_until(&mut ring, Event::CaughtUpFromRollCall);
+        ring.run_for(3 * PROMISE);
+        write_key(&mut ring, moved[0], "second");
+
+        let others = ring.running();
+        let old = members.clone();
+        lose(&mut ring, move |it| {
+            let is_from_outside = old.contains(&it.to) && !old.contains(&it.from);
+            is_from_outside && (moved.contains(&it.from) || spreads_views(it))
+        });
+        others.iter().for_each(|&node| ring.pause(node));
+        members.iter().for_each(|&member| ring.start(member));
+        ring.run_for(SECOND / 3);
+        others.iter().for_each(|&node| ring.resume(node));
+        demand_no_stale_read(&mut ring, &members[..1])
+    });
+}
+
+/// Three members run on disks from before their seats. An operator who accepts that may not have seen the objection yet.
+#[test]
+fn consent_to_outdated_disks_does_not_settle_an_objection() {
+    in_every_seed(|seed| {
+        let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning::default());
+        let founders = ring.settle().group_of("first").machines();
+        let successors = [(); 3].map(|()| ring.add_machine());
+        ring.run_for(SECOND / 2);
+        let copies = successors.map(|successor| ring.copy_disk(successor).expect("it has a disk"));
+        for &founder in &founders[2..] {
+            ring.leave(founder);
+            ring.run_for(PROMISE);
+        }
+        write_key(&mut ring, founders[0], "first");
+        // After a roll call, the view no longer names their predecessors.
+        ring.running().into_iter().for_each(|node| ring.crash(node));
+        ring.machines().into_iter().for_each(|node| ring.start(node));
+        ring.settle();
+
+        successors.into_iter().zip(copies).for_each(|(successor, copy)| ring.roll_back(successor, copy));
+        successors.into_iter().for_each(|successor| ring.start(successor));
+        ring.run_for(PROMISE);
+        let verdict =
+            ring.running().into_iter().filter_map(|it| ring.report(it)?.seats.first()?.witnesses).max();
+        assert_eq!(verdict, Some(WitnessVerdict::Objection));
+        ring.declare_outdated(&KeyRange::ALL);
+        keys(&mut ring, founders[0]).map_or(Ok(()), |_| Err("it serves although witnesses object".to_owned()))
+    });
+}
+
+/// The spares of a ring of seven are dropped as witnesses while they are away, so copies from then are those of a ring of
+/// five.
+#[test]
+#[should_panic(expected = "a former member read [\"first\"]")]
+fn copies_from_when_the_spares_were_away_cut_off() {
+    in_every_seed(|seed| {
+        let Past { mut ring, members, .. } = Past::of(seed, Layout::even(7, 5), Tuning::default());
+        let spares = Vec::from_iter(ring.running().into_iter().filter(|it| !members.contains(it)));
+        spares.iter().for_each(|&spare| ring.crash(spare));
+        ring.run_for(9 * PROMISE);
+        let mut past = Past::copied_from(ring);
+        spares.iter().for_each(|&spare| past.ring.start(spare));
+        (0..3).for_each(|_| _ = past.ring.add_machine());
+        past.lose_power(2);
+        past.roll_back_from(2);
+        let outsider = past.outsider();
+        write_key(&mut past.ring, outsider, "second");
+        let side = members.clone();
+        lose(&mut past.ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+        members.iter().for_each(|&member| past.ring.start(member));
+        demand_no_stale_read(&mut past.ring, &members)
+    });
+}

@@ -9,6 +9,7 @@ use torc_checker::{Outcome, Request, Response};
 use torc_protocol::config::Tuning;
 
 use crate::dice::Dice;
+use crate::healing::Healing;
 use crate::run::{add_machines, await_founding};
 use crate::topology::Topology;
 use crate::world::{MachineId, RingSpec, Trace, World};
@@ -77,6 +78,16 @@ impl Scenario {
         });
         settled.unwrap_or_else(|complaint| panic!("{complaint}"));
         Topology::of(self)
+    }
+
+    /// Calls the operator of the seeds, until every group is fully replicated. Gives how often it overruled witnesses.
+    pub fn tend(&mut self, time_limit: Duration) -> Result<u64, String> {
+        let mut healing = Healing::default();
+        self.await_that(time_limit, |world| {
+            let topology = healing.tend(world);
+            topology.groups.iter().try_for_each(|group| topology.demand_replicas(group, world.spec.replicas))
+        })?;
+        Ok(healing.overrulings)
     }
 
     /// Stops right after the turn that makes `is_done` true. Returns whether one did in time.

@@ -142,6 +142,22 @@ impl Topology {
         members.chain(predecessors).chain(witnesses.map(|(peer, _)| peer.id)).filter(is_destroyed).collect()
     }
 
+    /// Whether witnesses object to the group's members, and are right, and no later disk will ever return. They are right
+    /// only if a majority of the seats name runs that no disk remembers. Any other objection the ring must get over alone.
+    pub(crate) fn is_objected_to_for_good(&self, group: &Group, world: &World) -> bool {
+        let has_objection = |node| {
+            let seat = self.seat(group, node).filter(|seat| seat.epoch == group.epoch);
+            seat.is_some_and(|seat| seat.witnesses == Some(WitnessVerdict::Objection))
+        };
+        let has_twin = world.twins().iter().any(|pair| pair.parted_at.is_none() && group.names(pair.node));
+        let complainant =
+            world.running().into_iter().find(|&id| world.node_on(id).is_some_and(has_objection));
+        let seated =
+            complainant.and_then(|id| world.node(id)).map(|node| node.seated_runs(&group.range.start));
+        let forgotten = seated.into_iter().flatten().filter(|&run| world.is_forgotten(run));
+        !has_twin && 2 * forgotten.count() > group.members.len()
+    }
+
     /// Every node must point first at the next one by position; spares come first, by id.
     pub(crate) fn demand_one_ring(&self) -> Result<(), String> {
         let mut ring: Vec<_> = self.reports.values().collect();

@@ -24,6 +24,17 @@ impl Node {
         versions::newest(&self.cx.io, key).map(|version| version.at)
     }
 
+    pub fn incarnation(&self) -> u64 {
+        self.cx.io.me.incarnation.0
+    }
+
+    /// The incarnations that are seated in the view in which this node has a seat for `key`.
+    pub fn seated_runs(&self, key: &Key) -> Vec<u64> {
+        let seat = self.server.replicas.seat_at(&self.cx.io, key);
+        let members = seat.into_iter().flat_map(|(seat, _)| &seat.view.members);
+        members.filter(|member| !member.is_lost()).map(|member| member.incarnation.0).collect()
+    }
+
     pub fn anchors_of_open_txn_records(&self) -> Vec<Key> {
         self.server.manager.open_txn_records().map(|(_, txn_record)| txn_record.anchor.clone()).collect()
     }

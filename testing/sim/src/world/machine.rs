@@ -196,7 +196,9 @@ impl World {
         }
         self.acting = None;
         let is_blank = node.ring_id().is_none();
-        self.note_node(id, node.report().peer.id);
+        let node_id = node.report().peer.id;
+        self.note_node(id, node_id);
+        self.runs.note_start(node_id, node.incarnation());
 
         let machine = &mut self.machines[id.0];
         machine.starts += 1;
@@ -288,6 +290,7 @@ impl World {
 
     /// Leaves the machine down, with an earlier copy of its own disk.
     pub fn roll_back(&mut self, id: MachineId, copy: Image) {
+        self.forget_runs_on(id);
         self.crash(id);
         self.machines[id.0].disk = Some(Disk::holding(copy));
         self.note(format_args!("{id:?} has its disk rolled back"));
@@ -418,6 +421,7 @@ impl World {
     }
 
     fn swap_disk(&mut self, id: MachineId, disk: Option<Disk>) {
+        self.forget_runs_on(id);
         if !self.part_from_twin(id) {
             self.destroyed.extend(self.last_report(id).map(|report| (report.peer.id, self.now)));
         }

@@ -17,6 +17,7 @@ mod network;
 mod process;
 mod processor;
 mod ring_time;
+mod runs;
 mod schedule;
 mod tcp;
 mod trace;
@@ -52,6 +53,7 @@ use process::Input;
 pub use process::Turn;
 pub use processor::Processor;
 use ring_time::RingTime;
+use runs::Runs;
 pub(crate) use schedule::Schedule;
 pub use trace::Trace;
 use twins::Twins;
@@ -145,6 +147,7 @@ pub struct World {
     watchers: Watchers,
     destroyed: BTreeMap<NodeId, Duration>,
     twins: Vec<Twins>,
+    runs: Runs,
     /// Of the processes that have ended.
     past_events: Events,
     /// Set while a node's own code runs, so that a panic can be attributed to it.
@@ -186,6 +189,7 @@ impl World {
             invariants: Some(Invariants::default()),
             ring_time: None,
             twins: Vec::new(),
+            runs: Runs::default(),
             packets_sent: 0,
             bytes_sent: 0,
             digest: DefaultHasher::new(),

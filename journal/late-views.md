@@ -1,0 +1,26 @@
+# A view that is chosen late seats a run that is gone
+
+**How it showed.** After the [witnesses](revived-views.md) were added, 2 of 2,560 seeds ended with a range that refused for ever, and
+reported that witnesses object.
+
+- In seed 1488, a twin proposed a view that seated it, and was destroyed. Eight seconds later another proposer had to finish that proposal.
+  By then a second of the three members had a twin, and the third was rebooted before the first had got its seat back.
+- In seed 1846, a spare was proposed for a seat, and left. Eight seconds after that the proposal was finished. By then one of the five
+  members had been destroyed and one rolled back, and a third was rebooted before the repair.
+
+**The cause.** Paxos obliges a proposer to finish whatever may have been chosen, however old it is. The simulator's budget of faults
+counts only the views that it can see, so it had written the twin and the spare off. In the late view, a majority of the seats named runs that no disk
+remembered. Those runs could have chosen a next view among themselves, for all that the others can tell, so the refusal is right. Before
+there were witnesses such a roll call went on, and that is how former views were revived.
+
+The ring said what was wrong, and [the operator's guide](../docs/operating.md#members-wait-for-witnesses-or-witnesses-object) says what to do if no later
+disk will return. But the simulated operator never overruled a witness.
+
+**The fix** is in the simulator, and changes no fault and no limit. It now keeps its own account of the runs whose disks were destroyed or rolled
+back. Its operator overrules an objection only if a majority of the seats name such runs, and no member still has a twin. Any other objection
+that lasts still fails the seed, and so does any write that is lost. Both seeds then pass, on the commit on which they were found.
+
+**Tests.** `holes/late_views.rs` has both schedules. Each demands the refusal, its reason, and every write after the operator's word.
+A third story shows that the operator overrules nobody while a later disk may return.
+
+**The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

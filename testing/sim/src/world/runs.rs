@@ -1,0 +1,34 @@
+//! The runs whose last state no disk is sure to have. The simulator keeps this account itself, and asks no node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torc_protocol::identity::NodeId;
+
+use super::{MachineId, World};
+
+#[derive(Default)]
+pub(super) struct Runs {
+    /// The incarnations of each node, on whichever copy of its disk.
+    started: BTreeMap<NodeId, Vec<u64>>,
+    forgotten: BTreeSet<u64>,
+}
+
+impl Runs {
+    pub fn note_start(&mut self, node: NodeId, run: u64) {
+        self.started.entry(node).or_default().push(run);
+    }
+}
+
+impl World {
+    /// The machine's disk is about to be rolled back or to go. Only a twin that is running keeps its run.
+    pub(super) fn forget_runs_on(&mut self, id: MachineId) {
+        let spared = self.twin_of(id).and_then(|twin| self.node(twin)).map(|twin| twin.incarnation());
+        let runs = self.node_on(id).and_then(|node| self.runs.started.get(&node)).into_iter().flatten();
+        self.runs.forgotten.extend(runs.filter(|&&run| Some(run) != spared));
+    }
+
+    /// Whether the node's disk, or a copy of it, has been destroyed or rolled back since that run ended.
+    pub(crate) fn is_forgotten(&self, run: u64) -> bool {
+        self.runs.forgotten.contains(&run)
+    }
+}

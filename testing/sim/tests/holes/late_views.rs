@@ -1,0 +1,119 @@
+//! A proposal is chosen long after it was made, and seats a run whose disk has gone meanwhile (`journal/late-views.md`).
+
+use torc_protocol::config::Tuning;
+use torc_protocol::report::WitnessVerdict;
+use torc_protocol::{ReplyKind, RequestKind};
+use torc_sim::script::*;
+use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
+
+use super::revived::{keys, write_key};
+
+fn ring_of(nodes: usize, replicas: u8) -> (Scenario, Vec<MachineId>) {
+    let mut ring = Scenario::calm(1, Layout::even(nodes, replicas), Tuning::default());
+    write_key(&mut ring, MachineId(0), "first");
+    let members = ring.settle().group_of("first").machines();
+    (ring, members)
+}
+
+fn epoch(ring: &Scenario) -> u64 {
+    Topology::of(ring).group_of("first").epoch
+}
+
+/// Members accept proposals, but no proposer hears of it.
+fn is_acceptance(envelope: &Envelope) -> bool {
+    envelope.carries(ReplyKind::AcceptedView)
+}
+
+fn changes_a_view(envelope: &Envelope) -> bool {
+    carries_any(envelope, &[RequestKind::PromiseView, RequestKind::AcceptView])
+}
+
+/// The ring must refuse and say why, and lose nothing when its operator does what it is told.
+fn demand_refusal_and_recovery(mut ring: Scenario, via: MachineId) {
+    assert_eq!(keys(&mut ring, via), None);
+    let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
+    assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
+    assert_eq!(ring.tend(12 * PROMISE), Ok(1));
+    assert_eq!(keys(&mut ring, via).expect("it serves"), ["first", "second"]);
+    ring.judge().unwrap();
+}
+
+/// The schedule of seed 1488, when it was found.
+#[test]
+fn a_late_view_seats_a_twin_that_is_gone() {
+    let (mut ring, members) = ring_of(3, 3);
+    let [first, honest, second] = members[..] else { panic!("there are three members") };
+    let before = epoch(&ring);
+    lose(&mut ring, is_acceptance);
+    ring.pause(first);
+    let copy = ring.copy_disk(first).expect("it has a disk");
+    let twin = ring.start_copy_in_place(first, copy);
+    ring.run_for(3 * SECOND);
+    ring.destroy(twin);
+    lose(&mut ring, changes_a_view);
+    ring.resume(first);
+    ring.run_for(PROMISE);
+    let old_copy = ring.copy_disk(second).expect("it has a disk");
+    write_key(&mut ring, honest, "second");
+    assert_eq!(epoch(&ring), before);
+
+    // A spare is offered the seat of a member that wants to leave, so somebody has to finish the twin's proposal.
+    heal(&mut ring);
+    ring.add_machine();
+    ring.leave(second);
+    assert!(ring.step_until(PROMISE, |ring| epoch(ring) > before));
+    lose(&mut ring, changes_a_view);
+    ring.run_for(SECOND);
+    ring.roll_back(second, old_copy);
+    ring.crash(honest);
+    heal(&mut ring);
+    members.iter().for_each(|&member| ring.start(member));
+    demand_refusal_and_recovery(ring, honest);
+}
+
+/// The schedule of seed 1846, when it was found.
+#[test]
+fn a_late_view_seats_a_spare_that_is_gone() {
+    let (mut ring, members) = ring_of(6, 5);
+    let [evicted, destroyed, rolled_back, rebooted, honest] = members[..] else { panic!("there are five") };
+    let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
+    let lost = [spare, destroyed].map(|node| ring.report(node).expect("it runs").peer.id);
+    let before = epoch(&ring);
+    lose(&mut ring, is_acceptance);
+    ring.pause(evicted);
+    ring.run_for(PROMISE);
+    ring.destroy(spare);
+    lose(&mut ring, changes_a_view);
+    ring.resume(evicted);
+    let old_copy = ring.copy_disk(rolled_back).expect("it has a disk");
+    (0..3).for_each(|_| _ = ring.add_machine());
+    write_key(&mut ring, honest, "second");
+    ring.run_for(2 * PROMISE);
+    assert_eq!(epoch(&ring), before);
+
+    ring.destroy(destroyed);
+    ring.roll_back(rolled_back, old_copy);
+    ring.start(rolled_back);
+    heal(&mut ring);
+    assert!(ring.step_until(PROMISE, |ring| epoch(ring) > before));
+    assert!(Topology::of(&ring).group_of("first").machines().contains(&spare));
+    ring.crash(rebooted);
+    ring.start(rebooted);
+    ring.run_for(SECOND);
+    ring.declare_lost(lost.to_vec());
+    demand_refusal_and_recovery(ring, honest);
+}
+
+/// The later disks still exist here, on machines that cannot be reached.
+#[test]
+fn the_operator_overrules_nobody_while_a_later_disk_may_return() {
+    let (mut ring, members) = ring_of(6, 3);
+    let copies = Vec::from_iter(members.iter().map(|&member| ring.copy_disk(member).expect("it has a disk")));
+    write_key(&mut ring, members[0], "second");
+    ring.run_for(2 * PROMISE);
+    members.iter().for_each(|&member| ring.pause(member));
+    members.iter().zip(copies).for_each(|(&member, copy)| _ = ring.start_copy_in_place(member, copy));
+    assert!(ring.tend(3 * PROMISE).is_err());
+    let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
+    assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
+}

@@ -39,6 +39,17 @@ pub struct Place {
 }
 
 impl Place {
+    fn of(key: &Key, answer: Answer) -> Self {
+        let Ok([Effect::Read(keys), Effect::Read(attachment)]) = <[_; 2]>::try_from(answer.outcome.effects)
+        else {
+            unreachable!("two reads give two pages")
+        };
+        let own = keys.entries.iter().find(|entry| entry.key == key).map(copy);
+        let is_ahead = |entry: &&Entry| own.as_ref().is_some_and(|own| entry.created < own.created);
+        let ahead = keys.entries.iter().filter(is_ahead).max_by_key(|entry| entry.created).map(copy);
+        Self { revision: answer.timestamp, own, attachment: attachment.entries.last().map(copy), ahead }
+    }
+
     /// `None` if the key is absent or pinned.
     pub fn claims(&self) -> Option<Claims> {
         Claims::of(self.own.as_ref()?, self.attachment.as_ref()?)
@@ -61,7 +72,7 @@ impl<B: Backend> Waiter<'_, B> {
             if answer.outcome.conditions_held {
                 return Ok(place.own.map_or(answer.timestamp, |own| own.created));
             }
-            place = self.place_in(answer);
+            place = Place::of(&self.key, answer);
         }
     }
 
@@ -116,7 +127,7 @@ impl<B: Backend> Waiter<'_, B> {
         loop {
             match self.execute(Transaction { then: self.reads(keys.clone()), ..Transaction::default() }).await
             {
-                Ok(answer) => return Ok(self.place_in(answer)),
+                Ok(answer) => return Ok(Place::of(&self.key, answer)),
                 Err(refusal) => pause_after(refusal).await?,
             }
         }
@@ -153,21 +164,14 @@ impl<B: Backend> Waiter<'_, B> {
         vec![Operation::Read(keys), Operation::Read(Read::of(KeyRange::single(&self.attachment())))]
     }
 
-    fn place_in(&self, answer: Answer) -> Place {
-        let Ok([Effect::Read(keys), Effect::Read(mut attachment)]) =
-            <[_; 2]>::try_from(answer.outcome.effects)
-        else {
-            unreachable!("two reads give two pages")
-        };
-        let own = keys.entries.iter().find(|entry| entry.key == self.key).cloned();
-        let is_ahead = |entry: &Entry| own.as_ref().is_some_and(|own| entry.created < own.created);
-        let ahead = keys.entries.into_iter().filter(is_ahead).max_by_key(|entry| entry.created);
-        Place { revision: answer.timestamp, own, attachment: attachment.entries.pop(), ahead }
-    }
-
     async fn execute(&self, transaction: Transaction) -> Result<Answer, Refusal> {
         OnRuntime(self.backend).execute(transaction, TIMEOUT).await
     }
+}
+
+/// An entry is a small part of a large page, which every waiter would otherwise keep for as long as it waits.
+fn copy(entry: &Entry) -> Entry {
+    Entry { key: Key::copy_from_slice(&entry.key), value: Value::copy_from_slice(&entry.value), ..*entry }
 }
 
 /// Passes on a refusal that would only come again.
@@ -178,4 +182,31 @@ async fn pause_after(refusal: Refusal) -> Result<(), Refusal> {
     }
     tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use torc_protocol::api::{Outcome, Page};
+
+    use super::*;
+
+    const KEY_BYTES: usize = 100;
+
+    #[test]
+    fn a_waiter_does_not_keep_the_page_that_showed_its_place() {
+        let keys = [1, 2].map(|lease| format!("{lease:KEY_BYTES$}"));
+        let page = Bytes::from(keys.concat());
+        let entry = |number: usize| {
+            let (key, created) =
+                (page.slice(KEY_BYTES * number..KEY_BYTES * (number + 1)).into(), Timestamp(number as u64));
+            Entry { key, value: Value::new(), created, modified: created, generation: 1, lease: LeaseId(1) }
+        };
+        let read = |entries| Effect::Read(Page { entries, ..Page::default() });
+        let effects = vec![read(vec![entry(0), entry(1)]), read(vec![entry(1)])];
+        let answer = Answer { timestamp: Timestamp(2), outcome: Outcome { conditions_held: true, effects } };
+        let place = Place::of(&keys[1].clone().into(), answer);
+        assert!(page.is_unique(), "the page is still in use");
+        assert_eq!(place.ahead.unwrap().key, Key::from(keys[0].clone()));
+    }
 }

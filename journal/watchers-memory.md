@@ -15,3 +15,6 @@ watches are bounded too. The watchers' node now peaks at 359 MiB, and the replic
 
 **The cost.** A query for changes has one more field. Where more than eight different ranges at one node have large changes, or are watched with `prev_kv`, their
 events come later than before.
+
+**A new hang.** That fix let a few unread answers keep every watch with a batch above 16 KiB waiting until their connections timed out, by when the history was gone. Now, if no watch
+has found room for ten seconds, the connection that holds the most is closed. The test is `a_hoarder_is_closed_when_it_keeps_all_watchers_waiting` in `crates/etcd-api/src/memory.rs`.

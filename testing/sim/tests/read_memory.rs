@@ -182,3 +182,35 @@ fn a_watcher_of_the_far_future_is_served_when_that_has_come() {
     ring.demand_watchers_at((now + 3 * PROMISE).0.cast_signed()).unwrap();
     ring.judge().unwrap();
 }
+
+#[test]
+fn a_crowd_of_watchers_gets_a_transaction_of_many_keys_in_several_turns() {
+    let mut ring = ring(Tuning::default());
+    let (keys, watchers) = (500, 1500);
+    let before = revision_of_a_write(&mut ring, "a", "start".into());
+    write(&mut ring, VIA, |attempt| Request::of((0..keys).map(|n| put(&key(n), format!("{n} {attempt}")))));
+    let written = revision_of_a_write(&mut ring, "a", "end".into());
+    ring.run_for(SECOND);
+    let mut positions = vec![before; watchers];
+    let mut most_at_once = 0;
+    for _ in 0..10 {
+        let mut open = BTreeMap::new();
+        for (watcher, &after) in positions.iter().enumerate().filter(|&(_, &after)| after < written) {
+            let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+            let follow = Follow { topic, position: FollowFrom::PromptlyAfter(after) };
+            open.insert(ring.follow_unrecorded(VIA, follow, SECOND), watcher);
+        }
+        let pause_ends = ring.now() + SECOND / 2;
+        while ring.step(pause_ends).is_some() {
+            let mut served = 0;
+            while let Some((call, until)) = ring.next_progress() {
+                let Some(watcher) = open.remove(&call) else { continue };
+                positions[watcher] = until;
+                served += usize::from(until >= written);
+            }
+            most_at_once = most_at_once.max(served);
+        }
+    }
+    assert!(positions.iter().all(|&position| position >= written), "not all watchers were served");
+    assert!(most_at_once < watchers / 2, "{most_at_once} watchers were served in one turn");
+}

@@ -81,7 +81,7 @@ pub enum FollowError {
     Collected { oldest: Timestamp },
     #[error("the values that one transaction replaced are too large to hold at once")]
     TooLarge,
-    #[error("the node is following too many ranges")]
+    #[error("the node has too many followers just now")]
     Overloaded,
     /// Nothing is lost. The follower may ask again, here or at another node.
     #[error("the ring could not tell in time what has changed")]

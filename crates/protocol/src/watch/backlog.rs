@@ -49,6 +49,11 @@ impl Backlog {
         self.batches.push_back(Kept { batch, bytes, since: now });
     }
 
+    pub fn has_more_than(&self, count: usize, after: Timestamp) -> bool {
+        let later = self.batches.range(self.batches.partition_point(|kept| kept.batch.until <= after)..);
+        later.flat_map(|kept| kept.batch.above(after)).nth(count).is_some()
+    }
+
     /// The next changes after `after`, which is not below the start.
     pub fn next_after(&self, after: Timestamp) -> Option<Arc<ChangeBatch>> {
         let mut later = self.batches.range(self.batches.partition_point(|kept| kept.batch.until <= after)..);
@@ -71,11 +76,12 @@ impl Backlog {
         Some(Arc::new(joined))
     }
 
-    /// Drops what is old, and whatever there is no room for.
+    /// Drops what is old, and whatever there is no room for. One batch may exceed a feed's share, since a crowd of
+    /// followers comes for it a few at a time, and it would be read again for each few.
     pub fn trim(&mut self, shared: &mut SharedByFeeds, now: Instant) {
         while let Some(oldest) = self.batches.front()
             && (now - oldest.since > KEPT_FOR
-                || self.bytes > MAX_BYTES
+                || self.bytes - oldest.bytes > MAX_BYTES
                 || shared.backlog_bytes > MAX_BYTES_OF_ALL_FEEDS)
         {
             self.bytes -= oldest.bytes;

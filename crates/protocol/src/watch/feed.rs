@@ -30,6 +30,8 @@ const BUSY_BATCHES: u32 = 4;
 const BUSY_GAP: Duration = Duration::from_secs(1);
 /// A larger batch, in replies' worth, is not passed to other nodes.
 const MAX_CHUNKS_TO_CHILD: usize = 32;
+/// So many changes are handed out however busy the turn is.
+const FEW_CHANGES: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Follower {
@@ -120,9 +122,8 @@ impl Feed {
             }
         };
         self.last_wanted = io.now;
-        match self.backlog.next_after(after) {
-            Some(batch) => answer(io, shared, follower, Ok(batch)),
-            None => self.waiters.push(Waiter { follower, after, deadline }),
+        if !serve(io, shared, &self.backlog, follower, after) {
+            self.waiters.push(Waiter { follower, after, deadline });
         }
     }
 
@@ -206,11 +207,8 @@ impl Feed {
             self.join_tree_if_busy(cx, &batch);
         }
         self.backlog.push(shared, cx.io.now, batch);
-        self.waiters.retain(|waiter| {
-            let Some(batch) = self.backlog.next_after(waiter.after) else { return true };
-            answer(&mut cx.io, shared, waiter.follower, Ok(batch));
-            false
-        });
+        self.waiters
+            .retain(|waiter| !serve(&mut cx.io, shared, &self.backlog, waiter.follower, waiter.after));
         self.backlog.trim(shared, cx.io.now);
     }
 
@@ -256,6 +254,25 @@ impl Feed {
 
 fn fits_a_reply(io: &Io, batch: &ChangeBatch) -> bool {
     batch.weight() <= io.tuning.chunk_bytes * MAX_CHUNKS_TO_CHILD
+}
+
+/// Answers the follower, unless the backlog has nothing for it yet.
+fn serve(
+    io: &mut Io,
+    shared: &mut SharedByFeeds,
+    backlog: &Backlog,
+    follower: Follower,
+    after: Timestamp,
+) -> bool {
+    let is_client = matches!(follower, Follower::Client { .. });
+    let result = if is_client && shared.has_answered_enough() && backlog.has_more_than(FEW_CHANGES, after) {
+        Err(FollowError::Overloaded)
+    } else {
+        let Some(batch) = backlog.next_after(after) else { return false };
+        Ok(batch)
+    };
+    answer(io, shared, follower, result);
+    true
 }
 
 fn answer(

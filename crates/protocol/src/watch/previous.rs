@@ -36,7 +36,8 @@ impl PreviousEntries {
     }
 
     pub fn bytes_held(&self) -> usize {
-        self.bytes + self.reading.as_ref().map_or(0, Reading::bytes_held)
+        let entries = 2 * self.entries.len() * size_of::<(Key, Entry)>();
+        self.bytes + entries + self.reading.as_ref().map_or(0, Reading::bytes_held)
     }
 
     /// Whether the batch has any change that replaced something.

@@ -18,12 +18,15 @@ use crate::wire::TaskId;
 /// A feed whose segment does not answer must not keep the others waiting.
 const SLOT_LASTS: Duration = Duration::from_secs(1);
 const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(30);
+const CHANGES_PER_TURN: usize = 300_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct SharedByFeeds {
-    pub answers: Vec<Output>,
+    answers: Vec<Output>,
     /// The size of all the backlogs.
     pub(super) backlog_bytes: usize,
+    /// How many changes the answers have between them.
+    answered_changes: usize,
     /// How many new followers are finding out where to begin.
     pub beginning: usize,
     /// The feeds that have a slot, and since when.
@@ -36,7 +39,19 @@ pub(crate) struct SharedByFeeds {
 
 impl SharedByFeeds {
     pub fn answer(&mut self, request: RequestId, result: Result<Arc<ChangeBatch>, FollowError>) {
+        self.answered_changes += result.as_ref().map_or(0, |batch| batch.changes.len());
         self.answers.push(Output::Changes { request, result });
+    }
+
+    pub fn take_answers(&mut self, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.answers);
+        self.answered_changes = 0;
+    }
+
+    /// Whether this turn has handed out enough. Each follower goes through its changes on the node's thread, and some
+    /// get a copy of their own.
+    pub(super) fn has_answered_enough(&self) -> bool {
+        self.answered_changes >= CHANGES_PER_TURN
     }
 
     /// The feed that has to be run, since it may get a slot now.

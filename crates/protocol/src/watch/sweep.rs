@@ -26,6 +26,8 @@ const NARROW_WAVE: usize = 4;
 const LONGEST_SWEEP: Duration = Duration::from_secs(2);
 /// What a call takes without its replies.
 const CALL_BYTES: usize = 1 << 10;
+/// What a row takes in a half-full tree without its key and value. For a deletion, that is nearly all.
+const ROW_BYTES: usize = 2 * size_of::<((Timestamp, Key), Row)>();
 
 /// The most that a feed reads in one sweep if it has no slot.
 pub(super) fn frugal_bytes(io: &Io) -> usize {
@@ -106,7 +108,7 @@ impl Sweep {
     }
 
     pub fn bytes_held(&self) -> usize {
-        self.bytes + self.bytes_in_wave() + self.wave.len() * CALL_BYTES
+        self.bytes + self.rows.len() * ROW_BYTES + self.bytes_in_wave() + self.wave.len() * CALL_BYTES
     }
 
     fn bytes_in_wave(&self) -> usize {
@@ -292,5 +294,27 @@ impl Sweep {
         let changes = rows.map(|row| KeyChange { entry: row.into_entry(), previous: None }).collect();
         let batch = ChangeBatch { after: self.after, until: self.until, changes };
         Swept { batch, limit: self.limit, calls: self.calls, bytes: self.bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Value;
+    use crate::wire::Version;
+
+    #[test]
+    fn small_rows_count_for_the_memory_that_they_take() {
+        let (at, rows) = (Timestamp(1), 1000);
+        let mut sweep =
+            Sweep::new(Instant::default(), KeyRange::new("k", "l"), Timestamp::ZERO, at, false, false);
+        for number in 0..rows {
+            sweep.add(Row {
+                key: format!("k{number}").into(),
+                version: Version::tombstone(at),
+                value: Value::new(),
+            });
+        }
+        assert!(sweep.bytes_held() > rows * size_of::<Row>(), "only {} bytes count", sweep.bytes_held());
     }
 }

@@ -57,7 +57,7 @@ pub(super) fn check_replicas(
         let pieces = seen.iter().filter(|piece| piece.range.overlaps(&replica.range));
         let before: Vec<State> = pieces.map(|piece| piece.state).collect();
         check_order(io.me.peer.id, server, replica, &now)
-            .and_then(|()| check_nothing_fell(&before, &now))
+            .and_then(|()| check_nothing_fell(&before, &now, least_resolved_ts(io, seen, &replica.range)))
             .map_err(|broken| format!("in {:?}, {:?}: {broken}", replica.range, now.epoch))?;
         report(io, replica, seen, &now);
     }
@@ -97,7 +97,21 @@ fn check_order(me: NodeId, server: &Server, replica: &Replica, state: &State) ->
     Ok(())
 }
 
-fn check_nothing_fell(before: &[State], now: &State) -> Result<(), String> {
+/// A merged segment is only as far as the slower of its halves. So are its parts, if it has been split again since the last
+/// check, as when a node wakes from a pause.
+fn least_resolved_ts(io: &Io, seen: &[SeenReplica], range: &KeyRange) -> Timestamp {
+    let mut sources = range.clone();
+    for (adopted, epoch) in io.facts.adopted_views() {
+        let mut pieces = seen.iter().filter(|piece| piece.range.overlaps(adopted));
+        if adopted.overlaps(&sources) && pieces.all(|piece| piece.state.epoch < epoch) {
+            sources = sources.hull(adopted);
+        }
+    }
+    let pieces = seen.iter().filter(|piece| piece.range.overlaps(&sources));
+    pieces.map(|piece| piece.state.watermarks.resolved_ts).min().unwrap_or_default()
+}
+
+fn check_nothing_fell(before: &[State], now: &State, resolved_ts: Timestamp) -> Result<(), String> {
     for piece in before {
         require!(now.epoch >= piece.epoch, "it went back from {:?}", piece.epoch);
         if now.epoch == piece.epoch {
@@ -118,8 +132,6 @@ fn check_nothing_fell(before: &[State], now: &State) -> Result<(), String> {
             require!(now >= before, "`{name}` fell from {before:?} to {now:?}");
         }
     }
-    // A merged segment is only as far as the slower of its halves.
-    let resolved_ts = before.iter().map(|piece| piece.watermarks.resolved_ts).min().unwrap_or_default();
     require!(
         now.watermarks.resolved_ts >= resolved_ts,
         "`resolved_ts` fell from {resolved_ts:?} to {:?}",

@@ -145,6 +145,14 @@ impl Facts {
         }
     }
 
+    /// The range and the epoch of each view that has been adopted since the last check, the latest first.
+    pub fn adopted_views(&self) -> impl Iterator<Item = (&KeyRange, Epoch)> {
+        self.0.iter().flatten().rev().filter_map(|fact| match fact {
+            Fact::AdoptedView { range, epoch, .. } => Some((range, Epoch(*epoch))),
+            _ => None,
+        })
+    }
+
     pub fn switch_on(&mut self) {
         self.0.get_or_insert_default();
     }

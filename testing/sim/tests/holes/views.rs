@@ -227,3 +227,25 @@ fn members_that_miss_a_merge_and_the_next_split_still_count_in_a_roll_call() {
         ring.judge().unwrap();
     }
 }
+
+/// The schedule of seed 2191, when it was found. The invariants are checked once in a turn, so they never see the merged
+/// segment, which is only as far as the slower of its halves.
+#[test]
+fn a_member_adopts_a_merge_and_the_next_split_in_one_turn() {
+    for seed in 0..6 {
+        let mut ring = Scenario::calm(seed, Layout::even(3, 3), small_and_forgetful());
+        write(&mut ring, MachineId(0), filler);
+        let members = ring.settle().groups[0].machines();
+        let (steward, sleeper) = (members[0], members[2]);
+        write(&mut ring, steward, |_| Request::of([Step::Delete(Span::new("m02", "m30"))]));
+        run_until(&mut ring, Event::SegmentsMerged);
+        ring.pause(sleeper);
+        write(&mut ring, steward, |attempt| filler(100 + attempt));
+        run_until(&mut ring, Event::SegmentSplit);
+        ring.run_for(SECOND);
+        ring.resume(sleeper);
+        ring.settle();
+        assert_eq!(read(&mut ring, sleeper, Span::new("m", "n")).len(), 32);
+        ring.judge().unwrap();
+    }
+}

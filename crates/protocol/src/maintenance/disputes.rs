@@ -12,8 +12,8 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::Transition;
-use crate::types::{DisputeReport, Ruling, Sender};
-use crate::wire::{Epoch, Message, View};
+use crate::types::{DisputeReport, NodeId, Ruling, Sender};
+use crate::wire::{Epoch, Message, View, ViewRef};
 
 impl Maintenance {
     /// Notes `view` for each copy here that is its rival. Returns whether any of them keeps this node from adopting it.
@@ -24,7 +24,9 @@ impl Maintenance {
             if replica.view.contradicts(view) {
                 io.facts.met_rival(&replica.view, view);
             }
-            let resists = replica.resists(view, io.me);
+            let reconciler = self.reconcilers.get(&replica.range.start);
+            let has_ended = reconciler.is_some_and(|reconciler| reconciler.rivals.has_ended(&replica.view));
+            let resists = replica.resists(io, view, has_ended);
             is_resisted |= resists && replica.view.epoch < view.epoch;
             let is_later = replica.view.epoch > view.epoch;
             if (resists || is_later && replica.view.is_rival_of(view))
@@ -51,7 +53,13 @@ impl Maintenance {
             if replica.view.overrules(from.peer.id, view) {
                 // The claimant has only not heard of that yet.
                 io.send(from.peer, Message::Views(vec![replica.view.clone()]));
-            } else if reconciler.rivals.note_claim(view, from.peer, is_complete) >= view.majority()
+                continue;
+            }
+            // Most such views are this line's own, so one counts only if somebody stands by it.
+            if replica.view.has_lost_track_of(view) {
+                reconciler.rivals.meet(io.now, view);
+            }
+            if reconciler.rivals.note_claim(view, from.peer, is_complete) >= view.majority()
                 && replica.halted_by.is_none()
                 && replica.view.arc_of(io.me.peer.id).is_some()
             {
@@ -62,6 +70,14 @@ impl Maintenance {
             }
         }
         outweighed.iter().for_each(|key| replicas.halt(io, key, view));
+    }
+
+    pub fn on_moved_on(&mut self, replicas: &Replicas, from: NodeId, segment: &ViewRef) {
+        if replicas.get(&segment.key).is_some_and(|replica| replica.segment() == *segment)
+            && let Some(reconciler) = self.reconcilers.get_mut(&segment.key)
+        {
+            reconciler.rivals.note_moved_on(from);
+        }
     }
 
     /// Runs at every tick.

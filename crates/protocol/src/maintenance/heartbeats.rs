@@ -101,6 +101,12 @@ impl Maintenance {
         }
         let Some(replica) = server.replicas.get(&key) else { return };
         if epoch > heartbeat.segment.epoch {
+            if replica.view.ancestry.has_forgotten() {
+                io.send(from.peer, Message::MovedOn(heartbeat.segment));
+            }
+            return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
+        }
+        if replica.view.ancestry.line != heartbeat.segment.line {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
         }
         if !replica.is_intact() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::io::Io;
 use crate::replica::Replica;
-use crate::types::{DisputeReport, Instant, Peer};
+use crate::types::{DisputeReport, Instant, NodeId, Peer};
 use crate::wire::View;
 
 /// In probe intervals: how long a rival is remembered that nobody mentions any more.
@@ -31,21 +31,34 @@ impl Rival {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Rivals(Vec<Rival>);
+pub(super) struct Rivals {
+    met: Vec<Rival>,
+    /// The nodes that have said that they hold a later view than this replica's.
+    moved_on: BTreeSet<NodeId>,
+}
 
 impl Rivals {
+    pub fn note_moved_on(&mut self, node: NodeId) {
+        self.moved_on.insert(node);
+    }
+
+    /// Whether a majority has left `own`. That is then no group any more, whatever line the later views are of.
+    pub fn has_ended(&self, own: &View) -> bool {
+        own.peers().filter(|peer| self.moved_on.contains(&peer.id)).count() >= own.majority()
+    }
+
     pub fn meet(&mut self, now: Instant, view: &Arc<View>) {
-        if let Some(known) = self.0.iter_mut().find(|known| known.view == *view) {
+        if let Some(known) = self.met.iter_mut().find(|known| known.view == *view) {
             (known.met_at, known.is_owed_claim) = (now, true);
             return;
         }
-        self.0.retain(|known| {
+        self.met.retain(|known| {
             known.view.epoch >= view.epoch
                 || !view.range.covers(&known.view.range)
                 || known.view.is_rival_of(view)
         });
-        if self.0.len() < MOST_RIVALS {
-            self.0.push(Rival {
+        if self.met.len() < MOST_RIVALS {
+            self.met.push(Rival {
                 view: view.clone(),
                 met_at: now,
                 is_owed_claim: true,
@@ -56,7 +69,7 @@ impl Rivals {
 
     /// Returns how many members of `view` have claimed it with whole copies.
     pub fn note_claim(&mut self, view: &View, from: Peer, is_complete: bool) -> usize {
-        let Some(rival) = self.0.iter_mut().find(|known| *known.view == *view) else { return 0 };
+        let Some(rival) = self.met.iter_mut().find(|known| *known.view == *view) else { return 0 };
         rival.claimants.insert(from, is_complete);
         let has_claimed =
             |member: &Peer| rival.claimants.iter().any(|(from, &whole)| whole && from.id == member.id);
@@ -66,9 +79,9 @@ impl Rivals {
     /// The nodes that are to get a claim now.
     pub fn take_due(&mut self, io: &Io, replica: &Replica) -> BTreeSet<Peer> {
         let lifetime = io.tuning.probe_interval * LIFETIME;
-        self.0.retain(|rival| io.now - rival.met_at < lifetime || rival.view.epoch >= replica.view.epoch);
+        self.met.retain(|rival| io.now - rival.met_at < lifetime || rival.view.epoch >= replica.view.epoch);
         let mut due = BTreeSet::from_iter(replica.halted_by.iter().flat_map(|rival| rival.peers()));
-        for rival in &mut self.0 {
+        for rival in &mut self.met {
             if std::mem::take(&mut rival.is_owed_claim) || rival.needs_person(&replica.view) {
                 due.extend(rival.view.peers().chain(rival.claimants.keys().copied()));
             }
@@ -78,7 +91,7 @@ impl Rivals {
     }
 
     pub fn report(&self, replica: &Replica) -> Option<DisputeReport> {
-        let open = || self.0.iter().filter(|rival| rival.needs_person(&replica.view));
+        let open = || self.met.iter().filter(|rival| rival.needs_person(&replica.view));
         let views = || open().map(|rival| &rival.view).chain(&replica.halted_by);
         let mut rivals = BTreeSet::from_iter(open().flat_map(|rival| rival.claimants.keys().copied()));
         for view in views() {

@@ -49,7 +49,7 @@ impl Node {
     pub(super) fn on_about_to_recover(&mut self, from: Peer, theirs: &[ViewRef]) {
         let io = &mut self.cx.io;
         let mut later = Vec::new();
-        for ViewRef { key, epoch } in theirs {
+        for ViewRef { key, epoch, .. } in theirs {
             let seat = self.server.replicas.seat_at(io, key).filter(|(seat, _)| seat.view.epoch > *epoch);
             later.extend(seat.map(|(seat, _)| seat.view.clone()));
         }

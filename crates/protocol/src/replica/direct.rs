@@ -53,7 +53,8 @@ impl DirectVotes {
             prepared: prepared.clone(),
         };
         let caller = Caller { peer: coordinator, call: voting.call };
-        let segment = ViewRef { key: prepare.anchor.clone(), epoch: voting.managers_epoch };
+        let segment =
+            ViewRef { key: prepare.anchor.clone(), epoch: voting.managers_epoch, line: voting.managers_line };
         for &manager in &voting.managers {
             let request = Request::Vote(Box::new(vote.clone()));
             io.send_synced(manager, Message::Forwarded { caller, segment: segment.clone(), request });

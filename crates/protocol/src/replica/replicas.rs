@@ -106,7 +106,10 @@ impl Replicas {
             Err(Reply::Moved(replica.view.clone()))
         } else if replica.view.epoch < segment.epoch {
             Err(Reply::Behind)
-        } else if needs_voter && !replica.is_serving(io.me) {
+        } else if replica.view.ancestry.line != segment.line {
+            // It names another view of this epoch, which may well list this node too.
+            Err(Reply::NotServing)
+        } else if needs_voter && (!replica.is_serving(io.me) || replica.is_outranked) {
             Err(Reply::NotServing)
         } else {
             Ok(replica)
@@ -135,7 +138,7 @@ impl Replicas {
         let mut pieces = self.0.carve(&range);
         for old in pieces.iter_mut().filter(|old| old.contents != Contents::Nothing) {
             // Such a copy is not even a head start.
-            if old.is_foreign_to(view, io.me) {
+            if old.is_foreign_to(io, view) {
                 old.invalidate(Contents::Fragments);
             }
         }
@@ -159,6 +162,7 @@ impl Replicas {
             }
             _ => {}
         }
+        replica.is_outranked = false;
         replica.halted_by = pieces.iter().find_map(|old| old.halted_in(view, io.me));
         if let Some(seat) = view.member(io.me.peer.id)
             && let Some(since) = seat.origin.founded_at()

@@ -1,11 +1,13 @@
 //! When a replica keeps its copy against a view of another line, and when it stops serving because of one.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use super::mvcc::layout::Timeline;
 use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
-use crate::types::{Key, Sender};
+use crate::types::{Key, Sender, Table, Timestamp};
 use crate::wire::View;
 
 impl Replica {
@@ -15,17 +17,39 @@ impl Replica {
     }
 
     /// Whether the copy may have writes that `other`'s line never had, or that line writes which the copy must not claim.
-    pub fn is_foreign_to(&self, other: &View, me: Sender) -> bool {
-        // A member that was given up, and has been down since, lacks only later writes like any other that was away.
-        let has_gone_on = |given_up_at| {
-            self.is_voter(me) || self.halted_by.is_some() || self.watermarks.resolved_ts > given_up_at
-        };
-        self.view.contradicts(other) || other.gave_up(me.peer.id, &self.view).is_some_and(has_gone_on)
+    pub fn is_foreign_to(&self, io: &Io, other: &View) -> bool {
+        let me = io.me.peer.id;
+        self.view.contradicts(other)
+            || other.gave_up(me, &self.view).is_some_and(|at| self.has_gone_on_since(io, at))
+            || other.has_lost_track_of(&self.view) && other.overrules(me, &self.view)
     }
 
-    /// Whether it must not adopt `other`, however high its epoch, because no operator has given this copy up.
-    pub fn resists(&self, other: &View, me: Sender) -> bool {
-        if !self.is_foreign_to(other, me) {
+    /// A member that was given up, and has been down since, lacks only later writes like any other that was away.
+    fn has_gone_on_since(&self, io: &Io, at: Timestamp) -> bool {
+        self.is_voter(io.me)
+            || self.halted_by.is_some()
+            || self.watermarks.resolved_ts.max(self.newest_intent_at_start) > at
+            || self.has_write_after(io, at)
+    }
+
+    fn has_write_after(&self, io: &Io, after: Timestamp) -> bool {
+        let changes = Timeline { after, ..Timeline::whole(Table::ChangeIndex, &self.range) };
+        let (mut cursor, mut is_found) = (Some(Vec::new()), false);
+        while !is_found && let Some(from) = cursor {
+            cursor = changes.scan(io.disk.store(), &from, |_| {
+                is_found = true;
+                ControlFlow::Break(())
+            });
+        }
+        is_found
+    }
+
+    /// Whether it must not adopt `other`, however high its epoch, because no operator has given this copy up. `has_ended`
+    /// is whether a majority is known to have left its own view.
+    pub fn resists(&self, io: &Io, other: &View, has_ended: bool) -> bool {
+        let me = io.me;
+        let is_in_doubt = other.has_lost_track_of(&self.view) && !has_ended;
+        if !is_in_doubt && !self.is_foreign_to(io, other) {
             return false;
         }
         // Two operators may choose opposite groups at once. The higher ruling then wins, and its copies must still be there.
@@ -40,13 +64,25 @@ impl Replica {
 
     /// The rival that still halts this replica once it has adopted `later`.
     pub(super) fn halted_in(&self, later: &View, me: Sender) -> Option<Arc<View>> {
-        let is_settled = later.overruled_since(&self.view).next().is_some();
-        let rival = self.halted_by.clone().filter(|rival| rival.is_rival_of(later));
+        // A view that has lost track of a halted one may have forgotten the ruling too.
+        let is_settled =
+            later.overruled_since(&self.view).next().is_some() || later.has_lost_track_of(&self.view);
+        let rival = self.halted_by.clone().filter(|rival| rival.range.overlaps(&later.range));
         rival.filter(|_| !is_settled && later.arc_of(me.peer.id).is_some())
     }
 }
 
 impl Replicas {
+    /// The replicas that will not adopt `view` serve no more either, since its line may have later writes.
+    pub fn note_outranked_by(&mut self, view: &View) {
+        let lower = self.overlapping(&view.range).filter(|replica| replica.view.epoch < view.epoch);
+        for key in Vec::from_iter(lower.map(|replica| replica.range.start.clone())) {
+            if let Some(replica) = self.get_mut(&key) {
+                replica.is_outranked = true;
+            }
+        }
+    }
+
     /// Stops serving the segment at `key`, in later runs too.
     pub fn halt(&mut self, io: &mut Io, key: &Key, rival: &Arc<View>) {
         if let Some(replica) = self.get_mut(key) {

@@ -43,9 +43,15 @@ pub(crate) enum ForkCause {
 pub(crate) struct Ancestry {
     /// The oldest first.
     forks: Vec<Fork>,
-    /// Forks that began in this epoch or before may be missing.
-    forgotten_to: Epoch,
+    /// Forks that began in this epoch or before may be missing. With it goes the proposer of the last that is, so that two
+    /// lines never agree on this by chance. Along one line it only rises.
+    forgotten_to: (Epoch, Incarnation),
+    pub line: Line,
 }
+
+/// Tells apart views of different lines that have the same epoch. It is taken from the proposer of the latest fork.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Line(pub u32);
 
 impl Ancestry {
     pub fn add(&mut self, fork: Fork) {
@@ -53,7 +59,8 @@ impl Ancestry {
             self.forks.insert(self.forks.partition_point(|known| known.began <= fork.began), fork);
         }
         if self.forks.len() > FORKS_KEPT {
-            self.forgotten_to = self.forks.remove(0).began.max(self.forgotten_to);
+            let oldest = self.forks.remove(0);
+            self.forgotten_to = self.forgotten_to.max((oldest.began, oldest.proposer));
         }
     }
 
@@ -72,8 +79,22 @@ impl Ancestry {
         self.forks.iter().filter(|fork| fork.range.overlaps(range))
     }
 
+    /// Whether it has forgotten forks since `earlier`, and lists none of that one's which came after those.
+    pub fn has_lost_track_of(&self, earlier: &Self) -> bool {
+        let is_common = |fork: &Fork| fork.began >= self.forgotten_to.0 && earlier.forks.contains(fork);
+        self.has_forgotten_more_than(earlier) && !self.forks.iter().any(is_common)
+    }
+
+    pub fn has_forgotten(&self) -> bool {
+        self.has_forgotten_more_than(&Self::default())
+    }
+
+    pub fn has_forgotten_more_than(&self, other: &Self) -> bool {
+        self.forgotten_to > other.forgotten_to
+    }
+
     /// Whether a view with this ancestry and `epoch` would list the fork, were they of one line, and does not.
     pub fn lacks(&self, fork: &Fork, epoch: Epoch) -> bool {
-        epoch > fork.ended && fork.began > self.forgotten_to && !self.forks.contains(fork)
+        epoch > fork.ended && fork.began > self.forgotten_to.0 && !self.forks.contains(fork)
     }
 }

@@ -1,7 +1,7 @@
 //! What the ancestries of two views prove about them. `docs/protocol/membership.md` has the argument.
 
 use super::ancestry::{Fork, ForkCause};
-use super::view::View;
+use super::view::{Member, View};
 use crate::types::{NodeId, Peer, Timestamp};
 
 impl View {
@@ -9,6 +9,9 @@ impl View {
     pub fn contradicts(&self, other: &View) -> bool {
         let has_more = |one: &View, another: &View| {
             one.forks_over(another).any(|fork| another.ancestry.lacks(fork, another.epoch))
+                || one.epoch <= another.epoch
+                    && one.range.overlaps(&another.range)
+                    && one.ancestry.has_forgotten_more_than(&another.ancestry)
         };
         has_more(self, other) || has_more(other, self)
     }
@@ -16,6 +19,23 @@ impl View {
     /// Whether the members of both may have served at once.
     pub fn is_rival_of(&self, other: &View) -> bool {
         self.contradicts(other) || self.lost_majority_of(other).or(other.lost_majority_of(self)).is_some()
+    }
+
+    /// Whether this view is the later, and has forgotten the forks that would tell if it descends from `earlier`.
+    pub fn has_lost_track_of(&self, earlier: &View) -> bool {
+        // A merge can crowd out all the forks of one half at once, but its seats show where they have come from.
+        let is_merged = |member: &Member| {
+            self.stays_of(member.peer.id).any(|stay| stay.replica_id.is_merged_from(member.replica_id))
+        };
+        self.epoch > earlier.epoch
+            && self.range.overlaps(&earlier.range)
+            && self.ancestry.has_lost_track_of(&earlier.ancestry)
+            && !earlier.members.iter().all(is_merged)
+    }
+
+    /// Whether they are rivals, or this view has lost track of `other`.
+    pub fn may_be_rival_of(&self, other: &View) -> bool {
+        self.is_rival_of(other) || self.has_lost_track_of(other)
     }
 
     /// When this line went on without `node` and most other members of `earlier`, if it did.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::ancestry::Ancestry;
+use super::ancestry::{Ancestry, Line};
 use super::cover::{Cover, Covers};
 use super::epoch::Epoch;
 use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Timestamp};
@@ -14,6 +14,7 @@ use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId
 pub(crate) struct ViewRef {
     pub key: Key,
     pub epoch: Epoch,
+    pub line: Line,
 }
 
 /// The members that replicate one segment during one epoch.
@@ -169,7 +170,11 @@ impl Member {
 
 impl View {
     pub fn name(&self) -> ViewRef {
-        ViewRef { key: self.range.start.clone(), epoch: self.epoch }
+        self.name_at(&self.range.start)
+    }
+
+    pub fn name_at(&self, key: &Key) -> ViewRef {
+        ViewRef { key: key.clone(), epoch: self.epoch, line: self.ancestry.line }
     }
 
     pub fn majority(&self) -> usize {

@@ -156,6 +156,31 @@ fn a_majority_that_has_gone_on_without_a_new_view() {
     });
 }
 
+/// The majority's view still names the two survivors, and their own has the same epoch.
+#[test]
+fn two_views_of_one_epoch_that_share_members() {
+    either_can_be_kept(&["before", "inside"], |seed| {
+        let mut ring = Scenario::calm(seed, Layout::even(8, 5), Tuning::default());
+        write_key(&mut ring, MachineId(0), "before");
+        let group = ring.settle().group_of("k").machines();
+        let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there are three");
+        let mut divided = Divided::cut(ring, vec![group[0], group[1], spare]);
+        let (ring, side) = (&mut divided.ring, divided.inside.clone());
+        lose(ring, move |it| {
+            side.contains(&it.from) != side.contains(&it.to) || it.carries(MessageKind::Invite)
+        });
+        ring.run_for(3 * PROMISE);
+        let lost = group[2..].iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+        ring.declare_lost(lost);
+        ring.kill(group[2]);
+        ring.start(group[2]);
+        ring.run_for(PROMISE);
+        let epoch_at = |node| ring.report(node).expect("it runs").seats[0].epoch;
+        assert_eq!(epoch_at(group[0]), epoch_at(group[2]));
+        met(divided)
+    });
+}
+
 #[test]
 fn a_range_that_was_founded_anew_on_one_side() {
     either_can_be_kept(&["inside"], |seed| met(Divided::recovered(seed, 12, [0, 5], Tuning::default())));
@@ -247,9 +272,133 @@ fn a_whole_former_ring_that_has_served_while_it_was_cut_off() {
 
 /// Each power cut of the whole former ring is a fork, and its view lists only the last eight.
 #[test]
-#[should_panic(expected = "answers although there are two groups")]
 fn a_line_that_has_forgotten_where_it_parted_is_noticed_too() {
-    SEEDS.for_each(|seed| outgrown_ring(seed, 3).assert_halted());
+    either_can_be_kept(&["before", "inside"], |seed| outgrown_ring(seed, 3));
+}
+
+/// Enough to make a view forget all the forks that it has listed before.
+fn cut_power_often(ring: &mut Scenario, nodes: &[MachineId]) {
+    for _ in 0..10 {
+        nodes.iter().for_each(|&node| ring.crash(node));
+        nodes.iter().for_each(|&node| ring.start(node));
+        ring.run_for(PROMISE);
+    }
+}
+
+/// A range that was founded anew has so high an epoch that no later fork of its line contradicts the other.
+#[test]
+fn no_number_of_power_cuts_ends_a_halt() {
+    either_can_be_kept(&["inside"], |seed| {
+        let mut divided = met(Divided::recovered(seed, 12, [0, 5], Tuning::default()));
+        let everyone = divided.ring.running();
+        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+        cut_power_often(&mut divided.ring, &everyone);
+        divided.assert_halted();
+        heal(&mut divided.ring);
+        divided.ring.run_for(3 * PROMISE);
+        divided
+    });
+}
+
+/// It cannot tell from the present view that there is only one line, but its former partners have moved on.
+#[test]
+fn a_member_that_has_missed_many_power_cuts_gives_way_by_itself() {
+    for seed in SEEDS {
+        let mut ring = Scenario::calm(seed, Layout::even(7, 5), Tuning::default());
+        write_key(&mut ring, MachineId(0), "before");
+        let absent = ring.settle().group_of("k").machines()[0];
+        ring.crash(absent);
+        ring.run_for(3 * PROMISE);
+        ring.settle();
+        let others = ring.running();
+        cut_power_often(&mut ring, &others);
+        ring.start(absent);
+        let mut undivided = Divided { ring, inside: vec![absent], outside: others };
+        assert_eq!(undivided.keys_once_settled(), ["before"]);
+    }
+}
+
+/// A merged view has room for only some of the forks of its halves.
+#[test]
+fn segments_merge_after_many_power_cuts() {
+    for seed in SEEDS {
+        let mut ring = Scenario::calm(seed, Layout::even(5, 5), small_and_forgetful());
+        write(&mut ring, MachineId(0), filler);
+        ring.run_for(3 * PROMISE);
+        assert!(ring.settle().groups.len() > 1);
+        let everyone = ring.running();
+        cut_power_often(&mut ring, &everyone);
+        ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
+        let is_merged = |ring: &Scenario| Topology::of(ring).groups.len() == 1;
+        for _ in 0..30 {
+            if !is_merged(&ring) {
+                ring.run_for(PROMISE);
+            }
+        }
+        assert!(is_merged(&ring));
+        let mut undivided = Divided { ring, inside: Vec::new(), outside: everyone };
+        undivided.keys_once_settled();
+    }
+}
+
+/// The power fails before they have resolved anything since the recovery, so only the write shows that they have gone on.
+#[test]
+fn a_majority_that_loses_power_right_after_its_first_write() {
+    for (seed, delay) in SEEDS.flat_map(|seed| [0, 100].map(|delay| (seed, SECOND * delay / 1000))) {
+        let Divided { mut ring, outside, .. } = Divided::recovered(seed, 6, [2, 1], Tuning::default());
+        write_key(&mut ring, outside[0], "outside");
+        ring.run_for(delay);
+        outside.iter().for_each(|&node| ring.crash(node));
+        outside.iter().for_each(|&node| ring.start(node));
+        heal(&mut ring);
+        ring.run_for(3 * PROMISE);
+        for &node in &outside {
+            let seats = ring.report(node).expect("it runs").seats;
+            let holds_out = seats.iter().any(|seat| seat.complete && seat.dispute.is_some());
+            assert!(holds_out, "{node:?} has given up a write that is later than the recovery");
+        }
+    }
+}
+
+/// No claim gets through, and one node of the majority hears of no other view, so that it asks its own.
+#[test]
+fn a_member_that_has_seen_a_higher_rival_serves_no_more() {
+    for seed in SEEDS {
+        let Divided { mut ring, inside, outside } = Divided::recovered(seed, 6, [2, 1], Tuning::default());
+        write_key(&mut ring, inside[0], "inside");
+        let unaware = outside[0];
+        lose(&mut ring, move |it| {
+            let is_news = inside.contains(&it.from) || it.carries(MessageKind::Views);
+            it.carries(MessageKind::Claim) || it.to == unaware && is_news
+        });
+        ring.run_for(PROMISE);
+        let outcome = ring.call(unaware, Request::of([get("inside")]), SECOND);
+        let is_stale = matches!(outcome, Outcome::Answered(it) if it.answers[0].entries().is_empty());
+        assert!(!is_stale, "members that know of a higher view have answered without its write");
+    }
+}
+
+/// Three machines are restored with their memory, one by one, and are started once all have been replaced. Their boot tokens
+/// are good, so neither group has needed a roll call.
+#[test]
+#[should_panic(expected = "answers although there are two groups")]
+fn two_lines_without_a_fork_are_noticed_too() {
+    let mut ring = Scenario::calm(0, Layout::even(9, 5), Tuning::default());
+    write_key(&mut ring, MachineId(0), "before");
+    let former = ring.settle().group_of("k").machines()[..3].to_vec();
+    ring.ignore_invariants();
+    former.iter().for_each(|&member| ring.pause(member));
+    let snapshots = Vec::from_iter(former.iter().map(|&it| ring.snapshot(it).expect("it has a disk")));
+    former.iter().for_each(|&member| ring.resume(member));
+    for (&member, snapshot) in former.iter().zip(snapshots) {
+        ring.restore_snapshot(member, snapshot);
+        ring.run_for(3 * PROMISE);
+        ring.settle();
+    }
+    let mut divided = Divided::cut(ring, former.clone());
+    former.iter().for_each(|&member| divided.ring.start(member));
+    divided.ring.run_for(PROMISE);
+    met(divided).assert_halted();
 }
 
 /// The recovery was right, but one of the nodes that were given up returns, with a view that the survivors missed.

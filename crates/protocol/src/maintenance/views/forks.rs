@@ -3,7 +3,7 @@
 use super::next_view::Promise;
 use super::proposal::ViewProposal;
 use crate::io::Io;
-use crate::wire::{Epoch, Fork, ForkCause, View};
+use crate::wire::{Epoch, Fork, ForkCause, Line, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
@@ -29,5 +29,6 @@ pub(super) fn fork_cause(
 
 pub(super) fn add_fork(io: &Io, next: &mut View, ended: Epoch, cause: ForkCause) {
     let range = next.range.clone();
+    next.ancestry.line = Line(io.me.incarnation.0 as u32);
     next.ancestry.add(Fork { range, ended, began: next.epoch, proposer: io.me.incarnation, cause });
 }

@@ -1,8 +1,8 @@
 //! Tries every short history of two keys, through splits, merges and forks, and compares all its views in pairs.
 
 use super::next_view::{merge, split};
-use crate::types::{Incarnation, Key, KeyRange};
-use crate::wire::{Epoch, Fork, ForkCause, Merging, View};
+use crate::types::{Incarnation, Key, KeyRange, NodeId};
+use crate::wire::{Epoch, Fork, ForkCause, Merging, Origin, View};
 
 const STEPS: usize = 5;
 
@@ -11,6 +11,8 @@ const STEPS: usize = 5;
 struct Line {
     present: Vec<View>,
     all: Vec<View>,
+    /// The run that proposes its forks.
+    proposer: u64,
 }
 
 impl Line {
@@ -19,12 +21,12 @@ impl Line {
         let first = View {
             range: KeyRange::ALL,
             epoch: Epoch(1),
-            members: Vec::new(),
+            members: super::tests::view(Origin::Established).members,
             merging: Merging::No,
             covers,
             ancestry,
         };
-        Self { present: vec![first.clone()], all: vec![first] }
+        Self { present: vec![first.clone()], all: vec![first], proposer: 1 }
     }
 
     fn replace(&self, indexes: std::ops::Range<usize>, next: Vec<View>) -> Self {
@@ -55,8 +57,8 @@ impl Line {
         for (index, view) in self.present.iter().enumerate() {
             let mut next = View { epoch: view.epoch.next(), ..view.clone() };
             lines.push(self.replace(index..index + 1, vec![next.clone()]));
-            lines.push(self.forked(index, 1, 20, 1));
-            lines.extend(bursts.iter().map(|&count| self.forked(index, count, 0, 1)));
+            lines.push(self.forked(index, 1, 20, self.proposer));
+            lines.extend(bursts.iter().map(|&count| self.forked(index, count, 0, self.proposer)));
             match &self.present[index..] {
                 [_, right] => {
                     merge(&mut next, right);
@@ -104,4 +106,57 @@ fn two_lines_contradict_each_other_wherever_both_have_moved_on() {
             });
         }
     });
+}
+
+/// Otherwise every member would doubt it at once, and none would be the first to move on.
+#[test]
+fn no_view_has_lost_track_of_the_one_before() {
+    Line::founded().explore(STEPS - 1, &[4, 9], &mut |line| {
+        for next in line.successors(&[]).iter().flat_map(|it| &it.present) {
+            assert!(line.present.iter().all(|view| !next.has_lost_track_of(view)), "{next:?}");
+        }
+    });
+}
+
+/// Visits each pair of views of two lines of which the later would pass for the successor.
+fn for_unnoticed_rivals(visit: impl Fn(&View, &View)) {
+    Line::founded().explore(2, &[9], &mut |trunk| {
+        // A view gets no second successor without a fork, so the revived line begins with one in each segment.
+        let revived = (0..trunk.present.len()).fold(trunk.clone(), |line, index| line.forked(index, 1, 0, 2));
+        let revived = Line { proposer: 2, ..revived };
+        for last_common in &trunk.present {
+            let key = &last_common.range.start;
+            // Each line has given the seats to nodes of its own.
+            let view_in = |line: &Line, node| {
+                let mut view = line.present.iter().find(|view| view.range.contains(key)).cloned().unwrap();
+                view.members[0].peer.id = NodeId(node);
+                view
+            };
+            revived.explore(2, &[9], &mut |revived| {
+                trunk.explore(2, &[9], &mut |real| {
+                    let (revived, real) = (view_in(revived, 100), view_in(real, 101));
+                    let is_noticed = real.may_be_rival_of(&revived) || revived.may_be_rival_of(&real);
+                    if real.epoch != last_common.epoch && !is_noticed {
+                        visit(&real, &revived);
+                    }
+                });
+            });
+        }
+    });
+}
+
+#[test]
+fn lines_that_have_forgotten_different_forks_are_told_apart() {
+    for_unnoticed_rivals(|real, revived| {
+        let (ours, theirs) = (&real.ancestry, &revived.ancestry);
+        let is_same = !ours.has_forgotten_more_than(theirs) && !theirs.has_forgotten_more_than(ours);
+        assert!(ours.has_forgotten() && is_same, "{real:?} {revived:?}");
+    });
+}
+
+/// Both lines merge the segment with a neighbour, whose older forks have higher epochs and crowd out the parting.
+#[test]
+#[should_panic(expected = "passes for the successor")]
+fn lines_that_have_forgotten_up_to_the_same_fork_are_told_apart() {
+    for_unnoticed_rivals(|real, revived| panic!("one passes for the successor: {real:?} {revived:?}"));
 }

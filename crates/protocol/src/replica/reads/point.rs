@@ -43,7 +43,9 @@ impl Participant {
         at: Timestamp,
         with_value: bool,
     ) {
-        let present = ViewRef { key: named.key.clone(), epoch: replicas.epoch_at(&named.key) };
+        let Some(present) = replicas.get(&named.key).map(|replica| replica.view.name_at(&named.key)) else {
+            return;
+        };
         if present.epoch > named.epoch
             && let Some(call) = caller.call.moved(named.epoch, present.epoch)
         {

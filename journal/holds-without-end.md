@@ -18,3 +18,11 @@ therefore holds its revision before it begins, and chooses another if a compacti
 revision could be read again. Such a hold now keeps only the versions (`nodes_that_come_back_with_a_hold_that_has_run_out_do_not_undo_a_compaction`). And if the
 node's read failed, a new hold was answered with 200 although it outranked nothing, which was always so while the segment of the key `health` was out of service. It is now answered
 with 503, as the test in `compaction.rs` shows, and a backup names a key of its own range to be read.
+
+**Two jumps still undid a compaction.** Nodes that came back could first jump to the time of another that had been away, at which the hold had not run out.
+They then prolonged it by as much as the whole history window. Now no time that a jump adds outranks a compaction, and a backup's next renewal, three seconds later, makes up for that.
+The test is `a_jump_among_nodes_that_were_away_does_not_undo_a_compaction`.
+
+**That has a cost, which is open.** If the ring's time jumps by five minutes or so while a backup is under way, and a `Compact` has passed its revision, the backup fails and says so
+(`a_hold_outranks_a_compaction_after_a_long_jump`). Sparing the holds that were renewed lately would not do. To a machine that was frozen with its clock, its holds look just as fresh, and it
+would make a compacted revision readable again. A way that has not been tried is for the backup's own node to take the hold anew when asked, and for the backup to repeat the reads that were refused meanwhile.

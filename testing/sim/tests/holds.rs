@@ -5,7 +5,7 @@ use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 fn page(ring: &mut Scenario, via: MachineId, revision: Option<Revision>) -> Outcome {
     ring.call(via, Request::of([Step::Read(Read { revision, ..Read::of(Span::new("a", "z")) })]), PROMISE)
@@ -120,4 +120,70 @@ fn nodes_that_come_back_with_a_hold_that_has_run_out_do_not_undo_a_compaction() 
     heal(&mut ring);
     ring.run_for(PROMISE);
     assert!(!is_readable(&mut ring), "a compacted revision can be read again");
+}
+
+fn patient_ring(nodes: usize) -> Scenario {
+    let tuning = Tuning { history: 10 * HOLD_LASTS, repair_after: 10 * HOLD_LASTS, ..Tuning::default() };
+    Scenario::calm(1, Layout::even(nodes, 5), tuning)
+}
+
+fn is_readable(ring: &mut Scenario, via: MachineId, revision: Revision) -> bool {
+    matches!(page(ring, via, Some(revision)), Outcome::Answered(_))
+}
+
+/// Holds the present revision, and compacts a later one.
+fn hold_and_compact(ring: &mut Scenario, via: MachineId) -> Revision {
+    let [held, compacted] = [0, 100].map(|first| {
+        write(ring, via, |attempt| filler(first + attempt));
+        let Outcome::Answered(answer) = page(ring, via, None) else { panic!("no page") };
+        answer.revision
+    });
+    ring.hold(via, held);
+    ring.lease_call(via, leases::Request::Compact { revision: compacted }, PROMISE);
+    ring.run_for(PROMISE);
+    assert!(is_readable(ring, via, held));
+    held
+}
+
+/// Some nodes jump to the time of another, at which the hold had not run out yet. Only then do they meet the ring.
+#[test]
+fn a_jump_among_nodes_that_were_away_does_not_undo_a_compaction() {
+    let mut ring = patient_ring(8);
+    let members = Topology::of(&ring).group_of("a").machines();
+    let early = Vec::from_iter(ring.running().into_iter().filter(|node| !members.contains(node)));
+    // A replica comes back with a later time than nodes that have never logged one.
+    let (via, late) = (members[0], members[4]);
+    let held = hold_and_compact(&mut ring, via);
+
+    early.iter().for_each(|&node| ring.kill(node));
+    ring.run_for(HOLD_LASTS / 3);
+    ring.kill(late);
+    ring.run_for(HOLD_LASTS);
+    assert!(!is_readable(&mut ring, via, held));
+    let away = [&early[..], &[late]].concat();
+    lose(&mut ring, move |envelope| away.contains(&envelope.from) != away.contains(&envelope.to));
+    early.iter().for_each(|&node| ring.start(node));
+    ring.run_for(PROMISE);
+    ring.start(late);
+    ring.run_for(PROMISE);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    assert!(!is_readable(&mut ring, via, held), "a compacted revision can be read again");
+}
+
+/// One node has run alone through a long outage, and is heard only when a backup is under way.
+#[test]
+#[should_panic(expected = "the jump has ended the hold")]
+fn a_hold_outranks_a_compaction_after_a_long_jump() {
+    let mut ring = patient_ring(5);
+    let (via, lone) = (MachineId(0), MachineId(4));
+    (0..4).for_each(|node| ring.kill(MachineId(node)));
+    ring.run_for(2 * HOLD_LASTS);
+    lose(&mut ring, move |envelope| (envelope.from == lone) != (envelope.to == lone));
+    (0..4).for_each(|node| ring.start(MachineId(node)));
+    ring.run_for(PROMISE);
+    let held = hold_and_compact(&mut ring, via);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    assert!(is_readable(&mut ring, via, held), "the jump has ended the hold");
 }

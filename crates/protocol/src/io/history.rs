@@ -71,8 +71,6 @@ impl Io {
     /// jumps, and neither history nor holds may run out for that.
     pub fn hear_clock(&mut self, theirs: Timestamp) {
         if let Some(jump) = self.clock.jump_to(self.now, theirs) {
-            // It may be this node that was away, while the ring has been refusing what such a hold kept readable.
-            self.holds.yield_to_compaction(self.compacted_ts, theirs);
             let before = self.timestamp();
             self.holds.add(Hold {
                 at: before - self.tuning.history,

@@ -168,7 +168,11 @@ impl Authority {
             // A browser that trusts the ring must not trust a donor for other people's host names.
             let permitted_subtrees = certificate.hosts().map(GeneralSubtree::DnsName).into();
             // A permitted name includes its subdomains, and a donor's name may be a top-level domain.
-            let excluded_subtrees = vec![GeneralSubtree::DnsName(format!(".{}", certificate.name))];
+            let excluded_subtrees = (certificate.hosts().iter())
+                // It must still answer to its own name.
+                .filter(|host| !certificate.name.to_string().ends_with(&format!(".{host}")))
+                .map(|host| GeneralSubtree::DnsName(format!(".{host}")))
+                .collect();
             params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees });
         }
         let key = certificate::new_key()?;

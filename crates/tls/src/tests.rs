@@ -79,6 +79,8 @@ fn a_donor_cannot_sign_for_a_subdomain_of_its_name() {
         ("db.example.org", "db.example.org", true),
         ("www.db.example.org", "www.db.example.org", false),
         ("*.db.example.org", "www.db.example.org", false),
+        ("localhost", "localhost", true),
+        ("app.localhost", "app.localhost", false),
     ] {
         let params = CertificateParams::new([signed.to_owned()]).unwrap();
         let forged = params.signed_by(&KeyPair::generate().unwrap(), &donor).unwrap();

@@ -62,9 +62,13 @@ async fn a_hold_outranks_only_a_compaction_that_comes_after_it() -> Result<(), E
 
     // A node that cannot read the ring may have missed a compaction, so it must not vouch for the hold.
     fleet.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    // A signal takes a moment to stop all the threads of a process.
+    let health = async || reqwest::get(format!("http://{}/health", fleet[0].client)).await.unwrap().status();
+    eventually(async || (health().await != 200).then_some(()).ok_or("the ring still serves".into())).await;
     assert_eq!(hold(0, held).await, 503);
     fleet.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
-    eventually(async || (hold(0, held).await == 200).then_some(()).ok_or("no hold".into())).await;
+    let answer = async || Some(hold(0, held).await).filter(|&status| status != 503).ok_or("no hold".into());
+    assert_eq!(eventually(answer).await, 200);
     client.compact(latest, None).await?;
     client.get("key", at(held)).await?;
     assert!(is_compacted(client.get("key", at(compacted)).await));

@@ -15,3 +15,6 @@ A restore of 150,000 keys into five nodes on three cores took 7.2 and 9.5 s, whe
 
 **An interrupted command** at first left its lease behind, so a batch that was under way could still run for seven minutes. It now catches SIGINT and SIGTERM, and may take
 up to 30 s to revoke the lease. The test is `a_write_that_is_under_way_when_a_restore_is_interrupted_does_nothing`.
+
+After `kill -9`, a batch that has never run can still run once within those seven minutes, and add keys that are absent then, even if they were deleted meanwhile. It is not a copy of a write that has run,
+but a write of unknown outcome, which any client that is killed may leave behind. Revoking the lease ends it sooner.

@@ -13,4 +13,5 @@ moment, and works out the spans as a restore would. A full backup that cannot be
 **The tests** are the first three in `crates/torc/src/copy/series/tests.rs`.
 
 **The cost.** `--check` reads the whole folder. A follower that was killed during the full backup after a gap leaves what looks like a missing file, so a restore
-then needs `--until-revision`. Nothing in a folder shows that its very last files are missing.
+then needs `--until-revision`. Nothing in a folder shows that its very last files are missing, since it is then just what it was before they were saved. A restore says which moment
+it has reached, and refuses an `--until` beyond that.

@@ -16,3 +16,7 @@ is refused, and the error names both revisions.
 **The fix at first refused too much.** A follower that was killed lost its readings of up to a minute, and now notes them in the folder for its next run
 (`a_follower_that_is_killed_keeps_the_times_of_its_unsaved_changes`). And a time in an outage of the ring is accepted again if the ring's time has hardly moved between the two readings
 (`a_time_in_an_outage_that_the_follower_has_sat_out_is_placed_before_it`). A time at which no follower ran is still refused after the first 12 seconds, since the folder cannot show whether the ring ran.
+
+**That refusal stays open**, as `a_time_at_which_no_follower_ran_can_be_restored` shows. Take two pasts with the same readings at both ends of the span. In one the ring ran steadily. In the other its time stood still
+for a while, and later jumped by as much, when a node was heard that had run on alone. Both leave the same revisions in the folder, but a write with a given revision was made before the time asked for in the first, and after it
+in the second. No answer from the folder is right for both. The nodes would have to keep a record of their wall clocks, and those would have to agree with the follower's.

@@ -13,6 +13,9 @@ use crate::support::fleet::{Fleet, eventually};
 /// Longer than a withdrawal waits for other calls to claim the key again.
 const UNTIL_WITHDRAWN: Duration = Duration::from_secs(7);
 
+/// How often a test looks at a key that is to stay. It is ample for a withdrawal on a busy machine.
+const LOOKS: usize = 600;
+
 type Call = JoinHandle<Result<Vec<u8>, Error>>;
 
 /// A lock that is held, and the lease of a client that is going to wait for it.
@@ -135,4 +138,33 @@ async fn a_cancelled_call_leaves_the_queue_although_an_earlier_one_has_died_with
     assert!(lost.await.unwrap().is_err());
     queue.call(2).await.abort();
     queue.await_version(0).await;
+}
+
+/// The node cannot tell this call from one that has died with its node, as in the test above.
+#[tokio::test]
+#[should_panic(expected = "the waiter has lost its place")]
+async fn a_call_that_is_cut_off_keeps_its_place_when_a_later_one_is_given_up() {
+    let mut queue = Queue::new().await;
+    let _waiting = queue.call(1).await;
+    queue.signal([1], Signal::SIGSTOP);
+    queue.call(2).await.abort();
+    for _ in 0..LOOKS {
+        assert_ne!(queue.version().await, 0, "the waiter has lost its place");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// The recipe finds its key in the queue, and from then on looks only at the keys ahead. Its node hears late that the
+/// call which put the key was given up.
+#[tokio::test]
+#[should_panic(expected = "the recipe's key is gone")]
+async fn a_key_that_a_recipe_has_only_read_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    let given_up = queue.call(1).await;
+    assert_eq!(queue.version().await, 1);
+    given_up.abort();
+    for _ in 0..LOOKS {
+        assert_ne!(queue.version().await, 0, "the recipe's key is gone");
+        sleep(Duration::from_millis(100)).await;
+    }
 }

@@ -163,3 +163,15 @@ fn a_time_in_an_outage_that_the_follower_has_sat_out_is_placed_before_it() {
     backups.changes(10, 13, &[(11, 11), (12, 12), (14, 70)]);
     assert_eq!(backups.find(&["--until=1970-01-01 00:01:00"]), Ok(12 * SECOND));
 }
+
+/// The ring has run steadily here. But the folder would be the same if its time had stood still for 20 seconds and then
+/// jumped, and that revision would then have later writes.
+#[test]
+#[should_panic(expected = "that time cannot be turned into a revision")]
+fn a_time_at_which_no_follower_ran_can_be_restored() {
+    let backups = Backups::new();
+    backups.full(10);
+    backups.changes(10, 70, &[(50, 50), (80, 80)]);
+    backups.changes(70, 90, &[]);
+    assert_eq!(backups.find(&["--until=1970-01-01 00:01:15"]).unwrap(), 75 * SECOND);
+}

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use torc_checker::Request;
-use torc_protocol::{ReplyKind, RequestKind};
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 
 use super::handoffs::{await_whole_ring, begin_afresh, evict, members_for};
 use crate::dice::Dice;
@@ -56,13 +56,16 @@ pub fn start_an_old_survivor(
     } else {
         world.destroy(voter);
     }
-    lose(world, |_| false);
+    // An objection to the old disk would hide a flaw in the rules for tokens, which must hold without one.
+    let hides_objections = dice.chance(0.75);
+    lose(world, move |it| hides_objections && it.to == witness && it.carries(MessageKind::Witnessed));
     for _ in 0..dice.among(1..=2) {
         world.kill(witness);
         world.start(witness);
         world.run_for(3 * PATIENCE);
         world.call(ignorant[0], Request::of([get(KEY)]), PATIENCE);
     }
+    lose(world, |_| false);
     await_whole_ring(world, healing)?;
     world.call(ignorant[0], Request::of([get(KEY)]), PATIENCE);
     Ok(())

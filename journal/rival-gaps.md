@@ -16,6 +16,9 @@ refuses requests from the moment it sees such a view. The test is `a_member_that
 **Two views of one epoch with common members.** A request named only a key and an epoch, so such a member answered for the wrong line, and a ruling did not settle the range. Now requests
 and heartbeats name the line too. The test is `two_views_of_one_epoch_that_share_members`.
 
+Also, a coordinator that was still announcing a commit when the groups met followed the higher view, and gave the other line its writes. Now it withholds them, unless the commit is from before a recovery.
+That showed in `a_majority_that_has_gone_on_without_a_new_view`.
+
 **The cost.** Requests and heartbeats grow by one byte, or by five once their segment has had a fork, and there is a new message. A node that returns after its segment has had eight forks, of which
 merges bring in the neighbours' too, needs an answer from a majority of its former group. If those nodes are gone, it keeps its copy and calls for a person. If a majority of a former group returns
 on old disks after so many forks, it cannot be told from a real group, and stops the range until an operator has chosen.

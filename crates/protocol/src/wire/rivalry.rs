@@ -38,6 +38,13 @@ impl View {
         self.is_rival_of(other) || self.has_lost_track_of(other)
     }
 
+    /// Whether a commit `at` that time, which was locked in `locked`, belongs to another line. One from before a recovery does
+    /// not, and is still finished.
+    pub fn disowns(&self, locked: &View, at: Timestamp) -> bool {
+        let is_later = |fork: &Fork| matches!(fork.cause, ForkCause::LostMajority { at: given_up, .. } if given_up >= at);
+        self.is_rival_of(locked) && !self.forks_over(locked).any(is_later)
+    }
+
     /// When this line went on without `node` and most other members of `earlier`, if it did.
     pub fn gave_up(&self, node: NodeId, earlier: &View) -> Option<Timestamp> {
         self.lost_majority_of(earlier).filter(|(members, _)| members.contains(&node)).map(|(_, at)| at)

@@ -62,6 +62,11 @@ impl Node {
         self.tasks.bytes_held()
     }
 
+    /// How often maintenance has looked at all the segments in this run.
+    pub fn count_reviews(&self) -> u64 {
+        self.maintenance.reviews
+    }
+
     pub fn count_feeds(&self) -> usize {
         self.feeds.values().map(Vec::len).sum()
     }

@@ -1,0 +1,41 @@
+//! After a power cut, no orphan is resolved until its segments have caught up, and hundreds do so at once. The simulator
+//! charges nothing for computing, so this counts the passes over all segments that kept real processors busy.
+
+use torc_checker::Request;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::script::{PROMISE, SECOND, put, write};
+use torc_sim::{Layout, MachineId, Scenario};
+
+use super::{ONE_SITE, slow_down_syncs};
+
+const ROWS: usize = 3200;
+
+#[test]
+fn catch_ups_after_a_power_cut_take_few_passes_over_all_segments() {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 2048, max_segment_bytes: 2048, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: ONE_SITE, ..Layout::even(5, 5) }, tuning);
+    ring.ignore_invariants();
+    for first in (0..ROWS).step_by(32) {
+        let row = |attempt, n| put(&format!("m{n:05}"), format!("{attempt} {n:050}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((first..first + 32).map(|n| row(attempt, n))));
+    }
+    let seats = 5 * ring.settle().groups.len() as u64;
+    slow_down_syncs(&mut ring, 500);
+
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    ring.machines().into_iter().for_each(|node| ring.start(node));
+    let caught_up = |ring: &Scenario| {
+        let events = ring.events();
+        events.get(Event::CaughtUpFromRollCall) + events.get(Event::CaughtUpFromMajority)
+    };
+    let (before, deadline) = (caught_up(&ring), ring.now() + 3 * PROMISE);
+    while caught_up(&ring) < before + seats {
+        assert!(ring.now() < deadline, "some catch-up has not ended");
+        ring.run_for(SECOND / 10);
+    }
+    let nodes = ring.running().into_iter().filter_map(|node| ring.node(node));
+    let reviews: u64 = nodes.map(|node| node.count_reviews()).sum();
+    assert!(reviews < 3 * seats, "{reviews} passes over all segments for {seats} catch-ups");
+}

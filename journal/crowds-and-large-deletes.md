@@ -6,7 +6,7 @@
 copy of its own. The batch was too large for the backlog, so it was read again for every few watches that found room. And a sweep counted only its rows' keys and values, which for deletions
 is an eighth of the memory that they take.
 
-**The fix.** One turn hands out about 300,000 changes, and further watches with more than 16 ask again after half a second. A backlog may keep one batch beyond its share. A sweep counts
+**The fix.** One turn hands out about 300,000 changes, and further watches with more than 16 ask again after half a second. Other reads now wait 2.6 s at most. A backlog may keep one batch beyond its share. A sweep counts
 what its rows really take, and the second case now peaks at 1.1 GiB.
 
 **The tests.** `a_crowd_of_watchers_gets_a_transaction_of_many_keys_in_several_turns` in `testing/sim/tests/read_memory.rs`, and `small_rows_count_for_the_memory_that_they_take` in

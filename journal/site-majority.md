@@ -9,6 +9,9 @@ although every node ran. The loss of that site then stopped the range.
 
 **The test.** `a_site_has_no_majority_while_every_node_runs` in `testing/sim/tests/holes/crash_loops.rs`.
 
+At first a spare still counted although it had declined the seat for lack of room, and the same thing happened. Now it must be willing. The test is
+`a_spare_that_declines_the_seat_is_no_reason_to_crowd_another_site`, in the same file.
+
 The random runs' crash loop demands that the restarting member loses its seat, and adds a machine at its site for that. In 3 of 400 seeds that machine took another
 seat of the group, so the demand could be met only by crowding a site. The ordeal now adds another machine in that case, and its demand and its deadline are as before.
 

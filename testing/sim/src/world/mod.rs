@@ -214,6 +214,11 @@ impl World {
         }
     }
 
+    /// Changes the settings of the nodes that start from now on, and of no others.
+    pub fn retune_later_starts(&mut self, change: impl Fn(&mut Tuning)) {
+        change(&mut self.spec.tuning);
+    }
+
     /// Runs until some node has taken one turn. Gives `None` once the time is `until`.
     pub fn step(&mut self, until: Duration) -> Option<Turn> {
         assert!(self.schedule.backlog() <= MAX_BACKLOG * self.machines.len(), "a storm of packets");

@@ -138,10 +138,10 @@ impl<'a, 'b> Group<'a, 'b> {
         self.drawbacks(arc, candidate.peer.id, &candidate.location)
     }
 
-    /// A node that has another seat in the group is of no use for this one.
+    /// A node that has another seat in the group is of no use for this one, nor is one that would not take it.
     fn has_steady_node_for(&self, arc: usize, site: &str) -> bool {
         let members = self.replica.view.members.iter().map(|member| (member.peer, &member.location));
-        let contacts = self.candidates.present.iter().map(|contact| (contact.peer, &contact.location));
+        let contacts = self.candidates.willing.iter().map(|contact| (contact.peer, &contact.location));
         members
             .chain(contacts)
             .filter(|(peer, _)| self.replica.view.arc_of(peer.id).is_none_or(|seat| seat == arc))

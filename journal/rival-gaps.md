@@ -19,6 +19,8 @@ and heartbeats name the line too. The test is `two_views_of_one_epoch_that_share
 Also, a coordinator that was still announcing a commit when the groups met followed the higher view, and gave the other line its writes. Now it withholds them, unless the commit is from before a recovery.
 That showed in `a_majority_that_has_gone_on_without_a_new_view`.
 
+After two opposite rulings, members that had accepted the losing one held out, and the winners did not report it. Now they do, which also keeps a settled dispute in `torc status` for some seconds.
+
 **The cost.** Requests and heartbeats grow by one byte, or by five once their segment has had a fork, and there is a new message. A node that returns after its segment has had eight forks, of which
 merges bring in the neighbours' too, needs an answer from a majority of its former group. If those nodes are gone, it keeps its copy and calls for a person. If a majority of a former group returns
 on old disks after so many forks, it cannot be told from a real group, and stops the range until an operator has chosen.

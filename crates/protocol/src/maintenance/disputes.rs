@@ -51,7 +51,8 @@ impl Maintenance {
         for replica in replicas.overlapping(&view.range) {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
             if replica.view.overrules(from.peer.id, view) {
-                // The claimant has only not heard of that yet.
+                // Most likely the claimant has only not heard of that yet. If it holds out for a ruling of its own, a person is needed.
+                reconciler.rivals.note_claim(view, from.peer, false);
                 io.send(from.peer, Message::Views(vec![replica.view.clone()]));
                 continue;
             }

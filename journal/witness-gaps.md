@@ -1,4 +1,4 @@
-# Five gaps in the witnesses
+# Gaps in the witnesses
 
 Hostile stories and fresh seeds found these in the first version of the [witnesses](revived-views.md). The tests are in `holes/witness_gaps.rs` and
 `holes/witness_progress.rs`, and each failed before its fix.
@@ -24,3 +24,6 @@ seconds. That takes two new messages, and a row of 17 bytes for each node that h
 
 **Two witnesses asked each other without pause.** Each took the other's question for a sign that it had just started, and asked again, for as long as the answers waited for a disk. Duplicated packets made
 that grow without bound: one seed in 400 took over 40 GB. Each is now reminded once. The test is `witnesses_whose_answers_are_late_do_not_keep_asking_each_other`.
+
+**An overruled objection chose an epoch that had been used.** This sixth gap showed on real processes. A spare still had the later disks' view of that epoch in its cache, and answered no read
+any more. Such a recovery now takes its epoch from the clock, like one that gives up a majority. The test is `a_plain_recovery_refuses_when_a_witness_objects` in `faults/witnesses.rs`.

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::task::{Poll, ready};
 
 use super::views::founding::{epoch_at, latest_time};
+use super::views::proposal::Consent;
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::NodeId;
@@ -20,7 +21,12 @@ pub(super) fn least_epoch(
     ring: &Ring,
     view: &View,
     lost: &BTreeSet<NodeId>,
+    consent: Consent,
 ) -> Poll<Epoch> {
+    // The later copies of these disks have had later views, which caches still hold. The operator says that none is served.
+    if consent == Consent::RefutedDisks {
+        return Poll::Ready(epoch_at(latest_time(cx, ring)));
+    }
     let given_up = view.members.iter().filter(|member| !member.is_lost() && lost.contains(&member.peer.id));
     if given_up.count() <= view.slack() {
         return Poll::Ready(Epoch::default());

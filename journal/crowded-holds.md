@@ -12,5 +12,5 @@ the same at every node, so no series of merges takes an end out of its span.
 
 **The cost.** None.
 
-**Still open.** With more than eight holds at once, one can last up to 67 s too long, or 134 s if the nodes have made several holds of their own. To end each on time, packets would have to carry any
+**Still open.** With more than eight holds of one kind at once, one can last up to 67 s too long. To end each on time, packets would have to carry any
 number of them, or a node would have to refuse a backup's hold. `a_hold_in_a_crowd_ends_on_time` is expected to fail.

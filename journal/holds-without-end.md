@@ -23,6 +23,9 @@ with 503, as the test in `compaction.rs` shows, and a backup names a key of its 
 They then prolonged it by as much as the whole history window. Now no time that a jump adds outranks a compaction, and a backup's next renewal, three seconds later, makes up for that.
 The test is `a_jump_among_nodes_that_were_away_does_not_undo_a_compaction`.
 
-**That has a cost, which is open.** If the ring's time jumps by five minutes or so while a backup is under way, and a `Compact` has passed its revision, the backup fails and says so
+The holds that a jump adds then competed for room with the requested ones. Beside a following backup, which fills that room, requested holds were merged, and the oldest
+outranked a compaction again. Each kind now has room for eight, so a packet may carry sixteen. The test is `a_jump_in_a_crowd_of_holds_does_not_undo_a_compaction`.
+
+**That a jump outranks nothing has a cost, which is open.** If the ring's time jumps by five minutes or so while a backup is under way, and a `Compact` has passed its revision, the backup fails and says so
 (`a_hold_outranks_a_compaction_after_a_long_jump`). Sparing the holds that were renewed lately would not do. To a machine that was frozen with its clock, its holds look just as fresh, and it
 would make a compacted revision readable again. A way that has not been tried is for the backup's own node to take the hold anew when asked, and for the backup to repeat the reads that were refused meanwhile.

@@ -187,3 +187,35 @@ fn a_hold_outranks_a_compaction_after_a_long_jump() {
     ring.run_for(PROMISE);
     assert!(is_readable(&mut ring, via, held), "the jump has ended the hold");
 }
+
+/// A following backup keeps as many holds as there is room for. Those that a jump adds must not make them merge.
+#[test]
+fn a_jump_in_a_crowd_of_holds_does_not_undo_a_compaction() {
+    let mut ring = patient_ring(8);
+    let members = Topology::of(&ring).group_of("a").machines();
+    let early = Vec::from_iter(ring.running().into_iter().filter(|node| !members.contains(node)));
+    let (via, late) = (members[0], members[4]);
+    let held = hold_and_compact(&mut ring, via);
+    for _ in 0..7 {
+        let Outcome::Answered(answer) = page(&mut ring, via, None) else { panic!("no page") };
+        ring.hold(via, answer.revision);
+        ring.run_for(PROMISE);
+    }
+
+    early.iter().for_each(|&node| ring.kill(node));
+    ring.run_for(HOLD_LASTS / 3);
+    ring.kill(late);
+    let away = [&early[..], &[late]].concat();
+    lose(&mut ring, move |envelope| away.contains(&envelope.from) != away.contains(&envelope.to));
+    early.iter().for_each(|&node| ring.start(node));
+    ring.run_for(PROMISE);
+    ring.start(late);
+    while is_readable(&mut ring, via, held) {
+        ring.run_for(SECOND);
+    }
+    heal(&mut ring);
+    for _ in 0..10 {
+        ring.run_for(SECOND);
+        assert!(!is_readable(&mut ring, via, held), "a compacted revision can be read again");
+    }
+}

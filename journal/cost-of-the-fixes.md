@@ -1,0 +1,25 @@
+# What these fixes cost
+
+Each bug's own entry gives its cost. This page has the sum.
+
+**Speed.** `fd46961` and `5740236` ran in turn, three times each, on a quiet machine of 32 cores, with `scripts/measure 9 --articles 50000 --rate 15000 --warm-up 10 --duration 40`.
+
+| | server CPU for an operation, in µs | p99 of a read, in ms | p99 of an edit, in ms | on time |
+|---|---|---|---|---|
+| before | 228, 203, 204 | 12.7, 10.6, 10.5 | 39.4, 33.2, 32.7 | 100% |
+| after | 230, 212, 224 | 12.6, 11.4, 12.5 | 40.1, 36.0, 39.2 | 100% |
+
+The later commit took more CPU in each pair, and its median is 10% higher. That is within the spread of the earlier one's runs, so the size of the cost is uncertain. Peak was not
+measured again. A restore takes longer, since its writes are named, and so do watches of many different ranges with large changes.
+
+**Availability.**
+
+- After a power cut, a range waits for [witnesses](revived-views.md). That takes a small ring 2 s longer, and a ring with only one or two spares needs them back, or `torc recover`.
+- A few schedules with several lost or old disks [need `torc recover --overrule-witnesses`](late-views.md).
+- [Two groups for one range](rival-groups.md) both stop when they meet, until a person chooses one.
+- While much of the ring is silent, `torc recover` [needs `--not-a-partition`](recover-in-partition.md).
+- After a quick restart of the whole ring, the first commit waits for up to 2 s.
+- Large reads at one node [take turns](unbudgeted-reads.md), and some may be refused.
+- A restore or an import needs the segments with the leases, and `--until` [refuses times that it cannot place](restores-to-a-time-of-day.md).
+
+**Formats.** The wire format went from 9 to 10, and the disk format from 6 to 7. Older peers and folders are refused, so data has to come over in a backup.

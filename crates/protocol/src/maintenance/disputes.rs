@@ -25,7 +25,9 @@ impl Maintenance {
                 io.facts.met_rival(&replica.view, view);
             }
             let reconciler = self.reconcilers.get(&replica.range.start);
-            let has_ended = reconciler.is_some_and(|reconciler| reconciler.rivals.has_ended(&replica.view));
+            let me = replica.has_moved_on_in_another_copy(io, view).then_some(io.me.peer.id);
+            let has_ended =
+                reconciler.is_some_and(|reconciler| reconciler.rivals.has_ended(&replica.view, me));
             let resists = replica.resists(io, view, has_ended);
             is_resisted |= resists && replica.view.epoch < view.epoch;
             let is_later = replica.view.epoch > view.epoch;

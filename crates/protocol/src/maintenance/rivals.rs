@@ -42,9 +42,11 @@ impl Rivals {
         self.moved_on.insert(node);
     }
 
-    /// Whether a majority has left `own`. That is then no group any more, whatever line the later views are of.
-    pub fn has_ended(&self, own: &View) -> bool {
-        own.peers().filter(|peer| self.moved_on.contains(&peer.id)).count() >= own.majority()
+    /// Whether a majority has left `own`. That is then no group any more, whatever line the later views are of. This node
+    /// is among them if another copy of its disk has left, which is then `also`.
+    pub fn has_ended(&self, own: &View, also: Option<NodeId>) -> bool {
+        own.peers().filter(|peer| self.moved_on.contains(&peer.id) || Some(peer.id) == also).count()
+            >= own.majority()
     }
 
     pub fn meet(&mut self, now: Instant, view: &Arc<View>) {

@@ -8,7 +8,7 @@ use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::{Key, Sender, Table, Timestamp};
-use crate::wire::View;
+use crate::wire::{Origin, View};
 
 impl Replica {
     /// Whether its group may be counting on it: on its copy, or on its answer in a roll call.
@@ -42,6 +42,15 @@ impl Replica {
             });
         }
         is_found
+    }
+
+    /// Whether `later` shows that this node has caught up there, in a run that this disk never had.
+    pub fn has_moved_on_in_another_copy(&self, io: &Io, later: &View) -> bool {
+        let is_own = |run| io.disk.has_all_of(run) || io.testimony.lineage.witnesses_since(run).is_some();
+        let seat = later.member(io.me.peer.id).filter(|seat| seat.origin == Origin::Established);
+        later.epoch > self.view.epoch
+            && !self.is_voter(io.me)
+            && seat.is_some_and(|seat| !is_own(seat.incarnation))
     }
 
     /// Whether it must not adopt `other`, however high its epoch, because no operator has given this copy up. `has_ended`

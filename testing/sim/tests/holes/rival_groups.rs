@@ -431,3 +431,39 @@ fn a_minority_of_another_line_keeps_its_copies_and_stops_nothing() {
         assert_eq!(Topology::of(&divided.ring).groups.len(), 1);
     }
 }
+
+/// Only two other members of its old view are left to say that they have moved on. The third is its own later disk.
+#[test]
+fn a_very_old_disk_of_a_present_member_is_no_rival() {
+    start_a_very_old_disk_after_replacing(&[3, 4]);
+}
+
+#[test]
+#[should_panic(expected = "seems to have two lines of views")]
+fn a_very_old_disk_whose_fellows_are_gone_is_no_rival() {
+    start_a_very_old_disk_after_replacing(&[2, 3, 4]);
+}
+
+fn start_a_very_old_disk_after_replacing(replaced: &[usize]) {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
+    ring.settle();
+    let member = MachineId(0);
+    let copy = ring.copy_disk(member).expect("it has a disk");
+    for _ in 0..10 {
+        ring.running().into_iter().for_each(|node| ring.crash(node));
+        ring.machines().into_iter().for_each(|node| ring.start(node));
+        ring.settle();
+    }
+    for &gone in replaced {
+        ring.destroy(MachineId(gone));
+        ring.add_machine();
+        ring.run_for(12 * PROMISE);
+        ring.settle();
+    }
+    ring.roll_back(member, copy);
+    ring.start(member);
+    assert_eq!(ring.settle().group_of("k").machines().len(), 5);
+    assert!(ring.report(member).expect("it runs").seats[0].dispute.is_none());
+    ring.judge().unwrap();
+}

@@ -1,7 +1,7 @@
 # A power cut with very slow syncs
 
 **How it shows.** Nine real processes under load lose power together with 200 commits in flight, and every sync takes 440 to 500 ms. From when all nodes listen again, the keys of those
-commits could not be read for 10.0 to 12.7 s, in each of five such cuts. With syncs of up to 330 ms it took at most 8.5 s. If only the coordinator dies, it takes less than 5 s.
+commits could not be read for 10.0 to 12.7 s, in each of five such cuts. With syncs of up to 330 ms it took at most 8.5 s, and at 347 ms it once took 10.0 s. If only the coordinator dies, it takes less than 5 s.
 `torc-lab audit --seed 17 --duration 4m --faults orphans-in-blackout` repeats this.
 
 **The cause.** The time grows by about 18 times the time of a sync. The nodes log their start, hear their witnesses, choose a view, catch up and only then recover, and each of those steps

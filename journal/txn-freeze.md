@@ -10,7 +10,8 @@ refuses the transaction as too large after 33 million. Large evaluations of diff
 **The tests.** The three in `crates/protocol/src/request/evaluate.rs`.
 
 **The cost.** A transaction that compares or deletes one range of more than 32,000 keys in each of 1,024 operations is now refused. That is more than ten times
-the 256 MiB that a node may have to read for an answer, if each operation's rows are counted.
+the 256 MiB that a node may have to read for an answer, if each operation's rows are counted. It was not a limit before, so it counts as an open bug, and
+`a_thousand_deletes_of_one_large_range_are_answered` is expected to fail. Spreading one evaluation over several turns would mend it, and has not been tried.
 
 **Two more cases.** A delete of 1.5 million keys made all its writes before it was refused as too large, which took the node to 1,349 MiB and stopped it for 1.8 s. It is now refused
 first, with 840 MiB and 0.4 s. And the comparisons of one long written key with many long rows were not counted. Each has a test in the same file.

@@ -2,7 +2,9 @@
 
 mod admission_queue;
 mod client_request;
+mod column;
 mod compaction;
+mod draft;
 mod evaluate;
 mod permit;
 mod planner;

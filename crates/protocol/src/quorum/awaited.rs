@@ -79,7 +79,7 @@ impl AwaitedReply {
 pub(super) fn delay_if_held(request: &Request) -> Delay {
     match request {
         Request::Fetch { .. } | Request::Read { .. } => Delay::BehindWriter,
-        Request::Prepare(_) => Delay::LockOrDisk,
+        Request::Prepare(_) | Request::PrepareUploaded { .. } => Delay::LockOrDisk,
         Request::SharePage(_) | Request::Establish { .. } | Request::Permit { .. } => Delay::PeerWorking,
         _ => Delay::Disk,
     }

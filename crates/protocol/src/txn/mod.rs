@@ -17,6 +17,8 @@ mod recovery;
 mod roots;
 mod sequencing;
 mod succession;
+mod tiles;
+mod upload;
 mod watchdog;
 
 pub(crate) use announcement::Announcement;
@@ -26,4 +28,5 @@ pub(crate) use finisher::Finisher;
 pub(crate) use locking::{Attempt, LockFailure, Locked, Locking};
 pub(crate) use sequencing::Sequencing;
 pub(crate) use succession::Succession;
+pub(crate) use upload::Uploads;
 pub(crate) use watchdog::Watchdog;

@@ -1,5 +1,7 @@
 //! Over a slow line, one answer of a copy takes seconds. That must not be taken for its loss.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use torc_checker::{Outcome, Request};
@@ -9,7 +11,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
-use torc_protocol::{ReplyKind, RequestKind};
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
@@ -180,11 +182,75 @@ fn the_largest_request_commits_through_a_line_of_100_mbit() {
     assert!(write_through_a_line_of(100_000_000, &["a", "b"]), "the write fails");
 }
 
-/// An open bug: the line could carry its copies in six seconds.
+/// The line can carry its copies in six seconds.
 #[test]
-#[should_panic(expected = "a large write does not commit through a slow line")]
 fn the_largest_value_commits_through_a_line_of_25_mbit() {
     assert!(write_through_a_line_of(25_000_000, &["a"]), "a large write does not commit through a slow line");
+}
+
+/// Demands that machine 0 commits `request` at its first call, and that it then has not sent or got more than `most_bytes`.
+fn write_through_the_slowest_line(ring: &mut Scenario, request: Request, most_bytes: usize) {
+    ring.limit_line(MachineId(0), BITS_A_SECOND);
+    let outcome = ring.call(MachineId(0), request, 6 * PROMISE);
+    assert!(matches!(outcome, Outcome::Answered(_)), "a large write does not commit through a slow line");
+    ring.run_for(6 * PROMISE);
+    ring.settle();
+    let sent = ring.bytes_on_line(MachineId(0));
+    assert!(sent < most_bytes as u64, "{sent} bytes were sent");
+}
+
+/// Its copies take far longer than the managers wait for a commit. Anti-entropy may fetch it for those that get it last.
+#[test]
+fn the_largest_request_commits_through_a_line_of_10_mbit() {
+    let request = Request::of([largest_put("a", 0), largest_put("b", 0)]);
+    write_through_the_slowest_line(&mut ring_of(5, 512 * MIB), request, 13 * MAX_VALUE_BYTES);
+}
+
+#[test]
+fn lost_uploads_are_sent_again_and_no_others() {
+    let mut ring = ring_of(5, 512 * MIB);
+    let uploads = Rc::new(Cell::new(0));
+    let seen = uploads.clone();
+    ring.intercept(move |it| {
+        let is_upload = it.carries(MessageKind::Upload);
+        seen.set(seen.get() + usize::from(is_upload));
+        if is_upload && seen.get() <= 3 { Fate::Drop } else { Fate::Deliver }
+    });
+    write_through_the_slowest_line(&mut ring, Request::of([largest_put("a", 0)]), 7 * MAX_VALUE_BYTES);
+    assert_eq!(uploads.get(), 4 + 3);
+}
+
+#[test]
+fn an_upload_outlasts_changes_of_view() {
+    let mut ring = ring_of(5, 512 * MIB);
+    ring.limit_line(MachineId(0), BITS_A_SECOND);
+    let call = ring.submit(MachineId(0), 0, Request::of([largest_put("a", 0)]), 3 * PROMISE);
+    for _ in 0..5 {
+        ring.kill(MachineId(1));
+        ring.start(MachineId(1));
+        ring.run_for(2 * SECOND);
+    }
+    ring.run_for(2 * PROMISE);
+    assert!(
+        matches!(ring.outcome(call), Some(Outcome::Answered(_))),
+        "a large write does not commit through a slow line"
+    );
+}
+
+/// The value is too small for an upload, but its copies take longer than a prepare's timer allows.
+#[test]
+fn a_prepare_is_not_repeated_while_it_is_on_its_way() {
+    let mut ring = ring_of(5, 512 * MIB);
+    ring.limit_line(MachineId(0), BITS_A_SECOND / 2);
+    let prepares = Rc::new(Cell::new(0));
+    let seen = prepares.clone();
+    ring.intercept(move |it| {
+        seen.set(seen.get() + usize::from(it.carries(RequestKind::Prepare)));
+        Fate::Deliver
+    });
+    let outcome = ring.call(MachineId(0), Request::of([put("k", "v".repeat(240 << 10))]), PROMISE);
+    assert!(matches!(outcome, Outcome::Answered(_)), "the write fails");
+    assert_eq!(prepares.get(), 4);
 }
 
 #[test]

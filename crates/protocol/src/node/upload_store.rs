@@ -1,0 +1,129 @@
+//! Keeps uploaded writes in memory, and puts them back into the prepares that name them.
+//!
+//! That is done before the epoch check, and a prepare waits here if its upload is still on its way. So to the protocol this
+//! is an ordinary prepare, which the network may have delayed or lost.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::load_queue::Incoming;
+use crate::types::{Instant, encoded_size};
+use crate::wire::{Decision, Prepare, Reply, Request, UploadId, Write};
+
+const MOST_BYTES: usize = 64 << 20;
+/// Each upload and each waiting prepare counts for this much more.
+const OVERHEAD_BYTES: usize = 16 << 10;
+/// A coordinator keeps querying the uploads that it still needs.
+const KEPT_FOR: Duration = Duration::from_secs(10);
+/// The largest request takes half as long to reach four members at 10 Mbit/s.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+struct Stored {
+    writes: Arc<[Write]>,
+    bytes: usize,
+    until: Instant,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    upload: UploadId,
+    prepare: Incoming,
+    /// A majority may commit without this member. If that decision went first, the writes would be sent once more.
+    decision: Option<Incoming>,
+    bytes: usize,
+    until: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct UploadStore {
+    stored: BTreeMap<UploadId, Stored>,
+    waiting: Vec<Waiting>,
+}
+
+impl UploadStore {
+    /// Returns the reply, and the requests that have been waiting for these writes.
+    pub fn store(&mut self, now: Instant, id: UploadId, writes: Arc<[Write]>) -> (Reply, Vec<Incoming>) {
+        let mut released = Vec::new();
+        for waiting in self.waiting.extract_if(.., |waiting| waiting.upload == id) {
+            released.push(complete(waiting.prepare, &writes));
+            released.extend(waiting.decision);
+        }
+        let bytes = Write::weigh(&writes) + OVERHEAD_BYTES;
+        if !self.stored.contains_key(&id) && !self.has_room_for(bytes) {
+            return (Reply::NoRoom, released);
+        }
+        self.stored.insert(id, Stored { writes, bytes, until: now + KEPT_FOR });
+        (Reply::Uploaded, released)
+    }
+
+    pub fn query(&mut self, now: Instant, id: UploadId) -> Reply {
+        let Some(stored) = self.stored.get_mut(&id) else { return Reply::Missing };
+        stored.until = now + KEPT_FOR;
+        Reply::Uploaded
+    }
+
+    /// Returns the decisions that were behind prepares whose writes will now never come.
+    pub fn remove(&mut self, id: UploadId) -> Vec<Incoming> {
+        self.stored.remove(&id);
+        self.waiting.extract_if(.., |waiting| waiting.upload == id).filter_map(|it| it.decision).collect()
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.stored.retain(|_, stored| now < stored.until);
+        self.waiting.retain(|waiting| now < waiting.until);
+    }
+
+    /// Gives the request back, with its writes if it names an upload, unless it has to wait.
+    pub fn resolve(&mut self, now: Instant, incoming: Incoming) -> Option<Incoming> {
+        match &incoming.request {
+            &Request::PrepareUploaded { upload, .. } => {
+                if let Some(stored) = self.stored.get(&upload) {
+                    return Some(complete(incoming, &stored.writes));
+                }
+                let bytes = encoded_size(&incoming.request) + OVERHEAD_BYTES;
+                let is_repeat = self.waiting.iter().any(|it| it.prepare.caller == incoming.caller);
+                if !is_repeat && self.has_room_for(bytes) {
+                    let until = now + LONGEST_WAIT;
+                    self.waiting.push(Waiting { upload, prepare: incoming, decision: None, bytes, until });
+                }
+                None
+            }
+            Request::Decide { id, scope, decision, writes: None } => {
+                let is_its_prepare = |waiting: &Waiting| {
+                    matches!(&waiting.prepare.request, Request::PrepareUploaded { prepare, .. }
+                        if prepare.id == *id && prepare.part.scope.overlaps(scope))
+                };
+                if **decision == Decision::Abort {
+                    self.waiting.retain(|waiting| !is_its_prepare(waiting));
+                }
+                // A repeat passes, since it shows that this member's confirmation is needed.
+                match self.waiting.iter_mut().rfind(|waiting| is_its_prepare(waiting)) {
+                    Some(waiting) if waiting.decision.is_none() => {
+                        waiting.bytes += encoded_size(&incoming.request);
+                        waiting.decision = Some(incoming);
+                        None
+                    }
+                    _ => Some(incoming),
+                }
+            }
+            _ => Some(incoming),
+        }
+    }
+
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let held = self.stored.values().map(|it| it.bytes).chain(self.waiting.iter().map(|it| it.bytes));
+        held.sum::<usize>() + bytes <= MOST_BYTES
+    }
+}
+
+fn complete(mut incoming: Incoming, writes: &[Write]) -> Incoming {
+    if let Request::PrepareUploaded { prepare, .. } = incoming.request {
+        let mut prepare: Prepare = Arc::unwrap_or_clone(prepare);
+        let part = &mut prepare.part;
+        part.writes = writes.iter().filter(|write| part.scope.contains(&write.key)).cloned().collect();
+        incoming.request = Request::Prepare(Arc::new(prepare));
+    }
+    incoming
+}

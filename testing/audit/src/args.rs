@@ -31,6 +31,9 @@ pub struct Args {
     /// Every sync takes this much longer during every fault
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub sync_ms: u32,
+    /// The nodes' monotonic clocks run fast or slow by up to this much
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=50))]
+    pub drift_percent: u64,
     /// How long the nodes keep old revisions
     #[arg(long, value_name = "N", default_value_t = 45)]
     pub history_secs: u64,

@@ -24,7 +24,7 @@ const CALM: Duration = Duration::from_secs(15);
 pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Firewall) -> Result<Record> {
     let binary = args.torc.as_ref().context("name the binary with --torc")?.canonicalize()?;
     let settings = Settings {
-        torc: hindrance::wrap(&binary, folder, args.history_secs)?,
+        torc: hindrance::wrap(&binary, folder, args)?,
         replicas: 5,
         suspect_rate: args.suspect_rate,
         clock_spread_ms: 1000,
@@ -35,6 +35,7 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Firewall) -> R
     ring.await_whole().await.context("the new ring does not serve")?;
 
     let recorder = Arc::new(Recorder::new(ring.endpoints.clone(), seed, args.history_secs));
+    recorder.record().drift_percent = args.drift_percent;
     let (torc, rng) = (Torc(binary), SmallRng::seed_from_u64(seed));
     let mut stage = Stage {
         args,

@@ -285,6 +285,34 @@ fn a_write_that_runs_twice_or_at_another_revision_is_caught() {
 }
 
 #[test]
+fn two_writes_under_one_guard_are_caught() {
+    assert_breaks(84, |record| {
+        let Request::Txn(edit) = record.calls[EDIT].request.clone() else { panic!("it is a transaction") };
+        record.calls[REFUSED_PUT].request = Txn { success: vec![Op::put("a", "4")], ..edit }.into();
+        record.calls[REFUSED_PUT].outcome = answer(40, [Page::default()]);
+    });
+}
+
+#[test]
+fn a_write_that_a_power_cut_has_lost_is_laid_to_it() {
+    assert_breaks(68, |record| {
+        record.episodes[0].promises = vec![68];
+        rows(record, LAST_SCAN).remove(0)
+    });
+}
+
+#[test]
+fn fast_clocks_excuse_an_early_end_of_a_lease_only_in_proportion() {
+    let with_drift = |drift_percent| {
+        let mut record = Record { drift_percent, ..honest() };
+        record.calls[GRANT].request = Request::Grant { lease: 1, seconds: 6 };
+        judge(&record).broken()
+    };
+    assert!(with_drift(9).contains(&44));
+    assert!(with_drift(10).is_empty());
+}
+
+#[test]
 fn a_wrong_past_is_caught() {
     assert_breaks(30, |record| rows(record, PAST_READ).pop());
     assert_breaks(32, |record| {

@@ -1,6 +1,10 @@
 //! Faults that lose disks, or bring back old ones.
 
-use anyhow::Result;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use nix::sys::signal::Signal;
 use torc_drill::plumbing::Id;
@@ -39,6 +43,27 @@ impl Stage<'_> {
         self.separate(&ids[..3], rest)?;
         let _readers = self.pester(&ids[..3]);
         self.ring.start(victims)?;
+        self.wait(4000..8000).await?;
+        self.firewall.heal()
+    }
+
+    /// The three are a majority of a former group, and all look merely killed. Only nodes outside it can tell them better.
+    pub async fn memory_snapshots(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        let (victims, laggard, others) = (&ids[..2], &ids[2..3], &ids[3..5]);
+        self.hold_still(&ids[..3]).await?;
+        let tokens =
+            victims.iter().map(|id| boot_token(&self.ring.nodes[*id].disk)).collect::<Result<Vec<_>>>()?;
+        self.copy_disks(victims).await?;
+        self.ring.kill(laggard).await?;
+        self.wait(12_000..20_000).await?;
+        self.ring.await_whole().await?;
+        self.ring.kill(victims).await?;
+        victims.iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
+        tokens.into_iter().try_for_each(|(path, token)| fs::write(path, token))?;
+        self.separate(&ids[..3], others)?;
+        let _readers = self.pester(&ids[..3]);
+        self.ring.start(&ids[..3])?;
         self.wait(4000..8000).await?;
         self.firewall.heal()
     }
@@ -105,4 +130,15 @@ impl Stage<'_> {
         self.ring.start(victim)?;
         self.wait(3000..4000).await
     }
+}
+
+/// The file in memory that ends with the path of this data folder, and its contents.
+fn boot_token(disk: &Path) -> Result<(PathBuf, Vec<u8>)> {
+    let disk = disk.canonicalize()?;
+    let tokens =
+        fs::read_dir("/dev/shm")?.flatten().filter(|it| it.file_name().as_bytes().starts_with(b"torc-"));
+    let mut tokens = tokens.filter_map(|entry| Some((entry.path(), fs::read(entry.path()).ok()?)));
+    tokens
+        .find(|(_, token)| token.ends_with(disk.as_os_str().as_bytes()))
+        .context("the node has no boot token")
 }

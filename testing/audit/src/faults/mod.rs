@@ -7,6 +7,7 @@ mod network;
 mod pressure;
 mod processes;
 mod stage;
+mod unsynced;
 
 use std::fmt::{self, Display, Formatter};
 
@@ -36,6 +37,8 @@ pub enum Fault {
     Leave,
     /// All nodes lose power
     Blackout,
+    /// All nodes lose power again and again, and what they have not synced is lost or garbled
+    PowerCuts,
     /// Nodes restart with wall clocks that are hours off
     Clocks,
     /// Kills, reboots, pauses, partitions and slow syncs overlap
@@ -54,6 +57,8 @@ pub enum Fault {
     Wipe,
     /// Two nodes come back with old disks, cut off with a third that has missed the same writes
     RollBack,
+    /// Two machines are restored with their memory, and return with a third that was killed when the snapshots were taken
+    MemorySnapshots,
     /// A group is replaced one by one, and then comes back, mostly on old disks
     FormerGroup,
     /// The same, but the former group is at first cut off from all other nodes
@@ -99,6 +104,7 @@ impl Fault {
             Self::Restart => stage.restart().await,
             Self::Leave => stage.leave().await,
             Self::Blackout => stage.blackout().await,
+            Self::PowerCuts => stage.power_cuts().await,
             Self::Clocks => stage.clocks().await,
             Self::Storm => stage.storm().await,
             Self::Partition => stage.partition().await,
@@ -108,6 +114,7 @@ impl Fault {
             Self::SlowLink => stage.slow_link().await,
             Self::Wipe => stage.wipe().await,
             Self::RollBack => stage.roll_back().await,
+            Self::MemorySnapshots => stage.memory_snapshots().await,
             Self::FormerGroup => stage.former_group(false).await,
             Self::FormerGroupCutOff => stage.former_group(true).await,
             Self::Deaths => stage.deaths().await,
@@ -130,12 +137,13 @@ impl Fault {
     pub fn promises(self) -> &'static [Promise] {
         match self {
             Self::Blackout | Self::OrphansInBlackout => &[8, 15],
+            Self::PowerCuts => &[8, 15, 68, 69],
             Self::Clocks => &[8, 11],
             Self::Leave => &[19],
             Self::RecoverInPartition => &[10],
             Self::Wipe | Self::SlowLink => &[9],
             Self::RollBack => &[9, 21],
-            Self::FormerGroup | Self::FormerGroupCutOff => &[9, 10],
+            Self::FormerGroup | Self::FormerGroupCutOff | Self::MemorySnapshots => &[9, 10],
             Self::Deaths => &[8, 17],
             Self::Twin => &[20],
             Self::Damage => &[70],

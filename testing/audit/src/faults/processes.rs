@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use futures_util::future::join_all;
 use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -13,8 +14,8 @@ use super::folders::files_in;
 use super::stage::{POLL, SERVICE_GAP};
 use super::{Stage, hindrance};
 use crate::load::LARGE;
-use crate::load::keys::MIB;
-use crate::record::{Op, Period, SECOND};
+use crate::load::keys::{CELL_COUNT, MIB, cell};
+use crate::record::{Op, Period, SECOND, Span};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -54,7 +55,26 @@ impl Stage<'_> {
         self.ring.kill(victims).await?;
         self.wait(18_000..20_000).await?;
         self.demand_honest_status(rest).await;
+        self.demand_service_elsewhere(victims, rest).await;
         self.ring.start(victims)
+    }
+
+    /// The keys are new, so no transaction that waits for the lost range can have locked them.
+    async fn demand_service_elsewhere(&self, victims: &[Id], rest: &[Id]) {
+        let lost = self.ring.segments_shared_by(victims);
+        let keys = (0..CELL_COUNT).step_by(6).map(|it| format!("{}-{}", cell(it), self.recorder.serial()));
+        let serve = async |key: String| {
+            let mut client = self.client_at(rest);
+            let put = client.insist(SERVICE_GAP, |recorder| Op::put(&key, recorder.value(20))).await;
+            let delete = Op::Delete { span: Span::key(&key), previous: true };
+            let result = put.and(client.insist(SERVICE_GAP, |_| delete.clone()).await);
+            self.recorder.demand(
+                &[86],
+                "a range with a majority serves beside one without",
+                result.map(drop),
+            );
+        };
+        join_all(keys.filter(|key| !lost.iter().any(|it| it.contains(key.as_bytes()))).map(serve)).await;
     }
 
     /// Copies are so slow that none ends in between.

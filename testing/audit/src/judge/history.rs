@@ -35,7 +35,7 @@ pub fn check(record: &Record, verdict: &mut Verdict) {
             verdict
                 .check(&[35], call.ended, is_refused, || format!("{call} was answered after {compaction}"));
         } else if let Some(sent) = sent.get(&read.revision)
-            && call.ended + CLOCK_ALLOWANCE < sent + record.history_secs * SECOND
+            && call.ended + CLOCK_ALLOWANCE < sent + record.at_the_fastest(record.history_secs * SECOND)
             && !above.any(|it| it.began < call.ended && !matches!(it.outcome, Outcome::Refused(_)))
         {
             verdict.check(&[32], call.ended, !is_refused, || {

@@ -13,6 +13,8 @@ const LATENESS: Micros = 2 * SECOND;
 #[derive(Default)]
 pub struct Life<'a> {
     ttl: Micros,
+    /// Its TTL by the fastest clock.
+    least: Micros,
     /// The grant, and every attempt at a renewal.
     renewals: Vec<&'a Call>,
     revoked: Option<Micros>,
@@ -62,7 +64,8 @@ fn lives(record: &Record) -> BTreeMap<Lease, Life<'_>> {
     let mut lives = BTreeMap::new();
     for call in &record.calls {
         if let (Request::Grant { lease, seconds }, Some(_)) = (&call.request, call.outcome.reply()) {
-            lives.insert(*lease, Life { ttl: seconds * SECOND, renewals: vec![call], ..Life::default() });
+            let (ttl, least) = (seconds * SECOND, record.at_the_fastest(seconds * SECOND));
+            lives.insert(*lease, Life { ttl, least, renewals: vec![call], ..Life::default() });
         }
     }
     for call in &record.calls {
@@ -113,7 +116,7 @@ impl Life<'_> {
             self.renewals.iter().filter(|call| call.outcome.reply().is_some_and(|it| it.succeeded));
         acknowledged
             .filter(|call| call.ended < time)
-            .map(|call| call.began + self.ttl)
+            .map(|call| call.began + self.least)
             .max()
             .unwrap_or_default()
     }
@@ -130,19 +133,25 @@ impl Life<'_> {
         }
         for outage in record.outages.iter().filter(|_| self.revoked.is_none_or(|revoked| revoked > *ended)) {
             if self.due_by_renewals_before(outage.began) > outage.began {
-                verdict.check(&[46], *ended, *ended >= outage.ended + self.ttl.min(60 * SECOND), || {
-                    format!(
-                        "lease {lease} of {} s was alive when {outage:?} began, but {how}",
-                        self.ttl / SECOND
-                    )
-                });
+                verdict.check(
+                    &[46],
+                    *ended,
+                    *ended >= outage.ended + record.at_the_fastest(self.ttl.min(60 * SECOND)),
+                    || {
+                        format!(
+                            "lease {lease} of {} s was alive when {outage:?} began, but {how}",
+                            self.ttl / SECOND
+                        )
+                    },
+                );
             }
         }
     }
 
     fn check_lateness(&self, lease: Lease, record: &Record, verdict: &mut Verdict) {
         let may_be_renewed = self.renewals.iter().any(|call| matches!(call.outcome, Outcome::Unknown(_)));
-        let due = self.renewals.iter().map(|call| call.ended + self.ttl + LATENESS).max().unwrap_or_default();
+        let longest = record.at_the_slowest(self.ttl + LATENESS);
+        let due = self.renewals.iter().map(|call| call.ended + longest).max().unwrap_or_default();
         let is_calm =
             record.calms.iter().any(|calm| calm.began <= self.renewals[0].began && due <= calm.ended);
         if is_calm

@@ -4,6 +4,7 @@
 //! [`Timeline`] of each key, and every single answer must then be exactly what that timeline has at its revision.
 
 mod answers;
+mod guarded;
 mod history;
 mod leases;
 mod locks;
@@ -32,6 +33,7 @@ pub fn judge(record: &Record) -> Verdict {
     order::check(&runs, &timeline, &mut verdict);
     blame_faults(record, &mut verdict);
 
+    guarded::check(&runs, &mut verdict);
     watches::check(record, &runs, &timeline, &mut verdict);
     history::check(record, &mut verdict);
     let lives = leases::check(record, &timeline, &mut verdict);

@@ -76,16 +76,21 @@ impl Client {
         let Some((node, channel)) = self.connect().await else {
             return Outcome::Refused("no connection".into());
         };
+        // A client that a fault has aimed at some nodes stays on its connection.
+        let is_json =
+            self.only.is_empty() && !matches!(request, Request::Renew(_)) && self.rng.random_ratio(1, 5);
+        let (gateway, node) =
+            (is_json.then_some(node), format!("{node}{}", if is_json { " in JSON" } else { "" }));
         let began = self.recorder.now();
         // This stands if the call is abandoned.
         let outcome = Outcome::Unknown("abandoned".into());
-        let call = Call { node: node.to_string(), began, ended: began, request: request.clone(), outcome };
+        let call = Call { node, began, ended: began, request: request.clone(), outcome };
         let index = {
             let mut record = self.recorder.record();
             record.calls.push(call);
             record.calls.len() - 1
         };
-        let outcome = wire::call(channel, &request, deadline).await;
+        let outcome = wire::call(channel, gateway, &request, deadline).await;
         let ended = self.recorder.now();
         if let Some(call) = self.recorder.record().calls.get_mut(index) {
             (call.ended, call.outcome) = (ended, outcome.clone());

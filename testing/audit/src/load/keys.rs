@@ -94,7 +94,8 @@ pub async fn contend(mut client: Client) {
         let is_hasty = client.rng.random_ratio(1, 30);
         let deadline =
             if is_hasty { Duration::from_millis(client.rng.random_range(1..30)) } else { DEADLINE };
-        client.call_within(deadline, txn).await;
+        let is_nested = client.rng.random_ratio(1, 5);
+        client.call_within(deadline, Txn { is_nested, ..txn }).await;
     }
 }
 
@@ -107,7 +108,28 @@ pub async fn prepare_edit(client: &mut Client, [a, b, c]: [String; 3]) -> Option
     };
     let failure = if client.rng.random() { Op::read(Span::key(&a)) } else { client.put_cell(&c) };
     let success = vec![client.put_cell(&a), client.put_cell(&c), append(client)];
-    Some(Txn { guards: vec![guard(&a), guard(&b)], success, failure: vec![failure], name: None })
+    let (guards, is_nested) = (vec![guard(&a), guard(&b)], client.rng.random_ratio(1, 3));
+    Some(Txn { guards, success, failure: vec![failure], name: None, is_nested })
+}
+
+/// Repeats a guarded write at several nodes, at once and later. Each copy has its own values, so that they can be told apart.
+pub async fn repeat_edits(mut client: Client) {
+    let mut rival = client.sibling();
+    loop {
+        client.rest(0..400).await;
+        let cells @ [key, other, _] = &client.cells();
+        let Some(Txn { mut guards, .. }) = prepare_edit(&mut client, cells.clone()).await else { continue };
+        guards.truncate(1);
+        let [first, second, late] = [(); 3].map(|()| Txn {
+            guards: guards.clone(),
+            ..Txn::of([key, other].map(|key| client.put_cell(key)))
+        });
+        let haste = Duration::from_millis(client.rng.random_range(1..60));
+        rival.hang_up();
+        tokio::join!(client.call_within(haste, first), rival.call(second));
+        client.hang_up();
+        client.call(late).await;
+    }
 }
 
 fn chapter(number: u64) -> String {

@@ -50,7 +50,7 @@ async fn acquire_like_library(client: &mut Client, name: &str, lease: Lease) -> 
         guards: vec![Guard { key: key.clone(), field: Field::Created, equals: 0 }],
         success: vec![Op::Put { key: key.clone(), value: String::new(), lease, previous: false }],
         failure: vec![Op::read(Span::key(&key))],
-        name: None,
+        ..Txn::default()
     };
     let joined = client.call(join).await?;
     let created = joined.rows().next().map_or(joined.revision, |row| row.created);

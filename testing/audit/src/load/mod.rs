@@ -4,11 +4,13 @@ mod backups;
 mod certificates;
 mod client;
 mod command;
+mod gateway;
 pub mod keys;
 mod leases;
 mod limits;
 mod locks;
 mod named;
+mod nesting;
 mod recorder;
 mod restores;
 mod series;
@@ -62,6 +64,7 @@ pub fn start(recorder: &Arc<Recorder>, tasks: &mut JoinSet<()>) {
         tasks.spawn(leases::hold(recorder.client()));
         tasks.spawn(locks::contend(recorder.client(), number % 2));
     }
+    tasks.spawn(keys::repeat_edits(recorder.client()));
     tasks.spawn(keys::read_the_past(recorder.client()));
     tasks.spawn(keys::read_the_distant_past(recorder.client()));
     tasks.spawn(keys::write_large_values(recorder.client()));

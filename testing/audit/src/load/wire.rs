@@ -1,12 +1,15 @@
-//! Turns the record's requests into etcd's gRPC calls, and the answers back.
+//! Turns the record's requests into etcd's calls, and the answers back.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
@@ -17,14 +20,21 @@ use torc_etcd_api::pb::request_op::Request as Asked;
 use torc_etcd_api::pb::response_op::Response as Told;
 use torc_etcd_api::{REQUEST_ID, pb};
 
+use super::{gateway, nesting};
 use crate::record::{
     Field, Guard, Lease, Name, Op, Outcome, Page, Reply, Request, Revision, Row, Span, Txn, Way,
 };
 
-pub async fn call(channel: Channel, request: &Request, deadline: Duration) -> Outcome {
+/// With a `gateway` it goes there as JSON, and not through the channel.
+pub async fn call(
+    channel: Channel,
+    gateway: Option<SocketAddr>,
+    request: &Request,
+    deadline: Duration,
+) -> Outcome {
     let name = if let Request::Txn(txn) = request { txn.name.as_ref() } else { None };
     // A stream's own deadline covers only the wait for its headers.
-    match tokio::time::timeout(deadline, Line { channel, deadline, name }.send(request)).await {
+    match tokio::time::timeout(deadline, Line { channel, gateway, deadline, name }.send(request)).await {
         Ok(Ok(reply)) => Outcome::Answered(reply),
         Ok(Err(status)) => {
             let error = format!("{:?}: {}", status.code(), status.message());
@@ -37,6 +47,7 @@ pub async fn call(channel: Channel, request: &Request, deadline: Duration) -> Ou
 
 struct Line<'a> {
     channel: Channel,
+    gateway: Option<SocketAddr>,
     deadline: Duration,
     name: Option<&'a Name>,
 }
@@ -103,7 +114,7 @@ impl Line<'_> {
 
     async fn transact(&self, txn: &Txn) -> Result<Reply, Status> {
         let (header, told) = match (&txn.guards[..], &txn.success[..]) {
-            ([], [op]) => match asked(op) {
+            ([], [op]) if !txn.is_nested => match asked(op) {
                 Asked::RequestRange(range) => {
                     let told: pb::RangeResponse = self.ask("/etcdserverpb.KV/Range", range).await?;
                     (told.header, Told::ResponseRange(told))
@@ -125,10 +136,11 @@ impl Line<'_> {
                 let compare = txn.guards.iter().map(compare).collect();
                 let request =
                     pb::TxnRequest { compare, success: branch(&txn.success), failure: branch(&txn.failure) };
+                let request = if txn.is_nested { nesting::nest(request) } else { request };
                 let told: pb::TxnResponse = self.ask("/etcdserverpb.KV/Txn", request).await?;
-                let pages =
-                    told.responses.iter().filter_map(|op| op.response.as_ref().map(page_of)).collect();
-                return Ok(reply(told.header, told.succeeded, pages));
+                let mut answers = Vec::new();
+                let succeeded = nesting::flatten(&told, &mut answers);
+                return Ok(reply(told.header, succeeded, answers.into_iter().map(page_of).collect()));
             }
         };
         Ok(reply(header, true, vec![page_of(&told)]))
@@ -138,21 +150,30 @@ impl Line<'_> {
     async fn order(
         &self,
         path: &'static str,
-        message: impl prost::Message + 'static,
+        message: impl prost::Message + Serialize + 'static,
     ) -> Result<Reply, Status> {
         let told: pb::CompactionResponse = self.ask(path, message).await?;
         Ok(reply(told.header, true, Vec::new()))
     }
 
-    async fn ask<T>(&self, path: &'static str, message: impl prost::Message + 'static) -> Result<T, Status>
+    async fn ask<T>(
+        &self,
+        path: &'static str,
+        message: impl prost::Message + Serialize + 'static,
+    ) -> Result<T, Status>
     where
-        T: prost::Message + Default + 'static,
+        T: prost::Message + DeserializeOwned + Default + 'static,
     {
+        let id = self.name.map(|Name { lease, label, sequence }| format!("{lease}/{label}/{sequence}"));
+        if let Some(node) = self.gateway {
+            let mut headers = vec![("grpc-timeout", format!("{}m", self.deadline.as_millis().max(1)))];
+            headers.extend(id.map(|id| (REQUEST_ID.as_str(), id)));
+            return gateway::call(node, path, &headers, message).await;
+        }
         let mut request = tonic::Request::new(message);
         request.set_timeout(self.deadline);
-        if let Some(Name { lease, label, sequence }) = self.name {
-            let id = format!("{lease}/{label}/{sequence}").parse().expect("a label is plain text");
-            request.metadata_mut().insert(REQUEST_ID.as_str(), id);
+        if let Some(id) = id {
+            request.metadata_mut().insert(REQUEST_ID.as_str(), id.parse().expect("a label is plain text"));
         }
         let mut grpc = tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
         grpc.ready().await.map_err(|error| Status::unknown(error.to_string()))?;

@@ -59,7 +59,7 @@ pub enum Way {
     Library,
 }
 
-/// A single operation without guards is sent as a plain `Range`, `Put` or `DeleteRange`.
+/// A single operation without guards or nesting is sent as a plain `Range`, `Put` or `DeleteRange`.
 ///
 /// No operation may touch a key that an earlier one of its branch has written.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,6 +68,9 @@ pub struct Txn {
     pub success: Vec<Op>,
     pub failure: Vec<Op>,
     pub name: Option<Name>,
+    /// Whether it is sent as nested transactions that mean the same.
+    #[serde(default)]
+    pub is_nested: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -179,6 +182,10 @@ impl Op {
 
     pub fn put(key: impl Into<String>, value: impl Into<String>) -> Self {
         Self::Put { key: key.into(), value: value.into(), lease: 0, previous: false }
+    }
+
+    pub fn is_write(&self) -> bool {
+        !matches!(self, Self::Read(_))
     }
 
     pub fn span(&self) -> Span {

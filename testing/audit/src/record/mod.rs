@@ -23,6 +23,9 @@ pub const QUEUES: &str = "q/";
 pub struct Record {
     /// What the nodes were started with.
     pub history_secs: u64,
+    /// How much the nodes' monotonic clocks may run fast or slow.
+    #[serde(default)]
+    pub drift_percent: u64,
     pub calls: Vec<Call>,
     pub watches: Vec<Watch>,
     pub restores: Vec<Restore>,
@@ -32,6 +35,17 @@ pub struct Record {
     /// While no node was running.
     pub outages: Vec<Period>,
     pub demands: Vec<Demand>,
+}
+
+impl Record {
+    /// The true time in which the fastest node counts this much.
+    pub fn at_the_fastest(&self, counted: Micros) -> Micros {
+        counted * 100 / (100 + self.drift_percent)
+    }
+
+    pub fn at_the_slowest(&self, counted: Micros) -> Micros {
+        counted * 100 / (100 - self.drift_percent)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -51,14 +51,17 @@ impl Stage<'_> {
                 self.cut_and_restart(&ids).await?;
             }
             let read = client.insist(4 * SERVICE_GAP, |_| Op::read(Span::prefix(CELLS))).await;
-            self.recorder.demand(&[15], "the ring serves after a loss of unsynced writes", read.map(drop));
+            self.recorder.demand(
+                &[15, 68],
+                "the ring serves after a loss of unsynced writes",
+                read.map(drop),
+            );
+            self.wait(1000..1001).await?;
+            let more = self.stores_set_aside(&ids)? - set_aside;
+            self.recorder.demand_that(&[69], "no power cut has a store set aside", more == 0, more);
         }
         ids.iter().try_for_each(|id| hindrance::note_unsynced_writes(&self.ring.nodes[*id], false))?;
-        self.set_syncs(&ids, 0)?;
-        self.ring.await_whole().await?;
-        let more = self.stores_set_aside(&ids)? - set_aside;
-        self.recorder.demand_that(&[69], "no power cut has a store set aside", more == 0, more);
-        Ok(())
+        self.set_syncs(&ids, 0)
     }
 
     async fn cut_and_restart(&mut self, ids: &[Id]) -> Result<()> {

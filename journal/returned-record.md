@@ -16,10 +16,16 @@ that has forgotten a transaction for which the speakers still have votes to comm
 **Two holes in that fix.** At first the learner waited for an open abort too, which the recovery of any late prepare leaves. If two other
 members were killed just as it took its seat back from a thin member, nobody could close that record, and the range was down with three
 of five members running. And two disks that went back to earlier copies and then forward again spoke for their seats in roll calls. One brought the
-votes back, the other later brought the timestamp, and half of the transaction took effect. Now a replica notes when a view names a run for its seat that
-is not in its disk's lineage. Until it has caught up again it is *superseded*, and a roll call does without it as without any old disk.
+votes back, the other later brought the timestamp, and half of the transaction took effect.
 
-**The tests.** `holes/returning_managers.rs` tells both stories, and `holes/returning_collectors.rs` those of the two holes. In the model of commits the leaver now returns, and
-`a_manager_that_returns_revives_no_forgotten_votes` finds the bug if it keeps its own proposal.
+**A third hole.** At first a roll call therefore left out a disk that had seen another copy of itself seated. But a former holder speaks for its seat when its successor has an old disk, and
+it has seen no such thing. Neither has a disk whose old copy answered a roll call without being seated. With one of each, half of the transaction took effect again.
 
-**The cost.** A returning member's catch-up is repeated in the rare case above. A replica's record and a source's status have one more flag.
+Now each disk notes the last epoch in which it voted, and a roll call leaves out a speaker if a majority of the seats have voted later. That majority has whatever was chosen before. It always exists once the group
+has agreed to collect the record, because every member voted in that epoch and only a minority of the disks may be old. The epochs of two merged segments cannot be compared, so a disk that
+has not voted since a merge notes only whether it voted in a view that prepared one. An old copy from an earlier, abandoned attempt to merge passes for recent there, until a majority has voted in the merged segment.
+
+**The tests.** `holes/returning_managers.rs` tells both stories and that of the third hole, and `holes/returning_collectors.rs` those of the other two. In the model of commits the leaver now returns, and
+`a_manager_that_returns_revives_no_forgotten_votes` finds the bug if it keeps its own proposal. The model `roll_call` has old disks, former holders and roll calls, but no merges.
+
+**The cost.** A returning member's catch-up is repeated in the rare case above. A replica's record and a source's status have one more epoch.

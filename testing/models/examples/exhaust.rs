@@ -8,6 +8,7 @@ use torc_models::choice::Choice;
 use torc_models::commit::Commit;
 use torc_models::cover::Cover;
 use torc_models::handover::Handover;
+use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
 use torc_models::witness::Witness;
@@ -19,6 +20,7 @@ enum Command {
     Witness(Witness),
     Handover(Handover),
     Commit(Commit),
+    RollCall(RollCall),
     Cover(Cover),
     Sequencer(Sequencer),
     Thin(Thin),
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
         Command::Witness(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
+        Command::RollCall(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),

@@ -4,6 +4,7 @@
 //! - [`witness`]: nor does it long after its end, when any number of its members come back on old disks;
 //! - [`handover`]: given that, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
+//! - [`roll_call`]: it keeps that outcome when old disks and former managers take part in catch-ups;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
@@ -16,6 +17,7 @@ pub mod choice;
 pub mod commit;
 pub mod cover;
 pub mod handover;
+pub mod roll_call;
 pub mod sequencer;
 pub mod thin;
 pub mod witness;

@@ -6,6 +6,7 @@ use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
 use torc_models::cover::{self, Cover};
 use torc_models::handover::{self, Handover};
+use torc_models::roll_call::{self, RollCall};
 use torc_models::sequencer::{self, Sequencer};
 use torc_models::thin::{self, Thin};
 use torc_models::witness::{self, Witness};
@@ -149,6 +150,21 @@ fn a_commit_is_forgotten_only_once_it_is_applied() {
 fn a_manager_that_returns_revives_no_forgotten_votes() {
     const RETURNING: Commit = Commit { handoff: true, returning: true, forgetting: true, ..PLAIN };
     check(&[commit::Flaw::KeepOwnProposal], |flaw| exhaust(Commit { flaw, ..RETURNING }));
+}
+
+#[test]
+fn no_roll_call_revives_forgotten_votes_or_loses_chosen_ones() {
+    use roll_call::Flaw::*;
+    let flaws = [
+        FormerHoldersSpeak,
+        EverySpeakerCounts,
+        OnlyTheLatestVoterCounts,
+        OnlyCatchUpsNoteTheEpoch,
+        LearnersNoteTheEpoch,
+        MajorityIsOld,
+        MajorityCollects,
+    ];
+    check(&flaws, |flaw| exhaust(RollCall { seats: 3, copies: 2, recoveries: 1, changes: 3, flaw }));
 }
 
 #[test]

@@ -150,6 +150,9 @@ impl Replicas {
                 let replica_id = old.replica_id_in(view, io.me);
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
                 (replica.promise_write, replica.promised_at) = (None, None);
+                if replica_id != old.replica_id {
+                    replica.voted_in = old.voted_in_once_merged();
+                }
                 replica
                     .caught_up_as
                     .retain(|&id| view.stays_of(io.me.peer.id).any(|stay| stay.replica_id == id));
@@ -180,7 +183,6 @@ impl Replicas {
             replica.contents = Contents::Whole;
             replica.replica_id = Some(seat.replica_id);
             replica.caught_up_in = Some(io.me.incarnation);
-            replica.is_superseded = false;
             replica.vote.caught_up_this_run = true;
             #[cfg(feature = "invariants")]
             io.facts.caught_up(&replica.range, view.epoch);
@@ -194,7 +196,9 @@ impl Replicas {
         if view.member(io.me.peer.id).is_some_and(|seat| !io.disk.has_all_of(seat.incarnation)) {
             replica.caught_up_in = None;
         }
-        replica.is_superseded |= replica.is_held_by_another_copy(io);
+        if replica.is_voter(io.me) {
+            replica.voted_in = view.epoch;
+        }
         #[cfg(feature = "invariants")]
         io.facts.adopted(view);
         self.0.insert(replica);

@@ -21,6 +21,8 @@ const SEAT: ReplicaId = ReplicaId(100);
 struct Node {
     io: Io,
     server: Server,
+    /// What the views say that it adopts.
+    merging: Merging,
 }
 
 impl Node {
@@ -31,7 +33,7 @@ impl Node {
         let rng = fastrand::Rng::with_seed(0);
         let mut io = Io::new(me, Tuning::default(), rng, disk, TaskId(0), Instant(0), Timestamp::ZERO);
         let server = Server::load(&mut io);
-        Self { io, server }
+        Self { io, server, merging: Merging::No }
     }
 
     /// Adopts a view of which it is the only member. In epoch 1 it is a founder.
@@ -44,7 +46,7 @@ impl Node {
             range,
             epoch: Epoch(epoch),
             members,
-            merging: Merging::No,
+            merging: self.merging,
             ancestry: Default::default(),
             covers: Default::default(),
         };
@@ -89,4 +91,27 @@ fn what_is_left_of_a_split_range_is_no_source() {
     node.adopt(KeyRange::new("a", "m"), 2, THIS_RUN, SEAT);
     assert!(node.is_trusted_source("a"));
     assert!(!node.is_trusted_source("m"));
+}
+
+#[test]
+fn disks_that_have_not_voted_since_a_merge_are_equally_recent_unless_they_are_old_copies() {
+    let voted_in = |prepared_as, merged_as, end| {
+        let mut node = Node::new();
+        for (range, epoch) in [(KeyRange::new("a", "m"), 90), (KeyRange::new("m", "z"), 5)] {
+            node.merging = Merging::No;
+            node.adopt(range.clone(), 1, THIS_RUN, SEAT);
+            node.adopt(range.clone(), epoch - 1, THIS_RUN, SEAT);
+            node.merging = Merging::Absorbing;
+            node.adopt(range, epoch, prepared_as, SEAT);
+        }
+        node.merging = Merging::No;
+        node.adopt(KeyRange::new("a", end), 92, merged_as, ReplicaId::merged(SEAT, SEAT));
+        node.server.replicas.get(&Key::from("a")).unwrap().voted_in
+    };
+    // With the second end it has missed the merge, and adopts a half of the split after it.
+    for end in ["z", "g"] {
+        assert_eq!(voted_in(THIS_RUN, THIS_RUN, end), Epoch(92));
+        assert_eq!(voted_in(THIS_RUN, ANOTHER_COPY, end), Epoch(1));
+        assert_eq!(voted_in(ANOTHER_COPY, ANOTHER_COPY, end), Epoch(0));
+    }
 }

@@ -20,7 +20,7 @@ enum Answer {
     NeverVoted,
     /// Its disk has caught up with its seat, but not during this run.
     Restarted,
-    /// Like `Restarted`, but another copy of the disk has held the seat since.
+    /// Like `Restarted`, but it last voted in an earlier epoch.
     Superseded,
     /// Its disk is from an earlier stay in the group.
     OldDisk,
@@ -69,7 +69,7 @@ fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
     };
     let status = SourceStatus {
         is_trusted: matches!(answer, Voter | Replaced | AnotherSeat),
-        is_superseded: matches!(answer, Superseded),
+        voted_in: Epoch(if matches!(answer, Superseded) { 1 } else { 2 }),
         voteless_stays: if matches!(answer, NeverVoted) { vec![ReplicaId(node)] } else { Vec::new() },
         caught_up_this_run: matches!(answer, Voter | Replaced | AnotherSeat),
         replica_id,

@@ -26,6 +26,7 @@ In return, a range that really lacks its witnesses says so only 8 s after the st
 **With 352 segments on seven real processes**, the same power cut came to take 23 to 27 s. The pings of a thousand downloads kept some timer of the maintenance task always due, and
 pushed the calls of the roll calls out of its list. So nearly every reply took a pass over all the segments. A reply now leaves timers to a turn of their own, the list is longer, and it takes
 12.8 s from the cut again, or 8.5 s from the last start. `coordinator_crash/many_segments.rs` counts the passes: about 400 for 920 catch-ups, and 8,000 with the shorter list.
+That list was at first ordered by the calls' ids, so once those had wrapped, after four billion calls, it dropped the newest. `the_latest_calls_are_kept_when_their_ids_wrap` tests that.
 No test shows the need for the timers' own turn, which takes a processor that falls behind.
 
 **Recovering nodes that die in turn.** At first every node left every rival 2.4 s, so each death cost that much, and the replicas of a wide edit

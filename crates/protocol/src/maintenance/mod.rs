@@ -5,6 +5,7 @@
 //! `scheduling.rs` chooses those jobs, and `tick.rs` has what is done periodically.
 
 mod balance;
+mod callers;
 mod covers;
 mod disputes;
 mod evictions;

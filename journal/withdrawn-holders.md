@@ -19,13 +19,30 @@ takes one more round to join. A `Txn` with a compare and a put of `NAME/LEASE` r
 of the services. A cancelled call leaves five seconds late if an earlier one with its lease is unaccounted for, and its key stays
 if a library has adopted it. The `attached` rows of waiters now have a value.
 
+## A key that was adopted by a read
+
+**How it showed.** A recipe got the key of a cancelled call, or saw it through `Leader` as Go's `ResumeElection` does, and went on as its holder. The key was then withdrawn.
+etcd 3.4.23 deletes the key in that story too, and even if a library has adopted it or another call waits with it.
+
+**The fix.** A read that asks for that very key, or for the first to have been created, pins it before the client sees it.
+The tests are `a_key_that_a_recipe_has_only_read_is_not_withdrawn` and the two after it.
+
+**The cost.** Such a read takes a second round if it finds a key that is named after its own lease, and the client may write that key. It then needs the segment of the `attached` row.
+The first such read of a service's key also commits, and so is refused while that segment is full. No other read does more than before.
+
 ## What stays open
 
-**A recipe that adopts a call's key by only reading it can still lose it**, and then takes itself for the holder beside the next waiter. Its read is the same request as that of an
-onlooker. So either every read keeps a key, and any client that lists the queue stops cancelled calls from leaving it, or none does. Sparing only the key at the front
-is not enough, since the recipe may read its key while another is ahead, and it would let a call that was cancelled during an outage block the lock for as long as its
-lease is renewed. The test is `a_key_that_a_recipe_has_only_read_is_not_withdrawn`.
+Each of these is one record of requests of which two promises demand opposite things, so no store can keep both. A test expects failure on the side that was given up.
 
-**A call whose node is cut off for five seconds loses its place if a later call with its lease is cancelled just then.** Nobody can tell that node from a dead one. If its claim were kept,
-a client that repeats a call after a node's death and then cancels it would stay in the queue, and block the lock. Losing a place is the smaller harm, since the call fails and is never given the lock.
-The test is `a_call_that_is_cut_off_keeps_its_place_when_a_later_one_is_given_up`.
+**A call waits, a client sees its key, and the call is cancelled.** If the client has adopted the key, it must stay, or the next waiter becomes a second holder. If the client was
+only looking, it must go. Nothing in the request says which, so all that can be chosen is which kinds of read keep a key.
+
+- A read that singles the key out keeps it. Hardly anybody but its owner sends one, and a key that stays too long is better than two holders. The test of the other side is
+  `a_cancelled_call_leaves_the_queue_although_its_key_was_asked_for_by_name`.
+- A listing, a watch or a compare does not (`a_key_that_a_recipe_has_found_in_a_listing_is_not_withdrawn`). A trial in which listings pinned the key mended that test, and
+  broke `a_cancelled_call_leaves_the_queue_although_others_have_seen_its_key`. That is the ordinary case of a library's waiter behind a call that times out, and the lock
+  would be blocked for as long as the lease is renewed. A read inside a `Txn` that may write does not pin either, since the `Txn` cannot be repeated if the key has gone meanwhile.
+
+**A call's node falls silent, and a later call with its lease is cancelled.** If the node is only cut off, the key must stay, and if it is dead, the key must go. A trial that never struck out
+earlier claims mended `a_call_that_is_cut_off_keeps_its_place_when_a_later_one_is_given_up`, and broke `a_cancelled_call_leaves_the_queue_although_an_earlier_one_has_died_with_its_node`.
+Any finite wait only moves the border between the two. Losing a place is the smaller harm, since the call fails and is never given the lock.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{Stream, stream};
 use prost::Message;
+use tokio::time::Instant;
 use tonic::Status;
 use torc_protocol::time::Timestamp;
 
@@ -50,8 +51,9 @@ impl<B: Backend> Service<'_, B> {
     }
 
     pub async fn leader(self, request: pb::LeaderRequest, timeout: Duration) -> Reply<pb::LeaderResponse> {
-        let mut response =
-            self.run(&pb::RangeRequest { limit: 1, ..waiters_of(&request.name) }, timeout).await?;
+        let deadline = Instant::now() + timeout;
+        let read = pb::RangeRequest { limit: 1, ..waiters_of(&request.name) };
+        let mut response = self.pin_sightings(&read, self.run(&read, timeout).await?, deadline).await?;
         let leader = response.kvs.pop().ok_or_else(|| Status::unknown("election: no leader"))?;
         Ok(pb::LeaderResponse { header: response.header, kv: Some(leader) })
     }

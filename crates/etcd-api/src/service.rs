@@ -48,12 +48,14 @@ impl<B: Backend> Service<'_, B> {
         timing: &mut Option<ServerTiming>,
     ) -> Reply<C::Response> {
         let transaction = self.admit(&call)?;
+        let only_reads = !transaction.may_write();
         let adoptions = Adoptions::of(&transaction);
         let transaction = adoptions.pin_before(transaction);
         let timeout = deadline::timeout(headers);
+        let deadline = Instant::now() + timeout;
         let Answer { timestamp, outcome } = match name_in(headers)? {
             // The box keeps the future of an ordinary call small.
-            Some(name) if transaction.may_write() => {
+            Some(name) if !only_reads => {
                 Box::pin(self.run_once(name, fingerprint(C::METHOD, &call), transaction, timeout)).await?
             }
             _ => {
@@ -65,7 +67,11 @@ impl<B: Backend> Service<'_, B> {
                 })?
             }
         };
-        Ok(call.answer(self.header(timestamp), adoptions.own_outcome(outcome)))
+        let response = call.answer(self.header(timestamp), adoptions.own_outcome(outcome));
+        if only_reads && !self.sightings(&call, &response).is_empty() {
+            return Box::pin(self.pin_sightings(&call, response, deadline)).await;
+        }
+        Ok(response)
     }
 
     /// The same, as a step of another call.

@@ -55,12 +55,12 @@ impl Adoptions {
     }
 }
 
-fn is_waiter(key: &Key, lease: LeaseId) -> bool {
+pub fn is_waiter(key: &[u8], lease: LeaseId) -> bool {
     lease != LeaseId::NONE && key.ends_with(key_suffix(lease).as_bytes())
 }
 
 /// Writes nothing if the row is absent, or empty already.
-fn pin(row: &Key) -> Operation {
+pub fn pin(row: &Key) -> Operation {
     let has_claims = Condition {
         range: KeyRange::single(row),
         relation: Relation::NotEqual,

@@ -6,6 +6,7 @@
 
 mod adoption;
 mod claims;
+mod sighting;
 mod waiter;
 mod withdrawal;
 

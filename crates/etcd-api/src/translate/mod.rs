@@ -26,6 +26,9 @@ pub trait Call {
 
     /// `outcome` must be that of this call's own transaction.
     fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> Self::Response;
+
+    /// The keys in the response that were asked for one by one: by name, or as the first to have been created.
+    fn singled_out<'a>(&self, response: &'a Self::Response) -> impl Iterator<Item = &'a pb::KeyValue>;
 }
 
 /// A request as a part of a branch.
@@ -38,6 +41,10 @@ pub trait Step {
 
     /// Takes one effect for each operation that `plan` appended.
     fn respond(&self, header: pb::ResponseHeader, effects: &mut Effects) -> Self::Response;
+
+    fn only_key<'a>(&self, _: &'a Self::Response) -> Option<&'a pb::KeyValue> {
+        None
+    }
 }
 
 impl<S: Step> Call for S {
@@ -52,6 +59,10 @@ impl<S: Step> Call for S {
 
     fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> S::Response {
         self.respond(header, &mut Effects::of(outcome))
+    }
+
+    fn singled_out<'a>(&self, response: &'a S::Response) -> impl Iterator<Item = &'a pb::KeyValue> {
+        self.only_key(response).into_iter()
     }
 }
 

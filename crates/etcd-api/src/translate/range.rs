@@ -54,6 +54,13 @@ impl Step for pb::RangeRequest {
         }
         pb::RangeResponse { header: Some(header), kvs, more, count: count.cast_signed() }
     }
+
+    fn only_key<'a>(&self, response: &'a pb::RangeResponse) -> Option<&'a pb::KeyValue> {
+        let is_for_first = self.limit == 1
+            && self.sort_target() == SortTarget::Create
+            && self.sort_order() != SortOrder::Descend;
+        response.kvs.first().filter(|_| self.revision <= 0 && (self.range_end.is_empty() || is_for_first))
+    }
 }
 
 impl pb::RangeRequest {

@@ -41,6 +41,23 @@ impl Call for pb::TxnRequest {
         let responses = responses.map(|response| pb::ResponseOp { response: Some(response) }).collect();
         pb::TxnResponse { header: Some(header), succeeded, responses }
     }
+
+    fn singled_out<'a>(&self, response: &'a pb::TxnResponse) -> impl Iterator<Item = &'a pb::KeyValue> {
+        let branch = if response.succeeded { &self.success } else { &self.failure };
+        let mut keys = Vec::new();
+        for (step, reply) in branch.iter().zip(&response.responses) {
+            match (&step.request, &reply.response) {
+                (Some(Request::RequestRange(range)), Some(Response::ResponseRange(page))) => {
+                    keys.extend(range.only_key(page));
+                }
+                (Some(Request::RequestTxn(nested)), Some(Response::ResponseTxn(reply))) => {
+                    keys.extend(nested.singled_out(reply));
+                }
+                _ => {}
+            }
+        }
+        keys.into_iter()
+    }
 }
 
 /// A nested transaction counts with all that is in it.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use etcd_client::{Client, Compare, CompareOp, Error, GetOptions, LockOptions, PutOptions, Txn, TxnOp};
+use etcd_client::{
+    Client, Compare, CompareOp, Error, GetOptions, LockOptions, PutOptions, SortOrder, SortTarget, Txn, TxnOp,
+};
 use nix::sys::signal::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -47,10 +49,22 @@ impl Queue {
         call
     }
 
-    /// Of the waiter's key, or zero if it is absent.
+    /// Of the waiter's key, or zero if it is absent. It lists the queue, as an onlooker does.
     async fn version(&mut self) -> i64 {
-        let read = async || self.client.get(&*self.key, None).await.map_err(|error| error.to_string());
-        eventually(read).await.kvs().first().map_or(0, |key| key.version())
+        self.version_in("job/", GetOptions::new().with_prefix()).await
+    }
+
+    async fn version_in(&mut self, start: &str, options: GetOptions) -> i64 {
+        let read = async || self.client.get(start, Some(options.clone())).await.map_err(|it| it.to_string());
+        let found = eventually(read).await;
+        found.kvs().iter().find(|key| key.key() == self.key.as_bytes()).map_or(0, |key| key.version())
+    }
+
+    async fn assert_key_stays(&mut self, otherwise: &str) {
+        for _ in 0..LOOKS {
+            assert_ne!(self.version().await, 0, "{otherwise}");
+            sleep(Duration::from_millis(100)).await;
+        }
     }
 
     async fn await_version(&mut self, expected: i64) {
@@ -148,23 +162,81 @@ async fn a_call_that_is_cut_off_keeps_its_place_when_a_later_one_is_given_up() {
     let _waiting = queue.call(1).await;
     queue.signal([1], Signal::SIGSTOP);
     queue.call(2).await.abort();
-    for _ in 0..LOOKS {
-        assert_ne!(queue.version().await, 0, "the waiter has lost its place");
-        sleep(Duration::from_millis(100)).await;
-    }
+    queue.assert_key_stays("the waiter has lost its place").await;
 }
 
-/// The recipe finds its key in the queue, and from then on looks only at the keys ahead. Its node hears late that the
-/// call which put the key was given up.
+/// The recipe finds its key, and from then on looks only at the keys ahead. Its node hears late that the call which put
+/// the key was given up.
+#[tokio::test]
+async fn a_key_that_a_recipe_has_only_read_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    let given_up = queue.call(1).await;
+    assert_eq!(queue.version_in(&queue.key.clone(), GetOptions::new()).await, 1);
+    given_up.abort();
+    queue.assert_key_stays("the recipe's key is gone").await;
+}
+
+#[tokio::test]
+async fn a_key_that_a_recipe_has_read_in_a_transaction_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    let given_up = queue.call(1).await;
+    let nested = Txn::new().and_then([TxnOp::get("other", None), TxnOp::get(&*queue.key, None)]);
+    queue.client.txn(Txn::new().and_then([TxnOp::txn(nested)])).await.unwrap();
+    given_up.abort();
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 1, "the recipe's key is gone");
+}
+
+/// Go's `ResumeElection` goes on with the key that `Leader` has shown.
+#[tokio::test]
+async fn a_key_that_has_been_shown_as_the_leaders_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    let given_up = queue.call(1).await;
+    // By now the call has seen that somebody is ahead.
+    sleep(Duration::from_millis(500)).await;
+    queue.signal([1], Signal::SIGSTOP);
+    given_up.abort();
+    queue.unlock().await;
+    let leader = eventually(async || queue.client.leader("job").await.map_err(|it| it.to_string())).await;
+    assert_eq!(leader.kv().unwrap().key(), queue.key.as_bytes());
+    queue.signal([1], Signal::SIGCONT);
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 1, "the leader's key is gone");
+}
+
+/// A library's waiter asks for the last key ahead of its own, and anybody may ask who leads, or read the past.
+#[tokio::test]
+async fn a_cancelled_call_leaves_the_queue_although_others_have_seen_its_key() {
+    let mut queue = Queue::new().await;
+    let cancelled = queue.call(1).await;
+    let last =
+        GetOptions::new().with_prefix().with_sort(SortTarget::Create, SortOrder::Descend).with_limit(1);
+    assert_eq!(queue.version_in("job/", last).await, 1);
+    let revision = queue.client.leader("job").await.unwrap().header().unwrap().revision();
+    assert_eq!(queue.version_in(&queue.key.clone(), GetOptions::new().with_revision(revision)).await, 1);
+    cancelled.abort();
+    queue.await_version(0).await;
+}
+
+/// The same requests as in the test above may also come from a recipe that looks for its own key in the whole queue.
 #[tokio::test]
 #[should_panic(expected = "the recipe's key is gone")]
-async fn a_key_that_a_recipe_has_only_read_is_not_withdrawn() {
+async fn a_key_that_a_recipe_has_found_in_a_listing_is_not_withdrawn() {
     let mut queue = Queue::new().await;
     let given_up = queue.call(1).await;
     assert_eq!(queue.version().await, 1);
     given_up.abort();
-    for _ in 0..LOOKS {
-        assert_ne!(queue.version().await, 0, "the recipe's key is gone");
-        sleep(Duration::from_millis(100)).await;
-    }
+    queue.assert_key_stays("the recipe's key is gone").await;
+}
+
+/// The node cannot tell this client from the recipe in `a_key_that_a_recipe_has_only_read_is_not_withdrawn`.
+#[tokio::test]
+#[should_panic(expected = "the cancelled call is still in the queue")]
+async fn a_cancelled_call_leaves_the_queue_although_its_key_was_asked_for_by_name() {
+    let mut queue = Queue::new().await;
+    let cancelled = queue.call(1).await;
+    assert_eq!(queue.version_in(&queue.key.clone(), GetOptions::new()).await, 1);
+    cancelled.abort();
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 0, "the cancelled call is still in the queue");
 }

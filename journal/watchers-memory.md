@@ -18,3 +18,7 @@ events come later than before.
 
 **A new hang.** That fix let a few unread answers keep every watch with a batch above 16 KiB waiting until their connections timed out, by when the history was gone. Now, if no watch
 has found room for ten seconds, the connection that holds the most is closed. The test is `a_hoarder_is_closed_when_it_keeps_all_watchers_waiting` in `crates/etcd-api/src/memory.rs`.
+
+A hostile client could evade that, since any grant of room counted, also one to a small watch of its own. Now only a grant of at least the waiting size counts, and a connection that holds four times as much as the waiting one needs
+is closed whatever has been granted, as it is for an ordinary call. The tests are `small_grants_do_not_save_hoarders_…` and `large_grants_do_not_save_a_hoarder_…`. The cost is that such a connection is closed even
+if it reads its answers, once the budget has been short for ten seconds. As with ordinary calls, a client that opens very many connections gets that many shares.

@@ -60,8 +60,15 @@ fn a_view_that_has_ended_stays_ended_on_any_number_of_old_disks() {
     check(&flaws, |flaw| exhaust(Witness { witnesses: 2, starts: 2, other_milestones: 2, flaw }));
 }
 
-const HANDOVER: Handover =
-    Handover { members: 3, spares: 1, changes: 2, restarts: 2, tokens: false, flaw: None };
+const HANDOVER: Handover = Handover {
+    members: 3,
+    spares: 1,
+    changes: 2,
+    restarts: 2,
+    tokens: false,
+    slow_catch_ups: false,
+    flaw: None,
+};
 
 #[test]
 fn a_write_survives_two_view_changes_and_two_restarts() {
@@ -93,6 +100,13 @@ fn tokens_lose_no_write_and_leave_no_group_stuck() {
         OnlyFirstPredecessorStandsIn,
     ];
     check(&flaws, |flaw| exhaust(Handover { tokens: true, flaw, ..HANDOVER }));
+}
+
+#[test]
+fn a_catch_up_may_end_in_a_later_view() {
+    use handover::Flaw::*;
+    const SLOW: Handover = Handover { slow_catch_ups: true, changes: 3, restarts: 1, ..HANDOVER };
+    check(&[CatchUpOutlastsSeat, CatchUpFromOne], |flaw| exhaust(Handover { flaw, ..SLOW }));
 }
 
 #[test]

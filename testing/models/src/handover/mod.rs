@@ -2,6 +2,7 @@
 //!
 //! That each view has one successor is left to [`choice`](crate::choice), so here a quorum chooses in
 //! one step. A catch-up is one step too, from any set of sources that the rules allow.
+//! A slow one copies in one step, and gives the learner its vote in another.
 
 mod progress;
 mod rules;
@@ -28,6 +29,9 @@ pub struct Handover {
     /// Whether a boot token attests restarts on intact disks.
     #[arg(long)]
     pub tokens: bool,
+    /// Whether a catch-up may end in a later view than it began in.
+    #[arg(long)]
+    pub slow_catch_ups: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -56,6 +60,8 @@ pub enum Flaw {
     WipedMeansNeverCaughtUp,
     /// A seat that passes on forgets the gap behind its last holder.
     GapForgottenInChain,
+    /// A catch-up goes on across views that the learner has missed, although its node has been out of the seat meanwhile.
+    CatchUpOutlastsSeat,
     /// This flaw and the following ones give no wrong answer, but leave a group stuck after mere kills.
     KilledPredecessorIsDoubted,
     OnlyVotersChoose,
@@ -97,6 +103,8 @@ struct Node {
     run: u8,
     /// Whether it caught up during this run.
     fresh: bool,
+    /// Whether it has copied all that its catch-up needs, and has yet to end that.
+    has_copied: bool,
     /// The earlier runs that tokens link to this one without a break.
     attested_runs: Set,
     /// Whether it caught up during this run or one of those, and no copy of its disk has held the seat since.
@@ -145,6 +153,13 @@ pub enum Action {
     CatchUp {
         node: u8,
         sources: Set,
+    },
+    Copy {
+        node: u8,
+        sources: Set,
+    },
+    EndCatchUp {
+        node: u8,
     },
     LetGo {
         node: u8,
@@ -211,12 +226,16 @@ impl Handover {
         before.has_kept_everything |= self.has(Flaw::AttestedWithoutCatchUp);
         self.restart(state, node)?;
         let node = state.node_mut(node);
-        *node = Node { run: node.run, fresh: false, ..before };
+        *node = Node { run: node.run, fresh: false, has_copied: false, ..before };
         Some(())
     }
 
     fn adopt(&self, state: &mut State, node: u8, epoch: Epoch) {
+        let stay = |state: &State| state.seat_of(node).map(|seat| (seat.member.run, seat.member.replica_id));
+        let (is_next, before) = (epoch <= state.node(node).epoch + 1, stay(state));
         state.node_mut(node).epoch = epoch;
+        let goes_on = is_next && stay(state) == before || self.has(Flaw::CatchUpOutlastsSeat);
+        state.node_mut(node).has_copied &= goes_on;
         let seats_another_run = state.seat_of(node).is_some_and(|seat| !state.is_continuous(&seat.member));
         if seats_another_run && !self.has(Flaw::AttestedDespiteAnotherRun) {
             state.node_mut(node).has_kept_everything = false;
@@ -228,6 +247,7 @@ impl Handover {
         let node = state.node_mut(node);
         node.run += 1;
         node.fresh = false;
+        node.has_copied = false;
         node.attested_runs = Set::default();
         node.has_kept_everything = false;
         node.has_failed = true;
@@ -243,6 +263,7 @@ impl Node {
     fn clear(&mut self) {
         self.replica_id = None;
         self.fresh = false;
+        self.has_copied = false;
         self.has_kept_everything = false;
         self.has_write = false;
     }
@@ -277,7 +298,12 @@ impl Model for Handover {
                 actions.push(Action::Wipe { node });
             }
             let catch_ups = sets().filter(|&sources| self.may_catch_up(state, node, sources));
-            actions.extend(catch_ups.map(|sources| Action::CatchUp { node, sources }));
+            if self.slow_catch_ups {
+                actions.extend(catch_ups.map(|sources| Action::Copy { node, sources }));
+                actions.push(Action::EndCatchUp { node });
+            } else {
+                actions.extend(catch_ups.map(|sources| Action::CatchUp { node, sources }));
+            }
         }
         if state.original.is_some() {
             actions.push(Action::ReturnToOriginal);
@@ -299,6 +325,15 @@ impl Model for Handover {
             }
             Action::Adopt { node, epoch } => self.adopt(&mut next, node, epoch),
             Action::CatchUp { node, sources } => next.catch_up(node, sources)?,
+            Action::Copy { node, sources } => {
+                let learner = next.node_mut(node);
+                learner.has_write |= sources.iter().any(|source| state.node(source).has_write);
+                learner.has_copied = true;
+            }
+            Action::EndCatchUp { node } => {
+                demand(std::mem::take(&mut next.node_mut(node).has_copied) && self.is_learner(state, node))?;
+                next.catch_up(node, Set::default())?
+            }
             Action::LetGo { node } => {
                 demand(state.is_unneeded(node))?;
                 next.node_mut(node).clear();

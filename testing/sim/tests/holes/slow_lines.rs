@@ -152,14 +152,48 @@ fn a_copy_ends_although_views_change_faster_than_a_chunk_travels() {
     assert!(ring.bytes_on_line(newcomer) < 5 * MAX_VALUE_BYTES as u64);
 }
 
-/// An open bug: each change of view makes a catch-up begin anew.
 #[test]
-#[should_panic(expected = "the catch-up does not end while another member keeps restarting")]
 fn a_catch_up_ends_although_views_change_faster_than_a_chunk_travels() {
     let mut ring = ring_of(5, 512 * MIB);
     let absent = MachineId(2);
     ring.kill(absent);
     write(&mut ring, MachineId(0), |attempt| Request::of([largest_put("k", attempt)]));
+    ring.limit_line(absent, BITS_A_SECOND);
+    ring.start(absent);
+    let votes = gets_its_vote_beside_restarts(&mut ring, absent);
+    assert!(votes, "the catch-up does not end while another member keeps restarting");
+}
+
+/// The absent member is rebooted, so in a group of three it has to copy from the one that keeps restarting too.
+#[test]
+fn a_long_catch_up_ends_although_one_of_its_sources_keeps_restarting() {
+    for replicas in [3, 5] {
+        let mut ring = ring_of(replicas, 512 * MIB);
+        let absent = MachineId(2);
+        ring.crash(absent);
+        for key in ["k1", "k2", "k3"] {
+            write(&mut ring, MachineId(0), |attempt| Request::of([largest_put(key, attempt)]));
+        }
+        ring.limit_line(absent, BITS_A_SECOND);
+        ring.start(absent);
+        ring.run_for(SECOND);
+        let votes = gets_its_vote_beside_restarts(&mut ring, absent);
+        assert!(votes, "the catch-up does not end while another of {replicas} members keeps restarting");
+    }
+}
+
+/// One page of its transaction state takes longer than a view lasts.
+#[test]
+fn a_catch_up_on_the_largest_records_outlasts_changes_of_view() {
+    let mut ring = ring_of(5, 512 * MIB);
+    let overwrite = |round, attempt| {
+        Request::of((0..1000).map(|n| put(&format!("{n:04000}"), format!("{round} {attempt} {n}"))))
+    };
+    write(&mut ring, MachineId(0), |attempt| overwrite(0, attempt));
+    ring.run_for(2 * PROMISE);
+    let absent = MachineId(2);
+    ring.kill(absent);
+    write(&mut ring, MachineId(0), |attempt| overwrite(1, attempt));
     ring.limit_line(absent, BITS_A_SECOND);
     ring.start(absent);
     let votes = gets_its_vote_beside_restarts(&mut ring, absent);

@@ -1,6 +1,7 @@
 //! Fetches one source's transaction state for a learner, page by page: its intents, transaction records and
 //! retained commits.
 
+use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use super::destination::Destination;
@@ -8,11 +9,11 @@ use super::download::Download;
 use crate::quorum::Context;
 use crate::replica::{Failed, Inheritance, Replica};
 use crate::types::{Key, Sender};
-use crate::wire::{IntentKey, Reply, Request, TxnStateCursor, TxnStatePage};
+use crate::wire::{IntentKey, Reply, Request, TxnStateCursor, TxnStatePage, View};
 
 #[derive(Debug)]
 pub(in crate::maintenance) struct TxnStateTransfer {
-    source: Sender,
+    pub source: Sender,
     cursor: TxnStateCursor,
     /// The request that is out.
     download: Option<Download>,
@@ -21,6 +22,12 @@ pub(in crate::maintenance) struct TxnStateTransfer {
 impl TxnStateTransfer {
     pub fn of(source: Sender) -> Self {
         Self { source, cursor: TxnStateCursor::Intents(IntentKey::default()), download: None }
+    }
+
+    pub fn carry_over(&mut self, view: &Arc<View>) {
+        if let Some(download) = &mut self.download {
+            download.carry_over(view);
+        }
     }
 
     pub fn advance(

@@ -12,6 +12,6 @@ runs could not find this, because their pauses fell only between turns, and ever
 count, so the ring's time does not follow pauses. Every second pause and leap of a clock in the simulator now falls inside a turn.
 
 **The tests.** `testing/sim/tests/stalls.rs` tells the story for a read and for a watch, each with a control. The clock has the unit
-test `a_pause_does_not_take_back_what_was_heard_before_it`.
+test `a_pause_does_not_take_back_what_was_heard_before_it`, and one that mixes readings, news and pauses at random. The random runs do not find this bug, even with a stall in every fifteenth turn.
 
 **The cost.** None.

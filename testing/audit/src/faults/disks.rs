@@ -50,7 +50,7 @@ impl Stage<'_> {
     /// The three are a majority of a former group, and all look merely killed. Only nodes outside it can tell them better.
     pub async fn memory_snapshots(&mut self) -> Result<()> {
         let ids = self.lineup();
-        let (victims, laggard, others) = (&ids[..2], &ids[2..3], &ids[3..5]);
+        let (victims, laggard) = (&ids[..2], &ids[2..3]);
         self.hold_still(&ids[..3]).await?;
         let tokens =
             victims.iter().map(|id| boot_token(&self.ring.nodes[*id].disk)).collect::<Result<Vec<_>>>()?;
@@ -59,9 +59,10 @@ impl Stage<'_> {
         self.wait(12_000..20_000).await?;
         self.ring.await_whole().await?;
         self.ring.kill(victims).await?;
+        let members = self.ring.members_at(self.target.as_bytes());
         victims.iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
         tokens.into_iter().try_for_each(|(path, token)| fs::write(path, token))?;
-        self.separate(&ids[..3], others)?;
+        self.separate(&ids[..3], &[&members, &ids[3..5]].concat())?;
         let _readers = self.pester(&ids[..3]);
         self.ring.start(&ids[..3])?;
         self.wait(4000..8000).await?;

@@ -19,7 +19,7 @@ pub struct Args {
     /// No fault begins after this time
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     pub duration: Duration,
-    /// They strike in a random order, and each strikes once before any is repeated [default: all]
+    /// They strike in a random order, and each strikes once before any is repeated [default: all but one]
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
     /// End when each fault has struck once, if that is sooner

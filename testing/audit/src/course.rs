@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clap::ValueEnum;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -67,7 +66,7 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Firewall) -> R
 /// It ends early if the ring does not get over a fault.
 async fn strike(stage: &mut Stage<'_>) {
     let args = stage.args;
-    let mut faults = if args.faults.is_empty() { Fault::value_variants() } else { &args.faults }.to_vec();
+    let mut faults = if args.faults.is_empty() { Fault::usual() } else { args.faults.clone() };
     loop {
         faults.shuffle(&mut stage.rng);
         for fault in &faults {

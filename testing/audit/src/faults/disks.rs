@@ -48,7 +48,7 @@ impl Stage<'_> {
     }
 
     /// The three are a majority of a former group, and all look merely killed. Only nodes outside it can tell them better.
-    pub async fn memory_snapshots(&mut self) -> Result<()> {
+    pub async fn memory_snapshots(&mut self, is_cut_off: bool) -> Result<()> {
         let ids = self.lineup();
         let (victims, laggard) = (&ids[..2], &ids[2..3]);
         self.hold_still(&ids[..3]).await?;
@@ -59,10 +59,10 @@ impl Stage<'_> {
         self.wait(12_000..20_000).await?;
         self.ring.await_whole().await?;
         self.ring.kill(victims).await?;
-        let members = self.ring.members_at(self.target.as_bytes());
+        let members = [&self.ring.members_at(self.target.as_bytes()), &ids[3..5]].concat();
         victims.iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
         tokens.into_iter().try_for_each(|(path, token)| fs::write(path, token))?;
-        self.separate(&ids[..3], &[&members, &ids[3..5]].concat())?;
+        self.separate(&ids[..3], if is_cut_off { &ids[3..] } else { &members })?;
         let _readers = self.pester(&ids[..3]);
         self.ring.start(&ids[..3])?;
         self.wait(4000..8000).await?;

@@ -59,6 +59,8 @@ pub enum Fault {
     RollBack,
     /// Two machines are restored with their memory, and return with a third that was killed when the snapshots were taken
     MemorySnapshots,
+    /// The same, but the three are cut off from all other nodes. It strikes only if it is named, since it is a known issue
+    MemorySnapshotsCutOff,
     /// A group is replaced one by one, and then comes back, mostly on old disks
     FormerGroup,
     /// The same, but the former group is at first cut off from all other nodes
@@ -92,6 +94,15 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// A wrong answer that is sure to come would hide those of the faults after it.
+    pub fn usual() -> Vec<Self> {
+        Self::value_variants()
+            .iter()
+            .copied()
+            .filter(|it| !matches!(it, Self::MemorySnapshotsCutOff))
+            .collect()
+    }
+
     pub async fn strike(self, stage: &mut Stage<'_>) -> Result<()> {
         stage.set_syncs(&stage.ring.running(), stage.args.sync_ms)?;
         match self {
@@ -114,7 +125,8 @@ impl Fault {
             Self::SlowLink => stage.slow_link().await,
             Self::Wipe => stage.wipe().await,
             Self::RollBack => stage.roll_back().await,
-            Self::MemorySnapshots => stage.memory_snapshots().await,
+            Self::MemorySnapshots => stage.memory_snapshots(false).await,
+            Self::MemorySnapshotsCutOff => stage.memory_snapshots(true).await,
             Self::FormerGroup => stage.former_group(false).await,
             Self::FormerGroupCutOff => stage.former_group(true).await,
             Self::Deaths => stage.deaths().await,
@@ -143,7 +155,8 @@ impl Fault {
             Self::RecoverInPartition => &[10],
             Self::Wipe | Self::SlowLink => &[9],
             Self::RollBack => &[9, 21],
-            Self::FormerGroup | Self::FormerGroupCutOff | Self::MemorySnapshots => &[9, 10],
+            Self::FormerGroup | Self::FormerGroupCutOff => &[9, 10],
+            Self::MemorySnapshots | Self::MemorySnapshotsCutOff => &[9, 10],
             Self::Deaths => &[8, 17],
             Self::Twin => &[20],
             Self::Damage => &[70],

@@ -95,17 +95,19 @@ impl Disk {
     pub fn open(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
         let Recovered { engine, wal, empty_ends } = recovery::open(&folder, sizes)?;
         let checkpointed = AtomicU64::new(wal.start());
+        let sync_point = SyncPointFile::open(&folder.store())?;
+        let empty_ends = Mutex::new((wal.start(), empty_ends));
+        let tables = Arc::new(Tables { engine, sizes, checkpointed, empty_ends, folder });
+        let checkpoint = Some(tables.spawn(Tables::finish_recovery)?);
         let active = ActiveFile {
             wal,
-            sync_point: SyncPointFile::open(&folder.store())?,
+            sync_point,
             entries: EntryBuffer::default(),
             values: Vec::new(),
             weight: 0,
             old_at: draw_old_age(),
-            checkpoint: None,
+            checkpoint,
         };
-        let empty_ends = Mutex::new((active.wal.start(), empty_ends));
-        let tables = Arc::new(Tables { engine, sizes, checkpointed, empty_ends, folder });
         Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, wal_bytes: 0.into() })
     }
 
@@ -209,9 +211,8 @@ impl Disk {
         // Replicas take the same writes, and should not all checkpoint at the same moment.
         active.weight = fastrand::usize(..=self.full_size(is_busy) / 4);
         active.old_at = draw_old_age();
-        let tables = self.tables.clone();
-        let work = move || tables.or_stop("write", tables.checkpoint(buffer, full_file, &values, is_busy));
-        active.checkpoint = Some(thread::Builder::new().name("checkpoint".into()).spawn(work)?);
+        let work = move |tables: &Tables| tables.checkpoint(buffer, full_file, &values, is_busy);
+        active.checkpoint = Some(self.tables.spawn(work)?);
         Ok(())
     }
 }
@@ -248,6 +249,19 @@ impl ActiveFile {
 }
 
 impl Tables {
+    fn spawn(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<Contents, OpenError> + Send + 'static,
+    ) -> io::Result<JoinHandle<Contents>> {
+        let tables = self.clone();
+        thread::Builder::new().name("checkpoint".into()).spawn(move || tables.or_stop("write", work(&tables)))
+    }
+
+    fn finish_recovery(&self) -> Result<Contents, OpenError> {
+        recovery::finish(&self.engine, &self.folder.store(), self.checkpointed.load(Ordering::Acquire))?;
+        Ok(Contents::default())
+    }
+
     /// A busy node keeps both the file and the memory for the next time.
     fn checkpoint(
         &self,

@@ -234,11 +234,15 @@ impl Engine {
         Ok(Ledger::decode(&self.db.get(LEDGER_KEY)?.unwrap_or_default()))
     }
 
-    /// Makes the batch durable together with these two records. A crash keeps all of that or none.
-    pub fn commit(&self, mut batch: WriteBatch, ledger: &Ledger, checkpointed: Lsn) -> Result<(), Error> {
+    /// Writes the batch together with these two records, to memory. A crash keeps all of that or none.
+    pub fn write(&self, mut batch: WriteBatch, ledger: &Ledger, checkpointed: Lsn) -> Result<(), Error> {
         batch.put(LEDGER_KEY, ledger.encode());
         batch.put(CHECKPOINTED_KEY, checkpointed.to_le_bytes());
-        self.db.write_without_wal(batch)?;
+        self.db.write_without_wal(batch)
+    }
+
+    /// Makes all the batches so far durable.
+    pub fn flush(&self) -> Result<(), Error> {
         let records = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it is opened with the store");
         let families: Vec<_> =
             Table::VARIANTS.iter().map(|&table| self.family(table)).chain([records]).collect();

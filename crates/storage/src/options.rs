@@ -18,7 +18,7 @@ const DELETED_RUN: usize = 16_384;
 pub struct Sizes {
     /// For the newest versions of keys that are in use.
     pub cache: usize,
-    /// A file of the WAL ends once it is this long, or its changes take this much memory. A restart replays two at most.
+    /// A file of the WAL ends once it is this long, or its changes take this much memory. A restart mostly replays one or two.
     pub wal_file: usize,
 }
 

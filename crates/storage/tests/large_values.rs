@@ -185,32 +185,78 @@ fn no_file_goes_from_under_a_load() {
     });
 }
 
-/// The restart in the child expires history, inherits a pointer, empties a file, and removes one.
+type Versions = [Vec<(Vec<u8>, Bytes)>; 2];
+
+/// A closed store whose WAL expires history, inherits a pointer, empties a file, and leaves one unused. Also returns its rows.
+fn about_to_move_values() -> (tempfile::TempDir, Versions) {
+    let dir = with_history();
+    let mut store = open(dir.path());
+    move_values(&mut store);
+    let expected = versions(&store);
+    drop(store);
+    (dir, expected)
+}
+
+fn with_history() -> tempfile::TempDir {
+    let dir = filled(20);
+    let expiring = Change::Put { table: Table::History, key: vec![0], value: noise(50, VALUE_BYTES) };
+    open(dir.path()).write(vec![expiring]);
+    drop(open(dir.path()));
+    dir
+}
+
+fn move_values(store: &mut DiskStore) {
+    let after = |key: u16| Some(key.to_be_bytes().to_vec());
+    store.write(vec![
+        Change::DeleteRange { table: Table::History, start: Vec::new(), end: None },
+        retire(store, &[0, 0], 1).unwrap(),
+        put(0, 100),
+        Change::DeleteRange { table: Table::Current, start: vec![0, 1], end: after(19) },
+    ]);
+}
+
+fn versions(store: &DiskStore) -> Versions {
+    [Table::Current, Table::History].map(|table| rows(store, table))
+}
+
 #[test]
 fn a_power_cut_during_any_write_of_a_checkpoint_loses_no_value() {
     if let Some(path) = power_cut::child_folder() {
         open(&path);
         return;
     }
-    let dir = filled(20);
-    let expiring = Change::Put { table: Table::History, key: vec![0], value: noise(50, VALUE_BYTES) };
-    open(dir.path()).write(vec![expiring]);
-    let mut store = open(dir.path());
-    let after = |key: u16| Some(key.to_be_bytes().to_vec());
-    store.write(vec![
-        Change::DeleteRange { table: Table::History, start: Vec::new(), end: None },
-        retire(&store, &[0, 0], 1).unwrap(),
-        put(0, 100),
-        Change::DeleteRange { table: Table::Current, start: vec![0, 1], end: after(19) },
-    ]);
-    let expected = [Table::Current, Table::History].map(|table| rows(&store, table));
-    drop(store);
-
+    let (dir, expected) = about_to_move_values();
     let check = |path: &Path, _: &str| {
-        let store = open(path);
-        assert!([Table::Current, Table::History].map(|table| rows(&store, table)) == expected);
+        assert!(versions(&open(path)) == expected);
         assert_eq!(value_files(path).len(), 2);
     };
+    assert!(power_cut::during_each_write(dir.path(), ".values", check) > 0);
+    assert!(power_cut::during_each_write(dir.path(), "/store/", check) > 0);
+}
+
+/// Unlike a restart, a running store flushes what has expired by itself, and removes files after each flush.
+#[test]
+fn nor_does_one_during_the_checkpoint_of_a_running_store() {
+    if let Some(path) = power_cut::child_folder() {
+        let mut store = open(&path);
+        move_values(&mut store);
+        store.syncer().sync();
+        println!("synced");
+        store.write(vec![Change::Put {
+            table: Table::Meta,
+            key: vec![0],
+            value: vec![0; SMALL.wal_file].into(),
+        }]);
+        return store.syncer().sync();
+    }
+    let (_, expected) = about_to_move_values();
+    let check = |path: &Path, output: &str| {
+        if output.contains("synced") {
+            assert!(versions(&open(path)) == expected);
+            assert_eq!(value_files(path).len(), 2);
+        }
+    };
+    let dir = with_history();
     assert!(power_cut::during_each_write(dir.path(), ".values", check) > 0);
     assert!(power_cut::during_each_write(dir.path(), "/store/", check) > 0);
 }

@@ -109,12 +109,13 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// The values are durable before any row points to them, and their files go only once no durable row does.
-    pub fn commit(mut self, checkpointed: Lsn) -> Result<(), OpenError> {
+    /// The values are durable before any row points to them. Returns the files of values that can go once the engine has
+    /// been flushed, since no durable row points into them then.
+    pub fn write(mut self, checkpointed: Lsn) -> Result<Vec<Lsn>, OpenError> {
         self.new_values.finish()?;
         let unused = self.ledger.take_unused();
-        self.engine.commit(self.batch, &self.ledger, checkpointed)?;
-        Ok(self.engine.value_files.remove(&unused)?)
+        self.engine.write(self.batch, &self.ledger, checkpointed)?;
+        Ok(unused)
     }
 
     /// Looks up the rows that are overwritten or deleted, unless it is known that they have no pointers.

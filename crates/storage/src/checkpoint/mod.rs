@@ -40,6 +40,26 @@ pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Resu
 /// The file must be synced, and begin where the last checkpoint ended. `values` has the whole value of each put that
 /// refers to another row. If a crash cuts this short, [`redo`] gives the same tables.
 pub fn run(engine: &Engine, sizes: Sizes, contents: &Contents, values: &[Bytes]) -> Result<(), OpenError> {
+    write(engine, sizes, contents, values, |unused| {
+        engine.flush()?;
+        Ok(engine.value_files.remove(&unused)?)
+    })
+}
+
+/// Gives the engine a file that an earlier run of the node has left. That file, and those of the values which it replaces,
+/// are needed until the engine has been flushed.
+pub fn redo(engine: &Engine, sizes: Sizes, contents: &Contents) -> Result<(), OpenError> {
+    write(engine, sizes, contents, &resolve_refs(engine, contents)?, |_| Ok(()))
+}
+
+/// `after_batch` is told which files of values each batch has left unused.
+fn write(
+    engine: &Engine,
+    sizes: Sizes,
+    contents: &Contents,
+    values: &[Bytes],
+    after_batch: impl Fn(Vec<Lsn>) -> Result<(), OpenError>,
+) -> Result<(), OpenError> {
     let start = engine.checkpointed()?;
     let changes = TableChanges::of(contents, values);
 
@@ -47,7 +67,7 @@ pub fn run(engine: &Engine, sizes: Sizes, contents: &Contents, values: &[Bytes])
     let mut expiry = Draft::new(engine, &changes, start)?;
     OTHERS.into_iter().try_for_each(|table| expiry.delete_spans(table))?;
     if !expiry.is_empty() {
-        expiry.commit(start)?;
+        after_batch(expiry.write(start)?)?;
     }
 
     let mut rest = Draft::new(engine, &changes, start)?;
@@ -55,12 +75,7 @@ pub fn run(engine: &Engine, sizes: Sizes, contents: &Contents, values: &[Bytes])
     // History comes after the newest versions, so that it can inherit their pointers.
     SOURCES.into_iter().chain(OTHERS).try_for_each(|table| rest.write_rows(table))?;
     rest.empty_sparse_files(sizes.emptied_at_once())?;
-    rest.commit(contents.end())
-}
-
-/// Checkpoints a file that an earlier run of the node has left.
-pub fn redo(engine: &Engine, sizes: Sizes, contents: &Contents) -> Result<(), OpenError> {
-    run(engine, sizes, contents, &resolve_refs(engine, contents)?)
+    after_batch(rest.write(contents.end())?)
 }
 
 /// The whole value of each put that refers to another row.

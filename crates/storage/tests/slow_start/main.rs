@@ -1,0 +1,66 @@
+//! A flush of the engine takes some twenty syncs in a row. A restart must not wait for it, and must lose nothing if the
+//! process ends before it is over.
+
+#[path = "../noise/mod.rs"]
+mod noise;
+
+use std::path::Path;
+use std::process::Command;
+use std::{env, thread};
+
+use noise::noise;
+use torc_protocol::store::{Change, Store, Table};
+use torc_storage::{DiskStore, Folder};
+
+const WORK_IN: &str = "TORC_TEST_WORK_IN";
+const VALUE_BYTES: usize = 5000;
+/// Each run replaces the value in this row, and so leaves the last file of values unused.
+const LAST_RUN: &[u8] = b"last";
+
+/// Checks what the earlier runs have written, and adds to it.
+fn run(path: &Path) -> (DiskStore, u8) {
+    let mut store = DiskStore::open(Folder::claim(path).unwrap()).unwrap();
+    assert!(!store.replaces_damaged(), "the store was set aside");
+    let runs = (0..).take_while(|&run| store.get(Table::Meta, &[run]).is_some()).count() as u8;
+    let value = |run: u8| noise(run.into(), VALUE_BYTES);
+    assert_eq!(store.get(Table::Current, LAST_RUN), runs.checked_sub(1).map(value));
+    store.write(vec![
+        Change::Put { table: Table::Meta, key: vec![runs], value: "ran".into() },
+        Change::Put { table: Table::Current, key: LAST_RUN.to_vec(), value: value(runs) },
+    ]);
+    store.syncer().sync();
+    (store, runs)
+}
+
+fn files_with(path: &Path, name_part: &str) -> usize {
+    let files = path.join("store").read_dir().unwrap();
+    files.filter(|file| file.as_ref().unwrap().file_name().to_str().unwrap().contains(name_part)).count()
+}
+
+#[test]
+fn a_restart_serves_before_the_engine_has_been_flushed() {
+    if let Some(path) = env::var_os(WORK_IN) {
+        let _store = run(Path::new(&path));
+        signal_hook::low_level::exit(0);
+    }
+    let (build, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let library = build.path().join("stall.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/slow_start/stall.c");
+    let compiled = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(compiled.unwrap().success());
+
+    run(dir.path());
+    run(dir.path());
+    for _ in 0..3 {
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args(["--nocapture", "--exact", thread::current().name().unwrap()]);
+        let output = child.env(WORK_IN, dir.path()).env("LD_PRELOAD", &library).output().unwrap();
+        assert!(output.status.success(), "the start waits for a flush, or has failed: {output:?}");
+    }
+
+    assert_eq!(files_with(dir.path(), "changes-"), 4);
+    let (_store, earlier_runs) = run(dir.path());
+    assert_eq!(earlier_runs, 5);
+    assert_eq!(files_with(dir.path(), "changes-"), 1, "the files of short runs pile up");
+    assert_eq!(files_with(dir.path(), ".values"), 1);
+}

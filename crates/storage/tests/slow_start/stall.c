@@ -1,0 +1,20 @@
+// Preloaded into a test's child, this keeps RocksDB from ever finishing a flush: the sync of a table does not return.
+
+#define _GNU_SOURCE
+#include <limits.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum { PATIENCE_SECONDS = 60, EXIT_STUCK = 77 };
+
+int fdatasync(int fd) {
+    char link[64], path[PATH_MAX] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".sst")) {
+        sleep(PATIENCE_SECONDS);
+        _exit(EXIT_STUCK);
+    }
+    return syscall(SYS_fdatasync, fd);
+}

@@ -1,14 +1,30 @@
 # A power cut with very slow syncs
 
-**How it shows.** Nine real processes under load lose power together with 200 commits in flight, and every sync takes 440 to 500 ms. From when all nodes listen again, the keys of those
-commits could not be read for 10.0 to 12.7 s, in each of five such cuts. With syncs of up to 330 ms it took at most 8.5 s, and at 347 ms it once took 10.0 s. If only the coordinator dies, it takes less than 5 s.
-`torc-lab audit --seed 17 --duration 4m --faults orphans-in-blackout` repeats this.
+**How it showed.** Nine real processes under load lost power together with 200 commits in flight. With syncs of 500 ms, the keys of those commits could not be read for 12.6 and 14.0 s,
+counted from when all nodes listened again. `torc-lab audit --seed 17 --duration 4m --faults orphans-in-blackout` showed this from about 350 ms on.
 
-**The cause.** The time grows by about 18 times the time of a sync. The nodes log their start, hear their witnesses, choose a view, catch up and only then recover, and each of those steps
-waits for some syncs. The witnesses, which keep [a former view from coming back](revived-views.md), added to that.
+**The causes.** Too many syncs came one after another. A busy disk is always in the middle of one, so each step that waits for the disk waits for up to two.
 
-**What was tried.** [Rival recoveries and rival views](recovery-duel.md) no longer outbid each other, one member gets the new view for all, and a repeated promise takes no sync. That brought
-the simulator's ring of nine below 8 s at 500 ms. It did not suffice on real processes, where the nodes also have other work. Overlapping the remaining steps has not been tried.
+- **The store's start took a third of the time.** It checkpointed the old WAL files before the node did anything, which made 31 syncs in a row.
+- **A witness kept every answer back** until the last milestone of any node was synced. The two seconds for objections began only then.
+- **A source's status waited for the sync of the new view**, so every catch-up began a second late.
+- **A repeated promise was written again**, and the next phase then waited behind that sync.
+- **Splits began as soon as a group voted again**, and each made the recoveries at its anchor start over.
 
-**The test.** `fifty_edits_are_resolved_in_time_after_a_power_cut_with_syncs_of_900_ms` in `testing/sim/tests/coordinator_crash/duels.rs` is expected to fail. The simulator needs slower syncs
-than real processes do to show it.
+**The fixes.**
+
+- A restart writes the old files into RocksDB's memory, and [the flush runs while the node serves](../docs/storage.md#a-restart). The old files stay until it is over. Ten syncs are left, and two more if the files have large values.
+- A witness waits only for the asker's own row. If a node that has just started brings a later milestone of the same run, the witness first answers with the one that it had. That is true, and is no objection. The node goes on
+  telling until the second answer says that the milestone is synced. The model `witness` has that step.
+- A member that has restarted, and has not caught up yet, gives its status at once. All that it voted for was synced at its start. The seal needs no sync either: a crash ends the run, and no earlier view seats a later run.
+  The model `handover` lets such a source lose the view, in `a_source_that_has_restarted_need_not_sync_its_view`.
+- A repeat writes nothing, and its reply still waits for the first write. Each phase of a change of view has its own three seconds.
+- For its first eight seconds, a node that has restarted proposes no split, merge or move for balance. Repairs do not wait.
+
+In the simulator's ring of nine, with syncs of 900 ms, the last lock now goes after 8.4 s, where it took 11.8 s. On real processes with syncs of 500 ms, the audit read the keys after 6.2 to 7.8 s in four cuts.
+
+**The tests.** `fifty_edits_are_resolved_in_time_after_a_power_cut_with_syncs_of_900_ms` and `splits_wait_for_the_recoveries_after_a_power_cut` are in `testing/sim/tests/coordinator_crash/duels.rs`.
+`a_restart_serves_before_the_engine_has_been_flushed` is in `crates/storage/tests/slow_start`.
+
+**The cost.** A node that crashes again during that flush has one more file to replay, up to four. A restart's checkpoint flushes what has expired together with the new rows, which can cause one wider compaction.
+Balancing pauses for eight seconds after a restart.

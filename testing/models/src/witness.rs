@@ -85,7 +85,14 @@ pub struct Member {
 pub enum Step {
     Accept,
     PassMilestone,
-    Tell { witness: u8, is_answered: bool },
+    Tell {
+        witness: u8,
+        is_answered: bool,
+    },
+    /// The witness answers before it has synced the milestone, and may yet lose it.
+    AnswerEarly {
+        witness: u8,
+    },
     ChooseNewWitness,
     BackUp,
     Reboot,
@@ -125,10 +132,13 @@ impl Witness {
         if member.disk.has_accepted && held == latest && witness < self.witnesses {
             member.told.add(witness);
         }
-        if !is_answered {
-            return;
+        if is_answered {
+            self.hear(member, witness, held);
         }
-        member.seen[index] = held;
+    }
+
+    fn hear(&self, member: &mut Member, witness: u8, held: Milestone) {
+        member.seen[usize::from(witness)] = held;
         member.answered.add(witness);
         let disk = &mut member.disk;
         let is_same_run = |it: &Milestone| it.run == held.run || self.has(Flaw::OldCopyGrows);
@@ -190,6 +200,7 @@ impl Model for Witness {
         actions.extend([Accept, PassMilestone, ChooseNewWitness, BackUp, Reboot, RollBack]);
         for witness in 0..=self.witnesses {
             actions.extend([false, true].map(|is_answered| Tell { witness, is_answered }));
+            actions.push(AnswerEarly { witness });
         }
     }
 
@@ -215,6 +226,12 @@ impl Model for Witness {
                 // Nothing depends on the answers to a run that is continuous.
                 demand(member.run > 0 || !is_answered)?;
                 self.tell(member, witness, is_answered);
+            }
+            Step::AnswerEarly { witness } => {
+                let (latest, held) = (member.disk.latest, member.held[usize::from(witness)]);
+                demand(witness < self.witnesses || member.disk.has_new_witness)?;
+                demand(latest.run != member.run && latest.run == held.run && latest.count > held.count)?;
+                self.hear(member, witness, held);
             }
             Step::ChooseNewWitness => {
                 demand(member.run > 0 && !member.disk.has_new_witness)?;

@@ -67,6 +67,7 @@ const HANDOVER: Handover = Handover {
     restarts: 2,
     tokens: false,
     slow_catch_ups: false,
+    unsynced_views: false,
     flaw: None,
 };
 
@@ -107,6 +108,15 @@ fn a_catch_up_may_end_in_a_later_view() {
     use handover::Flaw::*;
     const SLOW: Handover = Handover { slow_catch_ups: true, changes: 3, restarts: 1, ..HANDOVER };
     check(&[CatchUpOutlastsSeat, CatchUpFromOne], |flaw| exhaust(Handover { flaw, ..SLOW }));
+}
+
+#[test]
+fn a_source_that_has_restarted_need_not_sync_its_view() {
+    const UNSYNCED: Handover = Handover { unsynced_views: true, ..HANDOVER };
+    let flaws = [handover::Flaw::CatchUpWithoutSeal];
+    // All three members restart, and then one of them again.
+    check(&flaws, |flaw| exhaust(Handover { spares: 0, restarts: 4, flaw, ..UNSYNCED }));
+    check(&flaws, |flaw| exhaust(Handover { tokens: true, flaw, ..UNSYNCED }));
 }
 
 #[test]

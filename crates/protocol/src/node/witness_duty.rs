@@ -32,12 +32,21 @@ impl Node {
         let held = row.as_ref().map(|row| row.milestone).filter(|&held| !latest.replaces(held, seen));
         let milestone = held.unwrap_or(latest);
         let answer = Message::Witnessed { asker: from.incarnation, held: milestone };
+        // An asker that has just started waits to hear that there is no objection. It need not wait for this disk too,
+        // and goes on telling its milestone until the second answer has come.
+        if let Some(Witnessed { milestone: earlier, .. }) = row
+            && latest.run != from.incarnation
+            && latest.replaces(earlier, None)
+        {
+            io.send(from.peer, Message::Witnessed { asker: from.incarnation, held: earlier });
+        }
         if row.is_some_and(|row| row.milestone == milestone && row.peer == from.peer) {
             // The asker may have just started, and be waiting for this.
-            io.send_after(self.witnessed, from.peer, answer);
+            let write = self.witnessed.get(&from.peer.id).copied().unwrap_or(self.started);
+            io.send_after(write, from.peer, answer);
         } else {
-            self.witnessed =
-                io.disk.write(vec![Change::put(Table::Meta, key, &Witnessed { peer: from.peer, milestone })]);
+            let row = Change::put(Table::Meta, key, &Witnessed { peer: from.peer, milestone });
+            self.witnessed.insert(from.peer.id, io.disk.write(vec![row]));
             io.send_synced_soon(Urgency::Unhurried, from.peer, answer);
         }
         if self.ticks_since_leave > 0 {

@@ -32,6 +32,9 @@ pub struct Handover {
     /// Whether a catch-up may end in a later view than it began in.
     #[arg(long)]
     pub slow_catch_ups: bool,
+    /// Whether a member that has restarted serves as a source before its adoption of the view is synced.
+    #[arg(long)]
+    pub unsynced_views: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -111,6 +114,8 @@ struct Node {
     has_kept_everything: bool,
     /// Every stay in which it has caught up.
     stays: Set,
+    /// The `epoch` and `has_kept_everything` that a crash would bring back.
+    on_disk: Option<(Epoch, bool)>,
     rolled_back: bool,
     /// Whether anything worse than a kill has ever happened to it.
     has_failed: bool,
@@ -174,6 +179,11 @@ pub enum Action {
     RestartAttested {
         node: u8,
     },
+    /// A crash before the sync of a view. That makes no old disk.
+    LoseView {
+        node: u8,
+        is_attested: bool,
+    },
     /// A copy of its disk is started on another machine, which counts as an old disk.
     MoveToCopy {
         node: u8,
@@ -226,7 +236,7 @@ impl Handover {
         before.has_kept_everything |= self.has(Flaw::AttestedWithoutCatchUp);
         self.restart(state, node)?;
         let node = state.node_mut(node);
-        *node = Node { run: node.run, fresh: false, has_copied: false, ..before };
+        *node = Node { run: node.run, fresh: false, has_copied: false, on_disk: None, ..before };
         Some(())
     }
 
@@ -246,6 +256,7 @@ impl Handover {
         let runs: u8 = state.nodes.iter().map(|node| node.run).sum();
         let node = state.node_mut(node);
         node.run += 1;
+        node.on_disk = None;
         node.fresh = false;
         node.has_copied = false;
         node.attested_runs = Set::default();
@@ -262,6 +273,7 @@ impl Handover {
 impl Node {
     fn clear(&mut self) {
         self.replica_id = None;
+        self.on_disk = None;
         self.fresh = false;
         self.has_copied = false;
         self.has_kept_everything = false;
@@ -293,7 +305,9 @@ impl Model for Handover {
             actions.extend([Action::Write { node }, Action::LetGo { node }, Action::Restart { node }]);
             actions.extend([false, true].map(|keeps_replica_id| Action::RollBack { node, keeps_replica_id }));
             actions.extend((state.node(node).epoch + 1..=latest).map(|epoch| Action::Adopt { node, epoch }));
+            actions.push(Action::LoseView { node, is_attested: false });
             if self.tokens {
+                actions.push(Action::LoseView { node, is_attested: true });
                 actions.extend([Action::RestartAttested { node }, Action::MoveToCopy { node }]);
                 actions.push(Action::Wipe { node });
             }
@@ -323,7 +337,23 @@ impl Model for Handover {
             Action::Replace { quorum, arc, newcomer } => {
                 next.choose(self.replaced(state, quorum, arc, newcomer)?)
             }
-            Action::Adopt { node, epoch } => self.adopt(&mut next, node, epoch),
+            Action::Adopt { node, epoch } => {
+                let disk = next.node_mut(node);
+                if self.unsynced_views && !disk.fresh && disk.replica_id.is_some() {
+                    disk.on_disk.get_or_insert((disk.epoch, disk.has_kept_everything));
+                }
+                self.adopt(&mut next, node, epoch)
+            }
+            Action::LoseView { node, is_attested } => {
+                let disk = next.node_mut(node);
+                (disk.epoch, disk.has_kept_everything) = disk.on_disk?;
+                let before = *disk;
+                if is_attested {
+                    self.restart_attested(&mut next, node, before)?
+                } else {
+                    self.restart(&mut next, node)?
+                }
+            }
             Action::CatchUp { node, sources } => next.catch_up(node, sources)?,
             Action::Copy { node, sources } => {
                 let learner = next.node_mut(node);

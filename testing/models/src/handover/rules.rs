@@ -54,6 +54,7 @@ impl State {
         node.replica_id = Some(replica_id);
         node.stays.add(replica_id);
         node.fresh = true;
+        node.on_disk = None;
         node.has_kept_everything = true;
         node.has_write |= is_found;
         Some(())

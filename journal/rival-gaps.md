@@ -25,5 +25,4 @@ After two opposite rulings, members that had accepted the losing one held out, a
 merges bring in the neighbours' too, needs an answer from a majority of its former group. If those nodes are gone, it keeps its copy and calls for a person. If a majority of a former group returns
 on old disks after so many forks, it cannot be told from a real group, and stops the range until an operator has chosen.
 
-**What stays open.** If both lines merge the segment with a neighbour, its forks can crowd out the one at which they parted, and both may then have forgotten up to the very same fork. That looks like
-having forgotten nothing since. To doubt such views too would make all the members of a sound group doubt their next view at once. `lines_that_have_forgotten_up_to_the_same_fork_are_told_apart` is expected to fail.
+**What came of it.** Merges could still crowd out the fork at which two lines had parted. [Proof of descent](proof-of-descent.md) closed that, and replaced the word of the former group, with its costs.

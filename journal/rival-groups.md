@@ -20,6 +20,4 @@ node that takes two views for rivals breaks an invariant, so every random seed c
 **The cost.** A view grows by two keys and about 20 bytes for each of up to eight forks, and there is a new message. A node that was given up, and returns with a view that the survivors
 missed, now calls for a person instead of dropping its copy. A majority of such nodes stops the range.
 
-**What it does not do.** Until the groups meet, each answers without the other's writes. Two lines that both began without a fork are not noticed. That takes a majority of
-[old disks with good boot tokens](restored-tokens.md), and `two_lines_without_a_fork_are_noticed_too` is expected to fail. To call every restart a fork would make them so frequent that
-any node which had been away would be in doubt. [Four other gaps](rival-gaps.md) have been closed since.
+**What it does not do.** Until the groups meet, each answers without the other's writes. [Four gaps](rival-gaps.md) were closed next, and then [proof of descent](proof-of-descent.md) took the place of the forks.

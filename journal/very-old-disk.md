@@ -8,5 +8,5 @@ majority of its old view says that it has moved on. Two of those five disks were
 **The fix.** A node that does not vote counts itself as moved on, if the later view seats a run that its disk never had, as an established member. That copy of
 the disk would have said the same, and would have been believed. The fix cost nothing.
 
-**Tests.** `a_very_old_disk_of_a_present_member_is_no_rival` in `holes/rival_groups.rs` fails without the fix. If a majority of the old view is gone, the node still
-calls for a person, since its copy may be the last of another line: `a_very_old_disk_whose_fellows_are_gone_is_no_rival` is expected to fail.
+**Tests.** `a_very_old_disk_of_a_present_member_is_no_rival` in `holes/rival_groups.rs` fails without the fix. It did not help if a majority of the old view was gone
+(`a_very_old_disk_whose_fellows_are_gone_is_no_rival`). [Proof of descent](proof-of-descent.md) has since replaced it, and both tests pass.

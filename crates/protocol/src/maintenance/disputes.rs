@@ -12,8 +12,8 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::Transition;
-use crate::types::{DisputeReport, NodeId, Ruling, Sender};
-use crate::wire::{Epoch, Message, View, ViewRef};
+use crate::types::{DisputeReport, Ruling, Sender};
+use crate::wire::{Epoch, Message, View};
 
 impl Maintenance {
     /// Notes `view` for each copy here that is its rival. Returns whether any of them keeps this node from adopting it.
@@ -24,17 +24,18 @@ impl Maintenance {
             if replica.view.contradicts(view) {
                 io.facts.met_rival(&replica.view, view);
             }
-            let reconciler = self.reconcilers.get(&replica.range.start);
-            let me = replica.has_moved_on_in_another_copy(io, view).then_some(io.me.peer.id);
-            let has_ended =
-                reconciler.is_some_and(|reconciler| reconciler.rivals.has_ended(&replica.view, me));
-            let resists = replica.resists(io, view, has_ended);
+            let resists = replica.resists(io, view);
             is_resisted |= resists && replica.view.epoch < view.epoch;
             let is_later = replica.view.epoch > view.epoch;
             if (resists || is_later && replica.view.is_rival_of(view))
                 && let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
             {
-                reconciler.rivals.meet(io.now, view);
+                let is_certain = is_later || replica.is_at_odds_with(io, view);
+                // The group may be waiting for this node, so the first question does not wait for a tick.
+                if reconciler.rivals.meet(io.now, view, is_certain) && !is_certain {
+                    let question = Message::AskDescent { later: view.name(), earlier: replica.view.id() };
+                    view.peers().for_each(|peer| io.send(peer, question.clone()));
+                }
             }
         }
         is_resisted
@@ -58,9 +59,11 @@ impl Maintenance {
                 io.send(from.peer, Message::Views(vec![replica.view.clone()]));
                 continue;
             }
-            // Most such views are this line's own, so one counts only if somebody stands by it.
-            if replica.view.has_lost_track_of(view) {
-                reconciler.rivals.meet(io.now, view);
+            // Most views of which it has lost track are this line's own, so it looks only if somebody stands by one.
+            if replica.disowns(io, view) {
+                #[cfg(feature = "invariants")]
+                io.facts.met_rival(&replica.view, view);
+                reconciler.rivals.meet(io.now, view, true);
             }
             if reconciler.rivals.note_claim(view, from.peer, is_complete) >= view.majority()
                 && replica.halted_by.is_none()
@@ -75,14 +78,6 @@ impl Maintenance {
         outweighed.iter().for_each(|key| replicas.halt(io, key, view));
     }
 
-    pub fn on_moved_on(&mut self, replicas: &Replicas, from: NodeId, segment: &ViewRef) {
-        if replicas.get(&segment.key).is_some_and(|replica| replica.segment() == *segment)
-            && let Some(reconciler) = self.reconcilers.get_mut(&segment.key)
-        {
-            reconciler.rivals.note_moved_on(from);
-        }
-    }
-
     /// Runs at every tick.
     pub(super) fn send_claims(&mut self, cx: &mut Context, replicas: &Replicas) {
         let me = cx.io.me;
@@ -92,6 +87,17 @@ impl Maintenance {
                 let claim =
                     Message::Claim { view: replica.view.clone(), is_complete: replica.is_complete(me) };
                 cx.io.send(cx.peers.detector.locate(cx.io.now, peer), claim);
+            }
+            for view in reconciler.rivals.in_doubt() {
+                for peer in view.peers() {
+                    let question = Message::AskDescent { later: view.name(), earlier: replica.view.id() };
+                    cx.io.send(cx.peers.detector.locate(cx.io.now, peer), question);
+                }
+            }
+            // A restart or a new view has made it forget what it had met, and nobody need send that again.
+            if let Some(rival) = &replica.outranked_by {
+                let cached = cx.peers.views.later_than(&replica.range, replica.view.epoch);
+                cx.io.send(me.peer, Message::Views(cached.chain([rival.clone()]).collect()));
             }
         }
     }

@@ -100,13 +100,7 @@ impl Maintenance {
             return io.send(from.peer, Message::Lookup(Lookup::direct(io.me.peer, key, epoch)));
         }
         let Some(replica) = server.replicas.get(&key) else { return };
-        if epoch > heartbeat.segment.epoch {
-            if replica.view.ancestry.has_forgotten() {
-                io.send(from.peer, Message::MovedOn(heartbeat.segment));
-            }
-            return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
-        }
-        if replica.view.ancestry.line != heartbeat.segment.line {
+        if replica.view.id() != heartbeat.segment.id() {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
         }
         if !replica.is_intact() {

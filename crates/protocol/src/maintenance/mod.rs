@@ -7,6 +7,7 @@
 mod balance;
 mod callers;
 mod covers;
+mod descent;
 mod disputes;
 mod evictions;
 mod heartbeats;

@@ -109,7 +109,7 @@ impl Replicas {
         } else if replica.view.ancestry.line != segment.line {
             // It names another view of this epoch, which may well list this node too.
             Err(Reply::NotServing)
-        } else if needs_voter && (!replica.is_serving(io.me) || replica.is_outranked) {
+        } else if needs_voter && (!replica.is_serving(io.me) || replica.outranked_by.is_some()) {
             Err(Reply::NotServing)
         } else {
             Ok(replica)
@@ -137,8 +137,9 @@ impl Replicas {
         let mut batch: Vec<Change> = self.overlapping(&range).map(Replica::deletion).collect();
         let mut pieces = self.0.carve(&range);
         for old in pieces.iter_mut().filter(|old| old.contents != Contents::Nothing) {
-            // Such a copy is not even a head start.
-            if old.is_foreign_to(io, view) {
+            // Such a copy is not even a head start. One that is still being made claims nothing, and may go on in doubt.
+            if old.is_foreign_to(io, view) && (old.contents == Contents::Whole || old.view.is_rival_of(view))
+            {
                 old.invalidate(Contents::Fragments);
             }
         }
@@ -165,7 +166,9 @@ impl Replicas {
             }
             _ => {}
         }
-        replica.is_outranked = false;
+        batch.extend(replica.inherit_pedigree(io, &pieces));
+        replica.descendant = None;
+        replica.outranked_by = pieces.iter().find_map(|old| old.outranked_in(view, io.me));
         replica.halted_by = pieces.iter().find_map(|old| old.halted_in(view, io.me));
         if let Some(seat) = view.member(io.me.peer.id)
             && let Some(since) = seat.origin.founded_at()
@@ -202,6 +205,7 @@ impl Replicas {
         #[cfg(feature = "invariants")]
         io.facts.adopted(view);
         self.0.insert(replica);
+        batch.extend(pieces.iter().filter_map(|old| self.release_pedigree(&old.view)));
         batch.extend(self.overlapping(&touched).map(Replica::record));
         io.disk.write(batch);
         Some(touched)

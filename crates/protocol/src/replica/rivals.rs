@@ -8,7 +8,7 @@ use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::{Key, Sender, Table, Timestamp};
-use crate::wire::{Origin, View};
+use crate::wire::{View, ViewId};
 
 impl Replica {
     /// Whether its group may be counting on it: on its copy, or on its answer in a roll call.
@@ -16,12 +16,29 @@ impl Replica {
         self.view.arc_of(me.peer.id).is_some() || self.has_replica_id() && self.view.mentions(me.peer.id)
     }
 
+    /// Whether `later` is known to descend from its view.
+    pub(super) fn is_ancestor_of(&self, later: &View) -> bool {
+        later.follows(&self.view) || self.descendant == Some(later.id())
+    }
+
     /// Whether the copy may have writes that `other`'s line never had, or that line writes which the copy must not claim.
+    /// Of a later view that is taken to be so until the contrary is shown.
     pub fn is_foreign_to(&self, io: &Io, other: &View) -> bool {
-        let me = io.me.peer.id;
+        self.is_at_odds_with(io, other) || other.epoch > self.view.epoch && !self.is_ancestor_of(other)
+    }
+
+    /// Whether that is certain.
+    pub fn is_at_odds_with(&self, io: &Io, other: &View) -> bool {
         self.view.contradicts(other)
-            || other.gave_up(me, &self.view).is_some_and(|at| self.has_gone_on_since(io, at))
-            || other.has_lost_track_of(&self.view) && other.overrules(me, &self.view)
+            || other.gave_up(io.me.peer.id, &self.view).is_some_and(|at| self.has_gone_on_since(io, at))
+    }
+
+    /// Whether its pedigree shows that its view does not descend from `earlier`.
+    pub fn disowns(&self, io: &Io, earlier: &View) -> bool {
+        let is_accounted_for = |ancestor| self.view.accounts_for(ancestor, earlier);
+        self.view.has_lost_track_of(earlier)
+            && self.has_whole_pedigree
+            && !self.pedigree(io).find(earlier.id()).is_some_and(is_accounted_for)
     }
 
     /// A member that was given up, and has been down since, lacks only later writes like any other that was away.
@@ -44,21 +61,10 @@ impl Replica {
         is_found
     }
 
-    /// Whether `later` shows that this node has caught up there, in a run that this disk never had.
-    pub fn has_moved_on_in_another_copy(&self, io: &Io, later: &View) -> bool {
-        let is_own = |run| io.disk.has_all_of(run) || io.testimony.lineage.witnesses_since(run).is_some();
-        let seat = later.member(io.me.peer.id).filter(|seat| seat.origin == Origin::Established);
-        later.epoch > self.view.epoch
-            && !self.is_voter(io.me)
-            && seat.is_some_and(|seat| !is_own(seat.incarnation))
-    }
-
-    /// Whether it must not adopt `other`, however high its epoch, because no operator has given this copy up. `has_ended`
-    /// is whether a majority is known to have left its own view.
-    pub fn resists(&self, io: &Io, other: &View, has_ended: bool) -> bool {
+    /// Whether it must not adopt `other`, however high its epoch, because no operator has given this copy up.
+    pub fn resists(&self, io: &Io, other: &View) -> bool {
         let me = io.me;
-        let is_in_doubt = other.has_lost_track_of(&self.view) && !has_ended;
-        if !is_in_doubt && !self.is_foreign_to(io, other) {
+        if !self.is_foreign_to(io, other) {
             return false;
         }
         // Two operators may choose opposite groups at once. The higher ruling then wins, and its copies must still be there.
@@ -73,22 +79,44 @@ impl Replica {
 
     /// The rival that still halts this replica once it has adopted `later`.
     pub(super) fn halted_in(&self, later: &View, me: Sender) -> Option<Arc<View>> {
-        // A view that has lost track of a halted one may have forgotten the ruling too.
-        let is_settled =
-            later.overruled_since(&self.view).next().is_some() || later.has_lost_track_of(&self.view);
-        let rival = self.halted_by.clone().filter(|rival| rival.range.overlaps(&later.range));
+        let is_settled = later.overruled_since(&self.view).next().is_some();
+        // To count past a rival's epoch does not bring its writes.
+        let overtaken = self.outranked_by.clone().filter(|rival| {
+            later.epoch >= rival.epoch && later.contradicts(rival) && !later.has_forked_since(&self.view)
+        });
+        let rival = self.halted_by.clone().or(overtaken).filter(|rival| rival.range.overlaps(&later.range));
         rival.filter(|_| !is_settled && later.arc_of(me.peer.id).is_some())
+    }
+
+    /// The view that still outranks this replica once it has adopted `later`.
+    pub(super) fn outranked_in(&self, later: &View, me: Sender) -> Option<Arc<View>> {
+        let rival = self.outranked_by.clone().filter(|rival| rival.range.overlaps(&later.range));
+        rival.filter(|rival| {
+            rival.epoch >= later.epoch && rival.id() != later.id() && later.mentions(me.peer.id)
+        })
     }
 }
 
 impl Replicas {
-    /// The replicas that will not adopt `view` serve no more either, since its line may have later writes.
-    pub fn note_outranked_by(&mut self, view: &View) {
-        let lower = self.overlapping(&view.range).filter(|replica| replica.view.epoch < view.epoch);
+    /// The replicas that will not adopt `view` serve no more either, in later runs too, since its line may have later writes.
+    pub fn note_outranked_by(&mut self, io: &mut Io, view: &Arc<View>) {
+        let is_news = |replica: &&Replica| {
+            replica.has_stake(io.me)
+                && replica.outranked_by.as_ref().unwrap_or(&replica.view).epoch < view.epoch
+        };
+        let lower = self.overlapping(&view.range).filter(is_news);
         for key in Vec::from_iter(lower.map(|replica| replica.range.start.clone())) {
             if let Some(replica) = self.get_mut(&key) {
-                replica.is_outranked = true;
+                replica.outranked_by = Some(view.clone());
+                replica.save(io);
+                io.disk.sync_by(io.now);
             }
+        }
+    }
+
+    pub fn note_descendant(&mut self, key: &Key, later: ViewId) {
+        if let Some(replica) = self.get_mut(key) {
+            replica.descendant = Some(later);
         }
     }
 

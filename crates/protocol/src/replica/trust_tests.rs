@@ -12,7 +12,7 @@ use crate::types::memory_store::Memory;
 use crate::types::{
     Incarnation, Instant, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Sender, Timestamp,
 };
-use crate::wire::{Epoch, Member, Merging, Origin, Reply, TaskId, View};
+use crate::wire::{Ancestor, Epoch, Member, Merging, Origin, Reply, TaskId, View};
 
 const THIS_RUN: Incarnation = Incarnation(1);
 const ANOTHER_COPY: Incarnation = Incarnation(2);
@@ -42,7 +42,7 @@ impl Node {
         let peer = self.io.me.peer;
         let members =
             vec![Member { peer, location: Location::default(), incarnation, replica_id, origin, thin: None }];
-        let view = View {
+        let mut view = View {
             range,
             epoch: Epoch(epoch),
             members,
@@ -50,6 +50,9 @@ impl Node {
             ancestry: Default::default(),
             covers: Default::default(),
         };
+        let mut held = Vec::from_iter(self.server.replicas.overlapping(&view.range).map(|it| it.view.id()));
+        held.sort();
+        held.into_iter().for_each(|id| view.ancestry.descend(Ancestor { id, was_given_up: false }));
         self.server.adopt(&mut self.io, &Arc::new(view));
     }
 

@@ -1,16 +1,35 @@
-//! Lets any two views show that neither descends from the other.
+//! What a view says of the views before it.
 //!
-//! A majority that remembers its promises gives a view only one successor. A second line of views can begin only where a
-//! choice rests on less than that. Such a choice is a *fork*, and every later view of those keys lists it.
+//! Old disks or an operator's false word can give one view two successors, and nothing need show it at the time. So every view
+//! has a digest, and names its nearest ancestors by theirs. Its members keep the names of the others in a pedigree.
 
 use serde::{Deserialize, Serialize};
 
 use super::epoch::Epoch;
-use crate::types::{Incarnation, KeyRange, NodeId, Peer, Timestamp};
+use crate::types::{KeyRange, NodeId, Peer, Timestamp};
 
-/// Each power cut adds a fork, and views travel in many packets.
+/// Views travel in many packets. A member that has missed more than these has to ask.
+const ANCESTORS_NAMED: usize = 6;
 const FORKS_KEPT: usize = 8;
 
+/// Tells apart views of different lines that have the same epoch. It is a digest of the view, and so of all its ancestors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Line(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ViewId {
+    pub epoch: Epoch,
+    pub line: Line,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ancestor {
+    pub id: ViewId,
+    /// Whether an operator ended it by giving up a majority. Unlike the fork that says whom, this is not crowded out.
+    pub was_given_up: bool,
+}
+
+/// A choice of a view on an operator's word, which also says what becomes of the copies of other lines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fork {
     pub range: KeyRange,
@@ -18,15 +37,11 @@ pub(crate) struct Fork {
     pub ended: Epoch,
     /// The epoch of the view that it began.
     pub began: Epoch,
-    /// No run has two of its proposals chosen for one epoch, so this tells it from any other fork there.
-    pub proposer: Incarnation,
     pub cause: ForkCause,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ForkCause {
-    /// It relied on disks that may have been old copies.
-    RollCall,
     /// An operator gave up these members. They were a majority, so they may have gone on without any new view.
     LostMajority {
         members: Vec<NodeId>,
@@ -41,60 +56,68 @@ pub(crate) enum ForkCause {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ancestry {
-    /// The oldest first.
-    forks: Vec<Fork>,
-    /// Forks that began in this epoch or before may be missing. With it goes the proposer of the last that is, so that two
-    /// lines never agree on this by chance. Along one line it only rises.
-    forgotten_to: (Epoch, Incarnation),
     pub line: Line,
+    /// The nearest first.
+    ancestors: Vec<Ancestor>,
+    /// So many of the first ancestors have come since the last merge. Each of them held all the keys.
+    since_merge: u8,
+    /// The oldest first. To forget one only makes a node keep a copy that it might have given up.
+    forks: Vec<Fork>,
 }
 
-/// Tells apart views of different lines that have the same epoch. It is taken from the proposer of the latest fork.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Line(pub u32);
-
 impl Ancestry {
+    /// Turns the ancestry that was copied from `parent` into that of its successor.
+    pub fn descend(&mut self, parent: Ancestor) {
+        self.ancestors.insert(0, parent);
+        self.ancestors.truncate(ANCESTORS_NAMED);
+        self.since_merge = self.since_merge.saturating_add(1).min(ANCESTORS_NAMED as u8);
+    }
+
+    /// Both must have descended from their halves.
+    pub fn merge(&mut self, other: &Self) {
+        let ours = std::mem::take(&mut self.ancestors);
+        for side in [&ours, &other.ancestors].repeat(ANCESTORS_NAMED / 2) {
+            let next = side.iter().find(|ancestor| !self.ancestors.contains(ancestor));
+            self.ancestors.extend(next);
+        }
+        self.since_merge = 0;
+        other.forks.iter().for_each(|fork| self.add(fork.clone()));
+    }
+
+    pub fn ancestors(&self) -> &[Ancestor] {
+        &self.ancestors
+    }
+
+    /// The views that held these keys just before, without a gap.
+    pub fn since_merge(&self) -> &[Ancestor] {
+        &self.ancestors[..self.ancestors.len().min(self.since_merge.into())]
+    }
+
+    /// Whether no ancestor is missing, given those that it names, and the views for which `is_known` with all of theirs.
+    pub fn is_complete_with(&self, is_known: impl Fn(&Ancestor) -> bool) -> bool {
+        match self.since_merge() {
+            // It follows two halves, or nothing.
+            [] => self.ancestors.iter().take(2).all(is_known),
+            chain => chain.iter().any(is_known),
+        }
+    }
+
     pub fn add(&mut self, fork: Fork) {
         if !self.forks.contains(&fork) {
             self.forks.insert(self.forks.partition_point(|known| known.began <= fork.began), fork);
         }
         if self.forks.len() > FORKS_KEPT {
-            let oldest = self.forks.remove(0);
-            self.forgotten_to = self.forgotten_to.max((oldest.began, oldest.proposer));
+            self.forks.remove(0);
         }
     }
 
     /// For one half of a split.
     pub fn within(&self, range: &KeyRange) -> Self {
-        Self { forks: self.over(range).cloned().collect(), ..*self }
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        self.forgotten_to = self.forgotten_to.max(other.forgotten_to);
-        other.forks.iter().for_each(|fork| self.add(fork.clone()));
+        Self { forks: self.over(range).cloned().collect(), ..self.clone() }
     }
 
     /// The forks through which some of these keys have passed.
     pub fn over<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Fork> {
         self.forks.iter().filter(|fork| fork.range.overlaps(range))
-    }
-
-    /// Whether it has forgotten forks since `earlier`, and lists none of that one's which came after those.
-    pub fn has_lost_track_of(&self, earlier: &Self) -> bool {
-        let is_common = |fork: &Fork| fork.began >= self.forgotten_to.0 && earlier.forks.contains(fork);
-        self.has_forgotten_more_than(earlier) && !self.forks.iter().any(is_common)
-    }
-
-    pub fn has_forgotten(&self) -> bool {
-        self.has_forgotten_more_than(&Self::default())
-    }
-
-    pub fn has_forgotten_more_than(&self, other: &Self) -> bool {
-        self.forgotten_to > other.forgotten_to
-    }
-
-    /// Whether a view with this ancestry and `epoch` would list the fork, were they of one line, and does not.
-    pub fn lacks(&self, fork: &Fork, epoch: Epoch) -> bool {
-        epoch > fork.ended && fork.began > self.forgotten_to.0 && !self.forks.contains(fork)
     }
 }

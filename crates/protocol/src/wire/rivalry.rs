@@ -1,19 +1,35 @@
 //! What the ancestries of two views prove about them. `docs/protocol/membership.md` has the argument.
 
-use super::ancestry::{Fork, ForkCause};
-use super::view::{Member, View};
+use std::cmp::Ordering;
+
+use super::ancestry::{Ancestor, Fork, ForkCause};
+use super::view::View;
 use crate::types::{NodeId, Peer, Timestamp};
 
 impl View {
-    /// Whether they share a key, and neither descends from the other. It is never so for two views of one line.
+    /// Whether it names `earlier` among its nearest ancestors.
+    pub fn follows(&self, earlier: &View) -> bool {
+        self.ancestry.ancestors().iter().any(|&ancestor| self.accounts_for(ancestor, earlier))
+    }
+
+    /// Whether its `ancestor` is `earlier`, and it can still tell which members of that may have gone on by themselves.
+    pub fn accounts_for(&self, ancestor: Ancestor, earlier: &View) -> bool {
+        ancestor.id == earlier.id() && (!ancestor.was_given_up || self.lost_majority_of(earlier).is_some())
+    }
+
+    /// Whether they share a key, and show that neither descends from the other. It is never so for two views of one line.
     pub fn contradicts(&self, other: &View) -> bool {
-        let has_more = |one: &View, another: &View| {
-            one.forks_over(another).any(|fork| another.ancestry.lacks(fork, another.epoch))
-                || one.epoch <= another.epoch
-                    && one.range.overlaps(&another.range)
-                    && one.ancestry.has_forgotten_more_than(&another.ancestry)
+        let skips = |later: &View, earlier: &View| {
+            let chain = later.ancestry.since_merge();
+            let reaches_back = chain.last().is_some_and(|oldest| oldest.id.epoch <= earlier.epoch);
+            reaches_back && chain.iter().all(|ancestor| ancestor.id != earlier.id())
         };
-        has_more(self, other) || has_more(other, self)
+        self.range.overlaps(&other.range)
+            && match self.epoch.cmp(&other.epoch) {
+                Ordering::Equal => self.id() != other.id(),
+                Ordering::Greater => skips(self, other),
+                Ordering::Less => skips(other, self),
+            }
     }
 
     /// Whether the members of both may have served at once.
@@ -21,16 +37,9 @@ impl View {
         self.contradicts(other) || self.lost_majority_of(other).or(other.lost_majority_of(self)).is_some()
     }
 
-    /// Whether this view is the later, and has forgotten the forks that would tell if it descends from `earlier`.
+    /// Whether this view is the later, and only its pedigree can tell if it descends from `earlier`.
     pub fn has_lost_track_of(&self, earlier: &View) -> bool {
-        // A merge can crowd out all the forks of one half at once, but its seats show where they have come from.
-        let is_merged = |member: &Member| {
-            self.stays_of(member.peer.id).any(|stay| stay.replica_id.is_merged_from(member.replica_id))
-        };
-        self.epoch > earlier.epoch
-            && self.range.overlaps(&earlier.range)
-            && self.ancestry.has_lost_track_of(&earlier.ancestry)
-            && !earlier.members.iter().all(is_merged)
+        self.epoch > earlier.epoch && self.range.overlaps(&earlier.range) && !self.follows(earlier)
     }
 
     /// Whether they are rivals, or this view has lost track of `other`.
@@ -38,11 +47,11 @@ impl View {
         self.is_rival_of(other) || self.has_lost_track_of(other)
     }
 
-    /// Whether a commit `at` that time, which was locked in `locked`, belongs to another line. One from before a recovery does
+    /// Whether a commit `at` that time, which was locked in `locked`, may belong to another line. One from before a recovery does
     /// not, and is still finished.
     pub fn disowns(&self, locked: &View, at: Timestamp) -> bool {
         let is_later = |fork: &Fork| matches!(fork.cause, ForkCause::LostMajority { at: given_up, .. } if given_up >= at);
-        self.is_rival_of(locked) && !self.forks_over(locked).any(is_later)
+        self.may_be_rival_of(locked) && !self.forks_over(locked).any(is_later)
     }
 
     /// When this line went on without `node` and most other members of `earlier`, if it did.
@@ -61,6 +70,10 @@ impl View {
             ForkCause::Ruling { overruled } => overruled.iter().copied(),
             _ => [].iter().copied(),
         })
+    }
+
+    pub fn has_forked_since(&self, other: &View) -> bool {
+        self.forks_over(other).any(|fork| fork.began > other.epoch)
     }
 
     pub fn was_founded_anew_since(&self, other: &View) -> bool {

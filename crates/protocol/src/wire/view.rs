@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::ancestry::{Ancestry, Line};
+use super::ancestry::{Ancestry, Line, ViewId};
 use super::cover::{Cover, Covers};
 use super::epoch::Epoch;
 use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Timestamp};
@@ -15,6 +15,12 @@ pub(crate) struct ViewRef {
     pub key: Key,
     pub epoch: Epoch,
     pub line: Line,
+}
+
+impl ViewRef {
+    pub fn id(&self) -> ViewId {
+        ViewId { epoch: self.epoch, line: self.line }
+    }
 }
 
 /// The members that replicate one segment during one epoch.
@@ -169,6 +175,10 @@ impl Member {
 }
 
 impl View {
+    pub fn id(&self) -> ViewId {
+        ViewId { epoch: self.epoch, line: self.ancestry.line }
+    }
+
     pub fn name(&self) -> ViewRef {
         self.name_at(&self.range.start)
     }

@@ -4,11 +4,11 @@
 use std::collections::BTreeSet;
 
 use torc_checker::{Outcome, Request, Span};
-use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::disputes::Ruling;
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::keys::KeyRange;
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -71,13 +71,17 @@ impl Divided {
 
     /// What `torc recover --keep-group-of` would send, to keep the groups that are mostly on one `side`.
     fn rulings_for(&self, side: &[MachineId]) -> Vec<Ruling> {
+        self.rulings_within(side, |_| true)
+    }
+
+    fn rulings_within(&self, side: &[MachineId], is_wanted: impl Fn(&KeyRange) -> bool) -> Vec<Ruling> {
         let is_on_side = |(peer, _): &&(Peer, Location)| side.contains(&MachineId::at(peer.address));
         let seats =
             self.ring.running().into_iter().flat_map(|node| self.ring.report(node).expect("it runs").seats);
         let (kept, others): (Vec<_>, Vec<_>) =
             seats.partition(|seat| 2 * seat.members.iter().filter(is_on_side).count() > seat.members.len());
         let mut rulings = Vec::new();
-        for seat in kept {
+        for seat in kept.into_iter().filter(|seat| is_wanted(&seat.range)) {
             let dispute = seat.dispute.expect("every member calls for a person");
             let rivals = || others.iter().filter(|other| other.range.overlaps(&seat.range));
             let mut overruled = BTreeSet::from_iter(dispute.rivals);
@@ -381,7 +385,6 @@ fn a_member_that_has_seen_a_higher_rival_serves_no_more() {
 /// Three machines are restored with their memory, one by one, and are started once all have been replaced. Their boot tokens
 /// are good, so neither group has needed a roll call.
 #[test]
-#[should_panic(expected = "answers although there are two groups")]
 fn two_lines_without_a_fork_are_noticed_too() {
     let mut ring = Scenario::calm(0, Layout::even(9, 5), Tuning::default());
     write_key(&mut ring, MachineId(0), "before");
@@ -439,7 +442,6 @@ fn a_very_old_disk_of_a_present_member_is_no_rival() {
 }
 
 #[test]
-#[should_panic(expected = "seems to have two lines of views")]
 fn a_very_old_disk_whose_fellows_are_gone_is_no_rival() {
     start_a_very_old_disk_after_replacing(&[2, 3, 4]);
 }
@@ -466,4 +468,143 @@ fn start_a_very_old_disk_after_replacing(replaced: &[usize]) {
     assert_eq!(ring.settle().group_of("k").machines().len(), 5);
     assert!(ring.report(member).expect("it runs").seats[0].dispute.is_none());
     ring.judge().unwrap();
+}
+
+/// Nobody who was in its view is left, and the present view is far too late to name that one.
+#[test]
+fn a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself() {
+    for seed in SEEDS {
+        let mut ring = Scenario::calm(seed, Layout::even(6, 5), Tuning::default());
+        write_key(&mut ring, MachineId(0), "before");
+        let absent = ring.settle().group_of("k").machines()[0];
+        ring.crash(absent);
+        for gone in ring.running() {
+            ring.add_machine();
+            ring.run_for(3 * PROMISE);
+            ring.settle();
+            ring.destroy(gone);
+            ring.run_for(3 * PROMISE);
+            ring.settle();
+        }
+        let others = ring.running();
+        cut_power_often(&mut ring, &others);
+        ring.start(absent);
+        let mut undivided = Divided { ring, inside: vec![absent], outside: others };
+        assert_eq!(undivided.keys_once_settled(), ["before"]);
+    }
+}
+
+/// The majority's view still names the two survivors, so it tells them of its commits.
+#[test]
+fn a_commit_does_not_reach_a_common_member_of_the_other_line() {
+    for seed in SEEDS {
+        let mut divided =
+            Divided::recovered(seed, 6, [2, 1], Tuning { max_direct_writes: 0, ..Tuning::default() });
+        let inside = divided.inside.clone();
+        lose(&mut divided.ring, move |it| {
+            let is_decision = inside.contains(&it.to) && it.carries(RequestKind::Decide);
+            inside.contains(&it.from) != inside.contains(&it.to) && !is_decision
+        });
+        // Only a member that was never asked for the locks is sent the versions, so it takes some tries.
+        for via in divided.outside.repeat(5) {
+            write_key(&mut divided.ring, via, "outside");
+            divided.ring.run_for(SECOND);
+        }
+        let mut divided = met(Divided::cut(divided.ring, divided.inside));
+        assert_eq!(divided.keep(&divided.inside.clone()), ["before", "inside"]);
+    }
+}
+
+/// The coordinator follows the higher view, whose members say that they lack the writes.
+#[test]
+fn a_commit_that_is_still_being_announced_is_not_given_to_the_other_line() {
+    for seed in SEEDS {
+        let mut divided = Divided::recovered(seed, 15, [2, 3], Tuning::default());
+        let inside = divided.inside.clone();
+        lose(&mut divided.ring, move |it| {
+            inside.contains(&it.from) != inside.contains(&it.to) || it.carries(RequestKind::Decide)
+        });
+        write_key(&mut divided.ring, divided.outside[0], "outside");
+        let outside = divided.outside.clone();
+        lose(&mut divided.ring, move |it| {
+            let is_decision = outside.contains(&it.to) && it.carries(RequestKind::Decide);
+            is_decision || carries_any(it, &[MessageKind::Claim, MessageKind::Invite])
+        });
+        divided.ring.run_for(PROMISE);
+        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+        divided.ring.run_for(PROMISE);
+        heal(&mut divided.ring);
+        assert_eq!(divided.keep(&divided.inside.clone()), ["before"]);
+    }
+}
+
+/// No claim gets through before the network is cut again. Without a spare inside, the recovery has only the next epoch, so the
+/// restarts also take the majority past it.
+#[test]
+fn a_member_that_has_seen_a_higher_rival_serves_no_more_after_restarts() {
+    for (seed, spares) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let Divided { mut ring, inside, outside } =
+            Divided::recovered(seed, 5 + spares, [2, spares], Tuning::default());
+        lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
+        ring.run_for(PROMISE);
+        let mut ring = Divided::cut(ring, inside).ring;
+        for _ in 0..3 {
+            outside.iter().for_each(|&node| ring.kill(node));
+            outside.iter().for_each(|&node| ring.start(node));
+            ring.run_for(PROMISE);
+            assert_eq!(ring.call(outside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
+        }
+    }
+}
+
+/// The inside has split the range, and is chosen for its first segment only.
+#[test]
+fn a_group_that_has_lost_some_of_its_keys_can_be_chosen_for_the_rest() {
+    for (seed, loses_power) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
+        write(&mut divided.ring, divided.inside[0], filler);
+        divided.ring.run_for(3 * PROMISE);
+        let mut divided = met(divided);
+        let (inside, outside) = (divided.inside.clone(), divided.outside.clone());
+        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+        let rule = |divided: &mut Divided, side: &[MachineId], is_first: bool| {
+            let rulings = divided.rulings_within(side, |range| range.start.is_empty() == is_first);
+            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
+            divided.ring.run_for(3 * PROMISE);
+        };
+        rule(&mut divided, &inside, true);
+        if loses_power {
+            outside.iter().for_each(|&node| divided.ring.crash(node));
+            outside.iter().for_each(|&node| divided.ring.start(node));
+            divided.ring.run_for(PROMISE);
+            // This only seats the new runs, so the command has to be run again.
+            rule(&mut divided, &outside, false);
+        }
+        rule(&mut divided, &outside, false);
+        heal(&mut divided.ring);
+        assert_eq!(divided.keys_once_settled(), ["before", "inside", "outside"]);
+    }
+}
+
+/// Both rulings have the same epoch. The outside has accepted its own, but never hears that it has.
+#[test]
+fn the_chosen_group_reports_members_that_hold_out_for_another_ruling() {
+    for seed in SEEDS {
+        let mut divided = met(Divided::recovered(seed, 15, [2, 3], Tuning::default()));
+        let (inside, outside) = (divided.inside.clone(), divided.outside.clone());
+        let rulings = [&outside, &inside].map(|side| divided.rulings_for(side));
+        lose(&mut divided.ring, move |it| {
+            it.carries(MessageKind::Invite) || outside.contains(&it.to) && it.carries(ReplyKind::AcceptedView)
+        });
+        for rulings in &rulings {
+            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
+            divided.ring.run_for(PROMISE);
+        }
+        divided.ring.run_for(3 * PROMISE);
+        for node in inside {
+            let seats = divided.ring.report(node).expect("it runs").seats;
+            assert!(seats[0].epoch > rulings[1][0].epoch, "{node:?} has not been chosen");
+            assert!(seats[0].dispute.is_some(), "{node:?} does not call for a person");
+        }
+    }
 }

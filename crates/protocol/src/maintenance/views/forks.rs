@@ -1,9 +1,11 @@
-//! Says which choices of a view are forks, at which a second line of views may begin.
+//! Records in each new view where it has come from, and whose word that took.
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::next_view::Promise;
 use super::proposal::ViewProposal;
 use crate::io::Io;
-use crate::wire::{Epoch, Fork, ForkCause, Line, View};
+use crate::wire::{Ancestor, Fork, ForkCause, Line, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
@@ -21,14 +23,24 @@ pub(super) fn fork_cause(
     let given_up =
         view.members.iter().filter(|member| !member.is_lost() && proposal.gives_up(member.peer.id));
     let members = Vec::from_iter(given_up.map(|member| member.peer.id));
-    Some(match members.len() >= view.majority() {
-        true => ForkCause::LostMajority { members, at: io.timestamp() },
-        false => ForkCause::RollCall,
-    })
+    (members.len() >= view.majority()).then(|| ForkCause::LostMajority { members, at: io.timestamp() })
 }
 
-pub(super) fn add_fork(io: &Io, next: &mut View, ended: Epoch, cause: ForkCause) {
-    let range = next.range.clone();
-    next.ancestry.line = Line(io.me.incarnation.0 as u32);
-    next.ancestry.add(Fork { range, ended, began: next.epoch, proposer: io.me.incarnation, cause });
+/// The last step in drawing `next`, which still has the ancestry of the first of its `parents`. Only a merge has two.
+pub(super) fn record_descent(next: &mut View, parents: &[&View], cause: Option<ForkCause>) {
+    let was_given_up = matches!(cause, Some(ForkCause::LostMajority { .. }));
+    if let Some(parent) = parents.first() {
+        next.ancestry.descend(Ancestor { id: parent.id(), was_given_up });
+    }
+    if let Some(right) = parents.get(1) {
+        let mut theirs = right.ancestry.clone();
+        theirs.descend(Ancestor { id: right.id(), was_given_up });
+        next.ancestry.merge(&theirs);
+    }
+    if let Some(cause) = cause {
+        let ended = parents.first().map(|parent| parent.epoch).unwrap_or_default();
+        next.ancestry.add(Fork { range: next.range.clone(), ended, began: next.epoch, cause });
+    }
+    let bytes = postcard::to_stdvec(next).expect("a view can be encoded");
+    next.ancestry.line = Line(xxh3_64(&bytes) as u32);
 }

@@ -1,8 +1,9 @@
 //! Tries every short history of two keys, through splits, merges and forks, and compares all its views in pairs.
 
+use super::forks::record_descent;
 use super::next_view::{merge, split};
 use crate::types::{Incarnation, Key, KeyRange, NodeId};
-use crate::wire::{Epoch, Fork, ForkCause, Merging, Origin, View};
+use crate::wire::{Epoch, ForkCause, Merging, Origin, View};
 
 const STEPS: usize = 5;
 
@@ -29,7 +30,14 @@ impl Line {
         Self { present: vec![first.clone()], all: vec![first], proposer: 1 }
     }
 
-    fn replace(&self, indexes: std::ops::Range<usize>, next: Vec<View>) -> Self {
+    fn replace(
+        &self,
+        indexes: std::ops::Range<usize>,
+        mut next: Vec<View>,
+        cause: Option<ForkCause>,
+    ) -> Self {
+        let parents = Vec::from_iter(&self.present[indexes.clone()]);
+        next.iter_mut().for_each(|next| record_descent(next, &parents, cause.clone()));
         let mut line = self.clone();
         line.all.extend(next.iter().cloned());
         line.present.splice(indexes, next);
@@ -41,14 +49,8 @@ impl Line {
         (0..count).fold(self.clone(), |line, _| {
             let view = &line.present[index];
             let mut next = View { epoch: Epoch(view.epoch.0 + 1 + jump), ..view.clone() };
-            next.ancestry.add(Fork {
-                range: view.range.clone(),
-                ended: view.epoch,
-                began: next.epoch,
-                proposer: Incarnation(proposer),
-                cause: ForkCause::RollCall,
-            });
-            line.replace(index..index + 1, vec![next])
+            next.members[0].incarnation = Incarnation(1000 + proposer);
+            line.replace(index..index + 1, vec![next], Some(ForkCause::Ruling { overruled: Vec::new() }))
         })
     }
 
@@ -56,15 +58,15 @@ impl Line {
         let mut lines = Vec::new();
         for (index, view) in self.present.iter().enumerate() {
             let mut next = View { epoch: view.epoch.next(), ..view.clone() };
-            lines.push(self.replace(index..index + 1, vec![next.clone()]));
+            lines.push(self.replace(index..index + 1, vec![next.clone()], None));
             lines.push(self.forked(index, 1, 20, self.proposer));
             lines.extend(bursts.iter().map(|&count| self.forked(index, count, 0, self.proposer)));
             match &self.present[index..] {
                 [_, right] => {
                     merge(&mut next, right);
-                    lines.push(self.replace(0..2, vec![next]));
+                    lines.push(self.replace(0..2, vec![next], None));
                 }
-                _ if index == 0 => lines.push(self.replace(0..1, split(next, &Key::from("m")))),
+                _ if index == 0 => lines.push(self.replace(0..1, split(next, &Key::from("m")), None)),
                 _ => {}
             }
         }
@@ -91,6 +93,7 @@ fn no_two_views_of_one_line_contradict_each_other() {
     });
 }
 
+/// Across a merge, or after many views, it takes the pedigree.
 #[test]
 fn two_lines_contradict_each_other_wherever_both_have_moved_on() {
     Line::founded().explore(2, &[1], &mut |trunk| {
@@ -100,15 +103,22 @@ fn two_lines_contradict_each_other_wherever_both_have_moved_on() {
                 |line: &Line| line.present.iter().find(|view| view.range.contains(key)).cloned().unwrap();
             trunk.forked(index, 1, 0, 2).explore(2, &[1], &mut |revived| {
                 trunk.explore(2, &[1], &mut |real| {
-                    let (revived, real) = (view_in(revived), view_in(real));
-                    assert!(real == *last_common || real.contradicts(&revived), "{real:?} {revived:?}");
+                    let (ours, theirs) = (view_in(real), view_in(revived));
+                    let disowns = |line: &Line, own: &View, other: &View| {
+                        own.has_lost_track_of(other)
+                            && own.ancestry.since_merge().len() < 3
+                            && line.all.iter().all(|view| view.id() != other.id())
+                    };
+                    let is_disowned = disowns(real, &ours, &theirs) || disowns(revived, &theirs, &ours);
+                    let is_noticed = ours.contradicts(&theirs) || is_disowned;
+                    assert!(ours == *last_common || is_noticed, "{ours:?} {theirs:?}");
                 });
             });
         }
     });
 }
 
-/// Otherwise every member would doubt it at once, and none would be the first to move on.
+/// Otherwise every member would doubt it at once, and none would have its pedigree.
 #[test]
 fn no_view_has_lost_track_of_the_one_before() {
     Line::founded().explore(STEPS - 1, &[4, 9], &mut |line| {
@@ -121,7 +131,7 @@ fn no_view_has_lost_track_of_the_one_before() {
 /// Visits each pair of views of two lines of which the later would pass for the successor.
 fn for_unnoticed_rivals(visit: impl Fn(&View, &View)) {
     Line::founded().explore(2, &[9], &mut |trunk| {
-        // A view gets no second successor without a fork, so the revived line begins with one in each segment.
+        // The revived line begins with a view of its own in each segment.
         let revived = (0..trunk.present.len()).fold(trunk.clone(), |line, index| line.forked(index, 1, 0, 2));
         let revived = Line { proposer: 2, ..revived };
         for last_common in &trunk.present {
@@ -145,18 +155,8 @@ fn for_unnoticed_rivals(visit: impl Fn(&View, &View)) {
     });
 }
 
+/// Among them are lines that both merge the segment with a neighbour, whose older forks crowd out their own.
 #[test]
-fn lines_that_have_forgotten_different_forks_are_told_apart() {
-    for_unnoticed_rivals(|real, revived| {
-        let (ours, theirs) = (&real.ancestry, &revived.ancestry);
-        let is_same = !ours.has_forgotten_more_than(theirs) && !theirs.has_forgotten_more_than(ours);
-        assert!(ours.has_forgotten() && is_same, "{real:?} {revived:?}");
-    });
-}
-
-/// Both lines merge the segment with a neighbour, whose older forks have higher epochs and crowd out the parting.
-#[test]
-#[should_panic(expected = "passes for the successor")]
 fn lines_that_have_forgotten_up_to_the_same_fork_are_told_apart() {
     for_unnoticed_rivals(|real, revived| panic!("one passes for the successor: {real:?} {revived:?}"));
 }

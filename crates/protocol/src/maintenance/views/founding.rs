@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::forks::add_fork;
+use super::forks::record_descent;
 use super::newcomer::newcomer;
 use crate::maintenance::placement::spread::Shortfall;
 use crate::quorum::Context;
@@ -48,7 +48,7 @@ pub(crate) fn view_anew(
         ancestry: Default::default(),
         covers: Default::default(),
     };
-    add_fork(&cx.io, &mut view, Epoch::default(), ForkCause::FoundedAnew);
+    record_descent(&mut view, &[], Some(ForkCause::FoundedAnew));
     Some(view)
 }
 

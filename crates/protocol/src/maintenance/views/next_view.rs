@@ -157,7 +157,6 @@ pub(super) fn split(whole: View, border: &Key) -> Vec<View> {
 /// A merge is proposed only when every member votes in both halves, so all of them are established.
 pub(super) fn merge(next: &mut View, right: &View) {
     next.covers = Covers::of_both(next, right);
-    next.ancestry.merge(&right.ancestry);
     next.range.end = right.range.end.clone();
     next.epoch = next.epoch.max(right.epoch.next());
     for (member, theirs) in next.members.iter_mut().zip(&right.members) {

@@ -1,0 +1,110 @@
+//! How a member that has missed many views finds out whether a later one descends from its own.
+//!
+//! It asks that view's members, who look in their pedigree. A new member fetches the pedigree from the others, so the answer
+//! needs no node that was there at the time.
+
+use std::sync::Arc;
+
+use super::state::Maintenance;
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::replica::{Replica, Replicas};
+use crate::types::{KeyRange, NodeId, Peer};
+use crate::wire::{Ancestor, Message, Pedigree, View, ViewId, ViewRef};
+
+impl Maintenance {
+    /// Asks at most `limit` members of each view in `range` whose pedigree is not all here.
+    pub(super) fn ask_for_pedigrees(
+        &self,
+        cx: &mut Context,
+        replicas: &Replicas,
+        range: &KeyRange,
+        limit: usize,
+    ) {
+        for replica in replicas.overlapping(range).filter(|replica| !replica.has_whole_pedigree) {
+            if let Some(reconciler) = self.reconcilers.get(&replica.range.start)
+                && replica.view.arc_of(cx.io.me.peer.id).is_some()
+            {
+                for peer in unheard(&cx.io, replica, &reconciler.pedigrees_from).into_iter().take(limit) {
+                    let peer = cx.peers.detector.locate(cx.io.now, peer);
+                    cx.io.send(peer, Message::AskPedigree(replica.segment()));
+                }
+            }
+        }
+    }
+
+    pub fn on_ask_pedigree(io: &mut Io, replicas: &Replicas, asker: Peer, segment: ViewRef) {
+        if let Some(replica) = replicas.get(&segment.key).filter(|it| it.view.id() == segment.id()) {
+            let (pedigree, is_whole) = (replica.pedigree(io), replica.has_whole_pedigree);
+            io.send(asker, Message::Pedigree { segment, pedigree, is_whole });
+        }
+    }
+
+    pub fn on_pedigree(
+        &mut self,
+        io: &mut Io,
+        replicas: &mut Replicas,
+        from: NodeId,
+        segment: &ViewRef,
+        pedigree: Pedigree,
+        is_whole: bool,
+    ) {
+        if let Some(replica) = replicas.get(&segment.key)
+            && replica.segment() == *segment
+            && !replica.has_whole_pedigree
+            && let Some(reconciler) = self.reconcilers.get_mut(&segment.key)
+        {
+            reconciler.pedigrees_from.push(from);
+            // What no member has is lost. That can only make a node keep its copy.
+            let is_all = is_whole || unheard(io, replica, &reconciler.pedigrees_from).is_empty();
+            replicas.extend_pedigree(io, &segment.key, pedigree, is_all);
+        }
+    }
+
+    /// Answers for the view that this node has now. Part of a pedigree is enough to say yes, but not to say no.
+    pub fn on_ask_descent(
+        cx: &mut Context,
+        replicas: &Replicas,
+        asker: Peer,
+        later: &ViewRef,
+        earlier: ViewId,
+    ) {
+        if let Some(replica) = replicas.get(&later.key).filter(|it| it.view.epoch > earlier.epoch) {
+            let found = replica.pedigree(&cx.io).find(earlier);
+            if found.is_some() || replica.has_whole_pedigree {
+                cx.io.send(asker, Message::Descent { later: replica.view.clone(), earlier, found });
+            }
+        }
+        if let Some(cached) = cx.peers.views.view_at(&later.key).filter(|it| it.epoch > later.epoch) {
+            cx.io.send(asker, Message::Views(vec![cached.clone()]));
+        }
+    }
+
+    /// The view is to be learned afterwards.
+    pub fn on_descent(
+        &mut self,
+        io: &Io,
+        replicas: &mut Replicas,
+        later: &Arc<View>,
+        earlier: ViewId,
+        found: Option<Ancestor>,
+    ) {
+        let asked = replicas.overlapping(&later.range).filter(|replica| replica.view.id() == earlier);
+        let asked = Vec::from_iter(asked.map(|replica| (replica.range.start.clone(), replica.view.clone())));
+        for (key, own) in asked {
+            if found.is_some_and(|ancestor| later.accounts_for(ancestor, &own)) {
+                replicas.note_descendant(&key, later.id());
+            } else if let Some(reconciler) = self.reconcilers.get_mut(&key) {
+                reconciler.rivals.meet(io.now, later, true);
+            }
+        }
+    }
+}
+
+/// The other members that have not sent their pedigree, with those that are new to their seats last.
+fn unheard(io: &Io, replica: &Replica, heard: &[NodeId]) -> Vec<Peer> {
+    let mut members = Vec::from_iter(replica.view.members.iter().filter(|member| !member.is_lost()));
+    members.retain(|member| member.peer.id != io.me.peer.id && !heard.contains(&member.peer.id));
+    members.sort_by_key(|member| member.predecessors().len());
+    members.into_iter().map(|member| member.peer).collect()
+}

@@ -1,0 +1,29 @@
+# Proof of descent
+
+**How it showed.** Of [two groups for one range](rival-groups.md), the lower could still give way and delete acknowledged writes. That happened if the other had begun on machines that were restored with their
+memory, or if merges had crowded out the mark of the parting. And [a very old disk](very-old-disk.md) of a sound ring was taken for a rival if its former group was gone.
+
+**The cause.** A member gave way unless it had proof that a view was of another line. That proof was a short list of the choices that looked doubtful when they were made. But a false choice need not look
+doubtful, and a short list forgets.
+
+**The fix.** The burden of proof is reversed. A member gives way only to a view that is [shown to descend from its own](../docs/protocol/membership.md#two-lines-of-views), by the digests of its ancestors. A view names six, and its
+members keep the rest on disk. Whatever is forgotten or lost can now only make a node keep its copy. Roll calls are no longer forks, and the word of the former group is no longer needed.
+
+**What was rejected.** A list in the view alone is either too short for a node that has been away for days, or too long for every packet. The word of the former group fails when that group is gone, and
+says only that a view has ended, not which line followed it.
+
+**Four suspicions were followed up with it.** The stories are in `holes/rival_groups.rs`.
+
+- A member of both lines stored the other line's commits, because `Apply` took effect in every view. Writes that a replica has not locked are now taken only in the view that is named
+  (`a_commit_does_not_reach_a_common_member_of_the_other_line`).
+- A restart made a member forget that it had seen a higher rival. That is now on disk, and a group that counts past the rival's epoch halts (`a_member_that_has_seen_a_higher_rival_serves_no_more_after_restarts`).
+- A group that had lost part of its range by a ruling waited for ever for a view of the rest. A ruling now lets it choose one (`a_group_that_has_lost_some_of_its_keys_can_be_chosen_for_the_rest`).
+- A majority that was given up skips the recovery in its own Paxos instance. The recovery may have overwritten a view that this majority had chosen, so it can choose a second one. That used to leave no fork.
+  Now the two have different digests, and whoever has adopted the first keeps its copy.
+
+**The tests.** `two_lines_without_a_fork_are_noticed_too`, `a_very_old_disk_whose_fellows_are_gone_is_no_rival` and `lines_that_have_forgotten_up_to_the_same_fork_are_told_apart` failed before.
+`a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself` shows that an ordinary absence needs no person.
+
+**The cost.** A view grows by about 45 bytes, and no longer by a fork for each power cut. Every request and heartbeat names its view in five bytes, where one sufficed before the first fork. Each change of view
+rewrites the pedigree, which takes about eight bytes for each of up to 4,096 ancestors, and a new member fetches it. A member that has missed more than six views needs one more round trip, and one that has missed
+more than 4,096 needs a person. A bystander that is in another view than the coordinator's gets a commit's versions only through anti-entropy.

@@ -17,6 +17,7 @@ use torc_protocol::time::Timestamp;
 use super::operator::{ANY_KEY, STOPPING, try_read};
 use crate::driver::Handle;
 
+pub const HOLD_OF_FUTURE: &str = "that revision lies in the future";
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `node` must have the caller's rights.
@@ -37,7 +38,7 @@ async fn hold(State(node): State<Handle>, Path(revision): Path<u64>, key: Bytes)
     let has_read = try_read(&node, if key.is_empty() { ANY_KEY } else { &key }, READ_TIMEOUT).await.is_ok();
     node.hold(at, has_read).await.ok_or(STOPPING)?.map_err(|refusal| match refusal {
         Refusal::Collected => (StatusCode::GONE, COMPACTED),
-        _ if has_read => (StatusCode::BAD_REQUEST, "that revision lies in the future"),
+        _ if has_read => (StatusCode::BAD_REQUEST, HOLD_OF_FUTURE),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "this node cannot read the ring"),
     })
 }

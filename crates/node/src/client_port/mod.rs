@@ -41,6 +41,7 @@ use torc_tls::Stream;
 use crate::driver::Handle;
 use crate::gate::{Admitted, ConnectionGate, Slot};
 use access::Access;
+pub use hold::HOLD_OF_FUTURE;
 pub use operator::Loss;
 
 /// How HTTP/2's preface starts, and no HTTP/1 request.

@@ -63,6 +63,8 @@ pub(crate) struct Ancestry {
     since_merge: u8,
     /// The oldest first. To forget one only makes a node keep a copy that it might have given up.
     forks: Vec<Fork>,
+    /// When an operator last gave up writes to these keys. Clients may have read those, so the history begins here.
+    pub given_up_at: Timestamp,
 }
 
 impl Ancestry {
@@ -81,6 +83,7 @@ impl Ancestry {
             self.ancestors.extend(next);
         }
         self.since_merge = 0;
+        self.given_up_at = self.given_up_at.max(other.given_up_at);
         other.forks.iter().for_each(|fork| self.add(fork.clone()));
     }
 

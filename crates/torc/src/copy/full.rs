@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::fmt;
 use std::fs::File;
 use std::iter;
 use std::pin::pin;
@@ -19,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 use torc_bench::Progress;
 use torc_etcd_api::COMPACTED;
+use torc_node::HOLD_OF_FUTURE;
 use torc_protocol::api::{HOLD_LASTS, MAX_KEY_BYTES};
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
@@ -157,16 +159,28 @@ pub async fn keep_holding(caller: &Caller, ring: &Store, range: &KeyRange, revis
     }
 }
 
+/// The ring has not reached a revision that it has given out before. Only a recovery from older disks does that.
+#[derive(Debug)]
+pub struct RingWentBack;
+
+impl fmt::Display for RingWentBack {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the ring has gone back to before the backup's revision")
+    }
+}
+
 /// Gives false if the revision has been compacted.
-async fn hold(caller: &Caller, ring: &Store, range: &KeyRange, revision: i64) -> Result<bool> {
+pub async fn hold(caller: &Caller, ring: &Store, range: &KeyRange, revision: i64) -> Result<bool> {
     let key = &range.start[..range.start.len().min(MAX_KEY_BYTES)];
     let ask = async |node: &str| match caller.hold(node, revision, key).await {
         Err(error) if error.to_string().contains(COMPACTED) => Err(Status::out_of_range(COMPACTED)),
+        Err(error) if error.to_string().contains(HOLD_OF_FUTURE) => Err(Status::out_of_range(HOLD_OF_FUTURE)),
         outcome => outcome.map_err(|error| Status::from_error(error.into())),
     };
     match ring.at_any_node(ask).await {
         Ok(()) => Ok(true),
         Err(failure) if is_compacted(&failure) => Ok(false),
+        Err(failure) if failure.message() == HOLD_OF_FUTURE => Err(Error::msg(RingWentBack)),
         Err(failure) => bail!("cannot hold the snapshot: {}", failure.message()),
     }
 }

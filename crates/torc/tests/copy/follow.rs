@@ -4,12 +4,12 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Stdio;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::Child;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::model::Model;
 use crate::support::Ring;
@@ -313,4 +313,63 @@ async fn a_follower_that_is_killed_keeps_the_times_of_its_unsaved_changes() {
     .await;
     assert_eq!(contents[&b"page"[..]], "honest");
     stop(follower).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_does_not_carry_a_write_past_the_recovery_that_has_lost_it() {
+    let mut fleet = Fleet::found(5).await;
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let follower = follow(fleet[4].client, folder, &[]);
+    await_file(folder, "full", 1).await;
+    let stopped = Instant::now();
+    fleet.kill(0..2).await;
+    let lost = write(fleet[4].client, "lost", "").await;
+    await_file(folder, "changes", lost).await;
+    stop(follower).await;
+    fleet.kill(2..5).await;
+    let downtime = stopped.elapsed();
+    (0..2).for_each(|number| fleet.start(number));
+    (0..3).for_each(|_| fleet.add());
+    // The survivors' time has stood still, and is to be beyond the follower's.
+    sleep(downtime + Duration::from_secs(3)).await;
+    let node = fleet[0].client;
+    eventually(async || {
+        let has_joined = fleet.status()["nodes"].get(4).is_some();
+        has_joined.then_some(()).ok_or("the new nodes have not joined".to_owned())
+    })
+    .await;
+    run(node, &["recover", "--yes", "--not-a-partition"]).await.unwrap();
+
+    let follower = follow(node, folder, &[]);
+    await_file(folder, "changes", write(node, "later", "").await).await;
+    let (present, last_saved) = (contents(node, 0).await, last_revision(folder, "changes"));
+    eventually(async || run(node, &["restore", folder, "--check"]).await).await;
+    stop(follower).await;
+    assert!(last_saved > lost && !present.contains_key(&b"lost"[..]));
+    assert!(restored(node, folder, &[]).await.unwrap() == present, "the ring never was in that state");
+}
+
+/// As after a recovery from disks that had been down, the ring has not reached the folder's last revision yet.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_is_ahead_of_its_ring_is_never_continued() {
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = &temporary.path().display().to_string();
+    let follower = follow(node, folder, &[]);
+    await_file(folder, "full", 1).await;
+    await_file(folder, "changes", 1).await;
+    stop(follower).await;
+
+    let last = files(folder, "changes").pop().unwrap();
+    let until = last_revision(folder, "changes");
+    let ahead = last.replace(&format!("{until}.torc"), &format!("{}.torc", until + 3_600_000_000));
+    let [last, ahead] = [last, ahead].map(|name| temporary.path().join(name));
+    // The second time, the ring's time seems to have caught up.
+    for (from, to) in [(&last, &ahead), (&ahead, &last)] {
+        fs::rename(from, to).unwrap();
+        let refusal = timeout(Duration::from_secs(60), run(node, &["backup", folder, "--follow"])).await;
+        let complaint = refusal.expect("the follower goes on").unwrap_err();
+        assert!(complaint.contains("use a new folder"), "{complaint}");
+    }
 }

@@ -354,6 +354,9 @@ impl World {
 
     pub fn overrule_witnesses(&mut self, range: &KeyRange) {
         self.note(format_args!("an operator overrules the witnesses of {range:?}"));
+        if let Some(ring_time) = &mut self.ring_time {
+            ring_time.note_overruling(self.now);
+        }
         for id in self.running() {
             self.feed(id, Input::OverruleWitnesses(range.clone()));
         }

@@ -11,6 +11,8 @@ use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::identity::RingId;
 use torc_protocol::time::Timestamp;
 
+use crate::script::PROMISE;
+
 /// How far above its clock a node logs its ceiling.
 const PUSH_OF_A_RESTART: Duration = Duration::from_secs(2);
 /// Each reading of a clock is a microsecond above the last, so a burst of them runs a little ahead.
@@ -28,6 +30,8 @@ pub(super) struct RingTime {
     pub held: Option<Revision>,
     /// The highest revision at which a client has asked for a compaction.
     compacted: Revision,
+    /// A recovery from doubted disks has ended the history, at this time at the latest.
+    given_up_at: Timestamp,
 }
 
 impl RingTime {
@@ -69,10 +73,16 @@ impl RingTime {
         self.compacted = self.compacted.max(revision);
     }
 
+    /// The operator goes on asking until the recovery has been proposed.
+    pub fn note_overruling(&mut self, now: Duration) {
+        self.given_up_at = self.origin + now + self.explained_lead() + PROMISE;
+    }
+
     /// For a call that was refused as compacted.
     pub fn check_compacted(&self, now: Duration, history: Duration, operation: &Operation) {
         let revisions = revisions_read(operation);
         let must_be_kept = |revision: &Revision| match self.held {
+            _ if revision.cast_unsigned() < self.given_up_at.0 => false,
             Some(held) if held <= *revision && self.hold_is_in_force(now) => true,
             _ => *revision >= self.compacted && self.is_younger_than(now, *revision, history),
         };
@@ -83,7 +93,10 @@ impl RingTime {
     /// For a watch that was cancelled as compacted, when it had been told of everything up to `after`.
     pub fn check_watch_compacted(&self, now: Duration, history: Duration, after: Timestamp) {
         let latest_time = self.origin + now + self.explained_lead();
-        assert!(after < latest_time - history, "a watch after {after:?} was compacted too early");
+        assert!(
+            after < self.given_up_at.max(latest_time - history),
+            "a watch after {after:?} was compacted too early"
+        );
     }
 
     pub fn hold_is_in_force(&self, now: Duration) -> bool {

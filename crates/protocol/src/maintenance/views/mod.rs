@@ -6,6 +6,7 @@ mod forks;
 #[cfg(test)]
 mod forks_tests;
 pub(super) mod founding;
+mod losses;
 pub(super) mod newcomer;
 mod next_view;
 pub(super) mod proposal;

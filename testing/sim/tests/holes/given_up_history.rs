@@ -1,0 +1,91 @@
+//! What was read from a group that an operator has given up must not be continued from the group that is left.
+
+use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
+use torc_protocol::config::Tuning;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const SURVIVOR: MachineId = MachineId(0);
+
+/// The first two nodes miss a write, whose revision is given.
+fn write_to_majority(miss: impl FnOnce(&mut Scenario)) -> (Scenario, Revision) {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    miss(&mut ring);
+    let Outcome::Answered(answer) = ring.call(MachineId(4), Request::of([put("k", "lost")]), PROMISE) else {
+        panic!("the majority does not serve")
+    };
+    (ring, answer.revision)
+}
+
+fn cut_off(ring: &mut Scenario) {
+    lose(ring, |envelope| (envelope.from.0 < 2) != (envelope.to.0 < 2));
+}
+
+fn give_up(ring: &mut Scenario, first: usize, meanwhile: impl FnOnce(&mut Scenario)) {
+    let doomed = ring.machines().split_off(first);
+    let lost = doomed.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
+    doomed.iter().for_each(|&node| ring.destroy(node));
+    ring.run_for(SECOND);
+    heal(ring);
+    meanwhile(ring);
+    doomed.iter().for_each(|_| _ = ring.add_machine());
+    ring.run_for(PROMISE);
+    ring.ignore_invariants();
+    ring.declare_lost(lost);
+    ring.settle();
+}
+
+fn can_follow(ring: &mut Scenario, after: Revision) -> bool {
+    let topic = Topic { range: KeyRange::new("a", "z"), with_previous: false };
+    let position = FollowFrom::PromptlyAfter(Timestamp(after.cast_unsigned()));
+    ring.follow_unrecorded(SURVIVOR, Follow { topic, position }, PROMISE);
+    ring.run_for(PROMISE);
+    ring.next_progress().is_some()
+}
+
+fn read_at(ring: &mut Scenario, revision: Option<Revision>) -> Option<Revision> {
+    let read = Request::of([Step::Read(Read { revision, ..Read::of(Span::new("a", "z")) })]);
+    let Outcome::Answered(answer) = ring.call(SURVIVOR, read, PROMISE) else { return None };
+    Some(answer.revision)
+}
+
+#[test]
+fn no_watch_and_no_paged_read_goes_on_from_a_majority_that_was_given_up() {
+    let (mut ring, written) = write_to_majority(cut_off);
+    give_up(&mut ring, 2, |_| {});
+    assert_eq!(read(&mut ring, SURVIVOR, Span::key("k")).len(), 0);
+    assert!(!can_follow(&mut ring, written), "a watcher goes on with a write that the ring lacks");
+    assert_eq!(read_at(&mut ring, Some(written)), None, "a revision reads differently the second time");
+
+    let present = read_at(&mut ring, None).unwrap();
+    assert!(can_follow(&mut ring, present) && read_at(&mut ring, Some(present)).is_some());
+}
+
+#[test]
+fn a_recovery_that_loses_nothing_keeps_the_history() {
+    let (mut ring, written) = write_to_majority(cut_off);
+    give_up(&mut ring, 3, |ring| {
+        let survivors = ring.running();
+        survivors.iter().for_each(|&node| ring.crash(node));
+        survivors.iter().for_each(|&node| ring.start(node));
+    });
+    assert_eq!(read(&mut ring, SURVIVOR, Span::key("k")).len(), 1);
+    assert!(can_follow(&mut ring, written) && read_at(&mut ring, Some(written)).is_some());
+}
+
+/// The survivors have been down, so the ring's time goes back, and later passes the watcher's revision a second time.
+#[test]
+#[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
+fn no_watch_goes_on_from_a_revision_that_the_survivors_had_not_reached() {
+    let (mut ring, written) = write_to_majority(|ring| {
+        (0..2).for_each(|node| ring.kill(MachineId(node)));
+        ring.run_for(6 * PROMISE);
+    });
+    give_up(&mut ring, 2, |ring| (0..2).for_each(|node| ring.start(MachineId(node))));
+    ring.run_for(6 * PROMISE);
+    assert!(!can_follow(&mut ring, written), "a watcher goes on with a write that the ring lacks");
+}

@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::inbox::{Inbox, SMALL_FRAME_BYTES};
 use super::outbox::Outbox;
 use super::slack::unless_wasteful;
 use super::wire::{self, Frame, Hello};
@@ -18,6 +18,8 @@ use crate::gate::Trust;
 
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer that pauses for this long within a large frame loses its connection, if others need the frame's room.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// In a large ring a node has a thousand connections, and most never carry much at once.
 const LEAST_READ_BYTES: usize = 2 << 10;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
@@ -34,7 +36,7 @@ pub async fn run<P: Payload>(
     (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
     side: Side<'_, P>,
     outbox: &Outbox,
-    inbox: &mpsc::Sender<P>,
+    inbox: &Inbox<P>,
     traffic: &Traffic,
     trust: Option<&Trust>,
     retire: impl Fn(),
@@ -48,25 +50,39 @@ pub async fn run<P: Payload>(
         };
         outbox.speak(version);
         let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
-        while let count @ 1.. = read_more(&mut reader, &mut buffer).await? {
+        let mut room = None;
+        while let count @ 1.. = match room {
+            Some(_) => read_more_of_large_frame(&mut reader, &mut buffer, inbox).await?,
+            None => read_more(&mut reader, &mut buffer).await?,
+        } {
             used.store(true, Relaxed);
             traffic.bytes_received.inc_by(count as u64);
             let mut unread = &buffer[..];
             while let Some(frame) = wire::take_frame(&mut unread, version)? {
+                let room = room.take();
                 match frame {
                     Frame::Packet(packet) => {
                         traffic.packets_received.inc();
                         if let Some(on_first_packet) = on_first_packet.take() {
                             on_first_packet(&packet);
                         }
-                        inbox.send(packet).await.map_err(|_| io::ErrorKind::NotConnected)?;
+                        inbox.put(packet, room).await?;
                     }
                     Frame::Notice(notice) => notice.heed(trust.ok_or(io::ErrorKind::InvalidData)?, outbox)?,
                     Frame::InAnotherVersion => {}
                 }
             }
             discard_front(buffer.len() - unread.len(), &mut buffer);
-            buffer.reserve((2 * count).clamp(LEAST_READ_BYTES, KEPT_BUFFER_BYTES / 2));
+            if room.is_some() {
+                continue;
+            }
+            match wire::announced_length(&buffer).filter(|&length| length > SMALL_FRAME_BYTES) {
+                Some(length) => {
+                    room = Some(inbox.find_room(length).await);
+                    buffer.reserve_exact(length + LEAST_READ_BYTES - buffer.len());
+                }
+                None => buffer.reserve((2 * count).clamp(LEAST_READ_BYTES, KEPT_BUFFER_BYTES / 2)),
+            }
         }
         retire();
         io::Result::Ok(())
@@ -105,6 +121,20 @@ async fn read_more(reader: &mut (impl AsyncRead + Unpin), buffer: &mut Vec<u8>) 
     }
     buffer.shrink_to(LEAST_READ_BYTES);
     reader.read_buf(buffer).await
+}
+
+async fn read_more_of_large_frame<P>(
+    reader: &mut (impl AsyncRead + Unpin),
+    buffer: &mut Vec<u8>,
+    inbox: &Inbox<P>,
+) -> io::Result<usize> {
+    loop {
+        match timeout(LONGEST_PAUSE, reader.read_buf(buffer)).await {
+            Ok(outcome) => return outcome,
+            Err(elapsed) if inbox.is_full() => return Err(elapsed.into()),
+            Err(_) => {}
+        }
+    }
 }
 
 /// Also gives back the memory that a burst took, once far less is passing through.

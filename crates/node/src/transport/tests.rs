@@ -10,7 +10,7 @@ use crate::listener::Listener;
 
 /// A packet in a release that has only one version.
 #[derive(Serialize, Deserialize)]
-struct Plain(Bytes);
+pub(super) struct Plain(pub Bytes);
 
 impl Versioned for Plain {
     const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
@@ -40,7 +40,7 @@ impl<const OLDEST: u8, const NEWEST: u8> Payload for Witness<OLDEST, NEWEST> {
     }
 }
 
-fn start<P: Payload>(address: SocketAddr) -> (Arc<Transport<P>>, mpsc::Receiver<P>) {
+fn start<P: Payload>(address: SocketAddr) -> (Arc<Transport<P>>, Arrivals<P>) {
     let gate = ConnectionGate::new(Listener::bind(address).unwrap(), Port::Peers, None);
     let advertised = gate.address();
     Transport::start(gate, advertised, false)
@@ -52,7 +52,7 @@ fn anywhere() -> SocketAddr {
 
 struct Peer {
     transport: Arc<Transport<Plain>>,
-    arrivals: mpsc::Receiver<Plain>,
+    arrivals: Arrivals<Plain>,
 }
 
 impl Peer {
@@ -237,14 +237,14 @@ async fn releases_with_no_version_in_common_both_know_it() {
     .await;
     assert_eq!(old.strangers.recent(), [(new.advertised, Versions { oldest: 3, newest: 4 })]);
     assert_eq!(new.strangers.recent(), [(old.advertised, Versions { oldest: 1, newest: 2 })]);
-    assert!(arrivals.is_empty());
+    assert_eq!(arrivals.count(), 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_connection_closes_without_losing_a_packet_that_crosses_the_close() {
     let (ours, mut theirs) = tokio::io::duplex(1024);
     let (outbox, traffic) = Default::default();
-    let (inbox, mut arrivals) = mpsc::channel::<Plain>(1);
+    let (inbox, mut arrivals) = Inbox::<Plain>::with_room_for(1);
     let running = connection::run(
         tokio::io::split(ours),
         Side::Answering { version: 1, on_first_packet: &|_| () },

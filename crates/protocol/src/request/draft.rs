@@ -58,7 +58,7 @@ impl Draft {
     /// Takes a tombstone for every row that is live in `range`, in key order.
     pub fn clear(&mut self, range: &KeyRange, tombstones: Vec<Row>) {
         for gap in self.gaps_in(range) {
-            let deleted = within(&tombstones, &gap, |row| &row.key).iter().map(|row| row.key.clone());
+            let deleted = gap.slice_of(&tombstones, |row| &row.key).iter().map(|row| row.key.clone());
             self.spans.insert(gap.start, Span { end: gap.end, deleted: deleted.collect() });
         }
         tombstones.into_iter().for_each(|row| self.write(row));
@@ -71,7 +71,7 @@ impl Draft {
 
     /// At least as many as the stored rows in `range` that have been deleted, and at most one more for each write.
     pub fn count_deleted_in(&self, range: &KeyRange) -> usize {
-        self.spans_in(range).map(|(_, span)| within(&span.deleted, range, |key| key).len()).sum()
+        self.spans_in(range).map(|(_, span)| range.slice_of(&span.deleted, |key| key).len()).sum()
     }
 
     /// The first `most` live rows of `range` once the writes are laid over `stored`, and how many there are in all. The
@@ -90,7 +90,7 @@ impl Draft {
         for gap in self.gaps_in(range) {
             let below = rest.iter().take_while(|row| row.key < gap.start).count();
             runs.extend(rest.split_off(..below));
-            runs.push(within(stored, &gap, |row| &row.key));
+            runs.push(gap.slice_of(stored, |row| &row.key));
         }
         runs.push(rest);
         let count = runs.iter().map(|run| run.len()).sum();
@@ -120,11 +120,6 @@ impl Draft {
         gaps.retain(|gap| !gap.is_empty());
         gaps
     }
-}
-
-fn within<'a, T>(sorted: &'a [T], range: &KeyRange, key_of: impl Fn(&T) -> &Key) -> &'a [T] {
-    let rest = &sorted[sorted.partition_point(|item| *key_of(item) < range.start)..];
-    &rest[..rest.partition_point(|item| range.end.is_above(key_of(item)))]
 }
 
 #[cfg(test)]

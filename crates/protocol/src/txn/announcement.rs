@@ -42,7 +42,7 @@ impl Unconfirmed {
         if let Some((prepare, _)) = prepare
             && !self.bystanders.is_empty()
         {
-            let writes = prepare.part.writes.iter().filter(|write| range.contains(&write.key));
+            let writes = prepare.part.writes_within(range).iter();
             let rows: Arc<[Row]> = writes.filter_map(|write| decision.row(write)).collect();
             if !rows.is_empty() {
                 let bystanders = view.peers().filter(|&peer| is_bystander(peer));
@@ -132,7 +132,7 @@ impl Announcement {
             let is_disowned = |locked: &View| matches!(*decision, Decision::Commit { at, .. } if call.view().disowns(locked, at));
             match part.prepare.as_ref().filter(|(_, locked)| !is_disowned(locked)) {
                 Some((prepare, _)) => call.ask_again(cx, is_missing, || {
-                    decide(*id, &part.scope, decision, Some(prepare.part.within(&part.scope).writes))
+                    decide(*id, &part.scope, decision, Some(prepare.part.writes_within(&part.scope).to_vec()))
                 }),
                 None => call.ask_later(is_missing),
             }

@@ -111,6 +111,12 @@ impl KeyRange {
         &self.start[..] <= key && self.end.is_above(key)
     }
 
+    /// The items that it contains, of a list in key order.
+    pub(crate) fn slice_of<'a, T>(&self, sorted: &'a [T], key_of: impl Fn(&T) -> &Key) -> &'a [T] {
+        let rest = &sorted[sorted.partition_point(|item| *key_of(item) < self.start)..];
+        &rest[..rest.partition_point(|item| self.end.is_above(key_of(item)))]
+    }
+
     pub fn covers(&self, other: &KeyRange) -> bool {
         self.start <= other.start && other.end <= self.end
     }

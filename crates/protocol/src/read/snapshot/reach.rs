@@ -3,6 +3,7 @@
 //! A root stands for its range only in a view in which the cover is open. The round names that view's epoch, so if the
 //! cover has been closed, it finds no majority.
 
+use std::collections::BTreeSet;
 use std::task::{Poll, ready};
 
 use crate::flow::UNLIMITED_SEGMENTS;
@@ -12,11 +13,14 @@ use crate::read::round::{Slices, timeout};
 use crate::read::scan::Scan;
 use crate::types::keys::prefix_range;
 use crate::types::reserved::CLIENT_KEYS;
-use crate::types::{Direction, Event, Instant, KeyRange};
+use crate::types::{Direction, Event, Instant, Key, KeyRange};
 use crate::wire::Cover;
 
 /// A range in no more segments than this is better off without a root that lies outside it.
 const FEW_SEGMENTS: usize = 2;
+
+/// So many slices in one message take as long as another message would.
+const SLICES_PER_SEGMENT: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
@@ -37,6 +41,17 @@ struct ScanReach {
     is_covered: bool,
 }
 
+/// What an attempt is charged, given the segments of each of its scans. Scans that overlap share their messages, so they
+/// pay far less than each would alone.
+fn count_wide_segments(slices: &Slices, of_scans: impl Iterator<Item = usize>) -> usize {
+    let wide: usize = of_scans.filter(|&segments| segments > UNLIMITED_SEGMENTS).sum();
+    if wide == 0 {
+        return 0;
+    }
+    let asked: BTreeSet<&Key> = slices.0.iter().map(|(view, _)| &view.range.start).collect();
+    wide.min(asked.len() + wide / SLICES_PER_SEGMENT)
+}
+
 impl Reach {
     /// The slices of an attempt. Its timestamp must be taken afterwards, so that it is above the covers' floors.
     pub fn locate(&mut self, cx: &mut Context, scans: &[Scan]) -> Poll<Slices> {
@@ -47,8 +62,13 @@ impl Reach {
             Poll::Ready(tiles)
         }));
         self.covered_scans = 0;
+        let is_cover_opening = found.iter().any(|(_, cover, is_covered, _)| cover.is_some() && !is_covered);
+        cx.flow.wide_limiter.spend(
+            cx.io.now,
+            count_wide_segments(&slices, found.iter().map(|it| it.3)),
+            is_cover_opening,
+        );
         for (scan, cover, is_covered, segments) in found {
-            cx.flow.wide_limiter.spend(cx.io.now, segments, cover.is_some());
             if is_covered {
                 self.covered_scans += 1;
                 cx.io.count(Event::SnapshotCovered);

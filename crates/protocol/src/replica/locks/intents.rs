@@ -124,11 +124,12 @@ impl Intents {
     /// The most senior of the other transactions whose locks conflict with `part`: when it was first tried, and its
     /// id.
     pub fn most_senior_in_the_way(&self, id: TxnId, part: &TxnPart) -> Option<(Timestamp, TxnId)> {
-        let against_writes = part.writes.iter().flat_map(|Write { key, .. }| {
-            let locks = self.write_locks.on(key).iter().chain(self.key_read_locks.on(key));
-            let ranges = self.range_read_locks.iter().filter(|(range, _)| range.contains(key));
-            locks.map(|lock| lock.id).chain(ranges.map(|&(_, reader)| reader))
-        });
+        let written = part.writes.iter().map(|Write { key, .. }| key);
+        let on_keys =
+            written.flat_map(|key| self.write_locks.on(key).iter().chain(self.key_read_locks.on(key)));
+        let on_ranges =
+            self.range_read_locks.iter().filter(|(range, _)| !part.writes_within(range).is_empty());
+        let against_writes = on_keys.map(|lock| lock.id).chain(on_ranges.map(|&(_, reader)| reader));
         let writers = part.reads.iter().flat_map(|read| self.write_locks_in(&read.range)).map(|lock| lock.id);
         let others = writers.chain(against_writes).filter(|&holder| holder != id);
         others

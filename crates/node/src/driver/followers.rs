@@ -87,3 +87,48 @@ impl Followers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::api::Entry;
+    use torc_protocol::changes::KeyChange;
+    use torc_protocol::keys::Value;
+    use torc_protocol::time::Timestamp;
+
+    use super::*;
+
+    fn batch_of(value: &Value) -> Arc<ChangeBatch> {
+        let (at, value, lease) = (Timestamp(1), value.clone(), Default::default());
+        let entry = Entry { key: "k".into(), value, created: at, modified: at, generation: 1, lease };
+        let changes = vec![KeyChange { entry, previous: None }];
+        Arc::new(ChangeBatch { after: Timestamp::ZERO, until: at, changes })
+    }
+
+    /// Lends each batch in a turn of its own, to a follower that does not come for it until the last has been lent.
+    fn count_kept(batches: impl Iterator<Item = Arc<ChangeBatch>>, then: Duration) -> usize {
+        let (mut followers, now) = (Followers::default(), Instant::default());
+        let mut loans = Vec::new();
+        for (request, batch) in (0..).map(RequestId).zip(batches) {
+            let (reply, mut lent) = oneshot::channel();
+            assert!(followers.expect(request, reply));
+            followers.deliver(now, request, Ok(batch));
+            followers.recall_loans(now);
+            loans.push(lent.try_recv().unwrap());
+        }
+        followers.recall_loans(now + then);
+        loans.into_iter().filter_map(|loan| loan.take().ok()).count()
+    }
+
+    #[test]
+    fn batches_that_nobody_comes_for_keep_to_their_budget() {
+        let value = Value::from(vec![0; MAX_LENT_BYTES / 64]);
+        assert_eq!(count_kept((0..1000).map(|_| batch_of(&value)), Duration::ZERO), 64);
+        assert_eq!(count_kept((0..1000).map(|_| batch_of(&value)), 2 * LENT_FOR), 0);
+    }
+
+    #[test]
+    fn a_batch_counts_once_for_all_who_share_it() {
+        let batch = batch_of(&vec![0; MAX_LENT_BYTES / 64].into());
+        assert_eq!(count_kept((0..1000).map(|_| batch.clone()), Duration::ZERO), 1000);
+    }
+}

@@ -8,7 +8,7 @@ use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abor
 use futures_util::stream::{self, FuturesOrdered, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use prost::Message;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 use torc_protocol::api::{Detail, Operation, Read};
 use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, KeyChange, Topic};
@@ -32,6 +32,10 @@ const NO_WATCH: i64 = -1;
 const WATCH_BYTES: usize = 2 << 10;
 /// A larger batch is passed on only if the connection has plenty of room for it.
 const SMALL_BATCH_BYTES: usize = 16 << 10;
+/// After going through so many changes for its watches, a call lets the node see to its sockets.
+const CHANGES_AT_ONCE: usize = 50_000;
+/// A mere yield would end as soon as anything else woke the connection's task.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const MAX_REQUESTS_AT_ONCE: usize = 64;
 /// A watch that asked for it hears this often how far it has got, if it hears nothing else.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -53,6 +57,7 @@ pub fn watch<B: Backend>(
         barrier: None,
         unsent: VecDeque::new(),
         unsent_charge: None,
+        changes_taken: 0,
     };
     stream::try_unfold(session, async |mut session| {
         Ok(session.next().await?.map(|response| (response, session)))
@@ -109,12 +114,18 @@ struct Session<B> {
     barrier: Option<Barrier>,
     unsent: VecDeque<pb::WatchResponse>,
     unsent_charge: Option<Charge>,
+    /// Since it last gave way.
+    changes_taken: usize,
 }
 
 impl<B: Backend> Session<B> {
     async fn next(&mut self) -> Reply<Option<pb::WatchResponse>> {
         while self.unsent.is_empty() {
             self.unsent_charge = None;
+            if self.changes_taken >= CHANGES_AT_ONCE {
+                self.changes_taken = 0;
+                sleep(SHORTEST_PAUSE).await;
+            }
             let takes_requests = self.has_requests && self.preparing.len() < MAX_REQUESTS_AT_ONCE;
             let gives_up = self.barrier.as_ref().map(|barrier| barrier.gives_up);
             tokio::select! {
@@ -268,6 +279,7 @@ impl<B: Backend> Session<B> {
     }
 
     fn take_in(&mut self, id: i64, result: Result<Arc<ChangeBatch>, FollowError>, room: Option<Charge>) {
+        self.changes_taken += result.as_ref().map_or(0, |batch| batch.changes.len());
         match result {
             Ok(batch) if self.find_room(id, &batch, room) => self.pass_on(id, &batch),
             Ok(_) => {}
@@ -374,4 +386,80 @@ async fn compaction_above(backend: &impl Backend, topic: &Topic, first: Timestam
     let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&topic.range.start)) };
     backend.execute(Operation::Read(read).into(), COMPACTION_TIMEOUT).await;
     backend.compaction_above(first).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::pin::pin;
+
+    use torc_protocol::api::{Entry, Refusal, Transaction};
+    use torc_protocol::changes::Follow;
+
+    use super::*;
+    use crate::backend::{Executed, Identity, Overview};
+    use crate::memory::Budget;
+    use crate::rights::Rights;
+
+    /// It has one batch, which it gives at once to whoever asks.
+    #[derive(Clone)]
+    struct OneBatch(Arc<ChangeBatch>, Arc<Rights>);
+
+    impl Backend for OneBatch {
+        async fn execute(&self, _: Transaction, _: Duration) -> Executed {
+            Executed::untraced(Err(Refusal::Unavailable))
+        }
+
+        async fn follow(&self, follow: Follow, _: Duration) -> Result<Arc<ChangeBatch>, FollowError> {
+            if follow.position == FollowFrom::After(self.0.after) {
+                Ok(self.0.clone())
+            } else {
+                pending().await
+            }
+        }
+
+        async fn compact(&self, _: Timestamp, _: Duration) -> Executed {
+            unreachable!("a watch does not compact")
+        }
+
+        async fn compaction_above(&self, _: Timestamp) -> Option<Timestamp> {
+            None
+        }
+
+        fn rights(&self) -> &Rights {
+            &self.1
+        }
+
+        fn identity(&self) -> Identity {
+            Identity { ring: 1, node: 1 }
+        }
+
+        async fn overview(&self) -> Overview {
+            Overview::default()
+        }
+    }
+
+    /// The paused clock moves on only when the runtime has looked at its sockets and timers.
+    #[tokio::test(start_paused = true)]
+    async fn a_call_gives_way_after_each_large_batch() {
+        let (at, value, lease) = (Timestamp(1), Default::default(), Default::default());
+        let entry = Entry { key: "k".into(), value, created: at, modified: at, generation: 0, lease };
+        let changes = vec![KeyChange { entry, previous: None }; CHANGES_AT_ONCE];
+        let batch = ChangeBatch { after: Timestamp::ZERO, until: at, changes };
+        let create = pb::WatchCreateRequest { key: "k".into(), start_revision: 1, ..Default::default() };
+        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+        let mut responses = pin!(watch(Streaming {
+            backend: OneBatch(Arc::new(batch), Arc::new(Rights::everything())),
+            account: Budget::default().open_account(),
+            requires_leader: false,
+            requests: stream::repeat(request).map(Ok).take(4).boxed(),
+        }));
+        let mut times = Vec::new();
+        while times.len() < 4 {
+            if !responses.next().await.unwrap().unwrap().events.is_empty() {
+                times.push(Instant::now());
+            }
+        }
+        assert!(times.is_sorted_by(|earlier, later| earlier < later), "it went on without a pause");
+    }
 }

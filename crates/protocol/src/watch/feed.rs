@@ -265,12 +265,13 @@ fn serve(
     after: Timestamp,
 ) -> bool {
     let is_client = matches!(follower, Follower::Client { .. });
-    let result = if is_client && shared.has_answered_enough() && backlog.has_more_than(FEW_CHANGES, after) {
-        Err(FollowError::Overloaded)
-    } else {
-        let Some(batch) = backlog.next_after(after) else { return false };
-        Ok(batch)
-    };
+    let result =
+        if is_client && shared.has_answered_enough(io.now) && backlog.has_more_than(FEW_CHANGES, after) {
+            Err(FollowError::Overloaded)
+        } else {
+            let Some(batch) = backlog.next_after(after) else { return false };
+            Ok(batch)
+        };
     answer(io, shared, follower, result);
     true
 }

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod feed;
+mod pace;
 mod present;
 mod previous;
 mod reader;

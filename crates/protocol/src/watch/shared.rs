@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use super::pace::{Allowance, WideQueue};
 use super::sweep::CHUNKS_PER_BATCH;
 use crate::io::{Io, Output, RequestId};
 use crate::quorum::Context;
@@ -19,6 +20,10 @@ use crate::wire::TaskId;
 const SLOT_LASTS: Duration = Duration::from_secs(1);
 const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(30);
 const CHANGES_PER_TURN: usize = 300_000;
+/// After a turn that has handed out so many, the node rests from that. Another client's request takes several turns, and
+/// would otherwise wait for a long one each time.
+const TIRING_CHANGES: usize = 100_000;
+const REST: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
 pub(crate) struct SharedByFeeds {
@@ -27,6 +32,8 @@ pub(crate) struct SharedByFeeds {
     pub(super) backlog_bytes: usize,
     /// How many changes the answers have between them.
     answered_changes: usize,
+    /// It is `NEVER` until the next turn ends, since the followers go through their changes before that.
+    rests_until: Instant,
     /// How many new followers are finding out where to begin.
     pub beginning: usize,
     /// The feeds that have a slot, and since when.
@@ -35,6 +42,9 @@ pub(crate) struct SharedByFeeds {
     queue: VecDeque<TaskId>,
     /// Whether something has changed for the first in the queue.
     has_queue_moved: bool,
+    pub(super) wide_feeds: WideQueue,
+    /// For the new followers of wide ranges. They cannot wait as long as a feed can.
+    pub(super) wide_beginnings: Allowance,
 }
 
 impl SharedByFeeds {
@@ -43,20 +53,30 @@ impl SharedByFeeds {
         self.answers.push(Output::Changes { request, result });
     }
 
-    pub fn take_answers(&mut self, outputs: &mut Vec<Output>) {
+    pub fn take_answers(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.answers);
-        self.answered_changes = 0;
+        if std::mem::take(&mut self.answered_changes) >= TIRING_CHANGES {
+            self.rests_until = Instant::NEVER;
+        } else if self.is_about_to_rest() {
+            self.rests_until = now + REST;
+        }
+    }
+
+    /// If so, the next turn is due at once.
+    pub fn is_about_to_rest(&self) -> bool {
+        self.rests_until == Instant::NEVER
     }
 
     /// Whether this turn has handed out enough. Each follower goes through its changes on the node's thread, and some
     /// get a copy of their own.
-    pub(super) fn has_answered_enough(&self) -> bool {
-        self.answered_changes >= CHANGES_PER_TURN
+    pub(super) fn has_answered_enough(&self, now: Instant) -> bool {
+        self.answered_changes >= CHANGES_PER_TURN || now < self.rests_until
     }
 
-    /// The feed that has to be run, since it may get a slot now.
-    pub fn take_woken(&mut self) -> Option<TaskId> {
-        std::mem::take(&mut self.has_queue_moved).then(|| self.queue.front().copied())?
+    /// The feeds that have to be run, since they may get a slot or their turn now.
+    pub fn take_woken(&mut self) -> impl Iterator<Item = TaskId> + use<> {
+        let for_slot = std::mem::take(&mut self.has_queue_moved).then(|| self.queue.front().copied());
+        for_slot.flatten().into_iter().chain(self.wide_feeds.take_woken())
     }
 
     /// Gives the running feed a slot, if that takes it from nobody.
@@ -100,5 +120,21 @@ impl SharedByFeeds {
             self.slots.insert(io.running.task, io.now);
         }
         has_room
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rest_after_many_changes_begins_once_their_followers_are_done() {
+        let mut shared = SharedByFeeds { answered_changes: TIRING_CHANGES, ..SharedByFeeds::default() };
+        shared.take_answers(Instant::default(), &mut Vec::new());
+        let next_turn = Instant::default() + 10 * REST;
+        assert!(shared.has_answered_enough(next_turn));
+        shared.take_answers(next_turn, &mut Vec::new());
+        assert!(shared.has_answered_enough(next_turn + REST / 2));
+        assert!(!shared.has_answered_enough(next_turn + REST));
     }
 }

@@ -11,7 +11,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use crate::io::Io;
-use crate::quorum::{Call, Context};
+use crate::quorum::{Call, Context, HasCall, take_in_reply};
 use crate::types::changes::{ChangeBatch, FollowError, KeyChange};
 use crate::types::{Bug, End, Event, Instant, Key, KeyRange, Timestamp};
 use crate::wire::{ChangePage, ChangeQuery, Reply, Request, Row, View};
@@ -61,6 +61,16 @@ struct Piece {
     after: Timestamp,
     /// Whether every replica is to send values, and not only the nearest.
     values_from_all: bool,
+}
+
+impl HasCall for (Piece, Call) {
+    fn call(&self) -> &Call {
+        &self.1
+    }
+
+    fn call_mut(&mut self) -> &mut Call {
+        &mut self.1
+    }
 }
 
 #[derive(Debug)]
@@ -122,14 +132,14 @@ impl Sweep {
             self.widest_wave = NARROW_WAVE;
             self.unread.extend(self.wave.drain(..).map(|(piece, _)| piece));
         }
+        ready!(take_in_reply(cx, &mut self.wave));
         loop {
-            let mut index = 0;
-            while let Some((_, call)) = self.wave.get_mut(index) {
-                let Poll::Ready(polled) = call.poll_majority(cx) else {
-                    index += 1;
-                    continue;
-                };
-                let (piece, call) = self.wave.swap_remove(index);
+            let mut outcomes = Vec::new();
+            let has_ended = |(_, call): &mut (Piece, Call)| {
+                call.poll_majority(cx).map(|polled| outcomes.push(polled)).is_ready()
+            };
+            let ended: Vec<_> = self.wave.extract_if(.., has_ended).collect();
+            for ((piece, call), polled) in ended.into_iter().zip(outcomes) {
                 match polled {
                     Ok(()) => self.take_pages(cx, piece, call)?,
                     Err(_) => self.unread.push_back(piece),

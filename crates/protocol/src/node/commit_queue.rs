@@ -1,0 +1,118 @@
+//! The steps of large commits wait here until a turn has room for them, so that a transaction with many rows in each of
+//! many segments is not locked or applied in one turn.
+//!
+//! As in the load queue, nothing is done for a request before its wait is over. To the protocol the wait is just a delay
+//! on the network.
+
+use std::collections::VecDeque;
+
+use super::load_queue::Incoming;
+use crate::io::{Io, SyncTicket};
+use crate::replica::Intents;
+use crate::wire::{Caller, Request, TxnId};
+
+/// A turn takes no further large step once it has locked or stored so many rows.
+const ROWS_PER_TURN: usize = 8192;
+/// After large steps have stored so many rows, the next waits for a sync. The store would otherwise get so far ahead of the
+/// disk that it held up the whole node.
+const ROWS_PER_SYNC: usize = 16_384;
+/// A step of no more rows than this is taken however busy the turn is.
+const FEW_ROWS: usize = 128;
+/// Beyond either of these, steps are taken at once. The node then falls behind, which slows their senders down.
+const MOST_WAITING: usize = 4096;
+const MOST_WAITING_BYTES: usize = 64 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct CommitQueue {
+    waiting: VecDeque<Incoming>,
+    bytes: usize,
+    rows_this_turn: usize,
+    rows_since_sync: usize,
+    awaited_sync: Option<SyncTicket>,
+}
+
+impl CommitQueue {
+    /// Keeps a request that has to wait, and gives any other back.
+    pub fn hold(&mut self, io: &Io, intents: &Intents, incoming: Incoming) -> Option<Incoming> {
+        let rows = count_rows(intents, &incoming.request);
+        let is_busy = !self.waiting.is_empty() || !self.has_room_for(io, &incoming.request);
+        // If a decision overtook its prepare, that would take locks which nobody releases until they are overdue.
+        let follows_another = txn_of(&incoming.request)
+            .is_some_and(|id| self.waiting.iter().any(|earlier| txn_of(&earlier.request) == Some(id)));
+        let has_room = self.waiting.len() < MOST_WAITING && self.bytes < MOST_WAITING_BYTES;
+        if has_room && (follows_another || is_busy && rows > FEW_ROWS) {
+            self.bytes += incoming.request.weight();
+            self.waiting.push_back(incoming);
+            return None;
+        }
+        // Steps that pass the waiting ones do not count, or a busy node would never get to those.
+        if self.waiting.is_empty() {
+            self.count(&incoming.request, rows);
+        }
+        Some(incoming)
+    }
+
+    /// The next request that this turn has room for.
+    pub fn next(&mut self, io: &Io, intents: &Intents) -> Option<Incoming> {
+        let next = self.can_go_on(io).then(|| self.waiting.pop_front())??;
+        self.bytes -= next.request.weight();
+        self.count(&next.request, count_rows(intents, &next.request));
+        Some(next)
+    }
+
+    pub fn holds(&self, caller: Caller) -> bool {
+        self.waiting.iter().any(|incoming| incoming.caller == caller)
+    }
+
+    pub fn can_go_on(&self, io: &Io) -> bool {
+        self.waiting.front().is_some_and(|next| self.has_room_for(io, &next.request))
+    }
+
+    /// Must come before the turn's sync is asked for.
+    pub fn end_turn(&mut self, io: &mut Io) {
+        self.rows_this_turn = 0;
+        if self.rows_since_sync >= ROWS_PER_SYNC {
+            self.rows_since_sync = 0;
+            self.awaited_sync = io.disk.unsynced();
+            io.disk.sync_by(io.now);
+        }
+    }
+
+    fn has_room_for(&self, io: &Io, request: &Request) -> bool {
+        let is_disk_behind = self.awaited_sync.is_some_and(|ticket| !io.disk.is_synced(ticket));
+        self.rows_this_turn < ROWS_PER_TURN && !(is_disk_behind && stores_rows(request))
+    }
+
+    fn count(&mut self, request: &Request, rows: usize) {
+        self.rows_this_turn += rows;
+        if rows > FEW_ROWS && stores_rows(request) {
+            self.rows_since_sync += rows;
+        }
+    }
+}
+
+fn stores_rows(request: &Request) -> bool {
+    matches!(request, Request::Decide { .. } | Request::Apply(_))
+}
+
+fn txn_of(request: &Request) -> Option<TxnId> {
+    match request {
+        Request::Prepare(prepare) => Some(prepare.id),
+        Request::Decide { id, .. } => Some(*id),
+        _ => None,
+    }
+}
+
+fn count_rows(intents: &Intents, request: &Request) -> usize {
+    match request {
+        Request::Prepare(prepare) => {
+            prepare.part.writes.len() + prepare.part.reads.iter().map(|read| read.rows.len()).sum::<usize>()
+        }
+        Request::Decide { id, scope, writes, .. } => {
+            let locked: usize = intents.of(*id).map(|intent| intent.part.writes_within(scope).len()).sum();
+            locked + writes.as_ref().map_or(0, Vec::len)
+        }
+        Request::Apply(rows) => rows.len(),
+        _ => 0,
+    }
+}

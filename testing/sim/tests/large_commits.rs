@@ -1,0 +1,69 @@
+//! A transaction with many rows in each of many segments is locked and applied in several turns.
+
+use torc_checker::{Outcome, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::script::{PROMISE, SECOND, put, read, write};
+use torc_sim::{Layout, MachineId, Scenario};
+
+const KEYS: usize = 40_000;
+const VIA: MachineId = MachineId(0);
+
+fn key(number: usize) -> String {
+    format!("k{number:05}")
+}
+
+fn ring_with_keys() -> Scenario {
+    let segment_bytes = 128 << 10;
+    let tuning = Tuning {
+        min_segment_bytes: segment_bytes,
+        max_segment_bytes: segment_bytes,
+        sample_bytes: 1 << 10,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), tuning);
+    for first in (0..KEYS).step_by(1000) {
+        let row = |attempt, number| put(&key(number), format!("{number} {attempt}"));
+        write(&mut ring, VIA, |attempt| {
+            Request::of((first..first + 1000).map(|number| row(attempt, number)))
+        });
+    }
+    assert!(ring.settle().groups.len() >= 8);
+    ring
+}
+
+#[test]
+fn a_large_delete_is_applied_in_several_turns() {
+    let mut ring = ring_with_keys();
+    let rows_applied = |ring: &Scenario| ring.events().get(Event::BytesCommitted) as usize / key(0).len();
+    let before = rows_applied(&ring);
+    let call = ring.submit(VIA, 0, Request::of([Step::Delete(Span::new("k", "l"))]), PROMISE);
+    let (deadline, mut applied) = (ring.now() + 3 * SECOND, before);
+    while ring.step(deadline).is_some() {
+        let in_turn = rows_applied(&ring) - applied;
+        assert!(in_turn < KEYS / 2, "one turn has applied {in_turn} rows");
+        applied += in_turn;
+    }
+    assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))));
+    assert!(applied - before >= 3 * KEYS);
+    assert!(read(&mut ring, MachineId(1), Span::new("k", "l")).is_empty());
+    ring.judge().unwrap();
+}
+
+#[test]
+fn large_steps_wait_for_the_disk() {
+    let mut ring = ring_with_keys();
+    let slow = MachineId(2);
+    let rows_applied = |ring: &Scenario| {
+        ring.node(slow).expect("it runs").events().get(Event::BytesCommitted) as usize / key(0).len()
+    };
+    let before = rows_applied(&ring);
+    ring.submit(VIA, 0, Request::of([Step::Delete(Span::new("k", "l"))]), PROMISE);
+    assert!(ring.step_until(PROMISE, |ring| rows_applied(ring) > before));
+    ring.hang_disk(slow, SECOND / 2);
+    ring.run_for(SECOND / 4);
+    let applied = rows_applied(&ring) - before;
+    assert!(applied < KEYS, "{applied} rows were stored without a sync");
+    assert!(ring.step_until(SECOND, |ring| rows_applied(ring) - before >= KEYS));
+    ring.judge().unwrap();
+}

@@ -5,7 +5,7 @@ its node to 1.6 GiB, stopped it for 4 s, and timed out. And 300 transactions of 
 
 **The causes and their fixes.**
 
-- Each page was charged for all its segments, although the pages share their messages. An attempt now pays once for each segment, and a little for each slice (`read/snapshot/reach.rs`).
+- Each page asked all its segments to look for writers, and was charged for that. A round now names each such piece of a range once, which shows the same writers (`read/snapshot/reach.rs`).
 - Each compare was sent, logged, locked and checked in each of its segments. Reads that overlap are now united first (`Observation::unite`). That is done only if they have found the same live versions in the
   overlap, so the check of one holds exactly if that of the other does, and the same keys are locked.
 - Only rows counted towards a turn's evaluations. Now the ranges that they begin to read count too (`request/planner.rs`).

@@ -15,7 +15,7 @@ use crate::wire::TaskId;
 
 const SEGMENTS_A_SECOND: u32 = 12_000;
 /// The budget of so much time can be used at once.
-const BURST: Duration = Duration::from_millis(250);
+const BURST: Duration = Duration::from_millis(40);
 /// What a wide range counts as at least, while some of its views are unknown.
 const UNKNOWN_SEGMENTS: usize = 256;
 /// The steps in which the virtual time counts one segment.

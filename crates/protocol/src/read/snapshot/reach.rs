@@ -13,14 +13,11 @@ use crate::read::round::{Slices, timeout};
 use crate::read::scan::Scan;
 use crate::types::keys::prefix_range;
 use crate::types::reserved::CLIENT_KEYS;
-use crate::types::{Direction, Event, Instant, Key, KeyRange};
+use crate::types::{Direction, Event, Instant, KeyRange};
 use crate::wire::Cover;
 
 /// A range in no more segments than this is better off without a root that lies outside it.
 const FEW_SEGMENTS: usize = 2;
-
-/// So many slices in one message take as long as another message would.
-const SLICES_PER_SEGMENT: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
@@ -41,34 +38,26 @@ struct ScanReach {
     is_covered: bool,
 }
 
-/// What an attempt is charged, given the segments of each of its scans. Scans that overlap share their messages, so they
-/// pay far less than each would alone.
-fn count_wide_segments(slices: &Slices, of_scans: impl Iterator<Item = usize>) -> usize {
-    let wide: usize = of_scans.filter(|&segments| segments > UNLIMITED_SEGMENTS).sum();
-    if wide == 0 {
-        return 0;
-    }
-    let asked: BTreeSet<&Key> = slices.0.iter().map(|(view, _)| &view.range.start).collect();
-    wide.min(asked.len() + wide / SLICES_PER_SEGMENT)
-}
-
 impl Reach {
     /// The slices of an attempt. Its timestamp must be taken afterwards, so that it is above the covers' floors.
     pub fn locate(&mut self, cx: &mut Context, scans: &[Scan]) -> Poll<Slices> {
         let mut found = Vec::new();
+        let mut checked = BTreeSet::new();
         let slices = ready!(Slices::locate(cx, scans, |cx, scan| {
-            let ScanReach { tiles, cover, is_covered } = ready!(self.of_scan(cx, scan));
-            found.push((scan, cover, is_covered, tiles.len()));
+            let ScanReach { mut tiles, cover, is_covered } = ready!(self.of_scan(cx, scan));
+            let segments = tiles.len();
+            // The further tiles are only checked for writers, and one check serves all the scans that overlap there.
+            if scans.len() > 1 && segments > scan.width {
+                let further = tiles.split_off(scan.width).into_iter();
+                tiles.extend(further.filter(|tile| checked.insert(tile.range.clone())));
+                tiles.shrink_to_fit();
+            }
+            found.push((scan, cover, is_covered, segments, tiles.len()));
             Poll::Ready(tiles)
         }));
         self.covered_scans = 0;
-        let is_cover_opening = found.iter().any(|(_, cover, is_covered, _)| cover.is_some() && !is_covered);
-        cx.flow.wide_limiter.spend(
-            cx.io.now,
-            count_wide_segments(&slices, found.iter().map(|it| it.3)),
-            is_cover_opening,
-        );
-        for (scan, cover, is_covered, segments) in found {
+        for (scan, cover, is_covered, segments, asked) in found {
+            cx.flow.wide_limiter.spend(cx.io.now, asked, cover.is_some());
             if is_covered {
                 self.covered_scans += 1;
                 cx.io.count(Event::SnapshotCovered);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::state::{Contents, PREFIX, PREFIX_END, Replica};
 use crate::io::Io;
 use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
-use crate::wire::{Ballot, Epoch, Load, Reply, View, ViewRef, Watermarks};
+use crate::wire::{Ballot, Epoch, Load, Predecessor, Reply, View, ViewRef, Watermarks};
 
 #[derive(Debug, Default)]
 pub(crate) struct Replicas(RangeMap<Replica>);
@@ -170,9 +170,14 @@ impl Replicas {
         replica.descendant = None;
         replica.outranked_by = pieces.iter().find_map(|old| old.outranked_in(view, io.me));
         replica.halted_by = pieces.iter().find_map(|old| old.halted_in(view, io.me));
-        if let Some(seat) = view.member(io.me.peer.id)
-            && let Some(since) = seat.origin.founded_at()
-            && io.disk.has_all_of(seat.incarnation)
+        // A founder that has been replaced may have voted, and cleared its copy since. Then it has a record of the range.
+        let is_founding = |stay: &Predecessor| {
+            let is_seated = view.member(io.me.peer.id).is_some_and(|it| it.replica_id == stay.replica_id);
+            io.disk.has_all_of(stay.incarnation) && (is_seated || pieces.is_empty())
+        };
+        let founding =
+            view.stays_of(io.me.peer.id).filter(is_founding).find(|stay| stay.founded_at.is_some());
+        if let Some(Predecessor { replica_id, incarnation, founded_at: Some(since), .. }) = founding
             && replica.contents == Contents::Nothing
         {
             // A founder starts as if everything earlier had been deleted and collected, so no older copy is used.
@@ -184,9 +189,9 @@ impl Replicas {
             };
             io.hear_clock(since);
             replica.contents = Contents::Whole;
-            replica.replica_id = Some(seat.replica_id);
+            replica.replica_id = Some(replica_id);
             replica.caught_up_in = Some(io.me.incarnation);
-            replica.vote.caught_up_this_run = true;
+            replica.vote.caught_up_this_run = incarnation == io.me.incarnation;
             #[cfg(feature = "invariants")]
             io.facts.caught_up(&replica.range, view.epoch);
         }

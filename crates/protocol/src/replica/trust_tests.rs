@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use super::server::Server;
-use super::state::Replica;
+use super::state::{Contents, Replica};
 use super::transfer::vote::source_status;
 use crate::io::{Disk, Io};
 use crate::types::config::Tuning;
@@ -38,6 +38,11 @@ impl Node {
 
     /// Adopts a view of which it is the only member. In epoch 1 it is a founder.
     fn adopt(&mut self, range: KeyRange, epoch: u64, incarnation: Incarnation, replica_id: ReplicaId) {
+        let view = self.view(range, epoch, incarnation, replica_id);
+        self.server.adopt(&mut self.io, &Arc::new(view));
+    }
+
+    fn view(&self, range: KeyRange, epoch: u64, incarnation: Incarnation, replica_id: ReplicaId) -> View {
         let origin = if epoch == 1 { Origin::Founder } else { Origin::Established };
         let peer = self.io.me.peer;
         let members =
@@ -53,7 +58,7 @@ impl Node {
         let mut held = Vec::from_iter(self.server.replicas.overlapping(&view.range).map(|it| it.view.id()));
         held.sort();
         held.into_iter().for_each(|id| view.ancestry.descend(Ancestor { id, was_given_up: false }));
-        self.server.adopt(&mut self.io, &Arc::new(view));
+        view
     }
 
     /// Whether it is a source that counts, once it has lost what was only in memory.
@@ -116,5 +121,23 @@ fn disks_that_have_not_voted_since_a_merge_are_equally_recent_unless_they_are_ol
         assert_eq!(voted_in(THIS_RUN, THIS_RUN, end), Epoch(92));
         assert_eq!(voted_in(THIS_RUN, ANOTHER_COPY, end), Epoch(1));
         assert_eq!(voted_in(ANOTHER_COPY, ANOTHER_COPY, end), Epoch(0));
+    }
+}
+
+/// Both disks are empty in the end, but the second founder may have voted.
+#[test]
+fn a_replaced_founder_has_an_empty_past_only_if_it_never_heard_of_its_seat() {
+    for has_heard in [false, true] {
+        let mut node = Node::new();
+        let first = node.view(KeyRange::ALL, 1, THIS_RUN, SEAT);
+        if has_heard {
+            node.server.adopt(&mut node.io, &Arc::new(first.clone()));
+            node.server.replicas.get_mut(&Key::new()).unwrap().invalidate(Contents::Nothing);
+        }
+        let mut later = node.view(KeyRange::ALL, 2, ANOTHER_COPY, ReplicaId(101));
+        later.members[0].peer.id = NodeId(1);
+        later.members[0].origin = Origin::excused(first.members[0].stays().collect());
+        node.server.adopt(&mut node.io, &Arc::new(later));
+        assert_eq!(node.is_trusted_source(""), !has_heard);
     }
 }

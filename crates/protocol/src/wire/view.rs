@@ -85,6 +85,8 @@ pub(crate) struct Predecessor {
     pub replica_id: ReplicaId,
     /// The `has_gap` of its own origin, which concerns the next predecessor in the list.
     pub has_gap: bool,
+    /// Set if it was a founder, and was not known to have voted. It may then never have heard of its seat.
+    pub founded_at: Option<Timestamp>,
 }
 
 /// How a member came by its seat. That says where the seat's past is to be found until the member has caught up.
@@ -144,6 +146,7 @@ impl Member {
             incarnation: self.incarnation,
             replica_id: self.replica_id,
             has_gap: matches!(self.origin, Origin::Relieves { has_gap: true, .. }),
+            founded_at: self.origin.founded_at(),
         }
     }
 
@@ -212,6 +215,10 @@ impl View {
 
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.peer.id == node)
+    }
+
+    pub fn replaces_a_member_of(&self, earlier: &View) -> bool {
+        earlier.peers().any(|peer| self.arc_of(peer.id).is_none())
     }
 
     /// Each stay of `node` that this view names, as a member or as a predecessor.

@@ -15,6 +15,7 @@ measured again. A restore takes longer, since its writes are named, and so do wa
 **Availability.**
 
 - After a power cut, a range waits for [witnesses](revived-views.md). That takes a small ring 2 s longer, and a ring with only one or two spares needs them back, or `torc recover`.
+- A ring whose [last spare has died](last-witness.md) needs `torc recover` after a power cut, and [to replace a member](unheard-acceptances.md) takes one more sync in a row.
 - A few schedules with several lost or old disks [need `torc recover --overrule-witnesses`](late-views.md).
 - [Two groups for one range](rival-groups.md) both stop when they meet, until a person chooses one.
 - While much of the ring is silent, `torc recover` [needs `--not-a-partition`](recover-in-partition.md).

@@ -20,6 +20,11 @@ disk will return. But the simulated operator never overruled a witness.
 back. Its operator overrules an objection only if a majority of the seats name such runs, and no member still has a twin. Any other objection
 that lasts still fails the seed, and so does any write that is lost. Both seeds then pass, on the commit on which they were found.
 
+**Why the ring cannot go on by itself.** Take the first schedule, and a second run that agrees with it until the twin's view has been accepted. There the twin hears so. It goes on with the second member while
+the third is cut off, and new machines replace all three, one at a time. Then the twin's disk is destroyed and the second is rolled back, neither being a member any more, and the new machines are out of reach. The three
+that are left have the same views, and witnesses that say no more than that later disks existed. To serve would be a wrong answer there, and refusing is the lesser evil here. Witnesses that kept whole views
+could tell the two apart only if they had been in reach of the twin. `a_late_view_needs_no_operator` is expected to fail.
+
 **Tests.** `holes/late_views.rs` has both schedules. Each demands the refusal, its reason, and every write after the operator's word.
 A third story shows that the operator overrules nobody while a later disk may return.
 

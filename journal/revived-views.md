@@ -31,7 +31,7 @@ vouched for only if more than half of its witnesses outside the view have answer
 chooses nothing without enough such members. It is the choice that is stopped, and not only the vote, because a false view that never votes still raises its epoch.
 
 The tests are the stories in `holes/revived.rs`, `witness_safety.rs`, `witness_progress.rs` and `witness_operator.rs`, the real processes in `faults/witnesses.rs`,
-and the model `witness`, which refutes ten weaker rules. A seed's run changes with the protocol, so the schedule above is kept as
+and the model `witness`, which refutes eleven weaker rules. A seed's run changes with the protocol, so the schedule above is kept as
 `three_disks_from_before_their_seats_choose_no_second_view`. The simulator's budget of faults is as it was, and its operator gives up only witnesses whose disks are destroyed.
 
 ## What stays impossible
@@ -42,8 +42,15 @@ the members and most of their witnesses.
 
 A ring that has no other nodes must start by itself too. So the smallest case is a ring of three: A and B are copied, C is switched off, the ring grows
 and replaces all three, and they come back behind a partition with A and B restored. That is `a_whole_former_ring_cut_off`, which is expected to fail. Such nodes ask
-every contact, and wait two seconds for an objection, but a network that comes up later than that is the same case. So are copies from a time when a small ring's spares were all away, since those are dropped as witnesses. Only an operator at every power cut, or storage
-that cannot be rolled back, would close it. When such a group meets the real one, [both stop](rival-groups.md), and neither deletes anything.
+every contact, and wait two seconds for an objection. But any wait has an end, and a network that comes up later than that is the same case: `a_whole_former_ring_that_is_apart_for_four_seconds`.
+
+The two runs are these. In the first, the ring of three loses power at the time of the copies, and gets it back much later. All its nodes run, so it is promised to serve. In the second, it goes on as
+above. A and B have the copies' bytes and C its own, no machine has a boot token, the clocks agree, and only those three exchange packets. Nothing that the later nodes have written is on these disks, so no
+rule for the time between can help, and neither can waiting for every node that the ring ever had. A node could see that its files have been copied, but not that a whole volume has.
+
+The spares need not be restored if they were down meanwhile. Members cannot tell those from dead ones, and a group must be repaired although its ring's spares are dead. That is
+`a_whole_former_ring_whose_spares_missed_its_end`. Only an operator at every power cut, or storage
+that cannot be rolled back, would close these. When such a group meets the real one, [both stop](rival-groups.md), and neither deletes anything.
 
 ## What it costs
 
@@ -51,10 +58,10 @@ that cannot be rolled back, would close it. When such a group meets the real one
   witnesses' own writes put the release of the last orphaned lock about a second later.
 - It also needs most of its members' witnesses. In a large ring that hardly matters, since some member is then missing too. But a ring with one or two spares needs
   all of them, and `torc recover` if one stays away. That loses nothing. A spare that left properly, or died more than about a minute before, is not needed,
-  unless half of a node's witnesses fell silent together. Three stories that lost their only spare in a power cut were given two more.
+  unless it was [the last one](last-witness.md), or half of a node's witnesses fell silent together. Three stories that lost their only spare in a power cut were given two more.
 - The survivors of a recovery without spares need their operator again if they are rebooted before the group is whole.
 - A node sends each witness one small message, and each witness syncs once, for a burst of changes of view and for every ten seconds of writes. An idle node asks one witness every four seconds.
-  Nothing waits for that.
+  Only [the replacement of a member](unheard-acceptances.md) waits for that.
 - There are four new messages and two new kinds of row. A witness keeps about 50 bytes for good for each node that it has witnessed.
 
 ## Wrong guesses

@@ -8,8 +8,7 @@ made three vouched members, and they answered without an acknowledged key, altho
 milestone. Now a rebooted member also asks for any later view in which the witness has a seat, and that answer leaves ahead of the confirmation. It costs one more
 small message to each witness and contact after a reboot. The test is `a_disk_whose_milestones_were_lost_on_a_whole_network`.
 
-If no real member is asked or in reach, the view still comes back: `a_disk_whose_milestones_were_lost_and_that_reaches_no_real_member` is expected to fail. Nobody in reach then knows
-that the disk is old. To close it, an acceptance would have to wait for witnesses, and then a majority of killed members could no longer go on alone.
+If no real member was asked or in reach, the view still came back. That took [another fix](unheard-acceptances.md).
 
 **Folders that were left behind vouched for each other.** A node with a good boot token waited for half of its witnesses. In a ring of nine the other four members are that half, so
 five old folders served if the spares took a third of a second to object. It now also waits for most of the witnesses outside each of its views, and for a second at most, as before. So

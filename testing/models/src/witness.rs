@@ -2,9 +2,9 @@
 //! `io/testimony.rs` and `maintenance/views/vouching.rs`.
 //!
 //! Members have their own witnesses, so it is enough to follow the one in which the two quorums overlap. Its disk may be
-//! rolled back to any time, and again and again.
-//! The one assumption is that a disk which has accepted the next view
-//! is lost only after at least half of its witnesses have heard from it since. Run 0 is the one that the view seats.
+//! rolled back at any time and to any time, again and again. The next view replaces a member, so the acceptance counts
+//! only once half of the witnesses have said that they know of it. The one assumption is that they are not taken for dead
+//! instead. Run 0 is the one that the view seats.
 
 use stateright::{Model, Property};
 
@@ -42,8 +42,10 @@ pub enum Flaw {
     MembersAreWitnesses,
     HalfConfirms,
     OneVouchedMemberSuffices,
-    /// No rule is weakened, but a disk is lost before its witnesses have heard from it.
+    /// The proposer hears of an acceptance at once, so the disk may be lost before its witnesses have heard from it.
     LostBeforeTelling,
+    /// A disk drops all its witnesses outside the view while they are away.
+    SilentWitnessesAreDropped,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,6 +63,7 @@ struct Disk {
     floor: u8,
     /// Whether a later run has chosen the other node as its witness.
     has_new_witness: bool,
+    has_dropped_witnesses: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,15 +78,18 @@ pub struct Member {
     seen: Vec<Milestone>,
     /// The witnesses that have answered this run.
     answered: Set,
-    /// Whether it has ever accepted the next view, and the witnesses that have heard from it since.
-    has_ever_accepted: bool,
-    told: Set,
+    /// The count that the witnesses must reach before this run tells the proposer of its acceptance.
+    held_until: Option<u8>,
+    /// Whether the proposer has been told, and so the view has ended.
+    has_replied: bool,
     other_milestones: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Accept,
+    Reply,
+    DropWitnesses,
     PassMilestone,
     Tell {
         witness: u8,
@@ -112,6 +118,7 @@ impl Member {
         self.seen.fill(self.disk.latest);
         self.answered = Set::default();
         self.is_refuted = false;
+        self.held_until = None;
     }
 }
 
@@ -129,9 +136,6 @@ impl Witness {
             *held = latest;
         }
         let held = *held;
-        if member.disk.has_accepted && held == latest && witness < self.witnesses {
-            member.told.add(witness);
-        }
         if is_answered {
             self.hear(member, witness, held);
         }
@@ -162,7 +166,8 @@ impl Witness {
             // Their disks are as old as this one.
             (asked, confirmed) = (asked + MEMBERS - 1, confirmed + MEMBERS - 1);
         }
-        let is_confirmed = 2 * confirmed + u8::from(self.has(Flaw::HalfConfirms)) > asked;
+        let is_confirmed = 2 * confirmed + u8::from(self.has(Flaw::HalfConfirms)) > asked
+            || member.disk.has_dropped_witnesses;
         member.run == 0 || member.disk.runs[0].run == 0 && !member.is_refuted && is_confirmed
     }
 
@@ -189,15 +194,24 @@ impl Model for Witness {
             held: blank.clone(),
             seen: blank,
             answered: Set::default(),
-            has_ever_accepted: false,
-            told: Set::default(),
+            held_until: None,
+            has_replied: false,
             other_milestones: 0,
         }]
     }
 
     fn actions(&self, _: &Member, actions: &mut Vec<Step>) {
         use Step::*;
-        actions.extend([Accept, PassMilestone, ChooseNewWitness, BackUp, Reboot, RollBack]);
+        actions.extend([
+            Accept,
+            Reply,
+            PassMilestone,
+            DropWitnesses,
+            ChooseNewWitness,
+            BackUp,
+            Reboot,
+            RollBack,
+        ]);
         for witness in 0..=self.witnesses {
             actions.extend([false, true].map(|is_answered| Tell { witness, is_answered }));
             actions.push(AnswerEarly { witness });
@@ -209,12 +223,25 @@ impl Model for Witness {
         let member = &mut next;
         match step {
             Step::Accept => {
-                demand(self.is_vouched(member) && !member.has_ever_accepted)?;
+                demand(self.is_vouched(member) && !member.has_replied && member.held_until.is_none())?;
                 member.disk.has_accepted = true;
-                member.has_ever_accepted = true;
                 if !self.has(Flaw::AcceptanceWithoutMilestone) {
                     member.pass_milestone();
                 }
+                member.held_until = Some(member.disk.latest.count);
+            }
+            Step::Reply => {
+                let count = member.held_until.take()?;
+                let has_heard = |&witness: &u8| {
+                    witness < self.witnesses && member.seen[usize::from(witness)].count >= count
+                };
+                let told = member.answered.iter().filter(has_heard).count() as u8;
+                demand(2 * told >= self.witnesses || self.has(Flaw::LostBeforeTelling))?;
+                member.has_replied = true;
+            }
+            Step::DropWitnesses => {
+                demand(self.has(Flaw::SilentWitnessesAreDropped))?;
+                member.disk.has_dropped_witnesses = true;
             }
             Step::PassMilestone => {
                 demand(member.other_milestones < self.other_milestones)?;
@@ -223,8 +250,8 @@ impl Model for Witness {
             }
             Step::Tell { witness, is_answered } => {
                 demand(witness < self.witnesses || member.disk.has_new_witness)?;
-                // Nothing depends on the answers to a run that is continuous.
-                demand(member.run > 0 || !is_answered)?;
+                // Nothing else depends on the answers to a run that is continuous.
+                demand(member.run > 0 || member.held_until.is_some() || !is_answered)?;
                 self.tell(member, witness, is_answered);
             }
             Step::AnswerEarly { witness } => {
@@ -242,8 +269,6 @@ impl Model for Witness {
             Step::Reboot | Step::RollBack => {
                 demand(member.run < self.starts)?;
                 if step == Step::RollBack {
-                    let has_told = 2 * member.told.count() >= self.witnesses;
-                    demand(!member.has_ever_accepted || has_told || self.has(Flaw::LostBeforeTelling))?;
                     member.disk = member.backup.clone();
                 }
                 member.start();
@@ -256,9 +281,7 @@ impl Model for Witness {
         vec![
             Property::always(
                 "a view that has ended gets no second successor",
-                |model: &Self, member: &Member| {
-                    !(member.has_ever_accepted && model.roll_call_chooses(member))
-                },
+                |model: &Self, member: &Member| !(member.has_replied && model.roll_call_chooses(member)),
             ),
             Property::sometimes(
                 "a member is vouched for after two reboots",

@@ -56,6 +56,7 @@ fn a_view_that_has_ended_stays_ended_on_any_number_of_old_disks() {
         HalfConfirms,
         OneVouchedMemberSuffices,
         LostBeforeTelling,
+        SilentWitnessesAreDropped,
     ];
     check(&flaws, |flaw| exhaust(Witness { witnesses: 2, starts: 2, other_milestones: 2, flaw }));
 }

@@ -44,10 +44,10 @@ pub(super) fn choose_witnesses(
 
     // A node that hears few of its witnesses may be cut off itself, and the silent ones may be all who know better.
     let silent = present.iter().filter(|witness| detector.suspects(witness.peer.id)).count();
-    if 2 * silent >= present.len() {
-        gone.truncate(WITNESSES - chosen.len());
-        chosen.extend(gone);
-    }
+    let room =
+        if 2 * silent >= present.len() { WITNESSES } else { cx.io.testimony.lineage.fewest_witnesses() };
+    gone.truncate(room.saturating_sub(chosen.len()));
+    chosen.extend(gone);
     chosen.sort_by_key(|witness| witness.peer.id);
     chosen
 }

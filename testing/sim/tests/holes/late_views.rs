@@ -38,9 +38,8 @@ fn demand_refusal_and_recovery(mut ring: Scenario, via: MachineId) {
     ring.judge().unwrap();
 }
 
-/// The schedule of seed 1488, when it was found.
-#[test]
-fn a_late_view_seats_a_twin_that_is_gone() {
+/// The schedule of seed 1488, when it was found. Gives the member whose disk was never old.
+fn seat_a_twin_that_is_gone() -> (Scenario, MachineId) {
     let (mut ring, members) = ring_of(3, 3);
     let [first, honest, second] = members[..] else { panic!("there are three members") };
     let before = epoch(&ring);
@@ -68,7 +67,21 @@ fn a_late_view_seats_a_twin_that_is_gone() {
     ring.crash(honest);
     heal(&mut ring);
     members.iter().for_each(|&member| ring.start(member));
+    (ring, honest)
+}
+
+#[test]
+fn a_late_view_seats_a_twin_that_is_gone() {
+    let (ring, honest) = seat_a_twin_that_is_gone();
     demand_refusal_and_recovery(ring, honest);
+}
+
+#[test]
+#[should_panic(expected = "all faults have ended, but an operator is needed")]
+fn a_late_view_needs_no_operator() {
+    let (mut ring, honest) = seat_a_twin_that_is_gone();
+    ring.run_for(6 * PROMISE);
+    assert!(keys(&mut ring, honest).is_some(), "all faults have ended, but an operator is needed");
 }
 
 /// The schedule of seed 1846, when it was found.

@@ -16,13 +16,19 @@ fn demand_no_stale_read(ring: &mut Scenario, via: &[MachineId]) -> Result<(), St
     stale.map_or(Ok(()), |keys| Err(format!("a former member read {keys:?}")))
 }
 
-/// No witness hears from the third member between its copy and its rollback, so it is vouched for like the two absentees.
+/// No witness hears from the third member while the two absentees are to be replaced. If they are replaced all the same,
+/// none hears from it between its copy and its rollback, so it is vouched for like those two.
 fn with_lost_milestones(seed: u64, nodes: usize, reaches_the_group: bool) -> Result<(), String> {
     let mut past = Past::of(seed, Layout::even(nodes, 5), Tuning::default());
     let (members, unheard) = (past.members.clone(), past.members[2]);
     lose(&mut past.ring, move |it| it.from == unheard && it.carries(MessageKind::Milestone));
     members[..2].iter().for_each(|&member| past.ring.crash(member));
-    run_until(&mut past.ring, Event::CaughtUpFromMajority);
+    let before = past.ring.events().get(Event::CaughtUpFromMajority);
+    if !past.ring.step_until(6 * PROMISE, |ring| ring.events().get(Event::CaughtUpFromMajority) > before) {
+        heal(&mut past.ring);
+        run_until(&mut past.ring, Event::CaughtUpFromMajority);
+        lose(&mut past.ring, move |it| it.from == unheard && it.carries(MessageKind::Milestone));
+    }
     past.ring.run_for(SECOND / 2);
     past.ring.roll_back(unheard, past.copies[2].clone());
     heal(&mut past.ring);
@@ -46,9 +52,29 @@ fn a_disk_whose_milestones_were_lost_on_a_whole_network() {
 }
 
 #[test]
-#[should_panic(expected = "a former member read [\"first\"]")]
 fn a_disk_whose_milestones_were_lost_and_that_reaches_no_real_member() {
     in_every_seed(|seed| with_lost_milestones(seed, 30, false));
+}
+
+/// The spares are down while new machines take all the seats. For all that the members could tell, they were dead, so the
+/// repairs had to go on. Afterwards these seven have the disks and the packets of a ring of seven after a power cut.
+#[test]
+#[should_panic(expected = "a former member read [\"first\"]")]
+fn a_whole_former_ring_whose_spares_missed_its_end() {
+    in_every_seed(|seed| {
+        let mut past = Past::of(seed, Layout::even(7, 5), Tuning::default());
+        let side = past.ring.running();
+        side.iter().filter(|it| !past.members.contains(it)).for_each(|&spare| past.ring.crash(spare));
+        (0..6).for_each(|_| _ = past.ring.add_machine());
+        past.lose_power(2);
+        past.roll_back_from(2);
+        let outsider = past.outsider();
+        write_key(&mut past.ring, outsider, "second");
+        let former = side.clone();
+        lose(&mut past.ring, move |it| former.contains(&it.from) != former.contains(&it.to));
+        side.iter().for_each(|&node| past.ring.start(node));
+        demand_no_stale_read(&mut past.ring, &past.members)
+    });
 }
 
 /// All five folders are carried to new machines, and are later started on the old ones, whose boot tokens are good. They
@@ -111,10 +137,9 @@ fn consent_to_outdated_disks_does_not_settle_an_objection() {
     });
 }
 
-/// The spares of a ring of seven are dropped as witnesses while they are away, so copies from then are those of a ring of
-/// five.
+/// If the spares of a ring of seven were dropped as witnesses while they are away, copies from then would be those of a
+/// ring of five.
 #[test]
-#[should_panic(expected = "a former member read [\"first\"]")]
 fn copies_from_when_the_spares_were_away_cut_off() {
     in_every_seed(|seed| {
         let Past { mut ring, members, .. } = Past::of(seed, Layout::even(7, 5), Tuning::default());

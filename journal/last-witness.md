@@ -1,0 +1,15 @@
+# Copies from a time when the spares were away
+
+**How it showed.** Both spares of a ring of seven were down for a while, and the members' disks were copied then. The spares came back, and the members were replaced one by one. Started on the copies behind a
+partition, the five served their old data.
+
+**The cause.** A node dropped silent witnesses after five seconds. The copies listed none outside the view, and so were those of a ring of five, which must start by itself.
+
+**The fix.** A disk remembers how many witnesses it has had alive at once, up to the size of a group. Silence never takes it below that number, so one witness stays outside each of its views. That one goes when
+another node comes in its place, when it leaves properly, or when an operator gives it up.
+
+**The tests** are `copies_from_when_the_spares_were_away_cut_off`, `after_dead_nodes_were_replaced`, and the flaw `SilentWitnessesAreDropped` of the model `witness`.
+
+**The cost.** A ring that has had a spare, and has shrunk to five nodes by deaths, needs one of the dead back after a power cut, or `torc recover`, which loses nothing. The stories in which a ring of eight loses
+a site and then its power now demand that wait. This holds for a spare whose disk was wiped just before the power cut too, even if it runs again with an empty folder. Its new self knows nothing, and would
+confirm a former group just as well.

@@ -5,7 +5,7 @@ partition, the five served their old data.
 
 **The cause.** A node dropped silent witnesses after five seconds. The copies listed none outside the view, and so were those of a ring of five, which must start by itself.
 
-**The fix.** A disk remembers how many witnesses it has had alive at once, up to the size of a group. Silence never takes it below that number, so one witness stays outside each of its views. That one goes when
+**The fix.** A node counts the witnesses with which it started, or more if it has had more alive at once, up to the size of a group. Silence never takes it below that number, so one witness stays outside each of its views. That one goes when
 another node comes in its place, when it leaves properly, or when an operator gives it up.
 
 **The tests** are `copies_from_when_the_spares_were_away_cut_off`, `after_dead_nodes_were_replaced`, and the flaw `SilentWitnessesAreDropped` of the model `witness`.

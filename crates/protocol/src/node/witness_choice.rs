@@ -13,11 +13,13 @@ pub(super) const WITNESSES: usize = 15;
 /// In probe intervals: how long a witness is suspected before another is wanted in its place.
 const PATIENCE: u32 = 10;
 
-/// Keeps the `present` ones as far as it can, and adds live contacts for which `is_eligible` holds.
+/// Keeps the `present` ones as far as it can, and adds live contacts for which `is_eligible` holds. Silence alone
+/// never leaves fewer than `fewest`.
 pub(super) fn choose_witnesses(
     cx: &Context,
     ring: &Ring,
     present: &[Witness],
+    fewest: usize,
     is_eligible: impl Fn(&Witness) -> bool,
 ) -> Vec<Witness> {
     let detector = &cx.peers.detector;
@@ -44,8 +46,7 @@ pub(super) fn choose_witnesses(
 
     // A node that hears few of its witnesses may be cut off itself, and the silent ones may be all who know better.
     let silent = present.iter().filter(|witness| detector.suspects(witness.peer.id)).count();
-    let room =
-        if 2 * silent >= present.len() { WITNESSES } else { cx.io.testimony.lineage.fewest_witnesses() };
+    let room = if 2 * silent >= present.len() { WITNESSES } else { fewest };
     gone.truncate(room.saturating_sub(chosen.len()));
     chosen.extend(gone);
     chosen.sort_by_key(|witness| witness.peer.id);

@@ -28,4 +28,8 @@ could tell the two apart only if they had been in reach of the twin. `a_late_vie
 **Tests.** `holes/late_views.rs` has both schedules. Each demands the refusal, its reason, and every write after the operator's word.
 A third story shows that the operator overrules nobody while a later disk may return.
 
+**A late view could also seat a run that an honest disk had forgotten.** A disk lists only its last 16 runs that no view names. A candidate that went into a crash loop after its proposal
+thus took itself for an old copy, and the range needed its witnesses overruled. It now notes the run in which it proposed itself, and keeps that until it hears of a later view. That costs
+one small write for each candidacy. The test is `a_late_view_seats_a_run_from_before_a_crash_loop`.
+
 **The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

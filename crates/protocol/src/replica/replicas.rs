@@ -81,6 +81,16 @@ impl Replicas {
         }
     }
 
+    /// Notes that this run is about to propose itself for a seat.
+    pub fn note_candidacy(&mut self, io: &mut Io, key: &Key) {
+        let is_listed = |run| io.testimony.lineage.witnesses_since(run).is_some();
+        if let Some(replica) = self.get_mut(key).filter(|it| !it.candidate_in.is_some_and(is_listed)) {
+            replica.candidate_in = Some(io.me.incarnation);
+            replica.save(io);
+            io.disk.sync_soon(io.now);
+        }
+    }
+
     /// Starts a segment's statistics from another replica's.
     pub fn expect_traffic(&mut self, key: &Key, work: u64) {
         if let Some(replica) = self.get_mut(key) {
@@ -169,6 +179,7 @@ impl Replicas {
         batch.extend(replica.inherit_pedigree(io, &pieces));
         replica.descendant = None;
         replica.outranked_by = pieces.iter().find_map(|old| old.outranked_in(view, io.me));
+        replica.candidate_in = None;
         replica.halted_by = pieces.iter().find_map(|old| old.halted_in(view, io.me));
         // A founder that has been replaced may have voted, and cleared its copy since. Then it has a record of the range.
         let is_founding = |stay: &Predecessor| {

@@ -130,3 +130,36 @@ fn the_operator_overrules_nobody_while_a_later_disk_may_return() {
     let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
     assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
 }
+
+/// The candidate has its own disk throughout, but has been restarted many times when its proposal is finished.
+#[test]
+fn a_late_view_seats_a_run_from_before_a_crash_loop() {
+    let (mut ring, members) = ring_of(4, 3);
+    let [evicted, destroyed, rebooted] = members[..] else { panic!("there are three members") };
+    let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
+    let lost = ring.report(destroyed).expect("it runs").peer.id;
+    let before = epoch(&ring);
+    lose(&mut ring, is_acceptance);
+    ring.pause(evicted);
+    ring.run_for(PROMISE);
+    lose(&mut ring, changes_a_view);
+    ring.resume(evicted);
+    for _ in 0..30 {
+        ring.crash(spare);
+        ring.start(spare);
+        ring.run_for(SECOND);
+    }
+    assert_eq!(epoch(&ring), before);
+
+    ring.destroy(destroyed);
+    ring.crash(rebooted);
+    ring.start(rebooted);
+    heal(&mut ring);
+    ring.declare_lost(vec![lost]);
+    assert!(ring.step_until(PROMISE, |ring| epoch(ring) > before));
+    assert!(Topology::of(&ring).group_of("first").machines().contains(&spare));
+    ring.run_for(PROMISE);
+    ring.declare_lost(vec![lost]);
+    ring.add_machine();
+    assert_eq!(keys(&mut ring, rebooted).expect("an honest disk is taken for an old copy"), ["first"]);
+}

@@ -131,6 +131,7 @@ impl Handoff {
             if self.is_copying() && ready!(self.pull.advance(cx, destination)).is_err() {
                 return Poll::Ready(HandoffEnd::CopyFailed);
             }
+            destination.server.replicas.note_candidacy(&mut cx.io, destination.key);
             let proposal = self.proposal(&mut cx.io, descriptor);
             self.change =
                 ViewChange::begin(cx, &destination.server.replicas, destination.key, rival, proposal);

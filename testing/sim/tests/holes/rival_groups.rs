@@ -486,6 +486,9 @@ fn a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself() {
             ring.run_for(3 * PROMISE);
             ring.settle();
         }
+        // Without a spare, the others would wait for a dead witness after each power cut.
+        ring.add_machine();
+        ring.run_for(PROMISE);
         let others = ring.running();
         cut_power_often(&mut ring, &others);
         ring.start(absent);

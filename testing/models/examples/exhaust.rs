@@ -7,6 +7,7 @@ use clap::Parser;
 use torc_models::choice::Choice;
 use torc_models::commit::Commit;
 use torc_models::cover::Cover;
+use torc_models::descent::Descent;
 use torc_models::handover::Handover;
 use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
@@ -18,6 +19,7 @@ use torc_models::{exhaust, walk};
 enum Command {
     Choice(Choice),
     Witness(Witness),
+    Descent(Descent),
     Handover(Handover),
     Commit(Commit),
     RollCall(RollCall),
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Choice(model) => exhaust(model),
         Command::Witness(model) => exhaust(model),
+        Command::Descent(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::RollCall(model) => exhaust(model),

@@ -2,7 +2,8 @@
 //!
 //! - [`choice`]: one view never gets two successors, though members restart and disks roll back;
 //! - [`witness`]: nor does it long after its end, when any number of its members come back on old disks;
-//! - [`handover`]: given that, an acknowledged write is seen in every later view, and kills leave no group stuck;
+//! - [`descent`]: if it gets two all the same, neither line gives up its writes unless an operator says so;
+//! - [`handover`]: given one line, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
 //! - [`roll_call`]: it keeps that outcome when old disks and former managers take part in catch-ups;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
@@ -16,6 +17,7 @@
 pub mod choice;
 pub mod commit;
 pub mod cover;
+pub mod descent;
 pub mod handover;
 pub mod roll_call;
 pub mod sequencer;

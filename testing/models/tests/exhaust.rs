@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
 use torc_models::cover::{self, Cover};
+use torc_models::descent::{self, Descent};
 use torc_models::handover::{self, Handover};
 use torc_models::roll_call::{self, RollCall};
 use torc_models::sequencer::{self, Sequencer};
@@ -71,6 +72,30 @@ const HANDOVER: Handover = Handover {
     unsynced_views: false,
     flaw: None,
 };
+
+const LINES: Descent = Descent { views: 4, rollbacks: 1, operator: false, merges: true, flaw: None };
+
+#[test]
+fn a_member_gives_way_only_to_its_own_line() {
+    use descent::Flaw::*;
+    let flaws = [
+        DoubtGivesWay,
+        PedigreeListsEpochs,
+        FormerGroupVouches,
+        PartOfPedigreeDenies,
+        WholeAfterAGap,
+        WriteReachesEveryView,
+    ];
+    check(&flaws, |flaw| exhaust(Descent { flaw, ..LINES }));
+    check(&[], |flaw| exhaust(Descent { merges: false, flaw, ..LINES }));
+}
+
+#[test]
+fn a_majority_that_was_given_up_keeps_its_writes_until_an_operator_rules() {
+    use descent::Flaw::*;
+    let flaws = [GivenUpMajorityGivesWay, GivingUpIsForgotten, DoubtGivesWay];
+    check(&flaws, |flaw| exhaust(Descent { rollbacks: 0, operator: true, flaw, ..LINES }));
+}
 
 #[test]
 fn a_write_survives_two_view_changes_and_two_restarts() {

@@ -21,9 +21,20 @@ says only that a view has ended, not which line followed it.
 - A majority that was given up skips the recovery in its own Paxos instance. The recovery may have overwritten a view that this majority had chosen, so it can choose a second one. That used to leave no fork.
   Now the two have different digests, and whoever has adopted the first keeps its copy.
 
+**A majority that wakes in a view that has ended.** Machines that are restored with their memory need not restart at all. They serve in their old view, from which the real one truly descends, so they gave way
+(`a_majority_that_wakes_in_a_view_that_has_ended`). Now a voter puts off a view that it did not accept while it still hears a majority in its own, and then proposes one. That is plain Paxos, so it cannot harm a sound
+group, and in this one it makes the second line visible. At first an acceptor of that proposal took the heartbeats of the new view for the end of its majority, and gave way just before the view arrived.
+
+**What stays open.** Such a member still gives way if it meets the real line while it hears no such majority (`a_woken_majority_that_is_scattered_keeps_its_copies`). It then has
+what an ordinary member has that was cut off just after a write: a view that has ended, and a write that nobody near it can vouch for. That one must not need a person.
+
+**The model.** `descent` tries every schedule of four views, with a disk that is rolled back, or with an operator who gives up a majority and later rules. No member gives up a write for another line without a ruling, and one
+line raises no alarm. It refutes eight weakened rules, among them both earlier designs. It leaves out splits, merges, opposite rulings and runs that wake.
+
 **The tests.** `two_lines_without_a_fork_are_noticed_too`, `a_very_old_disk_whose_fellows_are_gone_is_no_rival` and `lines_that_have_forgotten_up_to_the_same_fork_are_told_apart` failed before.
 `a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself` shows that an ordinary absence needs no person.
 
 **The cost.** A view grows by about 45 bytes, and no longer by a fork for each power cut. Every request and heartbeat names its view in five bytes, where one sufficed before the first fork. Each change of view
 rewrites the pedigree, which takes about eight bytes for each of up to 4,096 ancestors, and a new member fetches it. A member that has missed more than six views needs one more round trip, and one that has missed
-more than 4,096 needs a person. A bystander that is in another view than the coordinator's gets a commit's versions only through anti-entropy.
+more than 4,096 needs a person. A bystander that is in another view than the coordinator's gets a commit's versions only through anti-entropy. A voter that hears of a view before it is asked to accept it waits for
+the others' heartbeats, which takes up to eight probe intervals if they are lost.

@@ -17,8 +17,9 @@ use crate::wire::{Epoch, Message, View};
 
 impl Maintenance {
     /// Notes `view` for each copy here that is its rival. Returns whether any of them keeps this node from adopting it.
-    pub fn meet(&mut self, io: &mut Io, replicas: &Replicas, view: &Arc<View>) -> bool {
-        let mut is_resisted = false;
+    pub fn meet(&mut self, cx: &mut Context, replicas: &Replicas, view: &Arc<View>) -> bool {
+        let mut is_resisted = self.puts_off(cx, replicas, view);
+        let io = &mut cx.io;
         for replica in replicas.overlapping(&view.range) {
             #[cfg(feature = "invariants")]
             if replica.view.contradicts(view) {
@@ -39,6 +40,22 @@ impl Maintenance {
             }
         }
         is_resisted
+    }
+
+    /// A view cannot have a successor while a majority still stands in it, unless runs that chose it have been brought back
+    /// from before, with their memory. So a member that is surprised by one waits for as long as it hears such a majority. That
+    /// is mostly a moment. If it lasts, the member proposes a view, which Paxos lets it choose only as a second line.
+    fn puts_off(&mut self, cx: &Context, replicas: &Replicas, view: &View) -> bool {
+        let mut is_put_off = false;
+        for replica in replicas.overlapping(&view.range).filter(|it| it.is_surprised_by(&cx.io, view)) {
+            if let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
+                && reconciler.is_standing(cx, &replica.view)
+            {
+                reconciler.surprised_at.get_or_insert(cx.io.now);
+                is_put_off = true;
+            }
+        }
+        is_put_off
     }
 
     /// The view must have been met already.

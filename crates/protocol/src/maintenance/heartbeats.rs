@@ -97,6 +97,13 @@ impl Maintenance {
         let key = heartbeat.segment.key.clone();
         let epoch = server.replicas.epoch_at(&key);
         if epoch < heartbeat.segment.epoch {
+            // A view that this node has accepted is on its way here, and no other must get in before it.
+            if let Some(replica) = server.replicas.get(&key)
+                && replica.accepted_views().all(|next| next.id() != heartbeat.segment.id())
+                && let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
+            {
+                reconciler.note_moved_on(from.peer.id);
+            }
             return io.send(from.peer, Message::Lookup(Lookup::direct(io.me.peer, key, epoch)));
         }
         let Some(replica) = server.replicas.get(&key) else { return };

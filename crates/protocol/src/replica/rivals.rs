@@ -8,7 +8,7 @@ use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::{Key, Sender, Table, Timestamp};
-use crate::wire::{View, ViewId};
+use crate::wire::{Merging, View, ViewId};
 
 impl Replica {
     /// Whether its group may be counting on it: on its copy, or on its answer in a roll call.
@@ -68,13 +68,22 @@ impl Replica {
             return false;
         }
         // Two operators may choose opposite groups at once. The higher ruling then wins, and its copies must still be there.
-        let accepted = self.accepted.iter().flat_map(|(_, next)| next);
-        let mut own_rulings = accepted.filter(|next| next.overruled_since(&self.view).next().is_some());
+        let mut own_rulings =
+            self.accepted_views().filter(|next| next.overruled_since(&self.view).next().is_some());
         let is_overruled = other.overrules(me.peer.id, &self.view)
             && own_rulings.all(|own| other.overrules(me.peer.id, own));
         // Whoever founds a range anew has been told that the copies of former members go.
         let is_abandoned = self.view.arc_of(me.peer.id).is_none() && other.was_founded_anew_since(&self.view);
         self.has_stake(me) && !is_overruled && !is_abandoned
+    }
+
+    /// Whether it has voted in its view all along, and has had no part in choosing `later`, which descends from that.
+    pub fn is_surprised_by(&self, io: &Io, later: &View) -> bool {
+        later.epoch > self.view.epoch
+            && self.is_serving(io.me)
+            && !matches!(self.view.merging, Merging::Pledged(_))
+            && !self.accepted_views().any(|next| next.id() == later.id() || later.follows(next))
+            && !self.is_foreign_to(io, later)
     }
 
     /// The rival that still halts this replica once it has adopted `later`.

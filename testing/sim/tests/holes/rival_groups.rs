@@ -611,3 +611,55 @@ fn the_chosen_group_reports_members_that_hold_out_for_another_ruling() {
         }
     }
 }
+
+/// Three members only seem dead, and copies of their disks are started. Then they wake in the same runs, as machines do that are
+/// restored with their memory. They need no new view, so the other line truly descends from theirs.
+fn woken_majority(seed: u64, restarts: usize) -> Divided {
+    let mut ring = Scenario::calm(seed, Layout::even(9, 5), Tuning::default());
+    write_key(&mut ring, MachineId(0), "before");
+    let former = ring.settle().group_of("k").machines()[..3].to_vec();
+    ring.ignore_invariants();
+    let asleep = former.clone();
+    lose(&mut ring, move |it| asleep.contains(&it.to));
+    former.iter().for_each(|&member| ring.pause(member));
+    let copies = Vec::from_iter(former.iter().map(|&it| ring.copy_disk(it).expect("it has a disk")));
+    let twins = Vec::from_iter(former.iter().zip(copies).map(|(&it, copy)| ring.start_copy(it, copy)));
+    ring.run_for(3 * PROMISE);
+    for _ in 0..restarts {
+        ring.kill(twins[0]);
+        ring.start(twins[0]);
+        ring.run_for(PROMISE);
+    }
+    for twin in twins {
+        ring.destroy(twin);
+        ring.run_for(6 * PROMISE);
+    }
+    let mut divided = Divided::cut(ring, former.clone());
+    former.iter().for_each(|&member| divided.ring.resume(member));
+    divided.ring.run_for(PROMISE);
+    divided
+}
+
+#[test]
+fn a_majority_that_wakes_in_a_view_that_has_ended() {
+    for restarts in [0, 8] {
+        either_can_be_kept(&["before", "inside"], |seed| met(woken_majority(seed, restarts)));
+    }
+}
+
+/// Its members reach the real group, and no longer each other.
+#[test]
+#[should_panic(expected = "has given up an acknowledged write")]
+fn a_woken_majority_that_is_scattered_keeps_its_copies() {
+    let Divided { mut ring, inside, .. } = woken_majority(0, 0);
+    write_key(&mut ring, inside[0], "inside");
+    let woken = inside.clone();
+    lose(&mut ring, move |it| {
+        it.carries(MessageKind::Relay)
+            || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
+    });
+    ring.run_for(3 * PROMISE);
+    let holds_out =
+        |node| ring.report(node).expect("it runs").seats.iter().any(|seat| seat.dispute.is_some());
+    assert!(inside.into_iter().any(holds_out), "every member has given up an acknowledged write");
+}

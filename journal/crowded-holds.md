@@ -12,5 +12,6 @@ the same at every node, so no series of merges takes an end out of its span.
 
 **The cost.** None.
 
-**Still open.** With more than eight holds of one kind at once, one can last up to 67 s too long. To end each on time, packets would have to carry any
-number of them, or a node would have to refuse a backup's hold. `a_hold_in_a_crowd_ends_on_time` is expected to fail.
+**That still left up to 67 s.** The room in a packet need not be the room in a node. A node now keeps 300 holds of each kind, and a packet carries eight of them: the three oldest, which are
+all that matters now, the three youngest, and two of the others in turn. The test is `a_hold_in_a_crowd_ends_on_time`. Beyond 300, which takes more than one new hold a second, a hold lasts at most 1.05 s too long
+(`a_flood_prolongs_a_hold_by_little_more_than_a_second`, which has replaced the test above). Packets are no larger, but the stored row can have 12 KB, and in a crowd a new node needs some hundred packets to learn of every hold.

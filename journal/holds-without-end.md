@@ -26,6 +26,9 @@ The test is `a_jump_among_nodes_that_were_away_does_not_undo_a_compaction`.
 The holds that a jump adds then competed for room with the requested ones. Beside a following backup, which fills that room, requested holds were merged, and the oldest
 outranked a compaction again. Each kind now has room for eight, so a packet may carry sixteen. The test is `a_jump_in_a_crowd_of_holds_does_not_undo_a_compaction`.
 
-**That a jump outranks nothing has a cost, which is open.** If the ring's time jumps by five minutes or so while a backup is under way, and a `Compact` has passed its revision, the backup fails and says so
-(`a_hold_outranks_a_compaction_after_a_long_jump`). Sparing the holds that were renewed lately would not do. To a machine that was frozen with its clock, its holds look just as fresh, and it
-would make a compacted revision readable again. A way that has not been tried is for the backup's own node to take the hold anew when asked, and for the backup to repeat the reads that were refused meanwhile.
+**That a jump outranks nothing made backups fail**, if the ring's time jumped by five minutes or so after a `Compact` had passed their revision. Sparing the holds that were renewed lately would not do. To a machine that was
+frozen with its clock, its holds look just as fresh, and it would make a compacted revision readable again unasked. So a node remembers the holds that it has granted, by its monotonic clock, and takes one anew
+when a client asks for it within five minutes. A backup does that every three seconds, and now repeats a refused call for ten. The tests are `a_hold_outranks_a_compaction_after_a_long_jump`
+and `a_hold_that_has_run_out_is_not_taken_anew_by_the_node_that_granted_it`.
+
+The cost is that a backup whose revision is really gone takes ten seconds to say so. A client that renews seldom is refused between the jump and its next renewal, and a follower that must begin its watch again in those seconds has a gap.

@@ -173,7 +173,6 @@ fn a_jump_among_nodes_that_were_away_does_not_undo_a_compaction() {
 
 /// One node has run alone through a long outage, and is heard only when a backup is under way.
 #[test]
-#[should_panic(expected = "the jump has ended the hold")]
 fn a_hold_outranks_a_compaction_after_a_long_jump() {
     let mut ring = patient_ring(5);
     let (via, lone) = (MachineId(0), MachineId(4));
@@ -185,7 +184,26 @@ fn a_hold_outranks_a_compaction_after_a_long_jump() {
     let held = hold_and_compact(&mut ring, via);
     heal(&mut ring);
     ring.run_for(PROMISE);
-    assert!(is_readable(&mut ring, via, held), "the jump has ended the hold");
+    // A backup would have asked three times by now.
+    ring.hold(via, held);
+    ring.run_for(SECOND);
+    for reader in ring.running() {
+        assert!(is_readable(&mut ring, reader, held), "the jump has ended the hold");
+    }
+}
+
+/// The ring's time jumps for a node that wakes, too.
+#[test]
+fn a_hold_that_has_run_out_is_not_taken_anew_by_the_node_that_granted_it() {
+    let mut ring = patient_ring(5);
+    let granter = MachineId(0);
+    let held = hold_and_compact(&mut ring, granter);
+    ring.pause(granter);
+    ring.run_for(HOLD_LASTS);
+    ring.resume(granter);
+    ring.run_for(PROMISE);
+    ring.hold(granter, held);
+    assert!(!is_readable(&mut ring, granter, held), "a compacted revision can be read again");
 }
 
 /// A following backup keeps as many holds as there is room for. Those that a jump adds must not make them merge.

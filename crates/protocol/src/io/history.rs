@@ -1,7 +1,7 @@
 //! How much of the past may be read: the history window, the holds that prolong it, and the compactions that cut it short.
 
 use super::runtime::{COMPACTED_KEY, HOLDS_KEY, Io};
-use crate::types::{Change, FURTHEST_AHEAD, HOLD_LASTS, Refusal, Table, Timestamp};
+use crate::types::{Change, FURTHEST_AHEAD, HOLD_LASTS, Instant, Refusal, Table, Timestamp};
 use crate::wire::{Hold, Holds};
 
 impl Io {
@@ -33,18 +33,27 @@ impl Io {
 
     /// A client's hold outranks only the compactions that come after it. So unless it renews one that does, it outranks
     /// none if this node may have missed one. It then only keeps old versions, and the client is told to ask again.
+    ///
+    /// A jump of the ring's time may end a hold early. Only a node that has granted it knows that, and takes it anew.
     pub fn hold_for_client(&mut self, at: Timestamp, knows_compactions: bool) -> Result<(), Refusal> {
         let now = self.timestamp();
         // Crowded holds pass their ends on to older ones, so none may end far in the future.
         if at > now + FURTHEST_AHEAD {
             return Err(Refusal::Future);
         }
-        if self.is_compacted(at) {
+        let uptime = Timestamp::ZERO + (self.now - Instant::default());
+        let is_renewal = self.holds_in_force(now).oldest_requested() <= at
+            || self.granted_holds.in_force(uptime).oldest() <= at;
+        if !is_renewal && at < self.compacted_ts {
             return Err(Refusal::Collected);
         }
-        let is_requested = knows_compactions || self.holds_in_force(now).oldest_requested() <= at;
+        let is_requested = knows_compactions || is_renewal;
         self.add_hold(Hold { at, until: now.max(at) + HOLD_LASTS, is_requested });
-        if is_requested { Ok(()) } else { Err(Refusal::Unavailable) }
+        if !is_requested {
+            return Err(Refusal::Unavailable);
+        }
+        self.granted_holds.add(Hold { at, until: uptime + HOLD_LASTS, is_requested });
+        Ok(())
     }
 
     /// Takes in what every packet says of the ring's time and its past.

@@ -163,8 +163,9 @@ impl Store {
                 Err(failure) => failure,
             };
             let time_limit = match failure.code() {
-                // A node that has only just started says so before it has heard of the hold.
-                _ if is_compacted(&failure) => CALL_TIMEOUT / 4,
+                // A node that has only just started says so before it has heard of the hold. After a jump of the ring's
+                // time all say so, until the hold has been renewed at a node that had granted it.
+                _ if is_compacted(&failure) => CALL_TIMEOUT,
                 Code::InvalidArgument | Code::OutOfRange | Code::Unimplemented => return Err(failure),
                 Code::FailedPrecondition | Code::PermissionDenied | Code::Unauthenticated => {
                     return Err(failure);

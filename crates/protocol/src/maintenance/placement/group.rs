@@ -16,6 +16,8 @@ use crate::wire::{Member, Merging, NodeDescriptor, Reason};
 
 /// In probe intervals: how old a view must be before a suspect that still sends heartbeats is evicted from it.
 const SETTLED_AFTER: u32 = 40;
+/// In probe intervals.
+const NEXT_HEARTBEAT_WITHIN: u32 = 4;
 
 pub(in crate::maintenance) struct Group<'a, 'b> {
     pub(super) cx: &'b Context,
@@ -76,7 +78,7 @@ impl<'a, 'b> Group<'a, 'b> {
         }
         if let Some(since) = self.cx.peers.detector.suspected_since(member.peer.id)
             && io.now - since >= io.tuning.repair_after
-            && (self.is_settled_without(member.peer) || !self.reconciler.is_talking(io, member.peer.id))
+            && (self.is_settled_without(member.peer) || self.has_stopped_talking(member.peer))
         {
             return Some((Absence::Suspected, io.now - since));
         }
@@ -84,6 +86,14 @@ impl<'a, 'b> Group<'a, 'b> {
         let unheard_for = io.now - self.reconciler.last_heard(member.peer.id);
         let is_mute = unheard_for >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval;
         is_mute.then_some((Absence::Silent, unheard_for))
+    }
+
+    /// In a new view, a member first gets the time for a heartbeat that waits for two slow syncs.
+    fn has_stopped_talking(&self, member: Peer) -> bool {
+        let io = &self.cx.io;
+        !self.reconciler.is_talking(io, member.id)
+            && io.now - self.reconciler.last_heard(member.id)
+                >= io.tuning.probe_interval * NEXT_HEARTBEAT_WITHIN
     }
 
     /// A suspect that still talks may well be alive. Evicting one such after another would cut each newcomer's

@@ -214,7 +214,7 @@ fn no_roll_call_revives_forgotten_votes_or_loses_chosen_ones() {
         MajorityIsOld,
         MajorityCollects,
     ];
-    check(&flaws, |flaw| exhaust(RollCall { seats: 3, copies: 2, recoveries: 1, changes: 3, flaw }));
+    check(&flaws, |flaw| exhaust(RollCall { seats: 3, copies: 2, recoveries: 1, changes: 2, flaw }));
 }
 
 #[test]

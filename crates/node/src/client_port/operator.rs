@@ -14,7 +14,7 @@ use serde_json::json;
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
 use torc_protocol::disputes::Ruling;
-use torc_protocol::identity::NodeId;
+use torc_protocol::identity::{NodeId, Peer};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::escape;
 use torc_protocol::time::Timestamp;
@@ -42,6 +42,8 @@ pub enum Loss {
     Rivals(Ruling),
     /// Keys that are about to lose data in one of these ways, so that no cover may stay over them.
     Covered(KeyRange),
+    /// Keys that this node may still take for its own, although that peer has a seat in a later view of them.
+    MovedOn(Peer),
     /// Keys of which no replica will return, and which this node is to found anew with some of the survivors.
     Abandoned { range: KeyRange, survivors: Vec<NodeId> },
 }
@@ -103,6 +105,7 @@ async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl Int
         Loss::Refuted(range) => node.overrule_witnesses(range).await,
         Loss::OlderData { range, kept_to } => node.declare_older_data_lost(range, kept_to).await,
         Loss::Rivals(ruling) => node.rule(ruling).await,
+        Loss::MovedOn(peer) => node.ask_for_later_views(peer).await,
         Loss::Covered(range) => node.close_covers(range).await,
         Loss::Abandoned { range, survivors } => node.found_anew(range, survivors).await,
     }

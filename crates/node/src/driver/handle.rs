@@ -11,7 +11,7 @@ use torc_protocol::api::{Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::disputes::Ruling;
 use torc_protocol::events::Events;
-use torc_protocol::identity::NodeId;
+use torc_protocol::identity::{NodeId, Peer};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::{Ailment, Report};
 use torc_protocol::time::Timestamp;
@@ -45,6 +45,7 @@ pub enum Command {
     DeclareOlderDataLost(KeyRange, Timestamp),
     Rule(Ruling),
     CloseCovers(KeyRange),
+    AskForLaterViews(Peer),
     FoundAnew(KeyRange, Vec<NodeId>),
     Hold { at: Timestamp, has_read: bool, reply: oneshot::Sender<Result<(), Refusal>> },
     WallClock(Timestamp),
@@ -175,6 +176,10 @@ impl Handle {
 
     pub async fn rule(&self, ruling: Ruling) -> Option<()> {
         self.command(Command::Rule(ruling)).await
+    }
+
+    pub async fn ask_for_later_views(&self, peer: Peer) -> Option<()> {
+        self.command(Command::AskForLaterViews(peer)).await
     }
 
     pub async fn close_covers(&self, range: KeyRange) -> Option<()> {

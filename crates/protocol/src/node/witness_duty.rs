@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::state_machine::Node;
 use crate::io::Urgency;
-use crate::types::{Change, Direction, NodeId, Peer, Sender, Table, decode};
-use crate::wire::{Message, Milestone, ViewRef};
+use crate::types::{Change, Direction, KeyRange, NodeId, Peer, Sender, Table, decode};
+use crate::wire::{Epoch, Message, Milestone};
 
 const PREFIX: &[u8] = b"witnessed/";
 const PREFIX_END: &[u8] = b"witnessed0";
@@ -55,12 +55,14 @@ impl Node {
     }
 
     /// A view that is only in the cache is kept back. All its members may be lost, and the asker's copy the last one.
-    pub(super) fn on_about_to_recover(&mut self, from: Peer, theirs: &[ViewRef]) {
+    pub(super) fn on_about_to_recover(&mut self, from: Peer, theirs: &[(KeyRange, Epoch)]) {
         let io = &mut self.cx.io;
         let mut later = Vec::new();
-        for ViewRef { key, epoch, .. } in theirs {
-            let seat = self.server.replicas.seat_at(io, key).filter(|(seat, _)| seat.view.epoch > *epoch);
-            later.extend(seat.map(|(seat, _)| seat.view.clone()));
+        for (range, epoch) in theirs {
+            let views = self.server.replicas.overlapping(range).map(|replica| &replica.view);
+            later.extend(
+                views.filter(|view| view.epoch > *epoch && view.arc_of(io.me.peer.id).is_some()).cloned(),
+            );
         }
         if !later.is_empty() {
             io.send(from, Message::Views(later));

@@ -5,6 +5,7 @@
 
 mod covers;
 mod explanation;
+mod moved_on;
 mod rivals;
 
 use std::collections::BTreeSet;
@@ -91,6 +92,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if !losses.is_empty() {
         confirm(args.yes)?;
+        moved_on::tell_members(&caller, &args, &stuck).await?;
         covers::close_over(&caller, &args, stuck.iter().map(|segment| &segment.range).collect()).await?;
         declare_until_served(&caller, &args, &topology, &stuck, &losses).await?;
         println!("These segments serve again.");

@@ -78,6 +78,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         successors: Vec::new(),
         lookups_by_hops: Vec::new(),
         contacts: Vec::new(),
+        witnesses: Vec::new(),
         seats: seats.into(),
         former_copies: Vec::new(),
         copies: Vec::new(),

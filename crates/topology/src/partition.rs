@@ -22,9 +22,9 @@ impl Topology {
         let members = self.segments.iter().flat_map(|segment| segment.with(ReplicaStatus::Unreachable));
         let mut silent: BTreeMap<_, _> =
             contacts.chain(members.map(|member| (member.peer.id, &*member.location.site))).collect();
-        // Members that have been rebooted may know of the other nodes only as their witnesses.
-        let witnesses =
-            self.nodes.iter().flat_map(|node| &node.seats).flat_map(|seat| &seat.awaited_witnesses);
+        // Nodes that have been restarted may know of the others only as their witnesses.
+        let awaited = self.nodes.iter().flat_map(|node| &node.seats).flat_map(|seat| &seat.awaited_witnesses);
+        let witnesses = self.nodes.iter().flat_map(|node| &node.witnesses).chain(awaited);
         silent.extend(witnesses.map(|(peer, location)| (peer.id, &*location.site)));
         // A node that has moved is silent at its old address.
         self.nodes.iter().for_each(|node| _ = silent.remove(&node.peer.id));
@@ -69,6 +69,14 @@ mod tests {
         assert_eq!(silence(&[1, 2, 3], &[1, 4, 5]), None);
         assert!(silence(&[1, 2, 3], &[4, 5, 6]).unwrap().contains("3 of 6 known nodes are silent."));
         assert!(silence(&[1, 4, 7], &[2, 3]).unwrap().contains("all at the sites site-0 and site-2."));
+    }
+
+    #[test]
+    fn nodes_that_were_restarted_behind_the_cut_still_count_their_witnesses() {
+        let others =
+            Vec::from_iter([4, 7, 10].map(|number| node(number, [])).map(|it| (it.peer, it.location)));
+        let spare = torc_protocol::report::Report { witnesses: others, ..node(1, []) };
+        assert!(Topology::of(vec![spare], Vec::new()).likely_partition().is_some());
     }
 
     #[test]

@@ -77,6 +77,7 @@ impl Node {
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,
         });
+        let witnesses = cx.io.testimony.lineage.witnesses().iter();
         Report {
             peer: descriptor.peer,
             client_address: descriptor.client_address,
@@ -101,6 +102,7 @@ impl Node {
             successors: ring.successors().to_vec(),
             lookups_by_hops: ring.lookups_by_hops.into(),
             contacts: ring.contacts.all().map(contact).collect(),
+            witnesses: witnesses.map(|witness| (witness.peer, witness.location.clone())).collect(),
             seats: seats.collect(),
             former_copies: self.former_copies(),
             copies: maintenance.copies(),

@@ -54,6 +54,8 @@ pub struct Report {
     pub lookups_by_hops: Vec<u64>,
     /// Following these from any live node reaches every other.
     pub contacts: Vec<ContactReport>,
+    /// Unlike its contacts, it still knows of these after a restart.
+    pub witnesses: Vec<(Peer, Location)>,
     /// The segments whose newest known view names this node.
     pub seats: Vec<SeatReport>,
     /// The copies that it keeps as a predecessor, or as the holder of a thin seat.

@@ -123,7 +123,9 @@ fn rule_out_partition(args: &Args, topology: &Topology, stuck: &[&Segment]) -> R
     let gives_up_majority = stuck.iter().any(|segment| segment.missing().count() >= segment.majority())
         || args.found_anew && !topology.uncovered.is_empty();
     // Witnesses that are only out of reach may know that the members were replaced long ago.
-    let gives_up_witnesses = stuck.iter().any(|segment| !segment.missing_witnesses.is_empty());
+    let gives_up_witnesses = stuck.iter().any(|segment| {
+        !segment.missing_witnesses.is_empty() || segment.is_refuted && args.overrule_witnesses
+    });
     if (gives_up_majority || gives_up_witnesses)
         && let Some(silence) = topology.likely_partition()
     {
@@ -219,4 +221,35 @@ fn reachable_members<'a>(
     let members: BTreeSet<_> =
         segments.flat_map(|segment| &segment.members).map(|member| member.peer.id).collect();
     members.into_iter().filter_map(|member| topology.client_port_of(member)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+    use torc_protocol::report::{Report, SeatReport, WitnessVerdict};
+    use torc_topology::fixtures::{node, seat, topology};
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    #[test]
+    fn witnesses_are_not_overruled_unasked_while_most_of_the_ring_is_silent() {
+        let witnesses =
+            Vec::from_iter((4..9).map(|number| node(number, [])).map(|it| (it.peer, it.location)));
+        let objection = Some(WitnessVerdict::Objection);
+        let refuted = SeatReport { voting: false, witnesses: objection, ..seat("", "", 1, [1, 2, 3]) };
+        let member = |number| Report { witnesses: witnesses.clone(), ..node(number, [refuted.clone()]) };
+        let topology = topology([1, 2, 3].map(member));
+        let is_allowed = |flags: &[&str]| {
+            let Command { args } =
+                Command::parse_from([&["recover", "--overrule-witnesses"], flags].concat());
+            rule_out_partition(&args, &topology, &[&topology.segments[0]]).is_ok()
+        };
+        assert!(!is_allowed(&[]) && is_allowed(&["--not-a-partition"]));
+    }
 }

@@ -19,7 +19,10 @@ after the command had looked thus helped to choose the view. Now only `--overrul
 
 **Spares that left during a rolling restart were awaited for ever.** A member that was down missed their resignations, and drops no witness while half of them are silent. So
 after any later power cut the ring needed an operator, with all its nodes back. Now the nodes that hear a resignation write it down, and such a member asks its other witnesses every four
-seconds. That takes two new messages, and a row of 17 bytes for each node that has left. The test is `long_after_spares_left_during_a_rolling_restart`.
+seconds. That takes two new messages, and a row with the last 512 nodes that have left. The test is `long_after_spares_left_during_a_rolling_restart`.
+
+**A leave that was cut short still counted.** A node that was started again after its resignation cleared that only at its own witnesses. Its other contacts went on passing it on, so members dropped such
+a witness whenever it was silent, even [their last one](last-witness.md). A resignation now names its run, and any packet from another run ends it. The test is `spares_whose_leaves_were_cut_short_are_still_awaited`.
 
 **Two witnesses asked each other without pause.** Each took the other's question for a sign that it had just started, and asked again, for as long as the answers waited for a disk. Duplicated packets made
 that grow without bound: one seed in 400 took over 40 GB. Each is now reminded once. The test is `witnesses_whose_answers_are_late_do_not_keep_asking_each_other`.

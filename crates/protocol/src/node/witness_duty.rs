@@ -14,8 +14,6 @@ use crate::wire::{Epoch, Message, Milestone};
 
 const PREFIX: &[u8] = b"witnessed/";
 const PREFIX_END: &[u8] = b"witnessed0";
-/// The rows of the nodes that have resigned, which are empty.
-const RESIGNED: &[u8] = b"resigned/";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Witnessed {
@@ -25,7 +23,6 @@ pub(crate) struct Witnessed {
 
 impl Node {
     pub(super) fn on_milestone(&mut self, from: Sender, latest: Milestone, seen: Option<Milestone>) {
-        self.note_resignation(from.peer.id, false);
         let io = &mut self.cx.io;
         let key = [PREFIX, &from.peer.id.0.to_be_bytes()].concat();
         let row: Option<Witnessed> = io.disk.load(Table::Meta, &key);
@@ -69,30 +66,11 @@ impl Node {
         }
     }
 
-    /// A leave can be called off, so a node that goes on asking its witnesses no longer counts as gone.
-    pub(super) fn note_resignation(&mut self, node: NodeId, has_resigned: bool) {
-        if has_resigned != self.knows_resignation_of(node) {
-            let key = resignation_key(node);
-            let change = if has_resigned {
-                Change::put(Table::Meta, key, &())
-            } else {
-                Change::Delete { table: Table::Meta, key }
-            };
-            let io = &mut self.cx.io;
-            io.disk.write(vec![change]);
-            io.disk.sync_soon(io.now);
-        }
-    }
-
     pub(super) fn on_silent_witnesses(&mut self, from: Peer, mut nodes: Vec<NodeId>) {
-        nodes.retain(|&node| self.knows_resignation_of(node));
+        nodes.retain(|&node| self.resignations.includes(node));
         if !nodes.is_empty() {
             self.cx.io.send(from, Message::Resigned(nodes));
         }
-    }
-
-    fn knows_resignation_of(&self, node: NodeId) -> bool {
-        self.cx.io.disk.load::<()>(Table::Meta, &resignation_key(node)).is_some()
     }
 
     /// Before it leaves for good. Otherwise the others would wait for it, if they lost power in the next seconds.
@@ -106,8 +84,4 @@ impl Node {
         });
         peers.into_iter().for_each(|peer| self.cx.io.send(peer, Message::Resignation));
     }
-}
-
-fn resignation_key(node: NodeId) -> Vec<u8> {
-    [RESIGNED, &node.0.to_be_bytes()].concat()
 }

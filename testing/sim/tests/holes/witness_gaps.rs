@@ -159,3 +159,28 @@ fn copies_from_when_the_spares_were_away_cut_off() {
         demand_no_stale_read(&mut past.ring, &members)
     });
 }
+
+/// The spares resign, but are killed before they are gone, and go on. Later the members are cut off from them for a while.
+#[test]
+fn spares_whose_leaves_were_cut_short_are_still_awaited() {
+    in_every_seed(|seed| {
+        let Past { mut ring, members, .. } = Past::of(seed, Layout::even(30, 5), Tuning::default());
+        for spare in ring.running().into_iter().filter(|node| !members.contains(node)) {
+            ring.leave(spare);
+            assert!(ring.step_until(PROMISE, |ring| ring.is_parting(spare)));
+            ring.run_for(SECOND / 10);
+            ring.kill(spare);
+            ring.start(spare);
+        }
+        ring.run_for(6 * PROMISE);
+        let side = members.clone();
+        lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+        ring.run_for(3 * PROMISE);
+        members.iter().for_each(|&member| ring.crash(member));
+        members.iter().for_each(|&member| ring.start(member));
+        assert_eq!(keys(&mut ring, members[0]), None, "the members serve without a witness");
+        // Of its fifteen witnesses, four at most are members.
+        let awaited = ring.report(members[0]).expect("it runs").seats[0].awaited_witnesses.len();
+        (awaited >= 11).then_some(()).ok_or(format!("only {awaited} witnesses are awaited"))
+    });
+}

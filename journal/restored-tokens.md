@@ -10,8 +10,19 @@ old ones, did the same.
 have answered or a second has passed. An objection makes it an old disk like any other, whenever it comes. A node also passes a milestone for every ten seconds in which its
 segments are written, so that a snapshot gives itself away although no view has changed. The tests are in `holes/restored_tokens.rs`.
 
-**What stays open.** A kill must never need an operator, so three killed members must serve although every other node is gone. A restored machine that reaches no
-witness which knows better has the same disk, token and packets. So does one that was restored within seconds, before its next milestone. Two stories that are expected to fail show the first case.
-A process that is resumed together with its memory never starts, and so asks nobody.
+A token is also tied to the time at which its folder was created, where the file system records that. So it fits no folder that has been put back file by file, even if the token was saved and restored with it, as
+with the checkpoint of a container. That needs no witness (`a_token_does_not_fit_a_copy_that_is_put_in_its_folders_place`). It does not help if the whole volume is restored, or only the files inside the folder.
+
+**What stays impossible.** Take two runs of a ring with the members A, B, C, D and X. In both, C and D are stopped, and then X. In the first, A and B die, and the three are started. They are promised to
+serve without an operator. In the second, X's machine is snapshotted, X is started and acknowledges a write with A and B, which is promised too, and the snapshot is restored. The three then have the same disks and
+memories as in the first run, and get the same packets, so they answer without the write. That is `a_snapshot_of_which_no_witness_in_reach_knows`. Only something outside the snapshot can differ:
+
+- The wall clock may leap ahead of the time since the boot, but so it does when a machine is paused or its clock is set. After those a kill must not need an operator either.
+- Some hypervisors announce a restore. That would be a help on those machines, and no rule. It has not been tried, for want of such a machine to test it on.
+
+A folder that was left behind is not changed by being copied, so it cannot tell that from a kill at all (`folders_that_were_left_behind_and_are_cut_off`). Only the copies could refuse, since a majority of them can get their seats
+by nothing but a roll call. But a copy of a volume, started under another name and address, is just what a node finds after a power cut if its container is made anew, and that must start by itself.
+
+A machine that was restored within seconds, before its next milestone, passes with its witnesses too. A process that is resumed together with its memory never starts, and so asks nobody.
 
 **What it costs.** A restarted node gets its seats back one round trip later, or one second later if most of its witnesses are down.

@@ -9,14 +9,14 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nix::fcntl::OFlag;
 use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
 use nix::unistd::geteuid;
 use torc_protocol::BootToken;
 use torc_protocol::identity::Incarnation;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 const MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -27,7 +27,11 @@ const TOKEN_BYTES: usize = 16;
 const KEEP_ORPHANS: Duration = Duration::from_secs(3600);
 
 /// It is locked for as long as it is open.
-pub struct TokenFile(File);
+pub struct TokenFile {
+    file: File,
+    /// It is mixed into the token's run, so that the token fits no other folder which is put in this one's place.
+    folder_id: u64,
+}
 
 impl TokenFile {
     /// Opens the file that belongs to the data folder in this boot.
@@ -38,6 +42,7 @@ impl TokenFile {
 
     fn open_in(memory: &Path, data: &Path) -> io::Result<Self> {
         let folder = data.canonicalize()?;
+        let folder_id = folder_id(&folder)?;
         let folder = folder.as_os_str().as_bytes();
         let name = xxh3_128(&[&fs::read(BOOT_ID)?, folder].concat());
         let file = Self::lock(&memory.join(format!("{PREFIX}{name:032x}")), true)?;
@@ -45,7 +50,7 @@ impl TokenFile {
         if file.metadata()?.len() == 0 {
             file.write_all_at(&[&[0; TOKEN_BYTES], folder].concat(), 0)?;
         }
-        Ok(Self(file))
+        Ok(Self { file, folder_id })
     }
 
     fn lock(path: &Path, may_create: bool) -> io::Result<File> {
@@ -69,19 +74,26 @@ impl TokenFile {
     /// A new file gives a token that no disk matches.
     pub fn read(&self) -> Option<BootToken> {
         let mut numbers = [[0; 8]; 2];
-        self.0.read_exact_at(numbers.as_flattened_mut(), 0).ok()?;
+        self.file.read_exact_at(numbers.as_flattened_mut(), 0).ok()?;
         let [run, position] = numbers.map(u64::from_le_bytes);
-        Some(BootToken { run: Incarnation(run), position })
+        Some(BootToken { run: Incarnation(run ^ self.folder_id), position })
     }
 
     /// A node that went on with a stale token could later pass on an old copy of its disk, so a failure is fatal.
     pub fn note(&self, token: BootToken) {
-        let numbers = [token.run.0, token.position].map(u64::to_le_bytes);
-        if let Err(error) = self.0.write_all_at(numbers.as_flattened(), 0) {
+        let numbers = [token.run.0 ^ self.folder_id, token.position].map(u64::to_le_bytes);
+        if let Err(error) = self.file.write_all_at(numbers.as_flattened(), 0) {
             tracing::error!(%error, "cannot write the boot token in {MEMORY}");
             std::process::exit(1);
         }
     }
+}
+
+/// The time at which the folder was created, which no tool for copying files can set. Its inode would do too, but some file
+/// systems number those anew when they are mounted again.
+fn folder_id(folder: &Path) -> io::Result<u64> {
+    let created = folder.metadata()?.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Ok(xxh3_64(&created.unwrap_or_default().as_nanos().to_le_bytes()))
 }
 
 /// Removes this user's tokens whose data folders have been deleted. A failure only leaves a small file behind.
@@ -130,6 +142,20 @@ mod tests {
         assert!(TokenFile::open(folder.path()).is_err());
         drop(first);
         assert_eq!(TokenFile::open(folder.path()).unwrap().read(), Some(token));
+    }
+
+    #[test]
+    fn a_token_does_not_fit_a_copy_that_is_put_in_its_folders_place() {
+        let [memory, parent] = [(); 2].map(|()| tempfile::tempdir_in(MEMORY).unwrap());
+        let folder = parent.path().join("data");
+        fs::create_dir(&folder).unwrap();
+        let token = BootToken { run: Incarnation(7), position: 9 };
+        TokenFile::open_in(memory.path(), &folder).unwrap().note(token);
+        // Files are stamped with a coarse clock.
+        std::thread::sleep(Duration::from_millis(50));
+        fs::remove_dir(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+        let knows_births = folder.metadata().unwrap().created().is_ok();
+        assert_eq!(TokenFile::open_in(memory.path(), &folder).unwrap().read() != Some(token), knows_births);
     }
 
     #[test]

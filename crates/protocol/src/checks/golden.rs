@@ -14,7 +14,7 @@ use strum::VariantArray;
 
 use super::shapes::Shapes;
 use crate::io::{Lineage, Runs};
-use crate::node::{Identity, Resignations, Witnessed};
+use crate::node::{Identity, Witnessed};
 use crate::replica::{LoggedCeiling, Replica, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
@@ -118,7 +118,6 @@ fn records_are_as_their_version_says() {
         .with::<Runs>()
         .with::<Lineage>()
         .with::<Witnessed>()
-        .with::<Resignations>()
         // The receipt of a named request.
         .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()

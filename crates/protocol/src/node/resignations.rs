@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use crate::io::{Disk, Io};
 use crate::types::{Change, Incarnation, NodeId, Sender, Table, Timestamp};
 
@@ -12,12 +10,12 @@ const KEY: &[u8] = b"resignations";
 const MOST: usize = 512;
 
 /// Each has the run that resigned, and the time at which that was heard.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Resignations(BTreeMap<NodeId, (Incarnation, Timestamp)>);
+#[derive(Debug)]
+pub(super) struct Resignations(BTreeMap<NodeId, (Incarnation, Timestamp)>);
 
 impl Resignations {
     pub(super) fn load(disk: &Disk) -> Self {
-        disk.load(Table::Meta, KEY).unwrap_or_default()
+        Self(disk.load::<Vec<_>>(Table::Meta, KEY).into_iter().flatten().collect())
     }
 
     pub(super) fn includes(&self, node: NodeId) -> bool {
@@ -46,7 +44,7 @@ impl Resignations {
     }
 
     fn save(&self, io: &mut Io) {
-        io.disk.write(vec![Change::put(Table::Meta, KEY, self)]);
+        io.disk.write(vec![Change::put(Table::Meta, KEY, &Vec::from_iter(&self.0))]);
         io.disk.sync_soon(io.now);
     }
 }

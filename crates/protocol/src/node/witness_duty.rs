@@ -43,6 +43,7 @@ impl Node {
             io.send_after(write, from.peer, answer);
         } else {
             let row = Change::put(Table::Meta, key, &Witnessed { peer: from.peer, milestone });
+            self.witnessed.retain(|_, write| !io.disk.is_synced(*write));
             self.witnessed.insert(from.peer.id, io.disk.write(vec![row]));
             io.send_synced_soon(Urgency::Unhurried, from.peer, answer);
         }
@@ -73,15 +74,22 @@ impl Node {
         }
     }
 
+    /// The nodes for which it keeps a milestone.
+    pub fn witnessed_nodes(&self) -> Vec<Peer> {
+        let mut peers = Vec::new();
+        let store = self.cx.io.disk.store();
+        store.scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, row| {
+            peers.push(decode::<Witnessed>(row).peer);
+            ControlFlow::Continue(())
+        });
+        peers
+    }
+
     /// Before it leaves for good. Otherwise the others would wait for it, if they lost power in the next seconds.
     pub(super) fn resign_as_witness(&mut self) {
         // Its other contacts are told too, so that they can pass it on.
         let mut peers = BTreeSet::from_iter(self.ring.contacts.live(&self.cx).iter().map(|it| it.peer));
-        let store = self.cx.io.disk.store();
-        store.scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, row| {
-            peers.insert(decode::<Witnessed>(row).peer);
-            ControlFlow::Continue(())
-        });
+        peers.extend(self.witnessed_nodes());
         peers.into_iter().for_each(|peer| self.cx.io.send(peer, Message::Resignation));
     }
 }

@@ -1,6 +1,5 @@
 //! Ranges without a majority refuse until an operator gives their missing members up.
 
-use std::fs;
 use std::io::{Seek, Write};
 use std::process::Command;
 use std::time::Duration;
@@ -201,8 +200,9 @@ async fn a_third_survivor_on_an_old_copy_refuses_and_the_missing_are_named() {
     writers.shutdown().await;
 
     fleet.kill([2]).await;
-    fs::remove_dir_all(&data).unwrap();
-    fs::rename(&copy, &data).unwrap();
+    // The folder itself stays, so that only the token's position gives the copy away.
+    assert!(Command::new("find").arg(&data).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
+    assert!(Command::new("cp").arg("-a").args([&copy.join("."), &data]).status().unwrap().success());
     fleet.start(2);
     assert_refuses(&fleet).await;
     eventually(async || {

@@ -159,9 +159,19 @@ impl Node {
     }
 
     pub fn restore(&self) -> Result<()> {
-        fs::remove_dir_all(&self.disk)
-            .and_then(|()| fs::rename(self.backup(), &self.disk))
-            .with_context(|| format!("cannot roll {self} back"))
+        // The folder itself stays, as on a volume that is rolled back. A new one would give itself away to the boot token.
+        let swap_contents = || {
+            for entry in fs::read_dir(&self.disk)? {
+                let path = entry?.path();
+                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            }
+            for entry in fs::read_dir(self.backup())? {
+                let entry = entry?;
+                fs::rename(entry.path(), self.disk.join(entry.file_name()))?;
+            }
+            fs::remove_dir(self.backup())
+        };
+        swap_contents().with_context(|| format!("cannot roll {self} back"))
     }
 
     fn backup(&self) -> PathBuf {

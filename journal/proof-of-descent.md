@@ -16,7 +16,8 @@ says only that a view has ended, not which line followed it.
 
 - A member of both lines stored the other line's commits, because `Apply` took effect in every view. Writes that a replica has not locked are now taken only in the view that is named
   (`a_commit_does_not_reach_a_common_member_of_the_other_line`).
-- A restart made a member forget that it had seen a higher rival. That is now on disk, and a group that counts past the rival's epoch halts (`a_member_that_has_seen_a_higher_rival_serves_no_more_after_restarts`).
+- A restart made a member forget that it had seen a higher rival. That is now on disk (`a_member_that_has_seen_a_higher_rival_serves_no_more_after_restarts`),
+  and a group that counts past the rival's epoch halts (`a_group_that_counts_past_its_rival_serves_no_more`).
 - A group that had lost part of its range by a ruling waited for ever for a view of the rest. A ruling now lets it choose one (`a_group_that_has_lost_some_of_its_keys_can_be_chosen_for_the_rest`).
 - A majority that was given up skips the recovery in its own Paxos instance. The recovery may have overwritten a view that this majority had chosen, so it can choose a second one. That used to leave no fork.
   Now the two have different digests, and whoever has adopted the first keeps its copy.

@@ -17,9 +17,10 @@ refuses requests from the moment it sees such a view. The test is `a_member_that
 and heartbeats name the line too. The test is `two_views_of_one_epoch_that_share_members`.
 
 Also, a coordinator that was still announcing a commit when the groups met followed the higher view, and gave the other line its writes. Now it withholds them, unless the commit is from before a recovery.
-That showed in `a_majority_that_has_gone_on_without_a_new_view`.
+The test is `a_commit_that_is_still_being_announced_is_not_given_to_the_other_line`.
 
 After two opposite rulings, members that had accepted the losing one held out, and the winners did not report it. Now they do, which also keeps a settled dispute in `torc status` for some seconds.
+The test is `the_chosen_group_reports_members_that_hold_out_for_another_ruling`.
 
 **The cost.** Requests and heartbeats grow by one byte, or by five once their segment has had a fork, and there is a new message. A node that returns after its segment has had eight forks, of which
 merges bring in the neighbours' too, needs an answer from a majority of its former group. If those nodes are gone, it keeps its copy and calls for a person. If a majority of a former group returns

@@ -18,7 +18,7 @@ use crate::node::{Identity, Witnessed};
 use crate::replica::{LoggedCeiling, Replica, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
-use crate::wire::{Holds, Intent, Packer, Packet, Retained, TxnRecordRow, Version};
+use crate::wire::{Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version};
 
 const VERSION: Version =
     Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8, lease: LeaseId::NONE };
@@ -112,6 +112,7 @@ fn records_are_as_their_version_says() {
     let shapes = Shapes::default()
         .with::<Identity>()
         .with::<Replica>()
+        .with::<Pedigree>()
         .with::<Intent>()
         .with::<TxnRecordRow>()
         .with::<Retained>()

@@ -478,6 +478,15 @@ fn a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself() {
         write_key(&mut ring, MachineId(0), "before");
         let absent = ring.settle().group_of("k").machines()[0];
         ring.crash(absent);
+        ring.run_for(3 * PROMISE);
+        ring.settle();
+        // So many views pass that no later member can have seen one which names the absent node's.
+        let restarted = ring.running()[0];
+        for _ in 0..10 {
+            ring.kill(restarted);
+            ring.start(restarted);
+            ring.settle();
+        }
         for gone in ring.running() {
             ring.add_machine();
             ring.run_for(3 * PROMISE);
@@ -541,22 +550,47 @@ fn a_commit_that_is_still_being_announced_is_not_given_to_the_other_line() {
     }
 }
 
-/// No claim gets through before the network is cut again. Without a spare inside, the recovery has only the next epoch, so the
-/// restarts also take the majority past it.
+/// No claim gets through before the network is cut again, and the majority is restarted.
+fn assert_outranked_through_restarts(Divided { mut ring, inside, outside }: Divided) {
+    // Without a write of its own, it would simply give way after a restart.
+    write_key(&mut ring, outside[0], "outside");
+    lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
+    ring.run_for(PROMISE);
+    let mut ring = Divided::cut(ring, inside).ring;
+    for _ in 0..3 {
+        outside.iter().for_each(|&node| ring.kill(node));
+        outside.iter().for_each(|&node| ring.start(node));
+        ring.run_for(PROMISE);
+        assert_eq!(ring.call(outside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
+    }
+}
+
 #[test]
 fn a_member_that_has_seen_a_higher_rival_serves_no_more_after_restarts() {
-    for (seed, spares) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 1)]) {
-        let Divided { mut ring, inside, outside } =
-            Divided::recovered(seed, 5 + spares, [2, spares], Tuning::default());
-        lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
+    for seed in SEEDS {
+        assert_outranked_through_restarts(Divided::recovered(seed, 6, [2, 1], Tuning::default()));
+    }
+}
+
+/// The survivors reach no witness, so their recovery has only the next epoch.
+#[test]
+fn a_group_that_counts_past_its_rival_serves_no_more() {
+    for seed in SEEDS {
+        let mut ring = Scenario::calm(seed, Layout::even(8, 5), Tuning::default());
+        write_key(&mut ring, MachineId(0), "before");
+        let group = ring.settle().group_of("k").machines();
+        let mut divided = Divided::cut(ring, group[..2].to_vec());
+        let (ring, side) = (&mut divided.ring, divided.inside.clone());
+        lose(ring, move |it| {
+            side.contains(&it.from) != side.contains(&it.to) || it.carries(MessageKind::Invite)
+        });
+        ring.run_for(3 * PROMISE);
+        let lost = divided.outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+        ring.declare_lost(lost);
         ring.run_for(PROMISE);
-        let mut ring = Divided::cut(ring, inside).ring;
-        for _ in 0..3 {
-            outside.iter().for_each(|&node| ring.kill(node));
-            outside.iter().for_each(|&node| ring.start(node));
-            ring.run_for(PROMISE);
-            assert_eq!(ring.call(outside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
-        }
+        let epoch_at = |node| ring.report(node).expect("it runs").seats[0].epoch;
+        assert_eq!(epoch_at(group[0]), epoch_at(group[2]) + 1);
+        assert_outranked_through_restarts(divided);
     }
 }
 

@@ -1,12 +1,20 @@
-# Garbage piles up while a member is away and there is no spare
+# Garbage piled up while a member was away and there was no spare
 
-**How it shows.** In a ring of five with one node down, no tombstone and no transaction record is deleted, however long that lasts. Old versions are. The disks grow with every
-transaction, and in the end they would fill. All of it is collected once the member is back or another node has taken its seat.
+**How it showed.** In a ring of five with one node down, no tombstone and no transaction record was deleted, however long that lasted. The disks grew with every transaction.
 
 **The cause.** These rows go only on the word of all members. One that comes back may still have the deleted key, or the votes of a transaction, and only those rows would contradict it.
 
-**Why it is still open.** The group would first have to take the absent member's vote away, so that it returns as a learner. A view can do that only by giving the seat to another node, since it has no empty
-seats. Adding them changes the rules of views and of roll calls, and has not been tried. A timer cannot decide it. The alert `TorcShortOfReplicas` fires after half an hour, and
-[the pile no longer holds up a repair](pile-up.md).
+**The fix.** After an hour at most, one view suspends the member and a second [vacates its seat](../docs/protocol/time.md#while-a-member-is-away). The others then collect without it, and it returns as a learner.
 
-**The tests** are in `testing/sim/tests/holes/absent_members.rs`. `garbage_is_collected_while_a_member_is_away_and_there_is_no_spare` is expected to fail.
+**Why that is safe.** The member votes in no epoch between the suspension and a later view that it must ask for. So the others' reports in those epochs are as good as everybody's, provided that its old votes
+and keys never count again. They do not, since its disk has lost its replica id and is treated as any former member's. Nothing is lost with them, since a majority of the other seats have said that they have every
+write and have finished every transaction from before the suspension. For the same reason the seat has no past, and a learner may count it without copying from it.
+
+**What did not work.** To go on the word of a majority without a change of view lets the absent member's votes be chosen after one manager has forgotten the transaction. To treat the member as lost is safe, but it and two
+others would then need an operator.
+
+**The tests** are in `testing/sim/tests/holes/absent_members.rs`, first of all `garbage_is_collected_while_a_member_is_away_and_there_is_no_spare`. The model is `testing/models/src/vacancy.rs`. With two recoveries it has
+27 million states, so the tests run it with one.
+
+**The cost.** A member that has been away for that long copies in full each segment that has been written meanwhile, where it used to fetch only what it had missed. It votes there only afterwards, so if two others fail
+before then, the segment waits for that copy. Views and heartbeats have new fields. A seat is not vacated while another is thin, or while a transaction from before the suspension cannot be finished.

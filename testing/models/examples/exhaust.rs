@@ -12,6 +12,7 @@ use torc_models::handover::Handover;
 use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
+use torc_models::vacancy::Vacancy;
 use torc_models::witness::Witness;
 use torc_models::{exhaust, walk};
 
@@ -23,6 +24,7 @@ enum Command {
     Handover(Handover),
     Commit(Commit),
     RollCall(RollCall),
+    Vacancy(Vacancy),
     Cover(Cover),
     Sequencer(Sequencer),
     Thin(Thin),
@@ -50,6 +52,7 @@ fn main() -> ExitCode {
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::RollCall(model) => exhaust(model),
+        Command::Vacancy(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),

@@ -6,6 +6,7 @@
 //! - [`handover`]: given one line, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
 //! - [`roll_call`]: it keeps that outcome when old disks and former managers take part in catch-ups;
+//! - [`vacancy`]: so it does, and no deleted key comes back, when garbage is collected without a member that stays away;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
@@ -22,6 +23,7 @@ pub mod handover;
 pub mod roll_call;
 pub mod sequencer;
 pub mod thin;
+pub mod vacancy;
 pub mod witness;
 
 mod exhaust;

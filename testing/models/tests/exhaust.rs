@@ -10,6 +10,7 @@ use torc_models::handover::{self, Handover};
 use torc_models::roll_call::{self, RollCall};
 use torc_models::sequencer::{self, Sequencer};
 use torc_models::thin::{self, Thin};
+use torc_models::vacancy::{self, Vacancy};
 use torc_models::witness::{self, Witness};
 use torc_models::{Refutation, exhaust, walk};
 
@@ -143,6 +144,20 @@ fn a_source_that_has_restarted_need_not_sync_its_view() {
     // All three members restart, and then one of them again.
     check(&flaws, |flaw| exhaust(Handover { spares: 0, restarts: 4, flaw, ..UNSYNCED }));
     check(&flaws, |flaw| exhaust(Handover { tokens: true, flaw, ..UNSYNCED }));
+}
+
+#[test]
+fn a_member_whose_seat_was_vacated_brings_no_old_votes_back() {
+    use vacancy::Flaw::*;
+    let flaws = [VoteWhileSuspended, VoteWhileVacant, VacateTooSoon, ViewForgetsNothing, KeepOwnPast];
+    check(&flaws, |flaw| exhaust(Vacancy { deletion: false, recoveries: 1, flaw }));
+}
+
+#[test]
+fn a_member_whose_seat_was_vacated_brings_no_deleted_key_back() {
+    use vacancy::Flaw::*;
+    let flaws = [VoteWhileSuspended, VoteWhileVacant, VacateTooSoon, KeepOwnPast];
+    check(&flaws, |flaw| exhaust(Vacancy { deletion: true, recoveries: 0, flaw }));
 }
 
 #[test]

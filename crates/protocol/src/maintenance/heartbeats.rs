@@ -12,7 +12,7 @@ use crate::quorum::Context;
 use crate::replica::{Contents, GroupStatus, Replicas, Server};
 use crate::ring::{Partner, QUIESCENT_TICKS, Ring};
 use crate::types::{Bug, Key, KeyRange, NodeId, Peer, Sender};
-use crate::wire::{Heartbeat, Lookup, Message};
+use crate::wire::{Attendance, Heartbeat, Lookup, Message};
 
 /// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
 const KEEP_UNNEEDED: u32 = 10;
@@ -56,6 +56,9 @@ impl Maintenance {
             let mut heartbeat = server.heartbeat(&mut cx.io, replica);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
             heartbeat.is_full = is_full;
+            if heartbeat.voting {
+                heartbeat.settled_at = reconciler.settling.advance(&mut cx.io, server, replica);
+            }
             for (arc, peer) in replica.view.peers().enumerate() {
                 if cx.peers.detector.has_missed_probes(peer.id) {
                     heartbeat.silent_arcs.push(arc as u8);
@@ -172,11 +175,8 @@ impl Maintenance {
             let keeps_history =
                 is_deserted || reconciler.is_quiescent && !self.ticks.is_multiple_of(GC_WHILE_QUIESCENT);
             let healthy = reconciler.healthy(cx).into_iter().map(|(_, heartbeat)| heartbeat).collect();
-            server.advance_watermarks(
-                &mut cx.io,
-                key,
-                GroupStatus { healthy, everyone: reconciler.everyone(&view), keeps_history },
-            );
+            let everyone = reconciler.voters_among(&view, |member| member.attendance != Attendance::Vacant);
+            server.advance_watermarks(&mut cx.io, key, GroupStatus { healthy, everyone, keeps_history });
         }
     }
 }

@@ -4,6 +4,7 @@
 //! which compares what the view says with what the node has, and starts whichever job closes the gap.
 //! `scheduling.rs` chooses those jobs, and `tick.rs` has what is done periodically.
 
+mod absences;
 mod balance;
 mod callers;
 mod covers;
@@ -24,6 +25,7 @@ mod reconciler;
 mod recovery;
 mod rivals;
 mod scheduling;
+mod settling;
 mod shortages;
 mod state;
 mod status;

@@ -180,6 +180,7 @@ impl Replicas {
         replica.descendant = None;
         replica.outranked_by = pieces.iter().find_map(|old| old.outranked_in(view, io.me));
         replica.candidate_in = None;
+        replica.watermarks.txn_gc_ts = replica.watermarks.txn_gc_ts.max(view.txn_gc_ts);
         replica.halted_by = pieces.iter().find_map(|old| old.halted_in(view, io.me));
         // A founder that has been replaced may have voted, and cleared its copy since. Then it has a record of the range.
         let is_founding = |stay: &Predecessor| {

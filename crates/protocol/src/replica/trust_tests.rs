@@ -45,9 +45,17 @@ impl Node {
     fn view(&self, range: KeyRange, epoch: u64, incarnation: Incarnation, replica_id: ReplicaId) -> View {
         let origin = if epoch == 1 { Origin::Founder } else { Origin::Established };
         let peer = self.io.me.peer;
-        let members =
-            vec![Member { peer, location: Location::default(), incarnation, replica_id, origin, thin: None }];
+        let members = vec![Member {
+            peer,
+            location: Location::default(),
+            incarnation,
+            replica_id,
+            origin,
+            thin: None,
+            attendance: Default::default(),
+        }];
         let mut view = View {
+            txn_gc_ts: Default::default(),
             range,
             epoch: Epoch(epoch),
             members,

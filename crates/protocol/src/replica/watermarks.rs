@@ -12,7 +12,7 @@ use crate::wire::{Heartbeat, Merging, TxnId, Watermarks};
 pub(crate) struct GroupStatus<'a> {
     /// From those that are alive and vote.
     pub healthy: Vec<&'a Heartbeat>,
-    /// From each member, if all of them vote.
+    /// From each member whose seat is not vacant, if all of them vote.
     pub everyone: Option<Vec<&'a Heartbeat>>,
     /// Whether old versions are to stay for now.
     pub keeps_history: bool,
@@ -28,6 +28,7 @@ impl Server {
             watermarks: replica.watermarks,
             closed_ts: self.participant.closed_ts(io, &replica.range),
             txn_resolved_ts: self.manager.txn_resolved_ts(&replica.range),
+            settled_at: None,
             last_activity_ts: replica.last_activity_ts,
             is_offering: false,
             is_full: false,
@@ -51,7 +52,7 @@ impl Server {
     /// Once a tick, for each segment that this node serves.
     pub fn advance_watermarks(&mut self, io: &mut Io, key: &Key, group: GroupStatus) {
         let Some(replica) = self.replicas.get_mut(key) else { return };
-        if replica.view.merging != Merging::No {
+        if replica.view.merging != Merging::No || replica.view.has_suspended_seat() {
             replica.last_activity_ts = replica.last_activity_ts.max(io.timestamp());
         }
         let watermarks = replica.watermarks;

@@ -182,6 +182,10 @@ pub enum ViewCause {
     Balance,
     #[strum(to_string = "a member's restart")]
     Restart,
+    #[strum(to_string = "the suspension of a member that stays away")]
+    Suspension,
+    #[strum(to_string = "the vacating of a seat whose member stays away")]
+    Vacancy,
     Split,
     #[strum(to_string = "a step towards a merge")]
     MergePrepared,

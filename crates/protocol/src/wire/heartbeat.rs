@@ -38,6 +38,8 @@ pub(crate) struct Heartbeat {
     /// It has no open transaction record at or below this, and no coordinator can open one. The lowest of all the
     /// members' becomes the transaction GC timestamp.
     pub txn_resolved_ts: Timestamp,
+    /// Only while a member is suspended: its clock when it had no intent or retained commit from earlier epochs left.
+    pub settled_at: Option<Timestamp>,
     /// The newest write or transaction that it knows of. The watermarks have to rise only until they pass it.
     pub last_activity_ts: Timestamp,
     /// It is handing its seat over, and a split would make the copy start again.

@@ -34,6 +34,8 @@ pub(crate) struct View {
     pub merging: Merging,
     pub covers: Covers,
     pub ancestry: Ancestry,
+    /// Whoever adopts the view raises its transaction GC timestamp to this. It rises when a seat is vacated.
+    pub txn_gc_ts: Timestamp,
 }
 
 /// Two neighbours with the same members are merged in three views: the left one offers, the right one pledges itself,
@@ -61,6 +63,18 @@ pub(crate) struct Member {
     pub origin: Origin,
     /// Set for as long as the member may lack the segment's older writes.
     pub thin: Option<Thin>,
+    pub attendance: Attendance,
+}
+
+/// A member that stays away, and has nobody to take its seat, goes through these in order. Only a further view lets it vote again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Attendance {
+    #[default]
+    Present,
+    /// It does not vote, but still speaks for its seat's past.
+    Suspended,
+    /// It has a new replica id, under which it has never voted. Garbage is collected without it.
+    Vacant,
 }
 
 /// What a view says of a thin member, which votes although it has copied only the recent writes.
@@ -110,6 +124,8 @@ pub(crate) enum Origin {
     Established,
     /// Its seat's past was empty, or an operator has given it up.
     Excused,
+    /// Its seat has no past, since a majority of the other seats had all that it was counted on for.
+    Vacated,
     /// An operator has given up on this very node, and nobody was there to take its seat.
     Lost { predecessors: Vec<Predecessor> },
     /// Like a founder, in a range whose past up to `since` an operator has given up.
@@ -235,6 +251,10 @@ impl View {
 
     pub fn has_thin_seat(&self) -> bool {
         self.members.iter().any(|member| member.thin.is_some())
+    }
+
+    pub fn has_suspended_seat(&self) -> bool {
+        self.members.iter().any(|member| member.attendance == Attendance::Suspended)
     }
 
     /// The arcs of the thin seats, each with the seat's last full member.

@@ -5,6 +5,8 @@ use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
+use crate::packets::spreads_writes;
+
 const ABSENT: MachineId = MachineId(4);
 
 fn long_after_a_delete() -> Scenario {
@@ -22,7 +24,6 @@ fn has_collected(ring: &Scenario) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "tombstones and records pile up")]
 fn garbage_is_collected_while_a_member_is_away_and_there_is_no_spare() {
     assert!(has_collected(&long_after_a_delete()), "tombstones and records pile up");
 }
@@ -38,4 +39,84 @@ fn garbage_is_collected_once_the_member_is_back_or_a_node_has_joined() {
         }
         assert!(ring.step_until(12 * PROMISE, has_collected));
     }
+}
+
+/// The absent members have `gone`, which is then deleted and collected. They have missed `kept`.
+fn collected_without(absent: &[MachineId], go_away: impl Fn(&mut Scenario, MachineId)) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    ring.settle();
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("gone", format!("gone {attempt}"))]));
+    ring.run_for(PROMISE);
+    absent.iter().for_each(|&member| go_away(&mut ring, member));
+    write(&mut ring, MachineId(0), |_| Request::of([Step::Delete(Span::key("gone"))]));
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("kept", attempt.to_string())]));
+    assert!(ring.step_until(12 * PROMISE, has_collected), "tombstones and records pile up");
+    ring.run_for(PROMISE);
+    ring
+}
+
+fn demand_the_right_keys(ring: &mut Scenario, via: MachineId) {
+    assert_eq!(read(ring, via, Span::new("a", "z")), ["kept"]);
+    write(ring, via, |attempt| Request::of([put("kept", format!("through {via:?} {attempt}"))]));
+    ring.judge().unwrap();
+}
+
+/// The seat has no past, so the member counts towards the majority that it catches up from.
+#[test]
+fn members_whose_seats_were_vacated_make_a_majority_as_soon_as_they_are_back() {
+    for absent in [&[ABSENT][..], &[ABSENT, MachineId(3)]] {
+        let mut ring = collected_without(absent, |ring, member| ring.kill(member));
+        ring.destroy(MachineId(0));
+        ring.destroy(MachineId(1));
+        absent.iter().for_each(|&member| ring.start(member));
+        demand_the_right_keys(&mut ring, ABSENT);
+    }
+}
+
+/// It has been a voter of its old view all along.
+#[test]
+fn a_member_that_was_only_cut_off_brings_no_deleted_key_back() {
+    let mut ring = collected_without(&[ABSENT], |ring, member| {
+        lose(ring, move |it| it.from == member || it.to == member)
+    });
+    ring.destroy(MachineId(0));
+    ring.destroy(MachineId(1));
+    heal(&mut ring);
+    demand_the_right_keys(&mut ring, ABSENT);
+}
+
+#[test]
+fn a_vacant_seat_outlasts_a_power_cut() {
+    let mut ring = collected_without(&[ABSENT, MachineId(3)], |ring, member| ring.crash(member));
+    (0..3).for_each(|member| ring.crash(MachineId(member)));
+    (0..5).for_each(|member| ring.start(MachineId(member)));
+    ring.settle();
+    demand_the_right_keys(&mut ring, ABSENT);
+}
+
+#[test]
+fn a_node_that_joins_takes_a_vacant_seat() {
+    let mut ring = collected_without(&[ABSENT], |ring, member| ring.destroy(member));
+    let newcomer = ring.add_machine();
+    ring.settle();
+    ring.destroy(MachineId(0));
+    ring.destroy(MachineId(1));
+    demand_the_right_keys(&mut ring, newcomer);
+}
+
+/// Only the absent member and two that are about to be lost have the write, and the other two cannot fetch it.
+#[test]
+fn no_seat_is_vacated_before_the_others_have_what_it_was_counted_on_for() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    ring.settle();
+    lose(&mut ring, |it| [MachineId(2), MachineId(3)].contains(&it.to) && spreads_writes(it));
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("kept", attempt.to_string())]));
+    ring.run_for(SECOND);
+    ring.kill(ABSENT);
+    ring.run_for(12 * PROMISE);
+    ring.destroy(MachineId(0));
+    ring.destroy(MachineId(1));
+    heal(&mut ring);
+    ring.start(ABSENT);
+    demand_the_right_keys(&mut ring, ABSENT);
 }

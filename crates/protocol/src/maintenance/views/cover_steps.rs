@@ -120,6 +120,7 @@ mod tests {
             epoch: Epoch(3),
             members: Vec::new(),
             merging: Merging::No,
+            txn_gc_ts: Default::default(),
             ancestry: Default::default(),
             covers,
         }

@@ -24,6 +24,7 @@ impl Line {
             epoch: Epoch(1),
             members: super::tests::view(Origin::Established).members,
             merging: Merging::No,
+            txn_gc_ts: Default::default(),
             covers,
             ancestry,
         };

@@ -23,6 +23,7 @@ pub(crate) fn first_view(cx: &mut Context, ring: &Ring, replicas: usize) -> Opti
         epoch: Epoch::default().next(),
         members,
         merging: Merging::No,
+        txn_gc_ts: Default::default(),
         ancestry: Default::default(),
         covers: Default::default(),
     })
@@ -45,6 +46,7 @@ pub(crate) fn view_anew(
         epoch: epoch_at(now),
         members,
         merging: Merging::No,
+        txn_gc_ts: Default::default(),
         ancestry: Default::default(),
         covers: Default::default(),
     };

@@ -13,5 +13,6 @@ pub(in crate::maintenance) fn newcomer(io: &mut Io, descriptor: &NodeDescriptor,
         replica_id: ReplicaId(io.rng.u64(..)),
         origin,
         thin: None,
+        attendance: Default::default(),
     }
 }

@@ -6,7 +6,7 @@
 use super::proposal::ViewProposal;
 use super::quorum::is_roll_call;
 use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender, Timestamp};
-use crate::wire::{Covers, Epoch, Member, Merging, Origin, Reason, View, ViewPromise};
+use crate::wire::{Attendance, Covers, Epoch, Member, Merging, Origin, Reason, View, ViewPromise};
 
 /// A promise, and the run of the member that made it.
 pub(super) type Promise<'a> = (Sender, &'a ViewPromise);
@@ -72,6 +72,15 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
         }
         ViewProposal::Fill { arc } if next.members[*arc].thin.is_some() => return None,
         ViewProposal::Fill { .. } => {}
+        ViewProposal::Suspend { arc } => next.members[*arc].attendance = Attendance::Suspended,
+        ViewProposal::Vacate { arc, replica_id, txn_gc_ts } => {
+            let member = &mut next.members[*arc];
+            member.origin =
+                if member.is_lost() { Origin::Lost { predecessors: Vec::new() } } else { Origin::Vacated };
+            (member.attendance, member.replica_id) = (Attendance::Vacant, *replica_id);
+            // The member may be the only one of some majority to know of a record that the others have closed.
+            next.txn_gc_ts = next.txn_gc_ts.max(*txn_gc_ts);
+        }
         ViewProposal::Split(border) => return Some(split(next, border)),
         ViewProposal::SetMerging(merging) => next.merging = *merging,
         ViewProposal::Merge(right) => merge(&mut next, right),
@@ -90,6 +99,9 @@ fn origin_after(incumbent: &Member, evicted: bool) -> Origin {
     if incumbent.is_lost() {
         return Origin::excused(incumbent.predecessors().to_vec());
     }
+    if incumbent.attendance == Attendance::Vacant {
+        return Origin::Vacated;
+    }
     Origin::Relieves {
         predecessors: incumbent.stays().collect(),
         evicted,
@@ -98,11 +110,13 @@ fn origin_after(incumbent: &Member, evicted: bool) -> Origin {
     }
 }
 
-/// Gives the seat of each member that has restarted to its new run, at its present address and location.
+/// Gives the seat of each member that has restarted to its new run, at its present address and location. A member
+/// that has been away may vote again.
 fn reseat(next: &mut View, promises: &[Promise]) -> Option<()> {
     for (from, promise) in promises {
         let arc = next.arc_of(from.peer.id)?;
         let member = &mut next.members[arc];
+        let was_vacant = std::mem::take(&mut member.attendance) == Attendance::Vacant;
         if member.incarnation == from.incarnation {
             continue;
         }
@@ -115,10 +129,13 @@ fn reseat(next: &mut View, promises: &[Promise]) -> Option<()> {
             // longer speaks for the seat.
             Origin::Relieves { has_gap, .. } => *has_gap |= !promise.is_continuous,
             Origin::Established => {}
+            Origin::Vacated if was_vacant || promise.is_continuous => {}
             // Only the run that founded a segment may vote without catching up, and a lost member is back.
-            Origin::Founder | Origin::Refounder { .. } | Origin::Excused | Origin::Lost { .. } => {
-                member.origin = Origin::excused(member.predecessors().to_vec())
-            }
+            Origin::Founder
+            | Origin::Refounder { .. }
+            | Origin::Excused
+            | Origin::Vacated
+            | Origin::Lost { .. } => member.origin = Origin::excused(member.predecessors().to_vec()),
         }
     }
     Some(())
@@ -157,6 +174,7 @@ pub(super) fn split(whole: View, border: &Key) -> Vec<View> {
 /// A merge is proposed only when every member votes in both halves, so all of them are established.
 pub(super) fn merge(next: &mut View, right: &View) {
     next.covers = Covers::of_both(next, right);
+    next.txn_gc_ts = next.txn_gc_ts.max(right.txn_gc_ts);
     next.range.end = right.range.end.clone();
     next.epoch = next.epoch.max(right.epoch.next());
     for (member, theirs) in next.members.iter_mut().zip(&right.members) {

@@ -73,6 +73,7 @@ impl Node {
                 epoch: Epoch::default().next(),
                 members: Vec::new(),
                 merging: Merging::No,
+                txn_gc_ts: Default::default(),
                 ancestry: Default::default(),
                 covers: Default::default(),
             };

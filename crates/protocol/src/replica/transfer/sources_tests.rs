@@ -45,6 +45,7 @@ fn member(node: u64, origin: Origin) -> Member {
         replica_id: ReplicaId(node),
         origin,
         thin: None,
+        attendance: Default::default(),
     }
 }
 
@@ -92,6 +93,7 @@ fn view(replicas: u64, origins: &[(usize, Origin)]) -> View {
         epoch: Epoch(2),
         members,
         merging: Merging::No,
+        txn_gc_ts: Default::default(),
         ancestry: Default::default(),
         covers: Default::default(),
     }

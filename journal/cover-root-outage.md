@@ -5,8 +5,23 @@ the alert `TorcNoMajority` said that the rest of the ring is served.
 
 **The cause.** A reader of a covered listing asks only the root whether anybody is writing. So every writer has to leave a lock there.
 
-**Why it is still open.** The other segments cannot tell a root that is down from one that is serving readers on the other side of a partition. If they dropped the cover by
-themselves, such a reader could miss an acknowledged write. A lease on the cover would let a timer decide that this is safe. The only other way is to do without covers, which
-moves the same dependence to the readers: each page of a listing would then need every one of its segments. That was not done. The documents now state the exception.
+**Why no protocol can avoid it.** Suppose that a first page in segment F can be answered without segment S, and that S can be written without hearing from the nodes which answer that page. Part those
+nodes from S, and let three things happen: the page is read and gets the revision `T`, a key in F is written after that, and a key in S is written.
+
+1. If the write in S comes first, it was acknowledged before the page was asked for. So a later page at `T` has to show it.
+2. If it comes last, it follows the write in F, which the first page does not show. So a later page at `T` must not show it, or the pages would be of no one instant.
+
+Each side gets the same requests in both orders, and no packet from the other. Only clocks could tell the orders apart, and no answer may rest on those. So once the partition has ended, the later page
+is wrong in one of them, or is refused. S cannot tell this partition from the death of the root's members. One of three things therefore has to give: the write waits for the root, the first page
+waits for every segment, or a later page is refused although its revision is within the history. Other quorums at the root change nothing, since all its members may be on the other side.
+
+**What was tried.**
+
+- **A segment gives the cover up when the root has been silent for ten seconds.** The simulator then found an open cover that a segment did not list. The model in `testing/models/src/cover.rs` has this
+  as the flaw `UnlistWithoutRoot`, and refutes it.
+- **No covers.** In the test's ring the write then succeeds. But the newest page gets no answer while one segment of the listing's past has no majority. That is the same bug for the readers, and
+  there any segment of the listing brings it about, where now only one does.
+
+To refuse the later pages was not built. S would have to refuse every revision from the whole outage for good, which breaks the promise that history stays readable.
 
 **The test.** `a_healthy_segment_is_written_while_the_root_of_its_cover_is_down` in `testing/sim/tests/covers.rs` is expected to fail.

@@ -28,6 +28,8 @@ pub enum Flaw {
     OpenWithoutFloor,
     UnlistOnChosenView,
     UnlistWithoutFloor,
+    /// The other segment gives the cover up by itself, as it would have to while the root is silent.
+    UnlistWithoutRoot,
 }
 
 /// A segment's views, in their order. Only the root's has one in which the cover is open.
@@ -176,6 +178,13 @@ impl Cover {
                 far.chosen = View::After;
                 far.clock_floor = if self.has(Flaw::UnlistWithoutFloor) { 0 } else { root.highest_report };
                 root.forget_reports();
+            }
+            Action::Unlist
+                if far.chosen == View::Listed
+                    && root.chosen == View::Open
+                    && self.has(Flaw::UnlistWithoutRoot) =>
+            {
+                far.chosen = View::After
             }
             _ => return None,
         }

@@ -14,6 +14,6 @@
 **The tests.** `a_large_delete_is_applied_in_several_turns`, `large_steps_wait_for_the_disk`, `a_socket_is_heard_between_long_turns`, `a_call_gives_way_after_each_large_batch`,
 `the_rest_after_many_changes_begins_once_their_followers_are_done` and `few_writes_of_a_large_commit_are_compared_with_the_ranges`.
 
-**The cost.** A large commit takes a few more syncs to be applied, and its keys stay locked meanwhile. A crowd of watchers gets such a commit somewhat more slowly.
+**The cost.** A large commit takes a few more syncs to be applied, and its keys stay locked meanwhile. Forty watchers got a delete of 200,000 keys in 24 s, where it had taken 16 s on the same crowded cores.
 
 **What is left.** One segment's part is still locked in one turn and applied in another, which takes up to 0.7 s for 200,000 keys. A commit that is recovered is applied at once.

@@ -12,4 +12,4 @@
 
 **The tests.** `many_messages_for_one_peer_take_memory_in_proportion_to_their_number`, `wide_feeds_take_turns_and_a_narrower_one_goes_first` and `only_a_few_wide_watches_begin_at_once_and_a_narrow_one_always_does`.
 
-**The cost.** With thousands of different wide ranges at one node, each is swept only about once a minute, and creating them takes minutes. Watches of the same range share one feed, and are not slowed once they have begun.
+**The cost.** With thousands of different wide ranges at one node, each is swept only every few minutes, and creating them takes minutes. Watches of the same range share one feed, and are not slowed once they have begun.

@@ -39,3 +39,24 @@ fn catch_ups_after_a_power_cut_take_few_passes_over_all_segments() {
     let reviews: u64 = nodes.map(|node| node.count_reviews()).sum();
     assert!(reviews < 3 * seats, "{reviews} passes over all segments for {seats} catch-ups");
 }
+
+#[test]
+fn many_splits_at_once_take_few_passes_over_all_segments() {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 2048, max_segment_bytes: 2048, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: ONE_SITE, ..Layout::even(5, 5) }, tuning);
+    ring.ignore_invariants();
+    for first in (0..2 * ROWS).step_by(800) {
+        let row = |attempt, n| put(&format!("m{n:05}"), format!("{attempt} {n:050}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((first..first + 800).map(|n| row(attempt, n))));
+    }
+    let (mut most, mut before) = (0, [0; 5]);
+    let deadline = ring.now() + PROMISE;
+    while let Some(turn) = ring.step(deadline) {
+        let reviews = ring.node(turn.machine).expect("it runs").count_reviews();
+        let earlier = std::mem::replace(&mut before[turn.machine.0], reviews);
+        most = most.max(if earlier == 0 { 0 } else { reviews - earlier });
+    }
+    assert!(ring.settle().groups.len() > 200);
+    assert!(most < 10, "one turn has made {most} passes over all segments");
+}

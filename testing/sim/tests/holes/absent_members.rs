@@ -114,6 +114,7 @@ fn no_seat_is_vacated_before_the_others_have_what_it_was_counted_on_for() {
     ring.run_for(SECOND);
     ring.kill(ABSENT);
     ring.run_for(12 * PROMISE);
+    assert_eq!(ring.events().get(Event::DecisionsForgotten), 0, "the seat has been vacated");
     ring.destroy(MachineId(0));
     ring.destroy(MachineId(1));
     heal(&mut ring);

@@ -11,6 +11,10 @@ checkpoint is written in a lease's last minute. So once that had happened to all
 
 **The cost.** For three minutes after a move, more than five nodes scan those leases.
 
-**Still open.** If all the nodes that count for a lease stop within its last minute, what they have counted is lost, and the lease is late by as much. A checkpoint in that
-minute would mend this, but a node that starts after an outage would then give the holder less than the promised minute, and ending early is worse than ending late.
-`a_lease_ends_on_time_although_all_its_replicas_leave_the_ring` is expected to fail.
+**If all five nodes stopped within the last minute, the lease was still late by as much.** Checkpoints now go on in the second half of that minute, and name the renewal and the scan that they have counted from and to.
+A node takes over such a checkpoint only if it was already counting, without an outage, at that scan. So one that starts after an outage still gives the promised minute. No lease can end early, since each of the two
+times that a node compares has been witnessed after the same renewal. The tests are `a_lease_ends_on_time_although_all_its_replicas_leave_the_ring` and
+`a_checkpoint_shortens_the_grace_only_if_no_outage_can_have_followed_it`. The cost is up to two more batched writes for a lease that is not renewed, and two more fields in a checkpoint's row.
+
+**Still open.** What was counted since the last checkpoint is lost if all five stop before the next. `a_lease_ends_on_time_although_all_its_replicas_leave_between_two_checkpoints` is expected to fail. A checkpoint
+after each change of seats would mend that for nodes that go one after another, and has not been tried. Five that stop at once are an outage, which does not count.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torc_protocol::api::LeaseId;
-use torc_protocol::time::Instant;
+use torc_protocol::time::{Instant, Timestamp};
 
 use crate::rows::Renewal;
 
@@ -47,6 +47,8 @@ pub(crate) struct Countdown {
     pub tries: u32,
     /// How many of the coming scans count as following an outage.
     unwitnessed_scans: u8,
+    /// The revision of the scan since which the node has counted without an outage.
+    steady_since: Timestamp,
 }
 
 impl Countdown {
@@ -73,10 +75,39 @@ impl Countdown {
         self.tries = self.tries.saturating_add(1);
     }
 
-    /// Whether enough time has passed to write it down. A countdown that starts from a checkpoint must still give the
-    /// lease its grace, since the node may be counting for the first time after an outage.
+    /// Whether enough time has passed to write it down. That is not done while a live holder would soon renew the lease
+    /// anyway, or so late that it would get in the way of the lease's end.
     pub fn needs_checkpoint(&self, step: Duration, grace: Duration) -> bool {
-        self.remaining >= grace && self.renewal.remaining.saturating_sub(self.remaining) >= step
+        let is_worth_it = self.remaining >= grace || self.is_overdue(grace) && self.remaining >= step / 2;
+        is_worth_it && self.tries == 0 && self.renewal.remaining.saturating_sub(self.remaining) >= step
+    }
+
+    /// The node may be counting for the first time after an outage, so even a checkpoint leaves the lease its grace.
+    fn begin(renewal: Renewal, scanned_at: Timestamp, grace: Duration) -> Self {
+        let remaining = renewal.remaining.max(grace.min(renewal.ttl));
+        Self { renewal, remaining, tries: 0, unwitnessed_scans: 0, steady_since: scanned_at }
+    }
+
+    /// Goes on from a scan that shows the same renewal, or a checkpoint of it.
+    fn advance(
+        &mut self,
+        renewal: Renewal,
+        scanned_at: Timestamp,
+        witnessed: Option<Duration>,
+        grace: Duration,
+    ) {
+        match witnessed.filter(|_| self.unwitnessed_scans == 0) {
+            Some(witnessed) => self.remaining = self.remaining.saturating_sub(witnessed),
+            None => (self.remaining, self.steady_since) = (self.after_outage(grace), scanned_at),
+        }
+        // A checkpoint allows for any outage before it. It may cut into the grace if this node would have seen a later one.
+        let is_fresh = renewal.counted_to > self.steady_since && self.steady_since < scanned_at;
+        let least = if is_fresh { Duration::ZERO } else { grace.min(renewal.ttl) };
+        if renewal != self.renewal {
+            self.remaining = self.remaining.min(renewal.remaining.max(least));
+        }
+        self.unwitnessed_scans = self.unwitnessed_scans.saturating_sub(1);
+        self.renewal = renewal;
     }
 }
 
@@ -85,20 +116,24 @@ pub(crate) struct Countdowns(BTreeMap<(Duration, LeaseId), Countdown>);
 
 impl Countdowns {
     /// Takes in a whole scan. `witnessed` is the time since the end of the last, or `None` after an outage.
-    pub fn update(&mut self, renewals: Vec<Renewal>, witnessed: Option<Duration>, grace: Duration) {
-        let earlier = std::mem::take(&mut self.0);
+    pub fn update(
+        &mut self,
+        renewals: Vec<Renewal>,
+        scanned_at: Timestamp,
+        witnessed: Option<Duration>,
+        grace: Duration,
+    ) {
+        let mut earlier = std::mem::take(&mut self.0);
         for renewal in renewals {
             let key = (renewal.ttl, renewal.id);
-            let running = earlier.get(&key).filter(|countdown| countdown.renewal == renewal);
-            let unwitnessed_scans = running.map_or(0, |countdown| countdown.unwitnessed_scans);
-            let remaining = match (running, witnessed.filter(|_| unwitnessed_scans == 0)) {
-                (None, _) => renewal.remaining,
-                (Some(countdown), Some(witnessed)) => countdown.remaining.saturating_sub(witnessed),
-                (Some(countdown), None) => countdown.after_outage(grace),
+            let countdown = match earlier.remove(&key) {
+                Some(mut running) if running.renewal.renewed == renewal.renewed => {
+                    running.advance(renewal, scanned_at, witnessed, grace);
+                    running
+                }
+                _ => Countdown::begin(renewal, scanned_at, grace),
             };
-            let unwitnessed_scans = unwitnessed_scans.saturating_sub(1);
-            let tries = running.map_or(0, |countdown| countdown.tries);
-            self.0.insert(key, Countdown { renewal, remaining, tries, unwitnessed_scans });
+            self.0.insert(key, countdown);
         }
     }
 
@@ -109,8 +144,6 @@ impl Countdowns {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::time::Timestamp;
-
     use super::*;
 
     const GRACE: Duration = Duration::from_secs(60);
@@ -121,8 +154,16 @@ mod tests {
         let ttl = Duration::from_secs(ttl);
         let mut countdowns = Countdowns::default();
         for &(written, witnessed) in scans {
-            let renewal = Renewal { id: LeaseId(1), ttl, remaining: ttl, written: Timestamp(written) };
-            countdowns.update(vec![renewal], witnessed.map(Duration::from_secs), GRACE);
+            let written = Timestamp(written);
+            let renewal = Renewal {
+                id: LeaseId(1),
+                ttl,
+                remaining: ttl,
+                written,
+                renewed: written,
+                counted_to: written,
+            };
+            countdowns.update(vec![renewal], written, witnessed.map(Duration::from_secs), GRACE);
         }
         countdowns.iter_mut().next().unwrap().remaining.as_secs()
     }
@@ -139,5 +180,32 @@ mod tests {
         assert_eq!(remaining(10, &[(1, Some(0)), (1, Some(9)), (1, None)]), 10);
         assert_eq!(remaining(900, &[(1, Some(0)), (1, Some(899)), (1, None)]), 60);
         assert_eq!(remaining(900, &[(1, Some(0)), (1, Some(100)), (1, None)]), 800);
+    }
+
+    /// Each scan is given as its revision, the seconds that were witnessed, and the seconds that the row says were left as of which scan.
+    fn remaining_by_checkpoints(scans: &[(u64, Option<u64>, (u64, u64))]) -> u64 {
+        let mut countdowns = Countdowns::default();
+        for &(scanned_at, witnessed, (remaining, counted_to)) in scans {
+            let (remaining, counted_to) = (Duration::from_secs(remaining), Timestamp(counted_to));
+            let (written, renewed) = (counted_to.next(), Timestamp(1));
+            let renewal = Renewal { id: LeaseId(1), ttl: GRACE, remaining, written, renewed, counted_to };
+            countdowns.update(
+                vec![renewal],
+                Timestamp(scanned_at),
+                witnessed.map(Duration::from_secs),
+                GRACE,
+            );
+        }
+        countdowns.iter_mut().next().unwrap().remaining.as_secs()
+    }
+
+    #[test]
+    fn a_checkpoint_shortens_the_grace_only_if_no_outage_can_have_followed_it() {
+        let first = (10, Some(0), (30, 5));
+        assert_eq!(remaining_by_checkpoints(&[first]), 60);
+        assert_eq!(remaining_by_checkpoints(&[first, (20, Some(1), (14, 15))]), 14);
+        assert_eq!(remaining_by_checkpoints(&[first, (20, Some(1), (14, 8))]), 59);
+        assert_eq!(remaining_by_checkpoints(&[first, (20, None, (14, 15))]), 60);
+        assert_eq!(remaining_by_checkpoints(&[first, (20, None, (30, 5)), (30, Some(1), (14, 15))]), 59);
     }
 }

@@ -51,6 +51,10 @@ pub(crate) struct Renewal {
     /// How long the lease had left when this was written.
     pub remaining: Duration,
     pub written: Timestamp,
+    /// When the lease was last granted or renewed. That is before `written` if this is a checkpoint.
+    pub renewed: Timestamp,
+    /// The revision of the scan up to which a checkpoint has counted.
+    pub counted_to: Timestamp,
 }
 
 impl Renewal {
@@ -66,13 +70,23 @@ impl Renewal {
         Operation::Put { key, value: encode(&remaining) }
     }
 
+    pub fn put_checkpoint(&self, remaining: Duration, counted_to: Timestamp) -> Operation {
+        let value = encode(&(remaining, self.renewed, counted_to));
+        Operation::Put { key: Self::key(self.ttl, self.id), value }
+    }
+
     pub fn from_entry(entry: &Entry) -> Self {
         let seconds = entry.key[RENEWALS.len()..].first_chunk().expect("a renewal's key has a time to live");
+        // Only a checkpoint has more than the first field.
+        let (remaining, renewed, counted_to) = postcard::from_bytes(&entry.value)
+            .unwrap_or_else(|_| (decode(&entry.value), entry.modified, entry.modified));
         Self {
             id: id_in(&entry.key),
             ttl: Duration::from_secs(u64::from_be_bytes(*seconds)),
-            remaining: decode(&entry.value),
+            remaining,
             written: entry.modified,
+            renewed,
+            counted_to,
         }
     }
 
@@ -121,9 +135,12 @@ mod tests {
     #[test]
     fn rows_are_as_their_version_says() {
         let ttl = Duration::from_secs(5);
+        let (written, renewed, counted_to) = (Timestamp(1), Timestamp(1), Timestamp(1));
+        let renewal = Renewal { id: LeaseId(7), ttl, remaining: ttl, written, renewed, counted_to };
         let rows = [
             Lease::put(LeaseId(7), ttl, &[KeyRange::new("a", "b")]),
             Renewal::put(Renewal::key(ttl, LeaseId(7)), ttl),
+            renewal.put_checkpoint(ttl, Timestamp(2)),
         ];
         let shown = rows.map(|row| match row {
             Operation::Put { key, value } => [key.into(), value].join(&b'='),
@@ -131,5 +148,6 @@ mod tests {
         });
         assert_eq!(shown[0], b"\0\0lease/\0\0\0\0\0\0\0\x07=\x05\x01\x01a\0\x01b");
         assert_eq!(shown[1], b"\0\0renewal/\0\0\0\0\0\0\0\x05\0\0\0\0\0\0\0\x07=\x05\0");
+        assert_eq!(shown[2], [&shown[1][..], b"\x01\x02"].concat());
     }
 }

@@ -46,20 +46,29 @@ fn a_lease_ends_on_time_although_its_segment_is_split_and_spread() {
     }
 }
 
-/// An open bug: what a node has counted in a lease's last minute goes with it.
-#[test]
-#[should_panic(expected = "a lease is late after all the nodes that counted for it have gone")]
-fn a_lease_ends_on_time_although_all_its_replicas_leave_the_ring() {
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(12, 5) }, Tuning::default());
+fn replace_all_replicas(seed: u64, pause: Duration) {
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(12, 5) }, Tuning::default());
     ring.settle();
     let leave_in_turn = |ring: &mut Scenario| {
         for member in Topology::of(ring).group_of("a").machines() {
             ring.leave(member);
-            ring.run_for(8 * SECOND);
+            ring.run_for(pause);
         }
     };
     assert!(
         ends_on_time(&mut ring, leave_in_turn),
         "a lease is late after all the nodes that counted for it have gone"
     );
+}
+
+#[test]
+fn a_lease_ends_on_time_although_all_its_replicas_leave_the_ring() {
+    (1..=5).for_each(|seed| replace_all_replicas(seed, 8 * SECOND));
+}
+
+/// An open bug: what the nodes have counted since the last checkpoint goes with them.
+#[test]
+#[should_panic(expected = "a lease is late after all the nodes that counted for it have gone")]
+fn a_lease_ends_on_time_although_all_its_replicas_leave_between_two_checkpoints() {
+    replace_all_replicas(1, 2 * SECOND);
 }

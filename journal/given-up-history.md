@@ -9,7 +9,7 @@ and a restore gave the lost write together with later ones, a state in which the
 or by a ruling between two groups. Replicas refuse reads and watches from before then as compacted, whatever is held. So a full backup fails, and a follower has a gap and takes a new one.
 If the survivors had been down, the ring's time may be below the follower's revision. A follower that finds this ends its folder for good.
 
-**The tests** are in `testing/sim/tests/holes/given_up_history.rs`, and the last two in `crates/torc/tests/copy/follow.rs`.
+**The tests** are in `testing/sim/tests/holes/given_up_history.rs`, the last two in `crates/torc/tests/copy/follow.rs`, and `a_ruling_ends_the_history`.
 
 **The cost.** Such a recovery ends the segment's history, and that of a neighbour which merges with it. Each view has one more field. A follower asks for its hold before it goes on.
 

@@ -20,3 +20,6 @@ is refused, and the error names both revisions.
 **That refusal stays open**, as `a_time_at_which_no_follower_ran_can_be_restored` shows. Take two pasts with the same readings at both ends of the span. In one the ring ran steadily. In the other its time stood still
 for a while, and later jumped by as much, when a node was heard that had run on alone. Both leave the same revisions in the folder, but a write with a given revision was made before the time asked for in the first, and after it
 in the second. No answer from the folder is right for both. The nodes would have to keep a record of their wall clocks, and those would have to agree with the follower's.
+
+A trial that took the lower count for every time mended that test, and broke `a_time_at_which_nobody_read_the_clock_is_not_guessed`, which asks about the same time between the same two readings. The wrong answer was the worse bug, so the refusal stays.
+Untried is for a returning follower to ask every node how long its clock has run without a jump, and to fill in the readings for that span.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use torc_checker::{Outcome, Request, Span};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::disputes::Ruling;
 use torc_protocol::identity::{Location, Peer};
@@ -696,4 +696,19 @@ fn a_woken_majority_that_is_scattered_keeps_its_copies() {
     let holds_out =
         |node| ring.report(node).expect("it runs").seats.iter().any(|seat| seat.dispute.is_some());
     assert!(inside.into_iter().any(holds_out), "every member has given up an acknowledged write");
+}
+
+/// A backup or a watcher may have read that revision from the other group.
+#[test]
+fn a_ruling_ends_the_history() {
+    let mut divided = Divided::recovered(1, 15, [2, 3], Tuning::default());
+    let (kept, inside) = (divided.outside.clone(), divided.inside[0]);
+    let Outcome::Answered(answer) = divided.ring.call(inside, Request::of([get("inside")]), PROMISE) else {
+        panic!("the inside does not serve")
+    };
+    let mut divided = met(divided);
+    divided.keep(&kept);
+    let again = Read { revision: Some(answer.revision), ..Read::of(Span::key("inside")) };
+    let outcome = divided.ring.call(inside, Request::of([Step::Read(again)]), PROMISE);
+    assert!(!matches!(outcome, Outcome::Answered(_)), "a revision reads differently the second time");
 }

@@ -12,4 +12,4 @@ another node comes in its place, when it leaves properly, or when an operator gi
 
 **The cost.** A ring that has had a spare, and has shrunk to five nodes by deaths, needs one of the dead back after a power cut, or `torc recover`, which loses nothing. The stories in which a ring of eight loses
 a site and then its power now demand that wait. This holds for a spare whose disk was wiped just before the power cut too, even if it runs again with an empty folder. Its new self knows nothing, and would
-confirm a former group just as well.
+confirm a former group just as well (`a_spare_that_is_wiped_in_a_power_cut_is_still_awaited`).

@@ -89,3 +89,14 @@ fn a_survivor_that_is_rebooted_before_its_group_is_whole_needs_its_operator_agai
     ring.declare_lost(lost);
     assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
 }
+
+/// With an empty folder the spare is a new node, which would confirm a former group just as well.
+#[test]
+fn a_spare_that_is_wiped_in_a_power_cut_is_still_awaited() {
+    let (mut ring, members, spare, id) = without_the_only_spare();
+    ring.wipe(spare);
+    ring.start(spare);
+    assert_eq!(keys(&mut ring, members[0]), None);
+    ring.declare_lost(id);
+    assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
+}

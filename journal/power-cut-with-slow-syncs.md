@@ -21,7 +21,11 @@ counted from when all nodes listened again. `torc-lab audit --seed 17 --duration
 - A repeat writes nothing, and its reply still waits for the first write. Each phase of a change of view has its own three seconds.
 - For its first eight seconds, a node that has restarted proposes no split, merge or move for balance. Repairs do not wait.
 
-In the simulator's ring of nine, with syncs of 900 ms, the last lock now goes after 8.4 s, where it took 11.8 s. On real processes with syncs of 500 ms, the audit read the keys after 6.2 to 7.8 s in four cuts.
+In the simulator's ring of nine, with syncs of 900 ms, the last lock now goes after 8.4 s, where it took 11.8 s. On real processes with syncs of 500 ms, the audit read the keys after 6.2 to 7.8 s in four cuts. The command above
+made 25 cuts, with syncs of 61 to 494 ms. The slowest took 8.8 s, beside a build on the same cores, and the next 6.4 s.
+
+**What is left.** The delay in those trials applies to `fdatasync` and the WAL's writes. If `fsync` is as slow, the ten syncs of the store's start take five seconds, during which the node does not run yet.
+A split that was accepted just before the cut has to be completed first, which adds two seconds.
 
 **The tests.** `fifty_edits_are_resolved_in_time_after_a_power_cut_with_syncs_of_900_ms` and `splits_wait_for_the_recoveries_after_a_power_cut` are in `testing/sim/tests/coordinator_crash/duels.rs`.
 `a_restart_serves_before_the_engine_has_been_flushed` is in `crates/storage/tests/slow_start`.

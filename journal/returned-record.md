@@ -23,9 +23,9 @@ it has seen no such thing. Neither has a disk whose old copy answered a roll cal
 
 Now each disk notes the last epoch in which it voted, and a roll call leaves out a speaker if a majority of the seats have voted later. That majority has whatever was chosen before. It always exists once the group
 has agreed to collect the record, because every member voted in that epoch and only a minority of the disks may be old. The epochs of two merged segments cannot be compared, so a disk that
-has not voted since a merge notes only whether it voted in a view that prepared one. An old copy from an earlier, abandoned attempt to merge passes for recent there, until a majority has voted in the merged segment.
+has not voted since a merge notes only whether it voted in [the last views of both halves](abandoned-merge.md).
 
 **The tests.** `holes/returning_managers.rs` tells both stories and that of the third hole, and `holes/returning_collectors.rs` those of the other two. In the model of commits the leaver now returns, and
-`a_manager_that_returns_revives_no_forgotten_votes` finds the bug if it keeps its own proposal. The model `roll_call` has old disks, former holders and roll calls, but no merges.
+`a_manager_that_returns_revives_no_forgotten_votes` finds the bug if it keeps its own proposal. The model `roll_call` has old disks, former holders, roll calls and merges.
 
 **The cost.** A returning member's catch-up is repeated in the rare case above. A replica's record and a source's status have one more epoch.

@@ -38,6 +38,10 @@ pub enum Flaw {
     LearnersNoteTheEpoch,
     MajorityIsOld,
     MajorityCollects,
+    /// A copy from an abandoned attempt to merge passes for one from the last.
+    AnyAttemptToMergeCounts,
+    /// A merged disk notes the lower of its halves' epochs, and one that missed the merge keeps its own.
+    HalvesCompareEpochs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -107,6 +111,10 @@ pub enum Action {
         seat: u8,
     },
     ChangeView,
+    /// The copies of the seats that are `behind` did not vote in the other half's last view.
+    Merge {
+        behind: Set,
+    },
     /// A voter adopts the view, and goes on voting.
     Adopt {
         seat: u8,
@@ -181,6 +189,7 @@ impl RollCall {
                 state.epoch += 1;
                 state.seats.iter_mut().for_each(|it| it.votes = false);
             }
+            Action::Merge { behind } => self.merge(state, behind)?,
             Action::Adopt { seat } => {
                 state.seat(seat).votes = true;
                 if !self.has(Flaw::OnlyCatchUpsNoteTheEpoch) {
@@ -197,6 +206,22 @@ impl RollCall {
             }
         }
         Some(())
+    }
+
+    /// Each disk keeps only whether it has voted in the last views of both halves.
+    fn merge(&self, state: &mut State, behind: Set) -> Option<()> {
+        demand(state.seats.iter().all(|it| it.votes))?;
+        let last = state.epoch;
+        for (seat, it) in (0..).zip(&mut state.seats) {
+            if self.has(Flaw::HalvesCompareEpochs) && behind.has(seat) {
+                it.disk.voted_in = 0;
+            }
+            if let Some(copy) = &mut it.aside {
+                let is_recent = copy.voted_in == last || self.has(Flaw::AnyAttemptToMergeCounts);
+                copy.voted_in = if is_recent && !behind.has(seat) { last } else { 0 };
+            }
+        }
+        self.take(state, Action::ChangeView)
     }
 
     /// It proposes to abort if it finds nothing accepted.
@@ -262,6 +287,7 @@ impl Model for RollCall {
         let majorities = || sets().filter(|set| set.count() == majority(self.seats));
         let most_old = minority(self.seats) + u8::from(self.has(Flaw::MajorityIsOld));
         actions.extend([Action::TellRemote, Action::Collect, Action::Expire, Action::ChangeView]);
+        actions.extend(sets().map(|behind| Action::Merge { behind }));
         for promising in majorities().filter(|_| state.ballot < self.recoveries) {
             actions.extend(sets().map(|accepting| Action::Recover { promising, accepting }));
         }

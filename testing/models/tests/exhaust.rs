@@ -228,6 +228,8 @@ fn no_roll_call_revives_forgotten_votes_or_loses_chosen_ones() {
         LearnersNoteTheEpoch,
         MajorityIsOld,
         MajorityCollects,
+        AnyAttemptToMergeCounts,
+        HalvesCompareEpochs,
     ];
     check(&flaws, |flaw| exhaust(RollCall { seats: 3, copies: 2, recoveries: 1, changes: 2, flaw }));
 }

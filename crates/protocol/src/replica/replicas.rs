@@ -162,7 +162,7 @@ impl Replicas {
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
                 (replica.promise_write, replica.promised_at) = (None, None);
                 if replica_id != old.replica_id {
-                    replica.voted_in = old.voted_in_once_merged();
+                    replica.voted_in = old.voted_in_once_merged(view);
                 }
                 replica
                     .caught_up_as

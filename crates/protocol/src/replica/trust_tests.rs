@@ -111,24 +111,36 @@ fn what_is_left_of_a_split_range_is_no_source() {
 
 #[test]
 fn disks_that_have_not_voted_since_a_merge_are_equally_recent_unless_they_are_old_copies() {
-    let voted_in = |prepared_as, merged_as, end| {
+    let voted_in = |prepared_as, merged_as, end, is_last_attempt: bool| {
         let mut node = Node::new();
-        for (range, epoch) in [(KeyRange::new("a", "m"), 90), (KeyRange::new("m", "z"), 5)] {
+        let halves = [(KeyRange::new("a", "m"), 88), (KeyRange::new("m", "z"), 5)];
+        let [mut merged, right] = halves.map(|(range, epoch)| {
             node.merging = Merging::No;
             node.adopt(range.clone(), 1, THIS_RUN, SEAT);
             node.adopt(range.clone(), epoch - 1, THIS_RUN, SEAT);
             node.merging = Merging::Absorbing;
-            node.adopt(range, epoch, prepared_as, SEAT);
-        }
+            node.adopt(range.clone(), epoch, prepared_as, SEAT);
+            let mut ancestry = node.view(range.clone(), epoch + 1, prepared_as, SEAT).ancestry;
+            if !is_last_attempt {
+                let id = node.view(range, epoch + 2, prepared_as, SEAT).id();
+                ancestry.descend(Ancestor { id, was_given_up: false });
+            }
+            ancestry
+        });
+        merged.merge(&right);
         node.merging = Merging::No;
-        node.adopt(KeyRange::new("a", end), 92, merged_as, ReplicaId::merged(SEAT, SEAT));
-        node.server.replicas.get(&Key::from("a")).unwrap().voted_in
+        let view = node.view(KeyRange::new("a", end), 92, merged_as, ReplicaId::merged(SEAT, SEAT));
+        node.server.adopt(&mut node.io, &Arc::new(View { ancestry: merged, ..view }));
+        let replica = node.server.replicas.get(&Key::from("a")).unwrap();
+        assert!(replica.is_complete(node.io.me));
+        replica.voted_in
     };
     // With the second end it has missed the merge, and adopts a half of the split after it.
     for end in ["z", "g"] {
-        assert_eq!(voted_in(THIS_RUN, THIS_RUN, end), Epoch(92));
-        assert_eq!(voted_in(THIS_RUN, ANOTHER_COPY, end), Epoch(1));
-        assert_eq!(voted_in(ANOTHER_COPY, ANOTHER_COPY, end), Epoch(0));
+        assert_eq!(voted_in(THIS_RUN, THIS_RUN, end, true), Epoch(92));
+        assert_eq!(voted_in(THIS_RUN, ANOTHER_COPY, end, true), Epoch(1));
+        assert_eq!(voted_in(ANOTHER_COPY, ANOTHER_COPY, end, true), Epoch(0));
+        assert_eq!(voted_in(THIS_RUN, ANOTHER_COPY, end, false), Epoch(0));
     }
 }
 

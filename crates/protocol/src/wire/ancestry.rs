@@ -61,6 +61,8 @@ pub(crate) struct Ancestry {
     ancestors: Vec<Ancestor>,
     /// So many of the first ancestors have come since the last merge. Each of them held all the keys.
     since_merge: u8,
+    /// The two views that the last merge has ended, however long ago that was.
+    halves: Option<[ViewId; 2]>,
     /// The oldest first. To forget one only makes a node keep a copy that it might have given up.
     forks: Vec<Fork>,
     /// When an operator last gave up writes to these keys. Clients may have read those, so the history begins here.
@@ -78,6 +80,7 @@ impl Ancestry {
     /// Both must have descended from their halves.
     pub fn merge(&mut self, other: &Self) {
         let ours = std::mem::take(&mut self.ancestors);
+        self.halves = ours.first().zip(other.ancestors.first()).map(|(left, right)| [left.id, right.id]);
         for side in [&ours, &other.ancestors].repeat(ANCESTORS_NAMED / 2) {
             let next = side.iter().find(|ancestor| !self.ancestors.contains(ancestor));
             self.ancestors.extend(next);
@@ -89,6 +92,11 @@ impl Ancestry {
 
     pub fn ancestors(&self) -> &[Ancestor] {
         &self.ancestors
+    }
+
+    /// Whether the last merge has ended this view.
+    pub fn has_merged(&self, half: ViewId) -> bool {
+        self.halves.is_some_and(|halves| halves.contains(&half))
     }
 
     /// The views that held these keys just before, without a gap.

@@ -1,0 +1,120 @@
+//! A manager that alone has accepted a transaction's votes has its disk copied during an attempt to merge, which comes to
+//! nothing. The group collects past the transaction, and merges at the next attempt. Then the copy answers a roll call.
+
+use torc_checker::{Request, Span};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_protocol::{MessageKind, RequestKind};
+use torc_sim::script::*;
+use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
+
+use crate::packets::spreads_views;
+use crate::returning_managers::{find_both, open_records, votes_at_a, wait_until};
+
+/// No seat moves, and nobody recovers the transaction.
+fn is_unwanted(it: &Envelope) -> bool {
+    it.carries(MessageKind::Invite) || it.carries(RequestKind::PromiseVotes)
+}
+
+/// Returns which of the two keys are there in the end, unless the seed does not suit the script.
+fn play(seed: u64) -> Option<[bool; 2]> {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 2048, max_segment_bytes: 2048, ..always_relaying() };
+    let mut ring = Scenario::calm(seed, Layout::even(30, 5), tuning);
+    write(&mut ring, MachineId(0), filler);
+    ring.run_for(3 * PROMISE);
+    let topology = ring.settle();
+    let [managers, others] = ["a", "z"].map(|key| topology.group_of(key).machines());
+    if managers.iter().any(|node| others.contains(node)) {
+        return None;
+    }
+    let [collector, deputy, .., acceptor] = managers[..] else { unreachable!("five replicas") };
+    let is_outside = |node: &MachineId| !managers.contains(node) && !others.contains(node);
+    let coordinator = ring.running().into_iter().find(is_outside)?;
+
+    // The segment of `a` splits, and its halves keep their members.
+    lose(&mut ring, is_unwanted);
+    let more = |attempt| Request::of((0..20).map(|n| put(&format!("c{n:02}"), format!("{attempt}c{n:050}"))));
+    write(&mut ring, collector, more);
+    ring.run_for(3 * PROMISE);
+    assert_eq!(Topology::of(&ring).groups.len(), 3);
+    read(&mut ring, coordinator, Span::new("a", "zz"));
+    let [collectors_old_disk, acceptors_old_disk] =
+        [collector, acceptor].map(|node| ring.copy_disk(node).expect("it has a disk"));
+
+    lose(&mut ring, move |it| is_unwanted(it) || it.carries(RequestKind::AcceptVotes) && it.to != acceptor);
+    // A manager that began a recovery would have a record of its own promise.
+    ring.retune(|tuning| tuning.commit_timeout = 100 * PROMISE);
+    ring.submit(coordinator, 1, Request::of([put("a", "one half"), put("z", "the other")]), PROMISE);
+    ring.run_for(SECOND / 5);
+    ring.crash(coordinator);
+    if open_records(&ring, acceptor) == 0 {
+        return None;
+    }
+    assert!(managers.iter().all(|&node| node == acceptor || open_records(&ring, node) == 0));
+
+    // The offer, and then the pledge.
+    ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (8192, 8192));
+    run_until(&mut ring, Event::ViewChosen);
+    run_until(&mut ring, Event::ViewChosen);
+    lose(&mut ring, |it| is_unwanted(it) || it.carries(RequestKind::PromiseView));
+    ring.run_for(SECOND);
+    let disk_with_votes = ring.copy_disk(acceptor).expect("it has a disk");
+
+    // The acceptor's restart ends that attempt. Now nobody has a record, but only the collector hears all five say so.
+    let is_unheard = move |it: &Envelope| {
+        it.from == collector && it.to != collector && it.carries(MessageKind::Heartbeats)
+            || it.from == deputy && it.carries(RequestKind::PromiseView)
+    };
+    ring.pause(collector);
+    ring.roll_back(acceptor, acceptors_old_disk);
+    lose(&mut ring, move |it| is_unwanted(it) || is_unheard(it));
+    ring.start(acceptor);
+    run_until(&mut ring, Event::CaughtUpFromMajority);
+    ring.resume(collector);
+
+    // The collector proposes the merge, and nobody hears that it has been chosen.
+    run_until(&mut ring, Event::SegmentsMerged);
+    lose(&mut ring, move |it| is_unwanted(it) || spreads_views(it));
+    run_until(&mut ring, Event::ViewChosen);
+
+    // After a power cut the collector catches up first. Then an old copy of its disk answers the others' roll call.
+    managers.iter().for_each(|&member| ring.crash(member));
+    ring.roll_back(acceptor, disk_with_votes);
+    ring.retune(|tuning| tuning.commit_timeout = Tuning::default().commit_timeout);
+    lose(&mut ring, move |it| {
+        is_unwanted(it) || is_unheard(it) || it.carries(RequestKind::SourceStatus) && it.from != collector
+    });
+    managers.iter().for_each(|&member| ring.start(member));
+    wait_until(&mut ring, "the collector votes", |ring| votes_at_a(ring, collector));
+    let collectors_later_disk = ring.copy_disk(collector).expect("it has a disk");
+    ring.roll_back(collector, collectors_old_disk);
+    lose(&mut ring, |it| is_unwanted(it) || it.carries(RequestKind::PromiseView));
+    ring.start(collector);
+    wait_until(&mut ring, "the others vote", |ring| managers[1..].iter().all(|&it| votes_at_a(ring, it)));
+    ring.crash(collector);
+
+    // They recover the transaction. Before the segment of `z` has heard of that, the collector's later disk is back.
+    let near = managers.clone();
+    lose(&mut ring, move |it| {
+        carries_any(it, &[MessageKind::Invite, MessageKind::Finished])
+            || it.carries(RequestKind::PromiseView)
+            || it.carries(RequestKind::PromiseVotes) && !near.contains(&it.from)
+            || it.carries(RequestKind::Decide) && others.contains(&it.to)
+    });
+    read(&mut ring, deputy, Span::key("a"));
+    ring.run_for(SECOND / 2);
+    managers.iter().for_each(|&member| ring.crash(member));
+    ring.roll_back(collector, collectors_later_disk);
+    lose(&mut ring, is_unwanted);
+    managers.iter().for_each(|&member| ring.start(member));
+    wait_until(&mut ring, "all vote again", |ring| managers.iter().all(|&it| votes_at_a(ring, it)));
+    heal(&mut ring);
+    Some(find_both(&mut ring, deputy))
+}
+
+#[test]
+fn a_disk_from_an_abandoned_merge_brings_no_votes_back_after_the_next() {
+    let [a, z] = (1..60).find_map(play).expect("some seed makes `a` the anchor");
+    assert_eq!(a, z, "half of the commit shows");
+}

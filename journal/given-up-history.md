@@ -9,11 +9,29 @@ and a restore gave the lost write together with later ones, a state in which the
 or by a ruling between two groups. Replicas refuse reads and watches from before then as compacted, whatever is held. So a full backup fails, and a follower has a gap and takes a new one.
 If the survivors had been down, the ring's time may be below the follower's revision. A follower that finds this ends its folder for good.
 
-**The tests** are in `testing/sim/tests/holes/given_up_history.rs`, the last two in `crates/torc/tests/copy/follow.rs`, and `a_ruling_ends_the_history`.
+**The tests** are in `testing/sim/tests/holes/given_up_history.rs`, two in `crates/torc/tests/copy/follow.rs`, and `a_ruling_ends_the_history`.
 
 **The cost.** Such a recovery ends the segment's history, and that of a neighbour which merges with it. Each view has one more field. A follower asks for its hold before it goes on.
 
-**Still open.** A watcher whose revision is above the time of the recovery is not refused once the ring's time has passed it. That takes survivors whose time had stood still, or a majority that
-served on behind a partition and never returned. A follower notices the first case only if it asks while the ring is over five seconds behind. The test is
-`no_watch_goes_on_from_a_revision_that_the_survivors_had_not_reached`. A revision alone cannot say of which past it is. The recovery could leap to the wall clocks' time, but a majority that was given up
-is [known for a rival](rival-groups.md) by having writes beyond the recovery, and a leap would hide those. A follower could also keep the views' times in its folder, which has not been tried.
+## Revisions beyond the recovery
+
+**How it showed.** That fix refused only the revisions below the time of the recovery. The survivors' time stands still while they are down, so a watcher could be beyond it, and went on once the ring's time had passed
+its revision again. So did a follower of a majority that had served on. And a watch of one key was carried past any recovery, because a key whose last write was lost looks unchanged.
+
+**The fix.**
+
+- The history now begins at the median of the wall clocks if that is later, and the ring's time leaps there, as it does when a range is founded anew. A wall clock can thereby only have more refused than before.
+- A majority that was given up is [known for a rival](rival-groups.md) by having writes beyond the recovery. So the fork notes the time without a leap that those nodes have missed.
+- The median is now taken of the clocks' readings. Their leads on the ring's time are stale after a leap, and made it leap again for the next segment.
+- Nodes report where their histories begin. Whenever a follower begins a watch, it makes a gap if its unbroken changes reach across that time. This needs no wall clock.
+- A watch of one key skips nothing from before a recovery.
+
+**The tests** are `no_watch_goes_on_from_a_revision_that_the_survivors_had_not_reached`, `a_leap_of_the_survivors_time_does_not_hide_a_later_write_of_the_majority`, `the_rings_time_leaps_only_once_for_many_segments`,
+`nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_recovery` and `a_watch_of_one_key_does_not_outlast_a_recovery_that_has_lost_its_last_write`.
+
+**The cost.** Revisions may jump at such a recovery, and by too much if most wall clocks are ahead. A follower asks all nodes for their reports whenever it begins a watch, and takes a needless full backup if its range has merged with
+a recovered one. A seat's report and a refusal of changes each have one more field.
+
+**Still open.** A majority that is given up although it runs goes on giving out the same revisions as the recovered group. A watcher sends only a revision, so its request is the same from whichever group it has come, and one of
+the two answers must be wrong. If the groups meet, the ruling ends the history. The test is `no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery`. The same holds if the survivors had been down and most wall clocks are
+behind. A follower is safe from both only if its certificate may read the nodes' reports.

@@ -26,6 +26,7 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         former_locations: Vec::new(),
         bases: Vec::new(),
         resolved_ts: Timestamp::ZERO,
+        given_up_at: Timestamp::ZERO,
         trusted: false,
         thin: false,
         voting: true,

@@ -24,11 +24,14 @@ pub async fn follow(
 ) -> Result<Arc<ChangeBatch>, FollowError> {
     let range = topic.range.clone();
     let mut result = backend.follow(Follow { topic, position }, TIMEOUT).await;
-    if let Err(FollowError::Collected { oldest }) = result
+    if let Err(FollowError::Collected { oldest, given_up_at }) = result
         && let FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) = position
         && range.only_key().is_some()
+        // Otherwise the key may look unchanged only because the write that the client knows has been lost.
+        && after >= given_up_at
+        && let Some(skipped) = Box::pin(skip_unchanged(backend, &range, after, oldest)).await
     {
-        result = Box::pin(skip_unchanged(backend, &range, after, oldest)).await;
+        result = skipped;
     }
     match result {
         Err(error @ (FollowError::Unavailable | FollowError::Overloaded)) => {

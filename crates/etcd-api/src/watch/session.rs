@@ -284,7 +284,9 @@ impl<B: Backend> Session<B> {
             Ok(batch) if self.find_room(id, &batch, room) => self.pass_on(id, &batch),
             Ok(_) => {}
             Err(FollowError::Unavailable | FollowError::Overloaded) => {}
-            Err(FollowError::Collected { oldest }) => self.cancel(id, COMPACTED.to_owned(), oldest.next()),
+            Err(FollowError::Collected { oldest, .. }) => {
+                self.cancel(id, COMPACTED.to_owned(), oldest.next())
+            }
             Err(error @ FollowError::TooLarge) => {
                 self.cancel(id, format!("torc: {error}; watch without prev_kv"), Timestamp::ZERO)
             }

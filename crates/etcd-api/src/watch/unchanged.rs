@@ -26,21 +26,21 @@ pub async fn skip_unchanged(
     key: &KeyRange,
     after: Timestamp,
     oldest: Timestamp,
-) -> Result<Arc<ChangeBatch>, FollowError> {
+) -> Option<Result<Arc<ChangeBatch>, FollowError>> {
     for margin in MARGINS {
         let until = oldest.max(after) + margin;
         let until = backend.compaction_above(until).await.unwrap_or(until);
         let read = Read { detail: Detail::Keys, at: Some(until), ..Read::of(key.clone()) };
         match backend.execute(Operation::Read(read).into(), TIMEOUT).await.result {
             Ok(answer) if is_unchanged(&answer.outcome.effects, after) => {
-                return Ok(Arc::new(ChangeBatch { after, until, changes: Vec::new() }));
+                return Some(Ok(Arc::new(ChangeBatch { after, until, changes: Vec::new() })));
             }
-            Err(Refusal::Unavailable | Refusal::Overloaded) => return Err(FollowError::Unavailable),
+            Err(Refusal::Unavailable | Refusal::Overloaded) => return Some(Err(FollowError::Unavailable)),
             Err(Refusal::Collected) => {}
             _ => break,
         }
     }
-    Err(FollowError::Collected { oldest })
+    None
 }
 
 fn is_unchanged(effects: &[Effect], after: Timestamp) -> bool {

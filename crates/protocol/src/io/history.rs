@@ -80,6 +80,7 @@ impl Io {
     /// jumps, and neither history nor holds may run out for that.
     pub fn hear_clock(&mut self, theirs: Timestamp) {
         if let Some(jump) = self.clock.jump_to(self.now, theirs) {
+            self.last_jump = Some((self.now, jump));
             let before = self.timestamp();
             self.holds.add(Hold {
                 at: before - self.tuning.history,

@@ -58,6 +58,7 @@ impl Node {
             former_locations: replica.view.former_locations(),
             bases: replica.view.bases().collect(),
             thin: replica.is_thin(),
+            given_up_at: replica.view.ancestry.given_up_at,
             resolved_ts: if replica.is_source(cx.io.me) {
                 replica.watermarks.resolved_ts
             } else {

@@ -13,7 +13,7 @@ use super::contacts::{Contacts, clockwise};
 use super::inquiries::Inquiries;
 use crate::io::Io;
 use crate::quorum::Context;
-use crate::types::{Change, Event, Instant, NodeId, Peer, Table};
+use crate::types::{Change, Event, Instant, NodeId, Peer, Table, Timestamp};
 use crate::wire::{Message, NodeDescriptor, Probe, ProbeReply};
 
 /// Stale pointers can form loops.
@@ -135,6 +135,16 @@ impl Ring {
         let mut leads: Vec<i64> = descriptors.filter_map(|descriptor| descriptor.wall_lead).collect();
         leads.sort_unstable();
         leads.get(leads.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    /// The median of what the wall clocks have lately shown. Unlike their leads, a jump of the ring's time does not spoil that.
+    pub fn median_wall_time(&self, cx: &Context) -> Timestamp {
+        let descriptors = self.contacts.live(cx).into_iter().chain([&self.descriptor]);
+        let mut times = Vec::from_iter(
+            descriptors.filter_map(|it| Some(it.issued.0.saturating_add_signed(it.wall_lead?))),
+        );
+        times.sort_unstable();
+        Timestamp(times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default())
     }
 
     /// Asks for a sign of life, without counting its absence against the peer.

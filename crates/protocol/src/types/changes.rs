@@ -76,9 +76,9 @@ impl KeyChange {
 /// Why there is no batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FollowError {
-    /// The changes after `oldest` could still be had at this moment.
+    /// The changes after `oldest` could still be had at this moment. Those before `given_up_at` may even have been undone.
     #[error("the changes are older than the history that is kept")]
-    Collected { oldest: Timestamp },
+    Collected { oldest: Timestamp, given_up_at: Timestamp },
     #[error("the values that one transaction replaced are too large to hold at once")]
     TooLarge,
     #[error("the node has too many followers just now")]

@@ -188,6 +188,9 @@ pub struct SeatReport {
     pub thin: bool,
     /// This node's copy has every write up to this.
     pub resolved_ts: Timestamp,
+    /// When an operator last gave up writes to these keys, or zero.
+    #[serde(default)]
+    pub given_up_at: Timestamp,
     /// Whether this node has caught up since it last started, and so votes and answers.
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.

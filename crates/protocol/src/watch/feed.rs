@@ -230,8 +230,8 @@ impl Feed {
     fn end(&mut self, io: &mut Io, shared: &mut SharedByFeeds, error: FollowError) {
         for Waiter { follower, after, .. } in self.waiters.drain(..) {
             let error = match error {
-                FollowError::Collected { oldest } if after < oldest => {
-                    FollowError::Collected { oldest: oldest.max(io.oldest_kept()) }
+                FollowError::Collected { oldest, given_up_at } if after < oldest => {
+                    FollowError::Collected { oldest: oldest.max(io.oldest_kept()), given_up_at }
                 }
                 FollowError::TooLarge if after == self.backlog.head => error,
                 _ => FollowError::Unavailable,

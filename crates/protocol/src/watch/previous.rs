@@ -10,7 +10,7 @@ use std::task::{Poll, ready};
 use crate::quorum::Context;
 use crate::read::{Audience, Consistency, Need, Reading};
 use crate::types::changes::{ChangeBatch, FollowError};
-use crate::types::{Detail, Entry, Key, KeyRange, MAX_ANSWER_BYTES, Refusal};
+use crate::types::{Detail, Entry, Key, KeyRange, MAX_ANSWER_BYTES, Refusal, Timestamp};
 
 const KEYS_PER_READING: usize = 512;
 
@@ -52,7 +52,9 @@ impl PreviousEntries {
                 Ok(()) => break,
                 Err(Refusal::TooLarge) => halve(batch)?,
                 Err(Refusal::Collected) => {
-                    return Poll::Ready(Err(FollowError::Collected { oldest: batch.after.next() }));
+                    // The sweep has just been served, so its writes have not been given up.
+                    let (oldest, given_up_at) = (batch.after.next(), Timestamp::ZERO);
+                    return Poll::Ready(Err(FollowError::Collected { oldest, given_up_at }));
                 }
                 Err(_) => return Poll::Ready(Err(FollowError::Unavailable)),
             }

@@ -223,7 +223,9 @@ impl Sweep {
         for answered in call.into_answers() {
             match answered.reply {
                 Reply::ChangePage(page) => pages.push(*page),
-                Reply::ChangesCollected { oldest } => return Err(FollowError::Collected { oldest }),
+                Reply::ChangesCollected { oldest, given_up_at } => {
+                    return Err(FollowError::Collected { oldest, given_up_at });
+                }
                 _ => return Err(FollowError::Unavailable),
             }
         }

@@ -373,3 +373,56 @@ async fn a_folder_that_is_ahead_of_its_ring_is_never_continued() {
         assert!(complaint.contains("use a new folder"), "{complaint}");
     }
 }
+
+/// Writes until the time of this node's ring is beyond `revision`.
+async fn write_beyond(node: SocketAddr, key: &'static str, revision: i64) -> i64 {
+    eventually(async || {
+        let answer = Client::new(node).call(Transport::Grpc, &put(key, "")).await;
+        let written = revision_of(&answer.map_err(|error| format!("{error:?}"))?);
+        if written > revision { Ok(written) } else { Err(format!("{written} is not beyond {revision}")) }
+    })
+    .await
+}
+
+/// The majority serves on after it has been given up, and the two groups never meet.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_recovery() {
+    let mut fleet = Fleet::found(5).await;
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let (survivor, given_up) = (fleet[0].client, fleet[4].client);
+    let follower = follow(given_up, folder, &[]);
+    await_file(folder, "full", 1).await;
+    await_file(folder, "changes", 1).await;
+    stop(follower).await;
+    recover_first_two(&mut fleet).await;
+    let recovered = write_beyond(survivor, "clock", 0).await;
+    fleet.await_whole().await;
+
+    fleet.kill([0, 1, 5, 6, 7]).await;
+    (2..5).for_each(|number| fleet.start(number));
+    write_beyond(given_up, "clock", recovered).await;
+    let follower = follow(given_up, folder, &[]);
+    let lost = write_beyond(given_up, "lost", 0).await;
+    await_file(folder, "changes", lost).await;
+    stop(follower).await;
+
+    fleet.kill(2..5).await;
+    [0, 1, 5, 6, 7].into_iter().for_each(|number| fleet.start(number));
+    write_beyond(survivor, "clock", last_revision(folder, "changes")).await;
+    let follower = follow(survivor, folder, &[]);
+    await_file(folder, "changes", write_beyond(survivor, "later", 0).await).await;
+    let present = contents(survivor, 0).await;
+    eventually(async || run(survivor, &["restore", folder, "--check"]).await).await;
+    stop(follower).await;
+    assert!(restored(survivor, folder, &[]).await.unwrap() == present, "the ring never was in that state");
+}
+
+async fn recover_first_two(fleet: &mut Fleet) {
+    fleet.kill(2..5).await;
+    (0..3).for_each(|_| fleet.add());
+    eventually(async || {
+        fleet.status()["nodes"].get(4).map(drop).ok_or("the new nodes have not joined".to_owned())
+    })
+    .await;
+    run(fleet[0].client, &["recover", "--yes", "--not-a-partition"]).await.unwrap();
+}

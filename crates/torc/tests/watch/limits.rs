@@ -8,6 +8,7 @@ use torc_etcd_api::pb;
 
 use crate::support::client::{Client, put, txn};
 use crate::support::fleet::{Fleet, eventually};
+use crate::support::torc;
 use crate::watcher::{Watcher, delete, describe, under, write};
 
 /// Long enough for a machine that is busy with other tests not to lose a watcher that keeps up.
@@ -98,4 +99,38 @@ async fn a_watch_of_one_key_outlasts_the_history_if_it_has_missed_nothing() {
     for key in ["job/changed", "job/passing"] {
         assert!(first_response(of(key)).await.cancel_reason.contains("compacted"), "{key}");
     }
+}
+
+#[tokio::test]
+async fn a_watch_of_one_key_does_not_outlast_a_recovery_that_has_lost_its_last_write() {
+    let mut fleet = Fleet::found(5).await;
+    let client = Client::new(fleet[4].client);
+    write(&client, put("key", "kept")).await;
+    // The survivors are to have that.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    fleet.kill(0..2).await;
+    let start_revision = write(&client, put("key", "lost")).await + 1;
+    fleet.kill(2..5).await;
+    (0..2).for_each(|number| fleet.start(number));
+    (0..3).for_each(|_| fleet.add());
+    eventually(async || {
+        fleet.status()["nodes"].get(4).map(drop).ok_or("the new nodes have not joined".to_owned())
+    })
+    .await;
+    let endpoint = format!("--endpoint={}", fleet[0].client);
+    let recovery = torc().args(["recover", "--yes", "--not-a-partition", &endpoint]).output().unwrap();
+    assert!(recovery.status.success(), "{recovery:?}");
+
+    write(&Client::new(fleet[0].client), put("other", "")).await;
+    let request = pb::WatchCreateRequest {
+        key: "key".into(),
+        start_revision,
+        progress_notify: true,
+        ..Default::default()
+    };
+    let response = Watcher::open(fleet[0].client, request).await.next().await;
+    assert!(
+        response.cancel_reason.contains("compacted"),
+        "the watcher goes on with a lost value: {response:?}"
+    );
 }

@@ -354,8 +354,9 @@ impl World {
 
     pub fn overrule_witnesses(&mut self, range: &KeyRange) {
         self.note(format_args!("an operator overrules the witnesses of {range:?}"));
+        let latest_wall = self.running().into_iter().map(|id| self.wall_clock(id)).max().unwrap_or_default();
         if let Some(ring_time) = &mut self.ring_time {
-            ring_time.note_overruling(self.now);
+            ring_time.note_overruling(self.now, latest_wall);
         }
         for id in self.running() {
             self.feed(id, Input::OverruleWitnesses(range.clone()));

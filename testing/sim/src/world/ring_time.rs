@@ -1,7 +1,7 @@
 //! The ring's time follows virtual time, whatever the machines' clocks do, and so history and holds last as long as they should.
 //!
 //! It begins at the founder's wall clock. After that only a restart can move it ahead: a roll call takes the
-//! logged ceiling for the clock of an earlier run.
+//! logged ceiling for the clock of an earlier run. An operator who overrules witnesses can, too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,8 +10,6 @@ use torc_checker::{Operation, Outcome, Revision, Step};
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::identity::RingId;
 use torc_protocol::time::Timestamp;
-
-use crate::script::PROMISE;
 
 /// How far above its clock a node logs its ceiling.
 const PUSH_OF_A_RESTART: Duration = Duration::from_secs(2);
@@ -30,7 +28,8 @@ pub(super) struct RingTime {
     pub held: Option<Revision>,
     /// The highest revision at which a client has asked for a compaction.
     compacted: Revision,
-    /// A recovery from doubted disks has ended the history, at this time at the latest.
+    pub has_overruling: bool,
+    /// Where a recovery from doubted disks has ended the history.
     given_up_at: Timestamp,
 }
 
@@ -73,9 +72,15 @@ impl RingTime {
         self.compacted = self.compacted.max(revision);
     }
 
-    /// The operator goes on asking until the recovery has been proposed.
-    pub fn note_overruling(&mut self, now: Duration) {
-        self.given_up_at = self.origin + now + self.explained_lead() + PROMISE;
+    /// Such a recovery takes the ring's time to the median of some wall clocks.
+    pub fn note_overruling(&mut self, now: Duration, latest_wall: Timestamp) {
+        self.has_overruling = true;
+        self.origin = self.origin.max(latest_wall - now);
+    }
+
+    pub fn note_given_up(&mut self, now: Duration, at: Timestamp) {
+        self.check_clock(now, at);
+        self.given_up_at = self.given_up_at.max(at);
     }
 
     /// For a call that was refused as compacted.

@@ -77,15 +77,57 @@ fn a_recovery_that_loses_nothing_keeps_the_history() {
     assert!(can_follow(&mut ring, written) && read_at(&mut ring, Some(written)).is_some());
 }
 
-/// The survivors have been down, so the ring's time goes back, and later passes the watcher's revision a second time.
+fn kill_for_a_minute(ring: &mut Scenario) {
+    (0..2).for_each(|node| ring.kill(MachineId(node)));
+    ring.run_for(6 * PROMISE);
+}
+
+fn start_again(ring: &mut Scenario) {
+    (0..2).for_each(|node| ring.start(MachineId(node)));
+}
+
+/// The survivors have been down, so the ring's time goes back. It must not pass the watcher's revision a second time.
 #[test]
-#[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
 fn no_watch_goes_on_from_a_revision_that_the_survivors_had_not_reached() {
-    let (mut ring, written) = write_to_majority(|ring| {
-        (0..2).for_each(|node| ring.kill(MachineId(node)));
-        ring.run_for(6 * PROMISE);
-    });
-    give_up(&mut ring, 2, |ring| (0..2).for_each(|node| ring.start(MachineId(node))));
+    let (mut ring, written) = write_to_majority(kill_for_a_minute);
+    give_up(&mut ring, 2, start_again);
     ring.run_for(6 * PROMISE);
     assert!(!can_follow(&mut ring, written), "a watcher goes on with a write that the ring lacks");
+}
+
+/// The segments are recovered one after another, while the nodes still tell of how far the ring's time was behind before.
+#[test]
+fn the_rings_time_leaps_only_once_for_many_segments() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    write(&mut ring, SURVIVOR, filler);
+    assert!(ring.settle().groups.len() > 1);
+    let lead = |ring: &mut Scenario| read_at(ring, None).unwrap() - ring.now().as_micros() as Revision;
+    let before = lead(&mut ring);
+    kill_for_a_minute(&mut ring);
+    give_up(&mut ring, 2, start_again);
+    let gained = lead(&mut ring) - before;
+    assert!(gained.unsigned_abs() < 5_000_000, "the ring's time is {gained} µs ahead of the wall clocks");
+}
+
+/// An open bug: the two groups give out the same revisions, and a watcher sends nothing else.
+#[test]
+#[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
+fn no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery() {
+    let (mut ring, _) = write_to_majority(cut_off);
+    let majority = ring.machines().split_off(2);
+    ring.ignore_invariants();
+    let side = majority.clone();
+    lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+    majority.iter().for_each(|_| _ = ring.add_machine());
+    ring.run_for(PROMISE);
+    let lost = majority.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
+    ring.declare_lost(lost);
+    ring.run_for(PROMISE);
+    let Outcome::Answered(answer) = ring.call(majority[0], Request::of([put("k", "later")]), PROMISE) else {
+        panic!("the majority does not serve")
+    };
+    majority.iter().for_each(|&node| ring.destroy(node));
+    ring.run_for(PROMISE);
+    assert_eq!(read(&mut ring, SURVIVOR, Span::key("k")).len(), 0);
+    assert!(!can_follow(&mut ring, answer.revision), "a watcher goes on with a write that the ring lacks");
 }

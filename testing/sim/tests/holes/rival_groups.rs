@@ -364,6 +364,34 @@ fn a_majority_that_loses_power_right_after_its_first_write() {
     }
 }
 
+/// The survivors' time has leapt an hour, as by the recovery of another segment, and the majority has not heard of that.
+#[test]
+fn a_leap_of_the_survivors_time_does_not_hide_a_later_write_of_the_majority() {
+    for seed in SEEDS {
+        let mut ring = Scenario::calm(seed, Layout::even(6, 5), Tuning::default());
+        let group = ring.settle().group_of("k").machines();
+        let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there is one");
+        let Divided { mut ring, outside, .. } = Divided::cut(ring, vec![group[0], group[1], spare]);
+        ring.run_for(PROMISE);
+        ring.kill(spare);
+        ring.start_ahead(spare, 3600 * SECOND);
+        ring.run_for(2 * PROMISE);
+        let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+        ring.declare_lost(lost);
+        ring.run_for(PROMISE);
+        write_key(&mut ring, outside[0], "outside");
+        outside.iter().for_each(|&node| ring.crash(node));
+        outside.iter().for_each(|&node| ring.start(node));
+        heal(&mut ring);
+        ring.run_for(3 * PROMISE);
+        for &node in &outside {
+            let seats = ring.report(node).expect("it runs").seats;
+            let holds_out = seats.iter().any(|seat| seat.complete && seat.dispute.is_some());
+            assert!(holds_out, "{node:?} has given up a write that is later than the recovery");
+        }
+    }
+}
+
 /// No claim gets through, and one node of the majority hears of no other view, so that it asks its own.
 #[test]
 fn a_member_that_has_seen_a_higher_rival_serves_no_more() {

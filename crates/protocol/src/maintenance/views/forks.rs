@@ -4,12 +4,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::next_view::Promise;
 use super::proposal::ViewProposal;
-use crate::io::Io;
+use crate::quorum::Context;
+use crate::types::{NodeId, Timestamp};
 use crate::wire::{Ancestor, Fork, ForkCause, Line, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
-    io: &mut Io,
+    cx: &mut Context,
     view: &View,
     promises: &[Promise],
     proposal: &ViewProposal,
@@ -23,7 +24,16 @@ pub(super) fn fork_cause(
     let given_up =
         view.members.iter().filter(|member| !member.is_lost() && proposal.gives_up(member.peer.id));
     let members = Vec::from_iter(given_up.map(|member| member.peer.id));
-    (members.len() >= view.majority()).then(|| ForkCause::LostMajority { members, at: io.timestamp() })
+    (members.len() >= view.majority()).then(|| ForkCause::LostMajority { at: time_of(cx, &members), members })
+}
+
+/// The ring's time as these nodes would have it. They have missed the leap of another segment's recovery, and that must
+/// not make their later writes look earlier than this one.
+fn time_of(Context { io, peers, .. }: &mut Context, members: &[NodeId]) -> Timestamp {
+    let is_missed =
+        |since| members.iter().all(|&node| !peers.detector.heard_within(io.now, node, io.now - since));
+    let missed = io.last_jump.filter(|&(since, _)| is_missed(since));
+    io.timestamp() - missed.map(|(_, length)| length).unwrap_or_default()
 }
 
 /// The last step in drawing `next`, which still has the ancestry of the first of its `parents`. Only a merge has two.

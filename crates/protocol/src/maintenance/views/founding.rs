@@ -4,7 +4,6 @@
 //! placement improves on that later.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::forks::record_descent;
 use super::newcomer::newcomer;
@@ -50,13 +49,14 @@ pub(crate) fn view_anew(
         ancestry: Default::default(),
         covers: Default::default(),
     };
+    view.ancestry.given_up_at = whole_buckets(now);
     record_descent(&mut view, &[], Some(ForkCause::FoundedAnew));
     Some(view)
 }
 
 /// The ring's time may have fallen back in an outage, to the last that the survivors had logged.
 pub(in crate::maintenance) fn latest_time(cx: &mut Context, ring: &Ring) -> Timestamp {
-    cx.io.timestamp() + Duration::from_micros(ring.median_wall_lead(cx).try_into().unwrap_or(0))
+    cx.io.timestamp().max(ring.median_wall_time(cx))
 }
 
 /// Nobody knows the epochs of lost views, yet their successor's must be higher. Epochs rise by one with each change, and no

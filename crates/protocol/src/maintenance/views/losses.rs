@@ -2,9 +2,25 @@
 
 use super::next_view::Promise;
 use super::proposal::{Consent, ViewProposal};
+use crate::io::Io;
+use crate::types::Timestamp;
 use crate::wire::{Member, Origin, View};
 
-pub(super) fn may_lose_writes(view: &View, promises: &[Promise], proposal: &ViewProposal) -> bool {
+/// Where the history begins anew, if it does. That is above every revision which a client may have from the lost past.
+pub(super) fn given_up_at(
+    io: &mut Io,
+    view: &View,
+    promises: &[Promise],
+    proposal: &ViewProposal,
+) -> Option<Timestamp> {
+    may_lose_writes(view, promises, proposal).then(|| match proposal {
+        ViewProposal::Recover { latest_time, .. } => io.timestamp().max(*latest_time),
+        // The two groups have met, and so have their clocks.
+        _ => io.timestamp(),
+    })
+}
+
+fn may_lose_writes(view: &View, promises: &[Promise], proposal: &ViewProposal) -> bool {
     let ViewProposal::Recover { kept_to, consent, .. } = proposal else {
         return matches!(proposal, ViewProposal::Prevail(_));
     };

@@ -11,9 +11,11 @@ use tokio::time::{Instant, sleep, timeout};
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::event::EventType;
 use torc_protocol::keys::KeyRange;
+use torc_protocol::reserved::escape_range;
 
 use super::folder::changes_path;
 use super::readings::Readings;
+use crate::caller::Caller;
 use crate::copy::archive::{ClockReading, Edit, EditWriter, Origin};
 use crate::copy::output::Draft;
 use crate::copy::selection::ZERO;
@@ -34,6 +36,8 @@ pub struct Settings<'a> {
     pub keeps_leased: bool,
     /// How long a file stays open.
     pub every: Duration,
+    /// The revision of the full backup from which the changes lead here without a gap.
+    pub unbroken_since: i64,
 }
 
 /// The ring no longer has the changes that were to come next.
@@ -63,7 +67,7 @@ impl<'a> Recorder<'a> {
     }
 
     /// It may be dropped at any point, and the open file then closed.
-    pub async fn run(&mut self, ring: &Store) -> Result<Compacted> {
+    pub async fn run(&mut self, caller: &Caller, ring: &Store) -> Result<Compacted> {
         let range = self.settings.range;
         let mut patience = LONGEST_SILENCE;
         loop {
@@ -78,6 +82,10 @@ impl<'a> Recorder<'a> {
             let watch = ring.watch(&request).await;
             let (node, mut responses) =
                 watch.map_err(|it| anyhow!("cannot watch the keys: {}", it.message()))?;
+            // The ring refuses only the revisions before a recovery. A majority that was given up may have served later ones.
+            if given_up_at(caller, &node.address, range).await > self.settings.unbroken_since {
+                return Ok(Compacted { after: self.through });
+            }
             // The events of a revision that has not come whole yet.
             let mut pending = Vec::new();
             let why = loop {
@@ -140,6 +148,15 @@ impl<'a> Recorder<'a> {
         self.saved.set(self.through);
         Ok(self.readings.clear()?)
     }
+}
+
+/// When an operator last gave up writes to some of these keys, as far as the nodes around this one say.
+async fn given_up_at(caller: &Caller, node: &str, range: &KeyRange) -> i64 {
+    let range = escape_range(range);
+    let topology = caller.look(&[node.to_owned()], true).await;
+    let seats = topology.iter().flat_map(|topology| &topology.nodes).flat_map(|report| &report.seats);
+    let times = seats.filter(|seat| seat.range.overlaps(&range)).map(|seat| seat.given_up_at);
+    times.max().unwrap_or_default().0.cast_signed()
 }
 
 /// Adds a response to the `pending` events, and takes out those that are now complete, with the revision up to which they are.

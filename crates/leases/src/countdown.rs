@@ -47,8 +47,9 @@ pub(crate) struct Countdown {
     pub tries: u32,
     /// How many of the coming scans count as following an outage.
     unwitnessed_scans: u8,
-    /// The revision of the scan since which the node has counted without an outage.
-    steady_since: Timestamp,
+    /// The revision of a scan that followed the last outage. The first to succeed will not do, since it may have chosen
+    /// its revision before.
+    steady_since: Option<Timestamp>,
 }
 
 impl Countdown {
@@ -83,9 +84,9 @@ impl Countdown {
     }
 
     /// The node may be counting for the first time after an outage, so even a checkpoint leaves the lease its grace.
-    fn begin(renewal: Renewal, scanned_at: Timestamp, grace: Duration) -> Self {
+    fn begin(renewal: Renewal, grace: Duration) -> Self {
         let remaining = renewal.remaining.max(grace.min(renewal.ttl));
-        Self { renewal, remaining, tries: 0, unwitnessed_scans: 0, steady_since: scanned_at }
+        Self { renewal, remaining, tries: 0, unwitnessed_scans: 0, steady_since: None }
     }
 
     /// Goes on from a scan that shows the same renewal, or a checkpoint of it.
@@ -97,11 +98,14 @@ impl Countdown {
         grace: Duration,
     ) {
         match witnessed.filter(|_| self.unwitnessed_scans == 0) {
-            Some(witnessed) => self.remaining = self.remaining.saturating_sub(witnessed),
-            None => (self.remaining, self.steady_since) = (self.after_outage(grace), scanned_at),
+            Some(witnessed) => {
+                self.remaining = self.remaining.saturating_sub(witnessed);
+                self.steady_since.get_or_insert(scanned_at);
+            }
+            None => (self.remaining, self.steady_since) = (self.after_outage(grace), None),
         }
         // A checkpoint allows for any outage before it. It may cut into the grace if this node would have seen a later one.
-        let is_fresh = renewal.counted_to > self.steady_since && self.steady_since < scanned_at;
+        let is_fresh = self.steady_since.is_some_and(|since| since < renewal.counted_to.min(scanned_at));
         let least = if is_fresh { Duration::ZERO } else { grace.min(renewal.ttl) };
         if renewal != self.renewal {
             self.remaining = self.remaining.min(renewal.remaining.max(least));
@@ -131,7 +135,7 @@ impl Countdowns {
                     running.advance(renewal, scanned_at, witnessed, grace);
                     running
                 }
-                _ => Countdown::begin(renewal, scanned_at, grace),
+                _ => Countdown::begin(renewal, grace),
             };
             self.0.insert(key, countdown);
         }
@@ -203,9 +207,16 @@ mod tests {
     fn a_checkpoint_shortens_the_grace_only_if_no_outage_can_have_followed_it() {
         let first = (10, Some(0), (30, 5));
         assert_eq!(remaining_by_checkpoints(&[first]), 60);
-        assert_eq!(remaining_by_checkpoints(&[first, (20, Some(1), (14, 15))]), 14);
+        assert_eq!(remaining_by_checkpoints(&[first, (12, Some(1), (30, 5)), (20, Some(1), (14, 15))]), 14);
         assert_eq!(remaining_by_checkpoints(&[first, (20, Some(1), (14, 8))]), 59);
         assert_eq!(remaining_by_checkpoints(&[first, (20, None, (14, 15))]), 60);
         assert_eq!(remaining_by_checkpoints(&[first, (20, None, (30, 5)), (30, Some(1), (14, 15))]), 59);
+    }
+
+    /// The ring stops while a scan at 20 is under way, and another node has just counted up to 21.
+    #[test]
+    fn a_scan_that_has_sat_out_an_outage_does_not_make_an_earlier_checkpoint_fresh() {
+        let scans = [(10, Some(0), (30, 5)), (20, None, (30, 5)), (30, Some(1), (14, 21))];
+        assert_eq!(remaining_by_checkpoints(&scans), 59, "the lease has lost its grace");
     }
 }

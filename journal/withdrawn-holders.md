@@ -28,7 +28,7 @@ etcd 3.4.23 deletes the key in that story too, and even if a library has adopted
 The tests are `a_key_that_a_recipe_has_only_read_is_not_withdrawn` and the two after it.
 
 **The cost.** Such a read takes a second round if it finds a key that is named after its own lease, and the client may write that key. It then needs the segment of the `attached` row.
-The first such read of a service's key also commits, and so is refused while that segment is full. No other read does more than before.
+The first such read of a service's key also commits. A full segment at first refused that, and so the read, and now lets it pass (`a_full_ring_lets_a_waiters_key_be_pinned`). No other read does more than before.
 
 ## What stays open
 

@@ -110,6 +110,22 @@ fn a_full_ring_refuses_writes_until_something_is_deleted() {
     ring.judge().unwrap();
 }
 
+/// A read of a waiter's key empties the row that attaches it to its lease.
+#[test]
+fn a_full_ring_lets_a_waiters_key_be_pinned() {
+    let tuning = Tuning { max_bytes: 5000, sample_bytes: 1, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    let mut put = |key: &str, bytes: usize| {
+        ring.run_for(MINUTE / 30);
+        let step = Step::Put { key: key.into(), value: "x".repeat(bytes), previous: false };
+        matches!(ring.call(MachineId(0), Request::of([step]), MINUTE), Outcome::Answered(_))
+    };
+    let (row, other) = ("\0\0attached/waiter", "\0\0attached/other");
+    assert!(put(row, 17) && put("filler", 10_000));
+    assert!(!put(row, 25) && !put(other, 0));
+    assert!(put(row, 0), "the read is refused");
+}
+
 #[test]
 fn lookups_take_few_hops_however_skewed_the_keys() {
     let lookups = Lookups::rounds(1, 64).next().unwrap();

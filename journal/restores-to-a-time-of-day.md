@@ -22,4 +22,6 @@ for a while, and later jumped by as much, when a node was heard that had run on 
 in the second. No answer from the folder is right for both. The nodes would have to keep a record of their wall clocks, and those would have to agree with the follower's.
 
 A trial that took the lower count for every time mended that test, and broke `a_time_at_which_nobody_read_the_clock_is_not_guessed`, which asks about the same time between the same two readings. The wrong answer was the worse bug, so the refusal stays.
-Untried is for a returning follower to ask every node how long its clock has run without a jump, and to fill in the readings for that span.
+Another idea was for a returning follower to ask every node how long its clock has run without a jump, and to fill in the readings for that span. A story in the simulator refuted it. Five members were down for
+a minute, took a write while they were cut off from five spares, and left after the cut had healed. Every node that could still be asked had run steadily throughout, yet the write's revision was 60 seconds below their clocks,
+so a restore to a time before the write would have had it.

@@ -31,4 +31,4 @@ frozen with its clock, its holds look just as fresh, and it would make a compact
 when a client asks for it within five minutes. A backup does that every three seconds, and now repeats a refused call for ten. The tests are `a_hold_outranks_a_compaction_after_a_long_jump`
 and `a_hold_that_has_run_out_is_not_taken_anew_by_the_node_that_granted_it`.
 
-The cost is that a backup whose revision is really gone takes ten seconds to say so. A client that renews seldom is refused between the jump and its next renewal, and a follower that must begin its watch again in those seconds has a gap.
+The cost is that a backup whose revision is really gone takes ten seconds to say so. Still open is that a client which renews seldom is refused between the jump and its next renewal (`a_hold_that_is_not_renewed_outranks_a_compaction_after_a_long_jump`), and a follower that must begin its watch again in those seconds has a gap.

@@ -172,10 +172,9 @@ fn a_jump_among_nodes_that_were_away_does_not_undo_a_compaction() {
 }
 
 /// One node has run alone through a long outage, and is heard only when a backup is under way.
-#[test]
-fn a_hold_outranks_a_compaction_after_a_long_jump() {
+fn hold_through_a_long_jump(via: MachineId) -> (Scenario, Revision) {
     let mut ring = patient_ring(5);
-    let (via, lone) = (MachineId(0), MachineId(4));
+    let lone = MachineId(4);
     (0..4).for_each(|node| ring.kill(MachineId(node)));
     ring.run_for(2 * HOLD_LASTS);
     lose(&mut ring, move |envelope| (envelope.from == lone) != (envelope.to == lone));
@@ -184,6 +183,22 @@ fn a_hold_outranks_a_compaction_after_a_long_jump() {
     let held = hold_and_compact(&mut ring, via);
     heal(&mut ring);
     ring.run_for(PROMISE);
+    (ring, held)
+}
+
+/// An open bug: the node cannot tell that it has not been frozen with its clock, so it waits to be asked again.
+#[test]
+#[should_panic(expected = "the jump has ended the hold")]
+fn a_hold_that_is_not_renewed_outranks_a_compaction_after_a_long_jump() {
+    let via = MachineId(0);
+    let (mut ring, held) = hold_through_a_long_jump(via);
+    assert!(is_readable(&mut ring, via, held), "the jump has ended the hold");
+}
+
+#[test]
+fn a_hold_outranks_a_compaction_after_a_long_jump() {
+    let via = MachineId(0);
+    let (mut ring, held) = hold_through_a_long_jump(via);
     // A backup would have asked three times by now.
     ring.hold(via, held);
     ring.run_for(SECOND);

@@ -13,6 +13,13 @@ write and have finished every transaction from before the suspension. For the sa
 **What did not work.** To go on the word of a majority without a change of view lets the absent member's votes be chosen after one manager has forgotten the transaction. To treat the member as lost is safe, but it and two
 others would then need an operator.
 
+**Three holes in that fix.**
+
+- A roll call leaves out a disk with [stray votes](returned-record.md) only if a majority of the seats have voted later. That relied on all five having voted when the record was collected. Beside a vacant seat two old disks
+  left too few, and the model of roll calls then commits half of a transaction. A seat now counts as later than every epoch in which it was vacant (`nor_does_a_roll_call_after_a_vacancy`, and the tables in `sources_tests.rs`).
+- If the member came back and was replaced before it had caught up, nobody could speak for the seat, and the loss of two others called for an operator. The seat now has no past for as long as none of its holders can have voted.
+- A steward that alone could not hear a member suspended it, the others let it vote again, and so on at every tick: 193 views in two minutes. The wait now begins anew when a member may vote again.
+
 **The tests** are in `testing/sim/tests/holes/absent_members.rs`, first of all `garbage_is_collected_while_a_member_is_away_and_there_is_no_spare`. The model is `testing/models/src/vacancy.rs`. With two recoveries it has
 27 million states, so the tests run it with one.
 

@@ -7,6 +7,8 @@
 //!
 //! A recovery and a change of view are single steps here, since [`commit`](crate::commit) has their races. Once the group
 //! has agreed to collect the record, anybody may hear of that at any time, from whatever disk.
+//!
+//! Some seats may be vacant at first. The group collects without them, until a change of view lets their members catch up.
 
 use stateright::{Model, Property};
 
@@ -25,6 +27,9 @@ pub struct RollCall {
     /// How many changes of view there may be.
     #[arg(long, default_value_t = 3)]
     pub changes: u8,
+    /// How many seats are vacant at first.
+    #[arg(long, default_value_t = 0)]
+    pub vacant: u8,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -42,6 +47,10 @@ pub enum Flaw {
     AnyAttemptToMergeCounts,
     /// A merged disk notes the lower of its halves' epochs, and one that missed the merge keeps its own.
     HalvesCompareEpochs,
+    /// Only disks count as later voters.
+    VacanciesAreNotNoted,
+    /// A seat that was once vacant counts as later than any disk.
+    VacanciesNeverEnd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,6 +83,9 @@ struct Seat {
     disk: Disk,
     aside: Option<Disk>,
     votes: bool,
+    is_vacant: bool,
+    /// The last of the earlier epochs in which it was vacant.
+    vacant_until: Option<u8>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -110,10 +122,13 @@ pub enum Action {
     PutAside {
         seat: u8,
     },
-    ChangeView,
     /// The copies of the seats that are `behind` did not vote in the other half's last view.
     Merge {
         behind: Set,
+    },
+    ChangeView {
+        /// The vacant seats whose members are back.
+        returning: Set,
     },
     /// A voter adopts the view, and goes on voting.
     Adopt {
@@ -152,7 +167,7 @@ impl RollCall {
         match action {
             Action::AcceptVotes { seat } => {
                 demand(state.epoch == 0 && state.ballot == 0 && !state.is_collected)?;
-                demand(state.seat(seat).disk.record == Record::Absent)?;
+                demand(state.seat(seat).votes && state.seat(seat).disk.record == Record::Absent)?;
                 state.seat(seat).disk.record = Record::Accepted { ballot: 0, value: Outcome::Commit };
                 let accepting = state.seats.iter().filter(|it| it.disk.record != Record::Absent);
                 if accepting.count() >= majority(self.seats).into() {
@@ -167,7 +182,9 @@ impl RollCall {
                 *record = Record::Closed.max(*record);
             }
             Action::Collect => {
-                let agrees = |it: &&Seat| it.votes && !matches!(it.disk.record, Record::Accepted { .. });
+                let agrees = |it: &&Seat| {
+                    it.is_vacant || it.votes && !matches!(it.disk.record, Record::Accepted { .. })
+                };
                 let needed = if self.has(Flaw::MajorityCollects) { majority(self.seats) } else { self.seats };
                 demand(state.seats.iter().filter(agrees).count() >= needed.into())?;
                 state.is_collected = true;
@@ -184,13 +201,18 @@ impl RollCall {
                 demand(state.seats.iter().filter_map(|it| it.aside).count() < self.copies.into())?;
                 state.seat(seat).aside = Some(state.seat(seat).disk);
             }
-            Action::ChangeView => {
-                demand(state.epoch < self.changes)?;
+            Action::ChangeView { returning } => {
+                demand(state.epoch < self.changes && state.those(returning).all(|it| it.is_vacant))?;
+                for (seat, it) in (0..).zip(&mut state.seats).filter(|(_, it)| it.is_vacant) {
+                    (it.is_vacant, it.vacant_until) = (!returning.has(seat), Some(state.epoch));
+                }
                 state.epoch += 1;
                 state.seats.iter_mut().for_each(|it| it.votes = false);
             }
             Action::Merge { behind } => self.merge(state, behind)?,
             Action::Adopt { seat } => {
+                let Seat { disk, is_vacant, vacant_until, .. } = *state.seat(seat);
+                demand(!is_vacant && vacant_until < Some(disk.voted_in))?;
                 state.seat(seat).votes = true;
                 if !self.has(Flaw::OnlyCatchUpsNoteTheEpoch) {
                     state.seat(seat).disk.voted_in = state.epoch;
@@ -213,6 +235,7 @@ impl RollCall {
         demand(state.seats.iter().all(|it| it.votes))?;
         let last = state.epoch;
         for (seat, it) in (0..).zip(&mut state.seats) {
+            it.vacant_until = None;
             if self.has(Flaw::HalvesCompareEpochs) && behind.has(seat) {
                 it.disk.voted_in = 0;
             }
@@ -221,7 +244,7 @@ impl RollCall {
                 copy.voted_in = if is_recent && !behind.has(seat) { last } else { 0 };
             }
         }
-        self.take(state, Action::ChangeView)
+        self.take(state, Action::ChangeView { returning: Set::default() })
     }
 
     /// It proposes to abort if it finds nothing accepted.
@@ -247,26 +270,33 @@ impl RollCall {
     /// The `old` seats are spoken for by the disks that were put aside, or else by nobody.
     fn call_roll(&self, state: &State, old: Set) -> Option<Record> {
         let learners_epoch = if self.has(Flaw::LearnersNoteTheEpoch) { state.epoch } else { 0 };
-        let speakers: Vec<Disk> = (0..)
+        let speakers: Vec<Option<Disk>> = (0..)
             .zip(&state.seats)
-            .filter_map(|(seat, it)| if old.has(seat) { it.aside } else { Some(it.disk) })
-            .map(|disk| Disk { voted_in: disk.voted_in.max(learners_epoch), ..disk })
+            .map(|(seat, it)| if old.has(seat) { it.aside } else { Some(it.disk) })
+            .map(|disk| disk.map(|disk| Disk { voted_in: disk.voted_in.max(learners_epoch), ..disk }))
             .collect();
         let needed = if self.has(Flaw::OnlyTheLatestVoterCounts) { 1 } else { majority(self.seats) };
         let counts = |disk: &&Disk| {
-            let later = speakers.iter().filter(|other| other.voted_in > disk.voted_in);
+            let was_vacant = |seat: &Seat| match self.flaw {
+                Some(Flaw::VacanciesAreNotNoted) => false,
+                Some(Flaw::VacanciesNeverEnd) => seat.vacant_until.is_some(),
+                _ => seat.vacant_until >= Some(disk.voted_in),
+            };
+            let later = speakers.iter().zip(&state.seats).filter(|(other, seat)| {
+                other.is_some_and(|other| other.voted_in > disk.voted_in) || was_vacant(seat)
+            });
             later.count() < needed.into() || self.has(Flaw::EverySpeakerCounts)
         };
         let others =
             state.seats.iter().filter_map(|it| it.aside).filter(|_| self.has(Flaw::FormerHoldersSpeak));
-        speakers.iter().filter(counts).copied().chain(others).map(|disk| disk.record).max()
+        speakers.iter().flatten().filter(counts).copied().chain(others).map(|disk| disk.record).max()
     }
 
     /// Whichever disk the learner runs on, it keeps no proposal of its own unless that disk is among the speakers.
     fn finish_catch_up(state: &mut State, seat: u8, record: Record) -> Option<()> {
         let voted_in = state.epoch;
         let seat = state.seat(seat);
-        demand(!seat.votes)?;
+        demand(!seat.votes && !seat.is_vacant)?;
         seat.disk = Disk { record, voted_in };
         seat.votes = true;
         Some(())
@@ -278,16 +308,24 @@ impl Model for RollCall {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let seat = Seat { disk: Disk::default(), aside: None, votes: true };
-        vec![State { seats: vec![seat; self.seats.into()], ..State::default() }]
+        let seat = |is_vacant: bool| Seat {
+            disk: Disk::default(),
+            aside: None,
+            votes: !is_vacant,
+            is_vacant,
+            vacant_until: None,
+        };
+        let seats = (0..self.seats).map(|number| seat(number < self.vacant)).collect();
+        vec![State { seats, ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let sets = || Set::all_within(self.seats);
         let majorities = || sets().filter(|set| set.count() == majority(self.seats));
         let most_old = minority(self.seats) + u8::from(self.has(Flaw::MajorityIsOld));
-        actions.extend([Action::TellRemote, Action::Collect, Action::Expire, Action::ChangeView]);
+        actions.extend([Action::TellRemote, Action::Collect, Action::Expire]);
         actions.extend(sets().map(|behind| Action::Merge { behind }));
+        actions.extend(sets().map(|returning| Action::ChangeView { returning }));
         for promising in majorities().filter(|_| state.ballot < self.recoveries) {
             actions.extend(sets().map(|accepting| Action::Recover { promising, accepting }));
         }

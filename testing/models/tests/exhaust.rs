@@ -217,6 +217,9 @@ fn a_manager_that_returns_revives_no_forgotten_votes() {
     check(&[commit::Flaw::KeepOwnProposal], |flaw| exhaust(Commit { flaw, ..RETURNING }));
 }
 
+const ROLL_CALL: RollCall =
+    RollCall { seats: 3, copies: 2, recoveries: 1, changes: 2, vacant: 0, flaw: None };
+
 #[test]
 fn no_roll_call_revives_forgotten_votes_or_loses_chosen_ones() {
     use roll_call::Flaw::*;
@@ -231,7 +234,14 @@ fn no_roll_call_revives_forgotten_votes_or_loses_chosen_ones() {
         AnyAttemptToMergeCounts,
         HalvesCompareEpochs,
     ];
-    check(&flaws, |flaw| exhaust(RollCall { seats: 3, copies: 2, recoveries: 1, changes: 2, flaw }));
+    check(&flaws, |flaw| exhaust(RollCall { flaw, ..ROLL_CALL }));
+}
+
+#[test]
+fn nor_does_a_roll_call_after_a_vacancy() {
+    use roll_call::Flaw::*;
+    let flaws = [VacanciesAreNotNoted, VacanciesNeverEnd];
+    check(&flaws, |flaw| exhaust(RollCall { vacant: 1, flaw, ..ROLL_CALL }));
 }
 
 #[test]

@@ -3,8 +3,6 @@
 //! One view suspends the member, so that it votes no more. Once the others have all that it was ever counted on for, a second
 //! view vacates its seat. Its disk is then like any former member's, and nobody waits for it. A timer decides only when to begin.
 
-use std::time::Duration;
-
 use super::reconciler::Reconciler;
 use super::views::proposal::ViewProposal;
 use crate::quorum::Context;
@@ -13,9 +11,8 @@ use crate::types::{ReplicaId, Timestamp};
 use crate::wire::{Attendance, Merging};
 
 /// A member whose seat was vacated mostly needs a full copy when it returns. So the garbage of so many history windows is
-/// put up with first, or that of an hour.
+/// put up with first.
 const HISTORY_WINDOWS: u32 = 12;
-const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// In probe intervals. However short the history is, a member that is there sends several heartbeats in this time.
 const SHORTEST_WAIT: u32 = 40;
 
@@ -30,8 +27,8 @@ pub(super) fn next_step(
         return None;
     }
     let patience = (cx.io.tuning.history * HISTORY_WINDOWS)
-        .min(LONGEST_WAIT)
-        .max(cx.io.tuning.probe_interval * SHORTEST_WAIT);
+        .max(cx.io.tuning.probe_interval * SHORTEST_WAIT)
+        .min(cx.io.tuning.vacate_after);
     let stays_away = |attendance| {
         view.members.iter().position(|member| {
             member.attendance == attendance && cx.io.now - reconciler.last_heard(member.peer.id) > patience

@@ -53,6 +53,7 @@ impl Node {
             origin,
             thin: None,
             attendance: Default::default(),
+            vacant_until: None,
         }];
         let mut view = View {
             txn_gc_ts: Default::default(),

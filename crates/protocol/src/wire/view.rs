@@ -64,6 +64,9 @@ pub(crate) struct Member {
     /// Set for as long as the member may lack the segment's older writes.
     pub thin: Option<Thin>,
     pub attendance: Attendance,
+    /// Set from the vacating of the seat until a holder of it is known to have caught up. Nothing that was chosen up to
+    /// this epoch rests on the seat.
+    pub vacant_until: Option<Epoch>,
 }
 
 /// A member that stays away, and has nobody to take its seat, goes through these in order. Only a further view lets it vote again.
@@ -97,7 +100,7 @@ pub(crate) struct Predecessor {
     pub location: Location,
     pub incarnation: Incarnation,
     pub replica_id: ReplicaId,
-    /// The `has_gap` of its own origin, which concerns the next predecessor in the list.
+    /// Whether the seat may have voted between the next predecessor in the list, or else its vacating, and this one.
     pub has_gap: bool,
     /// Set if it was a founder, and was not known to have voted. It may then never have heard of its seat.
     pub founded_at: Option<Timestamp>,
@@ -161,7 +164,8 @@ impl Member {
             location: self.location.clone(),
             incarnation: self.incarnation,
             replica_id: self.replica_id,
-            has_gap: matches!(self.origin, Origin::Relieves { has_gap: true, .. }),
+            has_gap: matches!(self.origin, Origin::Relieves { has_gap: true, .. })
+                || self.origin == Origin::Excused && self.vacant_until.is_some(),
             founded_at: self.origin.founded_at(),
         }
     }
@@ -177,6 +181,11 @@ impl Member {
             Some(thin) => Thin { base, ..thin.clone() },
             None => Thin { base, holder: self.peer, holder_location: self.location.clone(), evicted_at: now },
         }
+    }
+
+    /// Notes that it has caught up, so that where the seat's past lay before no longer matters.
+    pub fn establish(&mut self) {
+        (self.origin, self.vacant_until) = (Origin::Established, None);
     }
 
     /// Whether an operator has declared this node lost.

@@ -1,9 +1,12 @@
 //! One of five members is away, and no other node can take its seat.
 
+use std::cell::RefCell;
+
 use torc_checker::{Request, Span, Step};
+use torc_protocol::RequestKind;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 use crate::packets::spreads_writes;
 
@@ -120,4 +123,93 @@ fn no_seat_is_vacated_before_the_others_have_what_it_was_counted_on_for() {
     heal(&mut ring);
     ring.start(ABSENT);
     demand_the_right_keys(&mut ring, ABSENT);
+}
+
+#[test]
+fn three_disks_lose_nothing_although_two_are_of_vacant_seats() {
+    let mut ring = collected_without(&[ABSENT, MachineId(3)], |ring, member| ring.crash(member));
+    let lost = [0, 1].map(|member| ring.report(MachineId(member)).unwrap().peer.id);
+    ring.crash(MachineId(2));
+    (0..2).for_each(|member| ring.destroy(MachineId(member)));
+    (2..5).for_each(|member| ring.start(MachineId(member)));
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost.to_vec());
+    ring.run_for(PROMISE);
+    demand_the_right_keys(&mut ring, ABSENT);
+}
+
+/// Four of the five disks have the deleted key, and lack the other.
+#[test]
+fn two_old_disks_beside_two_vacant_seats_bring_no_deleted_key_back() {
+    let old_disks = RefCell::new(Vec::new());
+    let mut ring = collected_without(&[ABSENT, MachineId(3)], |ring, member| {
+        old_disks.replace([0, 1].map(|member| ring.copy_disk(MachineId(member)).unwrap()).to_vec());
+        ring.crash(member);
+    });
+    (0..3).for_each(|member| ring.crash(MachineId(member)));
+    (0..).zip(old_disks.take()).for_each(|(member, disk)| ring.roll_back(MachineId(member), disk));
+    (0..5).for_each(|member| ring.start(MachineId(member)));
+    ring.settle();
+    ring.destroy(MachineId(2));
+    demand_the_right_keys(&mut ring, ABSENT);
+}
+
+#[test]
+fn a_seat_still_has_no_past_if_its_member_is_replaced_before_it_has_caught_up() {
+    let mut ring = collected_without(&[ABSENT], |ring, member| ring.kill(member));
+    lose(&mut ring, |it| it.carries(RequestKind::SourceStatus));
+    ring.start(ABSENT);
+    run_until(&mut ring, Event::ViewChosen);
+    ring.run_for(SECOND);
+    ring.kill(ABSENT);
+    let newcomer = ring.add_machine();
+    let is_seated = |ring: &Scenario| Topology::of(ring).group_of("kept").machines().contains(&newcomer);
+    assert!(ring.step_until(6 * PROMISE, is_seated));
+    ring.start(ABSENT);
+    ring.run_for(SECOND / 10);
+    ring.destroy(MachineId(0));
+    ring.destroy(MachineId(1));
+    heal(&mut ring);
+    demand_the_right_keys(&mut ring, newcomer);
+}
+
+/// The steward suspends the member, which the others let vote again at once.
+#[test]
+fn a_member_that_only_the_steward_cannot_hear_is_not_suspended_over_and_over() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    let members = ring.settle().group_of("k").machines();
+    let ends = [members[0], members[4]];
+    lose(&mut ring, move |it| it.from != it.to && ends.contains(&it.from) && ends.contains(&it.to));
+    write(&mut ring, members[1], |attempt| Request::of([put("k", attempt.to_string())]));
+    let before = ring.events().get(Event::ViewChosen);
+    ring.run_for(12 * PROMISE);
+    let views = ring.events().get(Event::ViewChosen) - before;
+    assert!(views <= 8, "{views} views have been chosen in two minutes");
+}
+
+/// The member falls silent at some moment of a commit, and is back at some step of losing its seat's past.
+#[test]
+fn a_member_may_return_at_any_step_with_a_commit_that_it_left_half_done() {
+    for round in 0..24 {
+        let mut ring = Scenario::calm(round.into(), Layout::even(5, 5), small_and_forgetful());
+        write(&mut ring, MachineId(0), filler);
+        ring.run_for(PROMISE);
+        ring.settle();
+        lose(&mut ring, |it| [MachineId(2), MachineId(3)].contains(&it.to) && it.from == ABSENT);
+        ring.submit(ABSENT, 1, Request::of([put("a", "one half"), put("z", "the other")]), PROMISE);
+        ring.run_for(SECOND / 1000 * (1 + round % 6));
+        lose(&mut ring, |it| it.from == ABSENT || it.to == ABSENT);
+        run_until(&mut ring, Event::ViewChosen);
+        match round / 6 {
+            0 => {}
+            1 => ring.run_for(SECOND),
+            2 => run_until(&mut ring, Event::SeatVacated),
+            _ => ring.run_for(2 * PROMISE),
+        }
+        (0..2).for_each(|member| ring.destroy(MachineId(member)));
+        heal(&mut ring);
+        let [a, z] = ["a", "z"].map(|key| read(&mut ring, ABSENT, Span::key(key)).len());
+        assert_eq!(a, z, "half of the commit shows in round {round}");
+        ring.judge().unwrap();
+    }
 }

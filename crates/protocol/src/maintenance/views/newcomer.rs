@@ -14,5 +14,6 @@ pub(in crate::maintenance) fn newcomer(io: &mut Io, descriptor: &NodeDescriptor,
         origin,
         thin: None,
         attendance: Default::default(),
+        vacant_until: None,
     }
 }

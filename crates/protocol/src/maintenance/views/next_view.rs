@@ -16,10 +16,13 @@ pub(super) type Promise<'a> = (Sender, &'a ViewPromise);
 /// Returns nothing if these promises do not allow the proposal, although further ones may.
 pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewProposal) -> Option<Vec<View>> {
     let mut next = View { epoch: view.epoch.next(), merging: Merging::No, ..view.clone() };
+    for member in next.members.iter_mut().filter(|member| member.attendance == Attendance::Vacant) {
+        member.vacant_until = Some(view.epoch);
+    }
     for (voter, promise) in promises.iter().filter(|(_, promise)| promise.voter) {
         let member = &mut next.members[view.arc_of(voter.peer.id)?];
         // A voter has caught up, so its predecessors' data is no longer needed.
-        member.origin = Origin::Established;
+        member.establish();
         member.thin.take_if(|thin| promise.full_to >= Some(thin.base));
     }
     match proposal {
@@ -68,7 +71,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             // A thin member has only kept the seat warm, so to relieve it is no eviction.
             let is_relief = incumbent.thin.is_some() && newcomer.thin.is_none();
             let origin = origin_after(incumbent, matches!(reason, Reason::Repair { .. }) && !is_relief);
-            next.members[*arc] = Member { origin, ..newcomer.clone() };
+            next.members[*arc] = Member { origin, vacant_until: incumbent.vacant_until, ..newcomer.clone() };
         }
         ViewProposal::Fill { arc } if next.members[*arc].thin.is_some() => return None,
         ViewProposal::Fill { .. } => {}
@@ -78,6 +81,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             member.origin =
                 if member.is_lost() { Origin::Lost { predecessors: Vec::new() } } else { Origin::Vacated };
             (member.attendance, member.replica_id) = (Attendance::Vacant, *replica_id);
+            member.vacant_until = Some(view.epoch);
             // The member may be the only one of some majority to know of a record that the others have closed.
             next.txn_gc_ts = next.txn_gc_ts.max(*txn_gc_ts);
         }
@@ -124,7 +128,7 @@ fn reseat(next: &mut View, promises: &[Promise]) -> Option<()> {
         member.incarnation = from.incarnation;
         member.location = promise.location.clone();
         match &mut member.origin {
-            origin if promise.complete => *origin = Origin::Established,
+            _ if promise.complete => member.establish(),
             // Unless the disk would know of it, the earlier run may have caught up and voted. Then the predecessor no
             // longer speaks for the seat.
             Origin::Relieves { has_gap, .. } => *has_gap |= !promise.is_continuous,
@@ -147,8 +151,10 @@ fn give_up(next: &mut View, promises: &[Promise], stand_ins: &[(usize, Member)],
         let mut predecessors = member.predecessors().to_vec();
         predecessors.retain(|former| !recovery.gives_up(former.peer.id));
         if let Some((_, promise)) = promises.iter().find(|(from, _)| from.peer.id == member.peer.id) {
-            member.origin =
-                if promise.complete { Origin::Established } else { Origin::excused(predecessors) };
+            member.origin = Origin::excused(predecessors);
+            if promise.complete {
+                member.establish();
+            }
         } else if let Some((_, stand_in)) = stand_ins.iter().find(|(seat, _)| *seat == arc) {
             *member = Member { origin: Origin::excused(predecessors), ..stand_in.clone() };
         } else if member.is_lost() || recovery.gives_up(member.peer.id) {
@@ -179,6 +185,6 @@ pub(super) fn merge(next: &mut View, right: &View) {
     next.epoch = next.epoch.max(right.epoch.next());
     for (member, theirs) in next.members.iter_mut().zip(&right.members) {
         member.replica_id = ReplicaId::merged(member.replica_id, theirs.replica_id);
-        member.origin = Origin::Established;
+        member.establish();
     }
 }

@@ -46,6 +46,7 @@ fn member(node: u64, origin: Origin) -> Member {
         origin,
         thin: None,
         attendance: Default::default(),
+        vacant_until: None,
     }
 }
 
@@ -207,6 +208,51 @@ fn a_superseded_disk_speaks_in_a_roll_call_only_if_there_is_no_majority_without_
             panic!("{answers:?} should suffice")
         };
         assert_eq!(Vec::from_iter(sources.speakers().iter().map(|node| node.0)), expected);
+    }
+}
+
+/// The last two seats have not voted since they were vacant. The superseded disks last voted in epoch 1.
+#[test]
+fn seats_that_were_vacant_since_a_disk_last_voted_count_as_later_voters() {
+    for (vacant_until, answers, expected) in [
+        (1, [Superseded, Superseded, Restarted, OldDisk, OldDisk], &[2][..]),
+        (1, [OldDisk, Superseded, Restarted, OldDisk, NeverVoted], &[2]),
+        // They may have voted in epoch 1, and be on old disks.
+        (0, [Superseded, Restarted, Restarted, OldDisk, OldDisk], &[0, 1, 2]),
+    ] {
+        let mut view = view(5, &[(3, Origin::Vacated), (4, Origin::Excused)]);
+        view.members[3..].iter_mut().for_each(|member| member.vacant_until = Some(Epoch(vacant_until)));
+        let statuses = (0..).zip(answers).map(|(node, answer)| status(node, answer)).collect();
+        let SourceChoice::Found(sources) = choose_sources(&view, statuses, 3, false) else {
+            panic!("{answers:?} should suffice")
+        };
+        assert_eq!(Vec::from_iter(sources.speakers().iter().map(|node| node.0)), expected, "{answers:?}");
+    }
+}
+
+#[test]
+fn a_vacated_seat_needs_no_speaker_only_if_no_holder_can_have_voted_since() {
+    let after = |origin, has_gap| {
+        let predecessors =
+            vec![Member { vacant_until: Some(Epoch(1)), ..member(10, origin) }.as_predecessor()];
+        Origin::Relieves { predecessors, evicted: false, has_gap, is_excused: false }
+    };
+    for (origin, answers, suffices) in [
+        (Origin::Vacated, &[(0, NeverVoted)][..], true),
+        (Origin::Vacated, &[(0, Blank)], false),
+        (Origin::Excused, &[(0, NeverVoted)], false),
+        (after(Origin::Vacated, false), &[(0, NeverVoted), (10, NeverVoted)], true),
+        (after(Origin::Vacated, false), &[(0, NeverVoted), (10, Blank)], false),
+        (after(Origin::Vacated, false), &[(0, NeverVoted)], false),
+        (after(Origin::Vacated, true), &[(0, NeverVoted), (10, NeverVoted)], false),
+        (after(Origin::Excused, false), &[(0, NeverVoted), (10, NeverVoted)], false),
+    ] {
+        let mut view = view(5, &[(0, origin.clone())]);
+        view.members[0].vacant_until = Some(Epoch(1));
+        let all = [(1, Voter), (2, Voter)].iter().chain(answers);
+        let choice =
+            choose_sources(&view, all.map(|&(node, answer)| status(node, answer)).collect(), 3, false);
+        assert_eq!(matches!(choice, SourceChoice::Found(_)), suffices, "{origin:?} and {answers:?}");
     }
 }
 

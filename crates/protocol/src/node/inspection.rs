@@ -67,6 +67,11 @@ impl Node {
         self.maintenance.reviews
     }
 
+    /// How many single segments it has looked at in this run, to see whether they still need looking after.
+    pub fn count_visits(&self) -> u64 {
+        self.maintenance.visits
+    }
+
     pub fn count_feeds(&self) -> usize {
         self.feeds.values().map(Vec::len).sum()
     }

@@ -60,3 +60,25 @@ fn many_splits_at_once_take_few_passes_over_all_segments() {
     assert!(ring.settle().groups.len() > 200);
     assert!(most < 10, "one turn has made {most} passes over all segments");
 }
+
+#[test]
+fn a_change_of_view_looks_only_at_its_own_segments() {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 2048, max_segment_bytes: 2048, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: ONE_SITE, ..Layout::even(3, 3) }, tuning);
+    ring.ignore_invariants();
+    for first in (0..2 * ROWS).step_by(800) {
+        let row = |attempt, n| put(&format!("m{n:05}"), format!("{attempt} {n:050}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((first..first + 800).map(|n| row(attempt, n))));
+    }
+    let visits = |ring: &Scenario| ring.node(MachineId(0)).expect("it runs").count_visits();
+    let (mut most, deadline) = (0, ring.now() + PROMISE);
+    let mut before = visits(&ring);
+    while ring.step(deadline).is_some() {
+        most = most.max(visits(&ring) - before);
+        before = visits(&ring);
+    }
+    let segments = ring.settle().groups.len() as u64;
+    assert!(segments > 200);
+    assert!(most < 4 * segments, "one turn has made {most} visits to {segments} segments");
+}

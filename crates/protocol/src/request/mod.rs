@@ -7,6 +7,8 @@ mod compaction;
 mod draft;
 mod evaluate;
 mod permit;
+#[cfg(test)]
+mod plain_model_tests;
 mod planner;
 mod shared_page;
 

@@ -1,12 +1,14 @@
 //! Watches and transactions that span many segments cause a bounded amount of work, however many there are.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Kind, RequestKind};
@@ -59,13 +61,19 @@ fn wide_feeds_take_turns_and_a_narrower_one_goes_first() {
     let first_span = 8 * SECOND;
     ring.run_for(first_span);
     let requests = count(&mut ring, RequestKind::Changes);
-    let follow = |ring: &mut Scenario, topic| {
+    let follow = |ring: &mut Scenario, topic, after| {
         ring.follow_unrecorded(VIA, Follow { topic, position: FollowFrom::After(after) }, 3 * PROMISE)
     };
-    let mut open: BTreeSet<_> = (0..WATCHES).map(|number| follow(&mut ring, wide_topic(number))).collect();
+    // Each begins before all those ahead of it, so what they have read is of no use to it.
+    let start = |number| Timestamp(after.0 - number as u64);
+    let mut open: BTreeSet<_> =
+        (0..WATCHES).map(|number| follow(&mut ring, wide_topic(number), start(number))).collect();
     ring.run_for(SECOND / 2);
-    let narrower =
-        follow(&mut ring, Topic { range: KeyRange::new(key(0), key(KEYS / 10)), with_previous: false });
+    let narrower = follow(
+        &mut ring,
+        Topic { range: KeyRange::new(key(0), key(KEYS / 10)), with_previous: false },
+        after,
+    );
     open.insert(narrower);
     ring.run_for(SECOND / 2);
     assert!(requests.get() < 20_000, "{} segments were asked in a second", requests.get());
@@ -96,6 +104,100 @@ fn only_a_few_wide_watches_begin_at_once_and_a_narrow_one_always_does() {
     assert!(requests.get() < 8000, "{} segments were asked in a second", requests.get());
     let begun: Vec<_> = std::iter::from_fn(|| ring.next_progress()).map(|(call, _)| call).collect();
     assert!(begun.contains(&first) && begun.contains(&narrow));
+}
+
+/// No two of these ranges lie one within the other, and each has about half of the segments.
+fn sliding_topic(number: usize) -> Topic {
+    let border = |first: usize| format!("{}/{}", key(first + number / 4), number % 4);
+    Topic { range: KeyRange::new(border(0), border(KEYS / 2)), with_previous: false }
+}
+
+const CROWD: usize = 3000;
+
+#[test]
+fn thousands_of_different_wide_watches_hear_of_a_write_within_seconds() {
+    let (mut ring, start) = ring_of_many_segments();
+    let requests = count(&mut ring, RequestKind::Changes);
+    let follow = |ring: &mut Scenario, number, after| {
+        let follow = Follow { topic: sliding_topic(number), position: FollowFrom::After(after) };
+        (ring.follow_unrecorded(VIA, follow, 3 * PROMISE), number)
+    };
+    let mut open: BTreeMap<_, _> = (0..CROWD).map(|number| follow(&mut ring, number, start)).collect();
+    let mut reached = vec![start; CROWD];
+    let began = ring.now();
+    for round in 0..2 {
+        let request = |attempt| Request::of([put(&key(KEYS / 2 - 1), format!("{round} {attempt}"))]);
+        let deadline = ring.now() + PROMISE;
+        let written = Timestamp(ring.insist(VIA, deadline, request).unwrap().revision.cast_unsigned());
+        let deadline = ring.now() + 4 * SECOND;
+        while let late @ 1.. = reached.iter().filter(|&&until| until < written).count() {
+            assert!(ring.now() < deadline, "{late} watches have not heard of the write");
+            ring.run_for(SECOND / 20);
+            while let Some((call, until)) = ring.next_progress() {
+                let number = open.remove(&call).unwrap();
+                reached[number] = until;
+                open.extend([follow(&mut ring, number, until)]);
+            }
+        }
+    }
+    assert!((requests.get() as f64) < 20_000.0 * (ring.now() - began).as_secs_f64());
+}
+
+/// Asks in bursts, as clients that come back after a refusal would. Gives the numbers of those that have begun.
+fn begin_crowd(ring: &mut Scenario, topic: impl Fn(usize) -> Topic, then: Duration) -> BTreeSet<usize> {
+    let mut numbers = BTreeMap::new();
+    for number in 0..CROWD {
+        let follow = Follow { topic: topic(number), position: FollowFrom::Now };
+        numbers.insert(ring.follow_unrecorded(VIA, follow, PROMISE), number);
+        if number % 100 == 0 {
+            ring.run_for(SECOND / 100);
+        }
+    }
+    ring.run_for(then);
+    std::iter::from_fn(|| ring.next_progress()).map(|(call, _)| numbers[&call]).collect()
+}
+
+#[test]
+fn thousands_of_different_wide_watches_begin_within_a_second() {
+    let (mut ring, _) = ring_of_many_segments();
+    assert_eq!(begin_crowd(&mut ring, sliding_topic, SECOND).len(), CROWD);
+}
+
+#[test]
+fn a_watch_that_begins_in_a_crowd_does_not_depend_on_the_segments_of_others() {
+    let (mut ring, _) = ring_of_many_segments();
+    // A writer that stays undecided keeps every watch of its key from beginning.
+    let deciding =
+        [RequestKind::Vote, RequestKind::PromiseVotes, RequestKind::AcceptVotes, RequestKind::Decide];
+    ring.intercept(move |envelope| {
+        if deciding.iter().any(|&kind| envelope.carries(kind)) { Fate::Drop } else { Fate::Deliver }
+    });
+    let topic = |number: usize| {
+        let end = if number.is_multiple_of(2) { key(KEYS * 3 / 4) } else { "n".to_owned() };
+        Topic { range: KeyRange::new(format!("l{number}"), end), with_previous: false }
+    };
+    ring.submit(MachineId(1), 0, Request::of([put(&key(KEYS - 1), "undecided"), put("a", "too")]), PROMISE);
+    ring.run_for(SECOND / 10);
+    let begun = begin_crowd(&mut ring, topic, 2 * SECOND);
+    assert_eq!(begun, (0..CROWD).step_by(2).collect());
+}
+
+#[test]
+fn a_crowd_that_shares_its_reading_is_told_of_every_change_once() {
+    let (mut ring, _) = ring_of_many_segments();
+    let span = |number: usize| Span::new(key(number % 600), key(KEYS - 1 - number * 7 % 600));
+    ring.start_watchers((0..900).map(span).collect(), 1);
+    for round in 0..40 {
+        let row = |attempt, place: usize| {
+            put(&key((round * 37 + place * 401) % KEYS), format!("{round} {attempt} {place}"))
+        };
+        write(&mut ring, MachineId(round % 3), |attempt| {
+            Request::of((0..4).map(|place| row(attempt, place)))
+        });
+        ring.run_for(SECOND / 5);
+    }
+    assert!(ring.events().get(Event::SweepShared) > 1000);
+    ring.judge().unwrap();
 }
 
 /// The span goes on to the end of the keys, and begins in a place of its own.

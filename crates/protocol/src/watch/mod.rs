@@ -6,10 +6,12 @@
 
 mod backlog;
 mod feed;
+mod gathering;
 mod pace;
 mod present;
 mod previous;
 mod reader;
+mod recent;
 mod shared;
 mod sleep;
 mod sweep;

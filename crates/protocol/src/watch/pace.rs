@@ -33,6 +33,11 @@ pub(super) fn count_if_wide(cx: &mut Context, range: &KeyRange, few: usize) -> P
     Poll::Ready(Some(tiles.len()).filter(|&segments| segments > few))
 }
 
+/// As far as their views are known.
+pub(super) fn count_segments(cx: &Context, ranges: &[KeyRange]) -> usize {
+    ranges.iter().map(|range| cx.peers.views.views_in(range).count()).sum()
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Allowance {
     /// When all that has been spent will have been earned.
@@ -48,7 +53,7 @@ impl Allowance {
         self.paid_at = self.paid_at.max(now) + Duration::from_secs(segments as u64) / SEGMENTS_A_SECOND;
     }
 
-    fn poll_room(&self, io: &mut Io) -> Poll<()> {
+    pub fn poll_room(&self, io: &mut Io) -> Poll<()> {
         if self.has_room(io.now) {
             Poll::Ready(())
         } else {
@@ -83,16 +88,19 @@ impl WideQueue {
         place
     }
 
-    /// Ready once the feed may sweep, and has left the queue.
+    /// Ready once the feed may sweep, and has left the queue. It must then spend what that takes.
     pub fn poll_turn(&mut self, io: &mut Io, place: Place) -> Poll<()> {
         if self.places.first() != Some(&place) {
             return Poll::Pending;
         }
         ready!(self.allowance.poll_room(io));
-        self.allowance.spend(io.now, place.segments);
         self.virtual_time += place.segments as u64 * TICKS_PER_SEGMENT / self.places.len() as u64;
         self.leave(place);
         Poll::Ready(())
+    }
+
+    pub fn spend(&mut self, now: Instant, segments: usize) {
+        self.allowance.spend(now, segments);
     }
 
     pub fn leave(&mut self, place: Place) {

@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
-use super::pace::count_if_wide;
+use super::gathering::{Admission, Asker, Gatherings, union_of};
+use super::pace::{count_if_wide, count_segments};
 use super::shared::SharedByFeeds;
 use super::sweep::Sweep;
 use crate::io::RequestId;
@@ -18,6 +20,8 @@ use crate::wire::{Reply, Request};
 
 /// Only a few hundred followers begin at once, so those of no more segments than this need no further bound.
 const FEW_SEGMENTS: usize = 32;
+/// For so long, followers that begin together wait for each other's segments.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 impl HasCall for (KeyRange, Call) {
     fn call(&self) -> &Call {
@@ -29,12 +33,19 @@ impl HasCall for (KeyRange, Call) {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Arriving,
+    /// Its askers are in its gathering meanwhile.
+    Gathering,
+    SearchingSince(Instant),
+}
+
 #[derive(Debug)]
 pub(crate) struct Present {
-    request: RequestId,
-    range: KeyRange,
+    askers: Vec<Asker>,
     deadline: Instant,
-    is_admitted: bool,
+    stage: Stage,
     /// The keys whose replicas have yet to be asked in the first round, and those that have yet to answer.
     unasked: Vec<KeyRange>,
     calls: Vec<(KeyRange, Call)>,
@@ -44,24 +55,26 @@ pub(crate) struct Present {
 impl Present {
     pub fn new(request: RequestId, range: KeyRange, deadline: Instant) -> Self {
         Self {
-            request,
-            unasked: vec![range.clone()],
-            range,
+            askers: vec![Asker { request, range }],
             deadline,
-            is_admitted: false,
+            stage: Stage::Arriving,
+            unasked: Vec::new(),
             calls: Vec::new(),
             marking: None,
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut SharedByFeeds) -> Poll<()> {
-        let result = if cx.io.sleep_until(self.deadline).is_ready() {
-            Err(FollowError::Unavailable)
+        let result = if cx.io.sleep_until(self.deadline).is_pending() {
+            ready!(self.find(cx, shared)).map(Arc::new)
+        } else if self.stage == Stage::Gathering {
+            self.askers = shared.wide_beginnings.leave(&cx.io);
+            Err(FollowError::Overloaded)
         } else {
-            ready!(self.find(cx, shared))
+            Err(FollowError::Unavailable)
         };
         shared.beginning -= 1;
-        shared.answer(self.request, result.map(Arc::new));
+        self.askers.iter().for_each(|asker| shared.answer(asker.request, result.clone()));
         Poll::Ready(())
     }
 
@@ -74,24 +87,81 @@ impl Present {
             let at = cx.io.timestamp();
             return Poll::Ready(Ok(ChangeBatch { after: at, until: at, changes: Vec::new() }));
         }
-        if !self.is_admitted {
-            let is_known_to_be_wide = cx.peers.views.views_in(&self.range).nth(FEW_SEGMENTS).is_some();
-            if is_known_to_be_wide && !shared.wide_beginnings.has_room(cx.io.now) {
-                return Poll::Ready(Err(FollowError::Overloaded));
-            }
-            if let Some(segments) = ready!(count_if_wide(cx, &self.range, FEW_SEGMENTS)) {
-                // It takes two rounds.
-                shared.wide_beginnings.spend(cx.io.now, 2 * segments);
-            }
-            self.is_admitted = true;
+        let began = ready!(self.await_turn(cx, &mut shared.wide_beginnings))?;
+        if self.hear_clocks(cx).is_pending() {
+            ready!(self.leave_stragglers(cx, shared, began));
         }
-        ready!(self.hear_clocks(cx));
         let marking = self.marking.get_or_insert_with(|| {
             let at = cx.io.timestamp();
-            Sweep::new(cx.io.now, self.range.clone(), at, at, false, false)
+            Sweep::new(cx.io.now, union_of(&self.askers), at, at, false, false)
         });
         // A timestamp that has taken this long to mark is of no use, but another may be.
         marking.advance(cx).map(|swept| Ok(swept.ok().flatten().ok_or(FollowError::Unavailable)?.batch))
+    }
+
+    /// Ready with the time at which the search began.
+    fn await_turn(
+        &mut self,
+        cx: &mut Context,
+        gatherings: &mut Gatherings,
+    ) -> Poll<Result<Instant, FollowError>> {
+        loop {
+            self.stage = match self.stage {
+                Stage::Arriving => {
+                    let asker = &self.askers[0];
+                    let Some(segments) = ready!(count_if_wide(cx, &asker.range, FEW_SEGMENTS)) else {
+                        self.stage = self.begin_search(cx.io.now);
+                        continue;
+                    };
+                    let knows_views = cx.tile(&asker.range).is_ready();
+                    match gatherings.admit(&cx.io, asker, self.deadline, knows_views) {
+                        Admission::AtOnce => {
+                            gatherings.spend(cx.io.now, segments);
+                            self.begin_search(cx.io.now)
+                        }
+                        Admission::Leads => Stage::Gathering,
+                        // It ends with nobody to answer.
+                        Admission::Joined => {
+                            self.askers.clear();
+                            return Poll::Ready(Err(FollowError::Overloaded));
+                        }
+                        Admission::Refused => return Poll::Ready(Err(FollowError::Overloaded)),
+                    }
+                }
+                Stage::Gathering => {
+                    ready!(gatherings.poll_turn(&mut cx.io));
+                    self.askers = gatherings.leave(&cx.io);
+                    let searching = self.begin_search(cx.io.now);
+                    gatherings.spend(cx.io.now, count_segments(cx, &self.unasked));
+                    searching
+                }
+                Stage::SearchingSince(began) => return Poll::Ready(Ok(began)),
+            };
+        }
+    }
+
+    fn begin_search(&mut self, now: Instant) -> Stage {
+        self.unasked = union_of(&self.askers);
+        Stage::SearchingSince(now)
+    }
+
+    /// Ready once it goes on for only those askers whose segments have all answered. The others ask again.
+    fn leave_stragglers(&mut self, cx: &mut Context, shared: &mut SharedByFeeds, began: Instant) -> Poll<()> {
+        if self.askers.len() == 1 {
+            return Poll::Pending;
+        }
+        ready!(cx.io.sleep_until(began + PATIENCE));
+        let silent = || self.calls.iter().map(|(range, _)| range).chain(&self.unasked);
+        let is_held_up = |asker: &Asker| silent().any(|range| range.overlaps(&asker.range));
+        if self.askers.iter().all(is_held_up) {
+            return Poll::Pending;
+        }
+        for asker in self.askers.extract_if(.., |asker| is_held_up(asker)) {
+            shared.answer(asker.request, Err(FollowError::Overloaded));
+        }
+        self.calls.clear();
+        self.unasked.clear();
+        Poll::Ready(())
     }
 
     fn hear_clocks(&mut self, cx: &mut Context) -> Poll<()> {

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use super::pace::{Allowance, WideQueue};
+use super::gathering::Gatherings;
+use super::pace::WideQueue;
+use super::recent::RecentChanges;
 use super::sweep::CHUNKS_PER_BATCH;
 use crate::io::{Io, Output, RequestId};
 use crate::quorum::Context;
@@ -44,7 +46,8 @@ pub(crate) struct SharedByFeeds {
     has_queue_moved: bool,
     pub(super) wide_feeds: WideQueue,
     /// For the new followers of wide ranges. They cannot wait as long as a feed can.
-    pub(super) wide_beginnings: Allowance,
+    pub(super) wide_beginnings: Gatherings,
+    pub(super) recent: RecentChanges,
 }
 
 impl SharedByFeeds {
@@ -55,6 +58,7 @@ impl SharedByFeeds {
 
     pub fn take_answers(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.answers);
+        self.recent.close_if_due(now);
         if std::mem::take(&mut self.answered_changes) >= TIRING_CHANGES {
             self.rests_until = Instant::NEVER;
         } else if self.is_about_to_rest() {

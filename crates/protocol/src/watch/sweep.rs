@@ -95,7 +95,7 @@ impl Sweep {
     /// The sweep marks `goal`, so that must not be above this node's clock.
     pub fn new(
         now: Instant,
-        range: KeyRange,
+        ranges: Vec<KeyRange>,
         after: Timestamp,
         goal: Timestamp,
         values_from_all: bool,
@@ -106,7 +106,7 @@ impl Sweep {
             after,
             until: goal,
             limit: Limit::Goal,
-            unread: VecDeque::from([Piece { range, after, values_from_all }]),
+            unread: ranges.into_iter().map(|range| Piece { range, after, values_from_all }).collect(),
             wave: Vec::new(),
             calls: 0,
             rows: BTreeMap::new(),
@@ -319,7 +319,7 @@ mod tests {
     fn small_rows_count_for_the_memory_that_they_take() {
         let (at, rows) = (Timestamp(1), 1000);
         let mut sweep =
-            Sweep::new(Instant::default(), KeyRange::new("k", "l"), Timestamp::ZERO, at, false, false);
+            Sweep::new(Instant::default(), vec![KeyRange::new("k", "l")], Timestamp::ZERO, at, false, false);
         for number in 0..rows {
             sweep.add(Row {
                 key: format!("k{number}").into(),

@@ -9,7 +9,10 @@ and as much again while that was written. Nothing bounded the sums.
 within such a frame loses its connection, but only if others wait for room. The outboxes share 256 MiB, and each may hold half as much as is still free (`transport/outbox.rs`). Beyond that an
 outbox takes only 64 KiB, so heartbeats still leave. Dropping or delaying a packet is always safe, since the network may do the same.
 
+That budget let a few peers on slow lines hold all the room for as long as their frames took. The large frames of healthy peers waited meanwhile, and so did the heartbeats behind them. So if others wait, a
+frame that has taken a second moves to a second budget of 128 MiB. If that is full too, its connection is closed.
+
 **The tests.** Those in `crates/node/src/transport/memory_tests.rs`.
 
-**The cost.** While a large frame waits for room, so do the small packets behind it on the same connection. Many peers that pause at once get their turns one second after another, and
+**The cost.** While a large frame waits for room, so do the small packets behind it on the same connection. Many peers that pause or are slow at once get their turns one second after another, and
 hold up other large packets meanwhile.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use super::inbox::{Inbox, SMALL_FRAME_BYTES};
+use super::inbox::{Inbox, Room, SMALL_FRAME_BYTES};
 use super::outbox::Outbox;
 use super::slack::unless_wasteful;
 use super::wire::{self, Frame, Hello};
@@ -18,7 +18,8 @@ use crate::gate::Trust;
 
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A peer that pauses for this long within a large frame loses its connection, if others need the frame's room.
+/// A peer that pauses for this long within a large frame loses its connection, if others need the frame's room. A frame
+/// that merely takes this long has to make way for them.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// In a large ring a node has a thousand connections, and most never carry much at once.
 const LEAST_READ_BYTES: usize = 2 << 10;
@@ -51,8 +52,8 @@ pub async fn run<P: Payload>(
         outbox.speak(version);
         let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
         let mut room = None;
-        while let count @ 1.. = match room {
-            Some(_) => read_more_of_large_frame(&mut reader, &mut buffer, inbox).await?,
+        while let count @ 1.. = match &mut room {
+            Some(room) => read_more_of_large_frame(&mut reader, &mut buffer, inbox, room).await?,
             None => read_more(&mut reader, &mut buffer).await?,
         } {
             used.store(true, Relaxed);
@@ -127,7 +128,11 @@ async fn read_more_of_large_frame<P>(
     reader: &mut (impl AsyncRead + Unpin),
     buffer: &mut Vec<u8>,
     inbox: &Inbox<P>,
+    room: &mut Room,
 ) -> io::Result<usize> {
+    if room.since.is_some_and(|since| since.elapsed() >= LONGEST_PAUSE) && inbox.is_full() {
+        inbox.move_among_slow_frames(room)?;
+    }
     loop {
         match timeout(LONGEST_PAUSE, reader.read_buf(buffer)).await {
             Ok(outcome) => return outcome,

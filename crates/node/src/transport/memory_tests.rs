@@ -106,3 +106,33 @@ async fn a_peer_that_pauses_within_a_large_frame_keeps_its_room_only_while_nobod
     timeout(2 * connection::LONGEST_PAUSE, arrivals.recv()).await.unwrap();
     assert!(pausing.write_all(rest).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn peers_on_slow_lines_do_not_keep_out_the_large_packets_of_others() {
+    let ((inbox, mut arrivals), traffic) = (Inbox::with_room_for(2 * LARGE), Traffic::default());
+    let inbox = Arc::new(inbox);
+    let frame = frame_of(&large());
+    let trickle = |_| {
+        let (mut slow, frame) = (connect(&inbox, &traffic), frame.clone());
+        tokio::spawn(async move {
+            for piece in frame.chunks(LARGE / 100) {
+                slow.write_all(piece).await?;
+                sleep(connection::LONGEST_PAUSE / 4).await;
+            }
+            io::Result::Ok(())
+        })
+    };
+    let slow_peers: Vec<_> = (0..4).map(trickle).collect();
+    sleep(connection::LONGEST_PAUSE / 8).await;
+
+    let mut healthy = connect(&inbox, &traffic);
+    healthy.write_all(&frame).await.unwrap();
+    let arrival = timeout(3 * connection::LONGEST_PAUSE, arrivals.recv()).await;
+    assert!(arrival.is_ok(), "a healthy peer waits for the slow ones");
+
+    // As many as there is room for still get through.
+    for slow in slow_peers {
+        _ = slow.await.unwrap();
+    }
+    assert!(arrivals.count() >= 2);
+}

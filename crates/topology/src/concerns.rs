@@ -7,6 +7,7 @@ use serde::Serialize;
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::report::{Ailment, Report, UnreachablePeer};
 
+use crate::segments::PASSING_SILENCE;
 use crate::stalls::stalled_repairs;
 use crate::{ReplicaStatus, Segment, Topology, abridge};
 use Severity::{Mending, NeedsPerson, Notice, Well};
@@ -244,6 +245,10 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         !segment.serves() && !lacks_disks(segment) && !segment.is_refuted && !awaits_witnesses(segment)
     };
     let has_lost_one = |segment: &Segment| segment.members.iter().any(|member| member.is_gone);
+    let stays_divided = |segment: &Segment| {
+        let has_majority = segment.members.iter().any(|member| member.hears >= segment.majority());
+        segment.silent_secs >= PASSING_SILENCE && !(has_majority && topology.nodes.len() > replicas)
+    };
     let may_be_cut_off = topology.likely_partition().is_some();
     let unless_cut_off = |advice| match may_be_cut_off {
         true => (NeedsPerson, "Mend the network, or bring their nodes back."),
@@ -304,6 +309,14 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
             match mended_given(topology.nodes.len(), "Too few nodes are left to make new ones: add some.") {
                 (NeedsPerson, _) if !topology.segments.iter().any(has_lost_one) => too_soon_to_tell,
                 prospect => prospect,
+            },
+        ),
+        (
+            "Members that are running do not hear each other for",
+            ranges(&Segment::is_divided),
+            match topology.segments.iter().any(stays_divided) {
+                true => (NeedsPerson, "Look at the network between them, and at whether their disks hang."),
+                false => (Mending, "If that lasts, the ring replaces those that a majority does not hear."),
             },
         ),
         (
@@ -411,6 +424,22 @@ mod tests {
 
     use super::*;
     use crate::fixtures::{node, seat, thin_seat, topology};
+
+    #[test]
+    fn members_that_answer_but_do_not_hear_each_other_are_not_well() {
+        let severity = |secs, spares: &[u16]| {
+            let member = |number, healthy, silent_secs: [u64; 3]| {
+                let silent_secs = silent_secs.into();
+                node(number, [SeatReport { healthy, silent_secs, ..seat("", "", 1, [1, 2, 3]) }])
+            };
+            let members =
+                [member(1, 2, [0, 0, secs]), member(2, 2, [0, 0, secs]), member(3, 1, [secs, secs, 0])];
+            let spares = spares.iter().map(|&number| node(number, []));
+            topology(Vec::from_iter(members.into_iter().chain(spares))).verdict().severity
+        };
+        assert_eq!([2, 6, 60].map(|secs| severity(secs, &[])), [Well, Mending, NeedsPerson]);
+        assert_eq!(severity(60, &[4]), Mending);
+    }
 
     /// Judges a ring of a single segment, of which only some nodes answer.
     #[track_caller]

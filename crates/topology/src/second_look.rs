@@ -79,7 +79,7 @@ impl Topology {
         let mut doubts = HashMap::<_, Vec<_>>::new();
         for segment in &self.segments {
             let reachable = || segment.members.iter().filter(|it| it.status != ReplicaStatus::Unreachable);
-            if reachable().any(|member| !member.status.votes()) {
+            if segment.is_divided() || reachable().any(|member| !member.status.votes()) {
                 reachable().for_each(|it| doubts.entry(it.peer.id).or_default().push(segment.range.clone()));
             }
         }

@@ -11,7 +11,9 @@ use torc_protocol::report::{CoverReport, Report, SeatReport, WitnessVerdict, bas
 use torc_protocol::time::Timestamp;
 
 /// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
-const PASSING_SILENCE: u64 = 10;
+pub(crate) const PASSING_SILENCE: u64 = 10;
+/// In so many seconds even a quiescent segment has sent two heartbeats.
+const MISSED_HEARTBEATS: u64 = 5;
 
 pub struct Segment {
     pub range: KeyRange,
@@ -20,6 +22,8 @@ pub struct Segment {
     pub stalled_secs: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
+    /// The longest that one voter has not heard from another, in whole seconds.
+    pub silent_secs: u64,
     /// The former members whose seats the present ones have taken over.
     pub relieved: Vec<Peer>,
     /// Former members that do not answer, while the holder of their seat is not known to have caught up.
@@ -58,6 +62,8 @@ pub struct Member {
     /// Known only if it answered.
     pub client: Option<SocketAddr>,
     pub status: ReplicaStatus,
+    /// How many members have lately told it that they vote, itself included. One that is cut off still says that it votes.
+    pub hears: usize,
     /// Whether it votes, or will again as soon as it has been seated.
     pub is_trusted: bool,
     /// Whether it does not answer, and has been silent for longer than a restart takes.
@@ -125,6 +131,11 @@ impl Segment {
     /// Whether both stand for the same view, or for parts of it.
     pub fn is_same_view(&self, other: &Segment) -> bool {
         self.epoch == other.epoch && self.range.overlaps(&other.range) && self.adherents == other.adherents
+    }
+
+    /// Whether some of its voters run, and yet do not hear each other.
+    pub fn is_divided(&self) -> bool {
+        self.silent_secs >= MISSED_HEARTBEATS
     }
 
     pub fn serves(&self) -> bool {
@@ -213,6 +224,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
             location: location.clone(),
             client: node.map(|node| node.client_address),
             status,
+            hears: seat.map_or(0, |seat| seat.healthy),
             is_trusted: status.votes() || seat.is_some_and(|seat| seat.trusted),
             is_gone: node.is_none() && silence.is_none_or(|&secs| secs >= PASSING_SILENCE),
             ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),
@@ -245,7 +257,15 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         ))
     };
     let adherents = Vec::from_iter(view.members.iter().filter_map(|(peer, _)| own_seat(peer)));
+    let between_voters = adherents.iter().filter(|(_, seat)| seat.voting).flat_map(|(_, seat)| {
+        seat.silent_secs
+            .iter()
+            .zip(&members)
+            .filter(|(_, member)| member.status.votes())
+            .map(|(&secs, _)| secs)
+    });
     Segment {
+        silent_secs: between_voters.max().unwrap_or(0),
         disputes: adherents.iter().filter_map(|(_, seat)| seat.dispute.clone()).collect(),
         adherents: adherents.iter().map(|&(node, _)| node).collect(),
         is_refuted: accounts.iter().any(|seat| seat.witnesses == Some(WitnessVerdict::Objection)),

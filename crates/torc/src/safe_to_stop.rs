@@ -1,6 +1,9 @@
 //! `torc safe-to-stop`: whether every segment that counts on a node has all of its replicas, so that the
 //! node's absence leaves none of them more than one short.
 //!
+//! A member that is cut off still answers the operator, and says that it votes. So each member must also have heard from all
+//! the others since the question was asked.
+//!
 //! Several nodes may be stopped together if no segment counts on two of them.
 //!
 //! It does not ask for the whole ring to be well, since a large one is always mending somewhere.
@@ -8,9 +11,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::identity::NodeId;
 use torc_topology::{ReplicaStatus, Topology, abridge};
 
@@ -18,6 +21,8 @@ use crate::caller::Caller;
 use crate::flags::Entrance;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A quiescent segment sends a heartbeat only every two seconds.
+const HEARTBEAT_WAIT_SECS: u64 = 5;
 
 #[derive(clap::Args)]
 #[command(mut_arg("endpoint", |it| it.help("The client addresses of the nodes that are to be stopped together")))]
@@ -49,15 +54,30 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn check(caller: &Caller, endpoints: &[String]) -> Result<()> {
+    let asked = Instant::now();
     let reports = try_join_all(endpoints.iter().map(|endpoint| caller.report_at(endpoint))).await?;
     let stopping = Vec::from_iter(reports.iter().map(|report| report.peer.id));
-    judge(&caller.topology(endpoints).await?, &stopping)
+    let look = async || judge(&caller.topology(endpoints).await?, &stopping);
+    await_heartbeats(asked, look).await
 }
 
-fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<()> {
+/// Takes a `look` every second, until the silence that it finds is shorter than the time since the question was `asked`.
+async fn await_heartbeats(asked: Instant, mut look: impl AsyncFnMut() -> Result<u64>) -> Result<()> {
+    for secs in 0..=HEARTBEAT_WAIT_SECS {
+        sleep_until(asked + Duration::from_secs(secs)).await;
+        if look().await? < secs {
+            return Ok(());
+        }
+    }
+    bail!("some members of its segments have not heard from each other for {HEARTBEAT_WAIT_SECS} seconds")
+}
+
+/// Returns the longest silence between two members of the segments concerned, in whole seconds.
+fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
     ensure!(!topology.segments.is_empty(), "the node has not reached its ring");
     let has_answered = |id: &NodeId| topology.nodes.iter().any(|node| node.peer.id == *id);
     ensure!(stopping.iter().all(has_answered), "these nodes are not all in touch with one ring");
+    let mut silent_secs = 0;
     for segment in &topology.segments {
         let peers = segment
             .members
@@ -80,8 +100,11 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<()> {
         );
         ensure!(voting == members, "only {voting} of {members} replicas vote for {keys}");
         ensure!(full == members, "only {full} of {members} voters have a full copy of {keys}");
+        let heard = segment.members.iter().map(|member| member.hears).min().unwrap_or(0);
+        ensure!(heard == members, "a member hears only {heard} of the {members} replicas of {keys}");
+        silent_secs = silent_secs.max(segment.silent_secs);
     }
-    Ok(())
+    Ok(silent_secs)
 }
 
 #[cfg(test)]
@@ -102,6 +125,31 @@ mod tests {
         };
         assert_eq!([1, 2, 3].map(|number| is_safe(&[number])), [true, false, false]);
         assert!(is_safe(&[1, 7]) && !is_safe(&[1, 6]) && !is_safe(&[1, 9]));
+    }
+
+    #[test]
+    fn a_member_that_answers_but_is_cut_off_from_the_others_is_no_replica() {
+        let member = |number, healthy| node(number, [SeatReport { healthy, ..seat("", "", 1, [1, 2, 3]) }]);
+        let topology = topology([member(1, 2), member(2, 2), member(3, 1)]);
+        assert!(judge(&topology, &[NodeId(1)]).unwrap_err().to_string().contains("hears only 1 of the 3"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn heartbeats_from_before_the_question_do_not_count() {
+        for (is_cut, interval) in [(true, u64::MAX), (false, 1), (false, 2)] {
+            let asked = Instant::now();
+            let look = async || {
+                let silent_secs = vec![0, 0, asked.elapsed().as_secs() % interval];
+                let member = |number| {
+                    node(
+                        number,
+                        [SeatReport { silent_secs: silent_secs.clone(), ..seat("", "", 1, [1, 2, 3]) }],
+                    )
+                };
+                judge(&topology([1, 2, 3].map(member)), &[NodeId(1)])
+            };
+            assert_eq!(await_heartbeats(asked, look).await.is_err(), is_cut);
+        }
     }
 
     #[test]

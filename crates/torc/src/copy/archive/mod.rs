@@ -35,6 +35,8 @@ use super::{Pair, Tally};
 
 const MAGIC: &str = "torc backup ";
 const VERSION: u32 = 2;
+/// The end of the year 9999. A later time cannot be printed, and a reader refuses it.
+pub const LATEST_MICROS: i64 = 253_402_300_799_999_999;
 
 /// Where a backup comes from. Files of format 1 do not say.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

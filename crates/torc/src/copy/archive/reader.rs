@@ -7,7 +7,7 @@ use torc_protocol::keys::{KeyRange, successor};
 
 use super::coverage::Gaps;
 use super::frames::Frames;
-use super::{MAGIC, Origin, Packed, Record, Summary, VERSION};
+use super::{LATEST_MICROS, MAGIC, Origin, Packed, Record, Summary, VERSION};
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::{Page, Pair, Tally};
 
@@ -107,5 +107,16 @@ pub(super) fn read_first_line<R: BufRead>(mut file: R) -> Result<(u32, Frames<R>
 
 /// The checksum was right, so a record that makes no sense was written that way.
 pub(super) fn decode(body: &[u8]) -> Result<Record> {
-    postcard::from_bytes(body).ok().context("it has a kind of record that only a later release can read")
+    let record = postcard::from_bytes(body)
+        .ok()
+        .context("it has a kind of record that only a later release can read")?;
+    let has_real_times = match &record {
+        Record::Begin { origin, .. } | Record::EditsBegin { origin, .. } => {
+            origin.unix_seconds <= (LATEST_MICROS / 1_000_000).cast_unsigned()
+        }
+        Record::Clock(readings) => readings.iter().all(|it| (0..=LATEST_MICROS).contains(&it.unix_micros)),
+        _ => true,
+    };
+    ensure!(has_real_times, "it is damaged: it names a time that no clock shows");
+    Ok(record)
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use torc_bench::Progress;
 
 use super::folder::{Changes, Folder, Full};
-use crate::copy::archive::{ClockReading, Reader};
+use crate::copy::archive::{ClockReading, LATEST_MICROS, Reader};
 
 /// Goes by the names and the first records of the files.
 pub fn describe(folder: &Folder) -> String {
@@ -64,12 +64,15 @@ fn spans(
         if !is_full_whole(full) {
             continue;
         }
-        let limit = folder.fulls.get(place + 1).map_or(i64::MAX, |next| next.origin.revision - 1);
+        let limit =
+            folder.fulls.get(place + 1).map_or(i64::MAX, |next| next.origin.revision.saturating_sub(1));
         let chain = folder.chain_from(full.origin.revision).into_iter();
         let whole = chain.take_while(|file| file.after < limit && are_changes_whole(file, full));
         let reach = whole.last().map_or(full.origin.revision, |file| file.until).min(limit);
         match spans.last_mut() {
-            Some((_, base, last)) if *last + 1 >= full.origin.revision => (*base, *last) = (full, reach),
+            Some((_, base, last)) if last.saturating_add(1) >= full.origin.revision => {
+                (*base, *last) = (full, reach)
+            }
             _ => spans.push((full, full, reach)),
         }
     }
@@ -94,10 +97,12 @@ pub fn time_of(revision: i64, full: &Full, readings: &[ClockReading]) -> String 
         unix_micros: full.origin.unix_seconds as i64 * 1_000_000,
     };
     let nearest = readings.iter().min_by_key(|reading| reading.revision.abs_diff(revision)).unwrap_or(&taken);
-    format_time(nearest.unix_micros + (revision - nearest.revision))
+    format_time(nearest.unix_micros.saturating_add(revision.saturating_sub(nearest.revision)))
 }
 
 pub fn format_time(unix_micros: i64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(unix_micros.max(0) as u64))
-        .to_string()
+    humantime::format_rfc3339_seconds(
+        UNIX_EPOCH + Duration::from_micros(unix_micros.clamp(0, LATEST_MICROS) as u64),
+    )
+    .to_string()
 }

@@ -175,3 +175,24 @@ fn a_time_at_which_no_follower_ran_can_be_restored() {
     backups.changes(70, 90, &[]);
     assert_eq!(backups.find(&["--until=1970-01-01 00:01:15"]).unwrap(), 75 * SECOND);
 }
+
+#[tokio::test]
+async fn a_forged_time_is_refused_and_a_forged_revision_causes_no_panic() {
+    const YEAR_10000: i64 = 253_402_300_800;
+    let backups = Backups::new();
+    let file = backups.full(YEAR_10000);
+    let complaint = restore::run(parse(&[file.to_str().unwrap(), "--check"])).await.unwrap_err();
+    assert!(format!("{complaint:#}").contains("no clock shows"), "{complaint:#}");
+    assert!(backups.check(&[]).await.is_err());
+
+    let far = i64::MAX / SECOND;
+    for (reading, is_whole) in
+        [((15, YEAR_10000), false), ((15, -far), false), ((-far, 15), true), ((far, 15), true)]
+    {
+        let backups = Backups::new();
+        backups.full(10);
+        backups.changes(10, 20, &[reading]);
+        assert_eq!(backups.check(&[]).await.is_ok(), is_whole, "{reading:?}");
+        _ = backups.check(&["--until=1970-01-01 00:00:13"]).await;
+    }
+}

@@ -42,8 +42,8 @@ impl Bracket {
     /// Is too late only if the ring's time has both stood still and jumped between the readings.
     pub fn estimate(&self) -> i64 {
         let Self { before, after, unix_micros } = self;
-        let forwards = before.revision + (unix_micros - before.unix_micros);
-        let backwards = after.revision - (after.unix_micros - unix_micros);
+        let forwards = before.revision.saturating_add(unix_micros - before.unix_micros);
+        let backwards = after.revision.saturating_sub(after.unix_micros - unix_micros);
         forwards.min(backwards).max(before.revision)
     }
 
@@ -51,7 +51,8 @@ impl Bracket {
     /// does not count.
     pub fn is_vague(&self) -> bool {
         let Self { before, after, unix_micros } = self;
-        (unix_micros - before.unix_micros).min(after.revision - before.revision) > LONGEST_READ_MICROS
+        (unix_micros - before.unix_micros).min(after.revision.saturating_sub(before.revision))
+            > LONGEST_READ_MICROS
     }
 }
 

@@ -9,6 +9,6 @@ fails before anybody has voted in the merged segment, and the copy answers the r
 **The fix.** The ancestry of a view names the two views that its last merge has ended. Only a disk that has voted in those is recent. Every member has, and said so after a sync, so the good disks are all equally recent,
 and none is left out before a majority has voted in the merged segment. It would also do to give both halves the same last epoch, but then any change of the right half's view would spoil an offer.
 
-**The tests.** `holes/abandoned_merges.rs` tells the story. The model `roll_call` now has merges, and finds the bug as the flaw `AnyAttemptToMergeCounts`.
+**The tests.** `holes/stray_votes.rs` tells the story, and the same one with [a vacant seat](garbage-without-a-spare.md) in place of the merge. The model `roll_call` now has merges, and finds the bug as the flaw `AnyAttemptToMergeCounts`.
 
 **The cost.** A view that descends from a merge is about twelve bytes longer, on the wire and on disk, and any other one byte.

@@ -26,8 +26,7 @@ says only that a view has ended, not which line followed it.
 (`a_majority_that_wakes_in_a_view_that_has_ended`). Now a voter puts off a view that it did not accept while it still hears a majority in its own, and then proposes one. That is plain Paxos, so it cannot harm a sound
 group, and in this one it makes the second line visible. At first an acceptor of that proposal took the heartbeats of the new view for the end of its majority, and gave way just before the view arrived.
 
-**What stays open.** Such a member still gives way if it meets the real line while it hears no such majority (`a_woken_majority_that_is_scattered_keeps_its_copies`). It then has
-what an ordinary member has that was cut off just after a write: a view that has ended, and a write that nobody near it can vouch for. That one must not need a person.
+Members that meet the real line while they hear no such majority are caught by [the promises that they have forgotten](forgotten-promises.md).
 
 **The model.** `descent` tries every schedule of four views, with a disk that is rolled back, or with an operator who gives up a majority and later rules. No member gives up a write for another line without a ruling, and one
 line raises no alarm. It refutes eight weakened rules, among them both earlier designs. It leaves out splits, merges, opposite rulings and runs that wake.

@@ -92,8 +92,8 @@ impl Maintenance {
         let asked = replicas.overlapping(&later.range).filter(|replica| replica.view.id() == earlier);
         let asked = Vec::from_iter(asked.map(|replica| (replica.range.start.clone(), replica.view.clone())));
         for (key, own) in asked {
-            if found.is_some_and(|ancestor| later.accounts_for(ancestor, &own)) {
-                replicas.note_descendant(&key, later.id());
+            if let Some(entry) = found.filter(|&ancestor| later.accounts_for(ancestor, &own)) {
+                replicas.note_descendant(&key, later.id(), entry);
             } else if let Some(reconciler) = self.reconcilers.get_mut(&key) {
                 reconciler.rivals.meet(io.now, later, true);
             }

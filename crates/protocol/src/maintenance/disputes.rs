@@ -18,7 +18,8 @@ use crate::wire::{Epoch, Message, View};
 impl Maintenance {
     /// Notes `view` for each copy here that is its rival. Returns whether any of them keeps this node from adopting it.
     pub fn meet(&mut self, cx: &mut Context, replicas: &Replicas, view: &Arc<View>) -> bool {
-        let mut is_resisted = self.puts_off(cx, replicas, view);
+        let is_put_off = self.puts_off(cx, replicas, view);
+        let mut is_resisted = is_put_off;
         let io = &mut cx.io;
         for replica in replicas.overlapping(&view.range) {
             #[cfg(feature = "invariants")]
@@ -31,7 +32,8 @@ impl Maintenance {
             if (resists || is_later && replica.view.is_rival_of(view))
                 && let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
             {
-                let is_certain = is_later || replica.is_at_odds_with(io, view);
+                // A claim now could halt this member before the others have chosen a view, and they would give way.
+                let is_certain = is_later || !is_put_off && replica.is_at_odds_with(io, view);
                 // The group may be waiting for this node, so the first question does not wait for a tick.
                 if reconciler.rivals.meet(io.now, view, is_certain) && !is_certain {
                     let question = Message::AskDescent { later: view.name(), earlier: replica.view.id() };
@@ -66,6 +68,7 @@ impl Maintenance {
         from: Sender,
         view: &Arc<View>,
         is_complete: bool,
+        is_outlived: bool,
     ) {
         let mut outweighed = Vec::new();
         for replica in replicas.overlapping(&view.range) {
@@ -77,7 +80,7 @@ impl Maintenance {
                 continue;
             }
             // Most views of which it has lost track are this line's own, so it looks only if somebody stands by one.
-            if replica.disowns(io, view) {
+            if replica.disowns(io, view) || is_outlived && replica.view.epoch > view.epoch {
                 #[cfg(feature = "invariants")]
                 io.facts.met_rival(&replica.view, view);
                 reconciler.rivals.meet(io.now, view, true);
@@ -101,8 +104,11 @@ impl Maintenance {
         for (key, reconciler) in &mut self.reconcilers {
             let Some(replica) = replicas.get(key).filter(|replica| replica.has_stake(me)) else { continue };
             for peer in reconciler.rivals.take_due(&cx.io, replica) {
-                let claim =
-                    Message::Claim { view: replica.view.clone(), is_complete: replica.is_complete(me) };
+                let claim = Message::Claim {
+                    view: replica.view.clone(),
+                    is_complete: replica.is_complete(me),
+                    is_outlived: replica.forgotten.is_some(),
+                };
                 cx.io.send(cx.peers.detector.locate(cx.io.now, peer), claim);
             }
             for view in reconciler.rivals.in_doubt() {

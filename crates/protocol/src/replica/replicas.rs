@@ -178,6 +178,7 @@ impl Replicas {
         }
         batch.extend(replica.inherit_pedigree(io, &pieces));
         replica.descendant = None;
+        replica.forgotten = None;
         replica.outranked_by = pieces.iter().find_map(|old| old.outranked_in(view, io.me));
         replica.candidate_in = None;
         replica.watermarks.txn_gc_ts = replica.watermarks.txn_gc_ts.max(view.txn_gc_ts);

@@ -8,7 +8,7 @@ use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::{Key, Sender, Table, Timestamp};
-use crate::wire::{Merging, View, ViewId};
+use crate::wire::{Ancestor, Merging, View, ViewId};
 
 impl Replica {
     /// Whether its group may be counting on it: on its copy, or on its answer in a roll call.
@@ -18,7 +18,27 @@ impl Replica {
 
     /// Whether `later` is known to descend from its view.
     pub(super) fn is_ancestor_of(&self, later: &View) -> bool {
-        later.follows(&self.view) || self.descendant == Some(later.id())
+        self.entry_in(later).is_some()
+    }
+
+    fn entry_in(&self, later: &View) -> Option<Ancestor> {
+        let told = self.descendant.filter(|(id, _)| *id == later.id());
+        later.entry_for(&self.view).or(told.map(|(_, entry)| entry))
+    }
+
+    /// Whether its seat made a promise for the line of `later` that this run does not remember, as when a machine is restored
+    /// with its memory. What it has voted for since then may be in no other copy.
+    fn has_forgotten_promise_for(&self, io: &Io, later: &View) -> bool {
+        let Some((entry, arc)) = self.entry_in(later).zip(self.view.arc_of(io.me.peer.id)) else {
+            return false;
+        };
+        // A restart or a later ballot would hide it, but must not end it.
+        self.forgotten == Some(entry.promisers) && !self.has_accepted_line_of(later)
+            || self.is_serving(io.me) && self.promised.round < entry.promisers.round_of(arc)
+    }
+
+    fn has_accepted_line_of(&self, later: &View) -> bool {
+        self.accepted_views().any(|next| next.id() == later.id() || later.follows(next))
     }
 
     /// Whether the copy may have writes that `other`'s line never had, or that line writes which the copy must not claim.
@@ -30,6 +50,7 @@ impl Replica {
     /// Whether that is certain.
     pub fn is_at_odds_with(&self, io: &Io, other: &View) -> bool {
         self.view.contradicts(other)
+            || self.has_forgotten_promise_for(io, other)
             || other.gave_up(io.me.peer.id, &self.view).is_some_and(|at| self.has_gone_on_since(io, at))
     }
 
@@ -82,8 +103,8 @@ impl Replica {
         later.epoch > self.view.epoch
             && self.is_serving(io.me)
             && !matches!(self.view.merging, Merging::Pledged(_))
-            && !self.accepted_views().any(|next| next.id() == later.id() || later.follows(next))
-            && !self.is_foreign_to(io, later)
+            && !self.has_accepted_line_of(later)
+            && (!self.is_foreign_to(io, later) || self.has_forgotten_promise_for(io, later))
     }
 
     /// The rival that still halts this replica once it has adopted `later`.
@@ -109,23 +130,27 @@ impl Replica {
 impl Replicas {
     /// The replicas that will not adopt `view` serve no more either, in later runs too, since its line may have later writes.
     pub fn note_outranked_by(&mut self, io: &mut Io, view: &Arc<View>) {
-        let is_news = |replica: &&Replica| {
-            replica.has_stake(io.me)
-                && replica.outranked_by.as_ref().unwrap_or(&replica.view).epoch < view.epoch
-        };
-        let lower = self.overlapping(&view.range).filter(is_news);
-        for key in Vec::from_iter(lower.map(|replica| replica.range.start.clone())) {
-            if let Some(replica) = self.get_mut(&key) {
+        let staked = self.overlapping(&view.range).filter(|replica| replica.has_stake(io.me));
+        for key in Vec::from_iter(staked.map(|replica| replica.range.start.clone())) {
+            let Some(replica) = self.get_mut(&key) else { continue };
+            let is_highest = replica.outranked_by.as_ref().unwrap_or(&replica.view).epoch < view.epoch;
+            let is_outlived = replica.forgotten.is_none() && replica.has_forgotten_promise_for(io, view);
+            if is_highest {
                 replica.outranked_by = Some(view.clone());
+            }
+            if is_outlived {
+                replica.forgotten = replica.entry_in(view).map(|entry| entry.promisers);
+            }
+            if is_highest || is_outlived {
                 replica.save(io);
                 io.disk.sync_by(io.now);
             }
         }
     }
 
-    pub fn note_descendant(&mut self, key: &Key, later: ViewId) {
+    pub fn note_descendant(&mut self, key: &Key, later: ViewId, entry: Ancestor) {
         if let Some(replica) = self.get_mut(key) {
-            replica.descendant = Some(later);
+            replica.descendant = Some((later, entry));
         }
     }
 

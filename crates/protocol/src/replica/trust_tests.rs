@@ -66,7 +66,9 @@ impl Node {
         };
         let mut held = Vec::from_iter(self.server.replicas.overlapping(&view.range).map(|it| it.view.id()));
         held.sort();
-        held.into_iter().for_each(|id| view.ancestry.descend(Ancestor { id, was_given_up: false }));
+        held.into_iter().for_each(|id| {
+            view.ancestry.descend(Ancestor { id, was_given_up: false, promisers: Default::default() })
+        });
         view
     }
 
@@ -124,7 +126,7 @@ fn disks_that_have_not_voted_since_a_merge_are_equally_recent_unless_they_are_ol
             let mut ancestry = node.view(range.clone(), epoch + 1, prepared_as, SEAT).ancestry;
             if !is_last_attempt {
                 let id = node.view(range, epoch + 2, prepared_as, SEAT).id();
-                ancestry.descend(Ancestor { id, was_given_up: false });
+                ancestry.descend(Ancestor { id, was_given_up: false, promisers: Default::default() });
             }
             ancestry
         });

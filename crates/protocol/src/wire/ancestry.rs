@@ -27,6 +27,31 @@ pub(crate) struct Ancestor {
     pub id: ViewId,
     /// Whether an operator ended it by giving up a majority. Unlike the fork that says whom, this is not crowded out.
     pub was_given_up: bool,
+    pub promisers: Promisers,
+}
+
+/// A majority of a view's seats whose promises let its successor be drawn. Each write in that view needs a vote of one of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Promisers {
+    /// One bit for each arc.
+    arcs: u64,
+    /// The round of the ballot that they promised.
+    round: u32,
+}
+
+impl Promisers {
+    pub fn new(arcs: impl Iterator<Item = usize>, round: u32) -> Self {
+        Self { arcs: arcs.map(bit).sum(), round }
+    }
+
+    /// Zero if the seat is not one of them.
+    pub fn round_of(&self, arc: usize) -> u32 {
+        if self.arcs & bit(arc) == 0 { 0 } else { self.round }
+    }
+}
+
+fn bit(arc: usize) -> u64 {
+    1u64.checked_shl(arc as u32).unwrap_or(0)
 }
 
 /// A choice of a view on an operator's word, which also says what becomes of the copies of other lines.

@@ -9,7 +9,11 @@ use crate::types::{NodeId, Peer, Timestamp};
 impl View {
     /// Whether it names `earlier` among its nearest ancestors.
     pub fn follows(&self, earlier: &View) -> bool {
-        self.ancestry.ancestors().iter().any(|&ancestor| self.accounts_for(ancestor, earlier))
+        self.entry_for(earlier).is_some()
+    }
+
+    pub fn entry_for(&self, earlier: &View) -> Option<Ancestor> {
+        self.ancestry.ancestors().iter().copied().find(|&ancestor| self.accounts_for(ancestor, earlier))
     }
 
     /// Whether its `ancestor` is `earlier`, and it can still tell which members of that may have gone on by themselves.

@@ -711,7 +711,6 @@ fn a_majority_that_wakes_in_a_view_that_has_ended() {
 
 /// Its members reach the real group, and no longer each other.
 #[test]
-#[should_panic(expected = "has given up an acknowledged write")]
 fn a_woken_majority_that_is_scattered_keeps_its_copies() {
     let Divided { mut ring, inside, .. } = woken_majority(0, 0);
     write_key(&mut ring, inside[0], "inside");
@@ -724,6 +723,109 @@ fn a_woken_majority_that_is_scattered_keeps_its_copies() {
     let holds_out =
         |node| ring.report(node).expect("it runs").seats.iter().any(|seat| seat.dispute.is_some());
     assert!(inside.into_iter().any(holds_out), "every member has given up an acknowledged write");
+}
+
+/// Whichever of them hold out, they do so through restarts, and until an operator has chosen.
+#[test]
+fn a_woken_member_that_has_forgotten_its_promise_waits_for_a_ruling() {
+    for (seed, restarts) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 8)]) {
+        let mut divided = woken_majority(seed, restarts);
+        let Divided { ring, inside, outside } = &mut divided;
+        write_key(ring, inside[0], "inside");
+        let woken = inside.clone();
+        lose(ring, move |it| {
+            carries_any(it, &[MessageKind::Relay, MessageKind::Invite])
+                || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
+        });
+        ring.run_for(3 * PROMISE);
+        inside.iter().for_each(|&node| ring.crash(node));
+        inside.iter().for_each(|&node| ring.start(node));
+        ring.run_for(3 * PROMISE);
+        let holds_out = |node: &MachineId| {
+            ring.report(*node).expect("it runs").seats.iter().any(|it| it.complete && it.dispute.is_some())
+        };
+        assert!(inside.iter().any(holds_out), "every member has given up an acknowledged write");
+        write_key(ring, outside[0], "outside");
+        heal(ring);
+        ring.run_for(PROMISE);
+        let outside = outside.clone();
+        assert_eq!(divided.keep(&outside), ["before", "outside"]);
+    }
+}
+
+/// They are killed before they meet the real group, and then look like any restored disks.
+#[test]
+#[should_panic(expected = "has given up an acknowledged write")]
+fn a_woken_majority_that_is_restarted_and_scattered_keeps_its_copies() {
+    let Divided { mut ring, inside, .. } = woken_majority(0, 0);
+    write_key(&mut ring, inside[0], "inside");
+    inside.iter().for_each(|&node| ring.kill(node));
+    let woken = inside.clone();
+    lose(&mut ring, move |it| {
+        it.carries(MessageKind::Relay)
+            || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
+    });
+    inside.iter().for_each(|&node| ring.start(node));
+    ring.run_for(3 * PROMISE);
+    let holds_out =
+        |node| ring.report(node).expect("it runs").seats.iter().any(|seat| seat.dispute.is_some());
+    assert!(inside.into_iter().any(holds_out), "every member has given up an acknowledged write");
+}
+
+/// The others were rebooted, so it takes a roll call, in which the copy answers for the original.
+#[test]
+fn one_disk_that_has_run_twice_in_a_roll_call_needs_no_ruling() {
+    for (seed, arc) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 4)]) {
+        let mut ring = Scenario::calm(seed, Layout::even(7, 5), Tuning::default());
+        write_key(&mut ring, MachineId(0), "before");
+        let mut group = ring.settle().group_of("k").machines();
+        let original = group.remove(arc);
+        lose(&mut ring, move |it| it.to == original);
+        ring.pause(original);
+        let copy = ring.copy_disk(original).expect("it has a disk");
+        group.iter().for_each(|&node| ring.crash(node));
+        group.iter().for_each(|&node| ring.start(node));
+        let twin = ring.start_copy(original, copy);
+        ring.run_for(PROMISE);
+        write_key(&mut ring, twin, "outside");
+        ring.destroy(twin);
+        heal(&mut ring);
+        ring.resume(original);
+        let mut undivided = Divided { ring, inside: vec![original], outside: group };
+        assert_eq!(undivided.keys_once_settled(), ["before", "outside"]);
+    }
+}
+
+/// It is the only copy that is left, and it has heard of a view that nobody can explain to it any more.
+#[test]
+fn a_lone_survivor_that_has_missed_many_views_can_be_recovered() {
+    for seed in SEEDS {
+        let mut ring = Scenario::calm(seed, Layout::even(12, 5), Tuning::default());
+        write_key(&mut ring, MachineId(0), "before");
+        let survivor = ring.settle().group_of("k").machines()[0];
+        ring.crash(survivor);
+        ring.run_for(3 * PROMISE);
+        let restarted = ring.settle().group_of("k").machines()[0];
+        for _ in 0..10 {
+            ring.kill(restarted);
+            ring.start(restarted);
+            ring.settle();
+        }
+        let group = ring.settle().group_of("k").machines();
+        lose(&mut ring, |it| it.carries(MessageKind::Descent));
+        ring.start(survivor);
+        ring.run_for(PROMISE);
+        let lost = group.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+        ring.ignore_invariants();
+        group.iter().for_each(|&node| ring.destroy(node));
+        heal(&mut ring);
+        ring.run_for(3 * PROMISE);
+        assert!(ring.report(survivor).expect("it runs").seats[0].dispute.is_some(), "it is in no doubt");
+        ring.declare_lost(lost);
+        let everyone = ring.running();
+        let mut undivided = Divided { ring, inside: Vec::new(), outside: everyone };
+        assert_eq!(undivided.keys_once_settled(), ["before"]);
+    }
 }
 
 /// A backup or a watcher may have read that revision from the other group.

@@ -6,7 +6,7 @@ use super::next_view::Promise;
 use super::proposal::ViewProposal;
 use crate::quorum::Context;
 use crate::types::{NodeId, Timestamp};
-use crate::wire::{Ancestor, Fork, ForkCause, Line, View};
+use crate::wire::{Ancestor, Fork, ForkCause, Line, Promisers, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
@@ -36,15 +36,31 @@ fn time_of(Context { io, peers, .. }: &mut Context, members: &[NodeId]) -> Times
     io.timestamp() - missed.map(|(_, length)| length).unwrap_or_default()
 }
 
+/// Where there is a choice, it leaves out the seats that another run of the same disk is most likely to have answered for.
+/// One such pair is within the limits, and should not need a person.
+pub(super) fn promisers(view: &View, promises: &[Promise], round: u32) -> Promisers {
+    let mut seats = Vec::from_iter(promises.iter().filter_map(|(from, promise)| {
+        let arc = view.arc_of(from.peer.id)?;
+        Some((!promise.is_continuous, from.peer != view.members[arc].peer, arc))
+    }));
+    seats.sort();
+    Promisers::new(seats.into_iter().map(|(.., arc)| arc).take(view.majority()), round)
+}
+
 /// The last step in drawing `next`, which still has the ancestry of the first of its `parents`. Only a merge has two.
-pub(super) fn record_descent(next: &mut View, parents: &[&View], cause: Option<ForkCause>) {
+pub(super) fn record_descent(
+    next: &mut View,
+    parents: &[&View],
+    promisers: Promisers,
+    cause: Option<ForkCause>,
+) {
     let was_given_up = matches!(cause, Some(ForkCause::LostMajority { .. }));
     if let Some(parent) = parents.first() {
-        next.ancestry.descend(Ancestor { id: parent.id(), was_given_up });
+        next.ancestry.descend(Ancestor { id: parent.id(), was_given_up, promisers });
     }
     if let Some(right) = parents.get(1) {
         let mut theirs = right.ancestry.clone();
-        theirs.descend(Ancestor { id: right.id(), was_given_up });
+        theirs.descend(Ancestor { id: right.id(), was_given_up, promisers: Promisers::default() });
         next.ancestry.merge(&theirs);
     }
     if let Some(cause) = cause {

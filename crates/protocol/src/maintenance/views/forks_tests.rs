@@ -38,7 +38,7 @@ impl Line {
         cause: Option<ForkCause>,
     ) -> Self {
         let parents = Vec::from_iter(&self.present[indexes.clone()]);
-        next.iter_mut().for_each(|next| record_descent(next, &parents, cause.clone()));
+        next.iter_mut().for_each(|next| record_descent(next, &parents, Default::default(), cause.clone()));
         let mut line = self.clone();
         line.all.extend(next.iter().cloned());
         line.present.splice(indexes, next);

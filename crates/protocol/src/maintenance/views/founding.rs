@@ -50,7 +50,7 @@ pub(crate) fn view_anew(
         covers: Default::default(),
     };
     view.ancestry.given_up_at = whole_buckets(now);
-    record_descent(&mut view, &[], Some(ForkCause::FoundedAnew));
+    record_descent(&mut view, &[], Default::default(), Some(ForkCause::FoundedAnew));
     Some(view)
 }
 

@@ -1,0 +1,28 @@
+# Members that have forgotten a promise
+
+**How it showed.** A majority of a group was restored with its memory, and acknowledged writes in a view that had ended. Its members then met the real group while they could not hear each other.
+Each [gave way](proof-of-descent.md) and deleted its copy, and nobody was told.
+
+**The cause.** The real view truly descends from theirs, and a member that hears no majority looked like one that had merely been cut off.
+
+**The fix.** For each ancestor, a view names a majority of the seats that promised the ballot which ended it, and that ballot's round. A voter that is named there, and has promised no such round, is not the run that made the promise.
+It keeps its copy, notes that on disk, and has the real group call for a person. Every write that the ended view acknowledges needs a vote from one of those seats, so one copy of it stays. A node that only
+sleeps, restarts or is cut off remembers its promises or is no voter, so this never stops one.
+
+A roll call has more promises than are needed. Those of continuous members are named first, and those from new addresses last, so one copy of a disk that was started elsewhere is left out.
+
+**What was rejected.** A view could say by when its ancestors were surely sealed, for a voter to compare with its own timestamps. But the ring's time stands still in a snapshot, so the woken members' writes seem older than the end of their view.
+
+**The tests.** `a_woken_majority_that_is_scattered_keeps_its_copies` failed before. `a_woken_member_that_has_forgotten_its_promise_waits_for_a_ruling` adds power cuts and the ruling, and
+`one_disk_that_has_run_twice_in_a_roll_call_needs_no_ruling` is the control. The model has no runs that wake, so it does not cover this rule.
+
+**The cost.** Two bytes for each ancestor. One machine that is resumed from a snapshot of its memory may now call for a person, where it used to rejoin. That cannot be helped: with two members that
+missed the change, it may have been a majority. The same can happen if a disk runs twice at one address, and the copy answers a roll call.
+
+## What stays open
+
+Members that are restarted before they meet the real group, and meet it one by one, still give way (`a_woken_majority_that_is_restarted_and_scattered_keeps_its_copies`). Take the disk of one of them, with its last write. The same disk
+results if that write was made before the view ended, and the disk was copied just then and restored later. The real group differs only in having had the write, and shows no trace of that once the key has been overwritten and its history collected.
+One restored disk is promised to rejoin without a person, so this one must too. The disk of a member that is scattered says no more than that, and only its fellows could.
+
+A woken member also passes if it has itself promised a round as high, in a change of view that was under way at the snapshot or has failed since. And if the others have given way, the copies that are kept are too few to be chosen by a ruling.

@@ -28,6 +28,10 @@ group, and in this one it makes the second line visible. At first an acceptor of
 
 Members that meet the real line while they hear no such majority are caught by [the promises that they have forgotten](forgotten-promises.md).
 
+**Two faults of old rings were found by review.** A full pedigree dropped its lowest epochs, so a quiet segment that merged with a busy one lost even its latest views, and a node that had missed a few called for a person.
+It now drops what it has had for longest (`a_merge_with_a_busy_neighbour_keeps_the_recent_views_of_a_quiet_segment`). And a member asked four others at every tick for each pedigree that it lacked, which for 700 segments
+is 150 MB a tick until the answers get through. It now repeats the question for eight segments a tick (`a_member_asks_again_for_only_a_few_pedigrees_at_a_time`).
+
 **The model.** `descent` tries every schedule of four views, with a disk that is rolled back, or with an operator who gives up a majority and later rules. No member gives up a write for another line without a ruling, and one
 line raises no alarm. It refutes eight weakened rules, among them both earlier designs. It leaves out splits, merges, opposite rulings and runs that wake.
 
@@ -35,6 +39,6 @@ line raises no alarm. It refutes eight weakened rules, among them both earlier d
 `a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself` shows that an ordinary absence needs no person.
 
 **The cost.** A view grows by about 45 bytes, and no longer by a fork for each power cut. Every request and heartbeat names its view in five bytes, where one sufficed before the first fork. Each change of view
-rewrites the pedigree, which takes about eight bytes for each of up to 4,096 ancestors, and a new member fetches it. A member that has missed more than six views needs one more round trip, and one that has missed
+rewrites the pedigree, which takes about 13 bytes for each of up to 4,096 ancestors, and so at most 37 MB on a node with 700 segments, and a new member fetches it. A member that has missed more than six views needs one more round trip, and one that has missed
 more than 4,096 needs a person. A bystander that is in another view than the coordinator's gets a commit's versions only through anti-entropy. A voter that hears of a view before it is asked to accept it waits for
 the others' heartbeats, which takes up to eight probe intervals if they are lost.

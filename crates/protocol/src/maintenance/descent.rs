@@ -12,25 +12,33 @@ use crate::replica::{Replica, Replicas};
 use crate::types::{KeyRange, NodeId, Peer};
 use crate::wire::{Ancestor, Message, Pedigree, View, ViewId, ViewRef};
 
+/// An old ring's pedigrees take tens of kilobytes each, and a node that returns may lack hundreds.
+const SEGMENTS_PER_TICK: usize = 8;
+
 impl Maintenance {
-    /// Asks at most `limit` members of each view in `range` whose pedigree is not all here.
-    pub(super) fn ask_for_pedigrees(
-        &self,
-        cx: &mut Context,
-        replicas: &Replicas,
-        range: &KeyRange,
-        limit: usize,
-    ) {
-        for replica in replicas.overlapping(range).filter(|replica| !replica.has_whole_pedigree) {
-            if let Some(reconciler) = self.reconcilers.get(&replica.range.start)
-                && replica.view.arc_of(cx.io.me.peer.id).is_some()
-            {
-                for peer in unheard(&cx.io, replica, &reconciler.pedigrees_from).into_iter().take(limit) {
-                    let peer = cx.peers.detector.locate(cx.io.now, peer);
-                    cx.io.send(peer, Message::AskPedigree(replica.segment()));
-                }
-            }
+    /// Asks one member of each new view in `range` whose pedigree is not all here.
+    pub(super) fn ask_for_pedigrees(&self, cx: &mut Context, replicas: &Replicas, range: &KeyRange) {
+        for replica in replicas.overlapping(range) {
+            ask(cx, replica, self.still_to_ask(&cx.io, replica).into_iter().take(1));
         }
+    }
+
+    /// Runs at every tick. The segments take turns, since some may never get an answer.
+    pub(super) fn ask_again_for_pedigrees(&self, cx: &mut Context, replicas: &Replicas) {
+        let lacking = replicas.iter().map(|replica| (replica, self.still_to_ask(&cx.io, replica)));
+        let lacking = Vec::from_iter(lacking.filter(|(_, members)| !members.is_empty()));
+        let turns = lacking.len().div_ceil(SEGMENTS_PER_TICK).max(1);
+        for (replica, members) in lacking.into_iter().skip(self.ticks as usize % turns).step_by(turns) {
+            ask(cx, replica, members);
+        }
+    }
+
+    fn still_to_ask(&self, io: &Io, replica: &Replica) -> Vec<Peer> {
+        if replica.has_whole_pedigree || replica.view.arc_of(io.me.peer.id).is_none() {
+            return Vec::new();
+        }
+        let reconciler = self.reconcilers.get(&replica.range.start);
+        reconciler.map(|reconciler| unheard(io, replica, &reconciler.pedigrees_from)).unwrap_or_default()
     }
 
     pub fn on_ask_pedigree(io: &mut Io, replicas: &Replicas, asker: Peer, segment: ViewRef) {
@@ -98,6 +106,13 @@ impl Maintenance {
                 reconciler.rivals.meet(io.now, later, true);
             }
         }
+    }
+}
+
+fn ask(cx: &mut Context, replica: &Replica, members: impl IntoIterator<Item = Peer>) {
+    for peer in members {
+        let peer = cx.peers.detector.locate(cx.io.now, peer);
+        cx.io.send(peer, Message::AskPedigree(replica.segment()));
     }
 }
 

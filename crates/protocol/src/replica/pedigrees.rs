@@ -19,13 +19,13 @@ impl Replica {
     }
 
     /// Begins the pedigree of a view that it has just adopted with those of the `pieces` that the view descends from.
-    pub(super) fn inherit_pedigree(&mut self, io: &Io, pieces: &[Replica]) -> Option<Change> {
+    pub(super) fn inherit_pedigree(&mut self, io: &mut Io, pieces: &[Replica]) -> Option<Change> {
         self.has_whole_pedigree = false;
         if !self.view.mentions(io.me.peer.id) {
             return None;
         }
         let mut pedigree = self.pedigree(io);
-        pedigree.add(self.view.ancestry.ancestors().iter().copied());
+        pedigree.add(io.timestamp(), self.view.ancestry.ancestors());
         for old in pieces.iter().filter(|old| old.is_ancestor_of(&self.view)) {
             pedigree.merge(old.pedigree(io));
         }

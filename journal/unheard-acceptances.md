@@ -12,6 +12,10 @@ So killed members still get their seats back without any witness.
 The acceptor also answers once it suspects all those witnesses that have not confirmed, because a group must be repaired although they are dead. That is never worse than not to wait, but it leaves
 [a case that no protocol can close](revived-views.md#what-stays-impossible).
 
+**It stopped repairs at first.** Witnesses with hung disks answer probes, so they were awaited for ever. And with syncs of 1.2 s on every node, the proposer gave up before the witnesses had answered, each time.
+It now waits nine seconds for such acceptances, and a witness that reports a slow disk counts as dead after four. The tests are `a_member_is_replaced_although_most_witnesses_have_hung_disks` and
+`a_member_is_replaced_although_every_sync_takes_a_second_and_a_half`.
+
 **The tests** are `a_disk_whose_milestones_were_lost_and_that_reaches_no_real_member`, and the model `witness`, in which a disk may now be rolled back at any time.
 
-**The cost.** To replace a member takes one more round trip and one more sync, in a row, which is about 50 ms with fast disks. It takes a second or two more if most of the witnesses have only just died.
+**The cost.** To replace a member takes one more round trip and one more sync, in a row, which is about 50 ms with fast disks. It takes a second or two more if most of the witnesses have only just died, and four more if their disks hang.

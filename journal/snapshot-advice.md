@@ -11,3 +11,6 @@ with the disk, and vouches for it. The boot id and the clocks of the guest are r
 after a mistake. In the same experiment, a disk that was restored without its token, or followed by a reboot, was refused its vote.
 
 **The tests.** `a_survivor_is_not_trusted_after_a_power_cut` and `a_third_survivor_on_an_old_copy_refuses_and_the_missing_are_named` cover the two things that are now advised.
+
+**The advice is no fix.** A node that is restored with its token [still reads stale](restored-tokens.md) if no witness in reach knows better. The same experiment is refused only if it puts a new folder in the old one's place. With the old files
+restored inside the folder, as a real snapshot has them, it gives the overwritten value as before.

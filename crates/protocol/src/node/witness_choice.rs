@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use crate::io::Witness;
 use crate::quorum::Context;
 use crate::ring::Ring;
+use crate::types::Peer;
 
-pub(super) const WITNESSES: usize = 15;
+const WITNESSES: usize = 15;
 /// In probe intervals: how long a witness is suspected before another is wanted in its place.
 const PATIENCE: u32 = 10;
 
@@ -53,6 +54,20 @@ pub(super) fn choose_witnesses(
     chosen
 }
 
+/// While one of the `present` ones is about to be dropped, gives the others that may be silent too. Each is otherwise probed so
+/// rarely that a node which is cut off would drop them one by one, and never find half of them silent.
+pub(super) fn due_for_probes(cx: &Context, present: &[Witness]) -> Vec<Peer> {
+    let (detector, now) = (&cx.peers.detector, cx.io.now);
+    let patience = cx.io.tuning.probe_interval * PATIENCE;
+    let mut suspicions = present.iter().filter_map(|witness| detector.suspected_since(witness.peer.id));
+    if !suspicions.any(|since| now - since <= patience) {
+        return Vec::new();
+    }
+    let is_quiet =
+        |peer: &Peer| !detector.suspects(peer.id) && !detector.heard_within(now, peer.id, patience / 2);
+    present.iter().map(|witness| witness.peer).filter(is_quiet).collect()
+}
+
 /// Fills `chosen` up from the sites that have the fewest, and then swaps for as long as that evens them out.
 fn spread_over_sites(chosen: &mut Vec<Witness>, mut free: Vec<Witness>) {
     loop {
@@ -74,7 +89,7 @@ fn spread_over_sites(chosen: &mut Vec<Witness>, mut free: Vec<Witness>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::{Location, NodeId, Peer};
+    use crate::types::{Location, NodeId};
 
     fn at_sites(sites: &str) -> Vec<Witness> {
         let peer = Peer { id: NodeId(0), address: ([127, 0, 0, 1], 1).into() };

@@ -24,8 +24,7 @@ pub(crate) struct Witnessed {
 impl Node {
     pub(super) fn on_milestone(&mut self, from: Sender, latest: Milestone, seen: Option<Milestone>) {
         let io = &mut self.cx.io;
-        let key = [PREFIX, &from.peer.id.0.to_be_bytes()].concat();
-        let row: Option<Witnessed> = io.disk.load(Table::Meta, &key);
+        let row: Option<Witnessed> = io.disk.load(Table::Meta, &key_of(from.peer.id));
         let held = row.as_ref().map(|row| row.milestone).filter(|&held| !latest.replaces(held, seen));
         let milestone = held.unwrap_or(latest);
         let answer = Message::Witnessed { asker: from.incarnation, held: milestone };
@@ -42,14 +41,27 @@ impl Node {
             let write = self.witnessed.get(&from.peer.id).copied().unwrap_or(self.started);
             io.send_after(write, from.peer, answer);
         } else {
-            let row = Change::put(Table::Meta, key, &Witnessed { peer: from.peer, milestone });
-            self.witnessed.retain(|_, write| !io.disk.is_synced(*write));
-            self.witnessed.insert(from.peer.id, io.disk.write(vec![row]));
-            io.send_synced_soon(Urgency::Unhurried, from.peer, answer);
+            self.remember(Witnessed { peer: from.peer, milestone });
+            self.cx.io.send_synced_soon(Urgency::Unhurried, from.peer, answer);
         }
         if self.ticks_since_leave > 0 {
-            io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Resignation);
+            self.cx.io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Resignation);
         }
+    }
+
+    pub(super) fn on_passed_on_milestone(&mut self, of: Peer, latest: Milestone, seen: Option<Milestone>) {
+        let row: Option<Witnessed> = self.cx.io.disk.load(Table::Meta, &key_of(of.id));
+        if row.is_none_or(|row| latest.replaces(row.milestone, seen)) {
+            self.remember(Witnessed { peer: of, milestone: latest });
+            self.cx.io.disk.sync_soon(self.cx.io.now);
+        }
+    }
+
+    fn remember(&mut self, row: Witnessed) {
+        let disk = &mut self.cx.io.disk;
+        self.witnessed.retain(|_, write| !disk.is_synced(*write));
+        self.witnessed
+            .insert(row.peer.id, disk.write(vec![Change::put(Table::Meta, key_of(row.peer.id), &row)]));
     }
 
     /// A view that is only in the cache is kept back. All its members may be lost, and the asker's copy the last one.
@@ -92,4 +104,8 @@ impl Node {
         peers.extend(self.witnessed_nodes());
         peers.into_iter().for_each(|peer| self.cx.io.send(peer, Message::Resignation));
     }
+}
+
+fn key_of(node: NodeId) -> Vec<u8> {
+    [PREFIX, &node.0.to_be_bytes()].concat()
 }

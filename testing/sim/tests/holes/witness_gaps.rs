@@ -16,18 +16,51 @@ fn demand_no_stale_read(ring: &mut Scenario, via: &[MachineId]) -> Result<(), St
     stale.map_or(Ok(()), |keys| Err(format!("a former member read {keys:?}")))
 }
 
+/// What becomes of the packets between one member and its witnesses.
+#[derive(Clone, Copy)]
+enum Loss {
+    /// Its milestones are lost.
+    Milestones,
+    /// So are the answers to its probes, so it alone takes them for dead.
+    Probes,
+    /// So is whatever the other members pass on for it.
+    Everything,
+}
+
+impl Loss {
+    fn befall(self, past: &mut Past, unheard: MachineId) {
+        let members = past.members.clone();
+        lose(&mut past.ring, move |it| {
+            let is_milestone = it.from == unheard && it.carries(MessageKind::Milestone);
+            let is_probe = it.to == unheard && it.carries(MessageKind::ProbeReply);
+            let is_outside = !members.contains(&it.from) || !members.contains(&it.to);
+            match self {
+                Self::Milestones => is_milestone,
+                Self::Probes => is_outside && (is_milestone || is_probe),
+                Self::Everything => {
+                    is_outside && (is_milestone || is_probe || it.carries(MessageKind::PassedOnMilestone))
+                }
+            }
+        });
+    }
+}
+
 /// No witness hears from the third member while the two absentees are to be replaced. If they are replaced all the same,
 /// none hears from it between its copy and its rollback, so it is vouched for like those two.
-fn with_lost_milestones(seed: u64, nodes: usize, reaches_the_group: bool) -> Result<(), String> {
+fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reaches_the_group: bool) -> Result<(), String> {
     let mut past = Past::of(seed, Layout::even(nodes, 5), Tuning::default());
+    // The first of those that are left offers the seats, and would offer none to a suspect.
+    past.members.swap(2, 4);
+    past.copies.swap(2, 4);
     let (members, unheard) = (past.members.clone(), past.members[2]);
-    lose(&mut past.ring, move |it| it.from == unheard && it.carries(MessageKind::Milestone));
+    loss.befall(&mut past, unheard);
     members[..2].iter().for_each(|&member| past.ring.crash(member));
     let before = past.ring.events().get(Event::CaughtUpFromMajority);
     if !past.ring.step_until(6 * PROMISE, |ring| ring.events().get(Event::CaughtUpFromMajority) > before) {
+        assert!(matches!(loss, Loss::Milestones), "witnesses that seem dead hold the repair up");
         heal(&mut past.ring);
         run_until(&mut past.ring, Event::CaughtUpFromMajority);
-        lose(&mut past.ring, move |it| it.from == unheard && it.carries(MessageKind::Milestone));
+        loss.befall(&mut past, unheard);
     }
     past.ring.run_for(SECOND / 2);
     past.ring.roll_back(unheard, past.copies[2].clone());
@@ -47,13 +80,47 @@ fn with_lost_milestones(seed: u64, nodes: usize, reaches_the_group: bool) -> Res
 #[test]
 fn a_disk_whose_milestones_were_lost_on_a_whole_network() {
     for nodes in [10, 15, 30] {
-        in_every_seed(|seed| with_lost_milestones(seed, nodes, true));
+        in_every_seed(|seed| with_lost_milestones(seed, nodes, Loss::Everything, true));
     }
 }
 
 #[test]
 fn a_disk_whose_milestones_were_lost_and_that_reaches_no_real_member() {
-    in_every_seed(|seed| with_lost_milestones(seed, 30, false));
+    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Milestones, false));
+}
+
+#[test]
+fn a_member_that_alone_takes_its_witnesses_for_dead() {
+    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Probes, false));
+}
+
+/// The spares are away for a while, and other witnesses take their places. They are back before the third member's disk is
+/// rolled back, but it has been restarted meanwhile.
+#[test]
+fn witnesses_that_were_dropped_are_told_after_a_restart_too() {
+    in_every_seed(|seed| {
+        let mut past = Past::of(seed, Layout::even(7, 5), Tuning::default());
+        let (side, members) = (past.ring.running(), past.members.clone());
+        let spares = Vec::from_iter(side.iter().copied().filter(|it| !members.contains(it)));
+        spares.iter().for_each(|&spare| past.ring.crash(spare));
+        (0..24).for_each(|_| _ = past.ring.add_machine());
+        past.lose_power(2);
+        past.ring.kill(members[2]);
+        past.ring.start(members[2]);
+        past.await_repair();
+        spares.iter().for_each(|&spare| past.ring.start(spare));
+        past.ring.run_for(PROMISE);
+        past.ring.roll_back(members[2], past.copies[2].clone());
+        spares.iter().for_each(|&spare| past.ring.crash(spare));
+        past.await_repair();
+        past.roll_back_from(3);
+        let outsider = past.outsider();
+        write_key(&mut past.ring, outsider, "second");
+        let former = side.clone();
+        lose(&mut past.ring, move |it| former.contains(&it.from) != former.contains(&it.to));
+        side.iter().for_each(|&node| past.ring.start(node));
+        demand_no_stale_read(&mut past.ring, &members[..1])
+    });
 }
 
 /// The spares are down while new machines take all the seats. For all that the members could tell, they were dead, so the
@@ -180,7 +247,8 @@ fn spares_whose_leaves_were_cut_short_are_still_awaited() {
         members.iter().for_each(|&member| ring.start(member));
         assert_eq!(keys(&mut ring, members[0]), None, "the members serve without a witness");
         // Of its fifteen witnesses, four at most are members.
-        let awaited = ring.report(members[0]).expect("it runs").seats[0].awaited_witnesses.len();
+        let awaited_by = |&member| ring.report(member).expect("it runs").seats[0].awaited_witnesses.len();
+        let awaited = members.iter().map(awaited_by).min().unwrap_or_default();
         (awaited >= 11).then_some(()).ok_or(format!("only {awaited} witnesses are awaited"))
     });
 }

@@ -1,0 +1,16 @@
+# Witnesses that ran, and were not told
+
+A former group that is cut off [cannot be stopped](revived-views.md#what-stays-impossible) if its witnesses were away while it ended. In two cases it served its old data although they could have been told, and in a third they were dropped too readily.
+The tests are in `holes/witness_gaps.rs`, and each failed before its fix.
+
+**One member alone took its witnesses for dead.** Its packets to and from them were lost, so [its acceptance did not wait](unheard-acceptances.md), and they later vouched for an old copy of its disk. The other members
+reached them all the time. An acceptor that stops waiting now sends its milestone to the other members and to the proposer, which pass it on. Nobody waits for that, so it helps unless
+those packets are lost too. The test is `a_member_that_alone_takes_its_witnesses_for_dead`.
+
+**A restart made a node forget the witnesses that it had dropped.** An old copy of its disk still listed them. They were to be told a later milestone on their return, but that list was in memory only. It is now on the disk,
+with the last 30 of them. The test is `witnesses_that_were_dropped_are_told_after_a_restart_too`.
+
+**A node that was cut off dropped its witnesses one by one.** It keeps them while half are silent, but it probed one every four seconds, and so dropped up to five before it had noticed the rest. While one is about to be dropped,
+it now probes all those from which it has not heard. The test is `spares_whose_leaves_were_cut_short_are_still_awaited`, which looked at only one member before.
+
+**The cost** is two new messages, which are sent only while most of an acceptor's witnesses seem dead, one more list in a row, and up to about 30 probes from each node that loses a witness.

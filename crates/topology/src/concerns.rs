@@ -80,6 +80,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
     let flaws = two_groups(topology).into_iter().chain(partition(topology));
     let flaws =
         flaws.chain(flawed_ranges(topology, replicas)).chain(awaited(topology)).chain(fullness(topology));
+    let flaws = flaws.chain(needed_after_a_power_cut(topology));
     let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
     strangers(topology)
         .chain(unreachable(topology))
@@ -284,7 +285,7 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         (
             "Restarted members are waiting for witnesses before they serve",
             ranges(&awaits_witnesses),
-            unless_cut_off("They go on by themselves when those are back. If they never will be, see `torc recover`."),
+            unless_cut_off("They go on by themselves when those are back. If they are gone for good, run `torc recover`."),
         ),
         (
             "Most disks are too old for",
@@ -377,6 +378,33 @@ fn awaited(topology: &Topology) -> Option<Concern> {
         name_some(missing.iter().map(describe).collect(), MISSING_NAMED)
     );
     Some(Concern { severity: NeedsPerson, text })
+}
+
+/// Silent witnesses do no harm while the ring runs, and this may be the only sign that it still counts on them.
+fn needed_after_a_power_cut(topology: &Topology) -> Option<Concern> {
+    let answering: BTreeSet<_> = topology.nodes.iter().map(|node| node.peer.id).collect();
+    let mut needed = BTreeSet::new();
+    for node in &topology.nodes {
+        for seat in node.seats.iter().filter(|seat| seat.voting) {
+            let is_member = |peer: &Peer| seat.members.iter().any(|(member, _)| member.id == peer.id);
+            let outside = node.witnesses.iter().filter(|(peer, _)| !is_member(peer));
+            let (heard, silent): (Vec<_>, Vec<_>) =
+                outside.partition(|(peer, _)| answering.contains(&peer.id));
+            if silent.len() >= heard.len() {
+                needed.extend(
+                    silent.iter().map(|(peer, location)| format!("{} ({})", location.host, peer.address)),
+                );
+            }
+        }
+    }
+    if needed.is_empty() {
+        return None;
+    }
+    let text = format!(
+        "After a power cut, the ring may wait for {}, as witnesses. Start them, or add nodes in their place.",
+        name_some(needed.into_iter().collect(), NODES_NAMED)
+    );
+    Some(Concern { severity: Well, text })
 }
 
 /// One full node is no concern, since the ring balances round it.
@@ -533,6 +561,21 @@ mod tests {
         let (severity, text) = verdict(WitnessVerdict::Objection, &[1, 2, 3]);
         assert_eq!(severity, NeedsPerson);
         assert!(text.contains("Witnesses object") && !text.contains("torc recover"), "{text}");
+    }
+
+    #[test]
+    fn names_a_dead_witness_before_a_power_cut_makes_the_ring_wait_for_it() {
+        let concerns = |spares: &[u16], answering: &[u16]| {
+            let witnesses =
+                Vec::from_iter(spares.iter().map(|&at| node(at, [])).map(|it| (it.peer, it.location)));
+            let member =
+                |at| Report { witnesses: witnesses.clone(), ..node(at, [seat("", "", 1, [1, 2, 3])]) };
+            let nodes = [1, 2, 3].map(member).into_iter().chain(answering.iter().map(|&at| node(at, [])));
+            let concerns = topology(Vec::from_iter(nodes)).verdict().concerns;
+            concerns.into_iter().map(|concern| concern.text).collect::<String>()
+        };
+        assert!(concerns(&[6], &[]).contains("After a power cut, the ring may wait for host-6"));
+        assert_eq!([concerns(&[], &[]), concerns(&[6], &[6]), concerns(&[6, 7, 8], &[7, 8])], ["", "", ""]);
     }
 
     #[test]

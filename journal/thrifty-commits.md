@@ -105,3 +105,9 @@ On real processes, `scripts/fail-under-load 10 12000 50000` pauses one replica o
 - *The proposal can go to any nearest three.* It then waited a second time for the member whose slow disk had just held up the locks. It now goes to those that locked, and to all five if the locks needed a hedge.
 - *Heat is found as before.* A replica sees no conflict with a write that it has not locked, so segments became hot later and cooled again. The threshold is now three fifths of what it was.
 - *The newest page had become slower*, with a p99 of 110 ms in place of 52 on six days of six. But those days shared one seed, and with another seed it was the old code that had it.
+
+## A story that measured the distance
+
+`a_silent_member_costs_a_hedge_and_no_timeout` demanded a commit within 200 ms, and once took 202. Over 200 seeds, 191 of its 1,000 commits took that long, and it had passed by the luck of its one seed. None of them had
+timed out or aborted. Each had one hedge, after 87 ms at most, and then two round trips to the furthest site, which took up to 169 ms. So the story was wrong. It now allows 100 ms until the hedge and 200 ms after it, runs eight seeds,
+and also demands that there is no second hedge, no abort and no recovery.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use torc_checker::{Request, Span};
+use torc_checker::{Outcome, Request, Span};
 use torc_protocol::events::Event;
 use torc_protocol::{Kind, RequestKind};
 use torc_sim::script::*;
@@ -12,7 +12,11 @@ use torc_sim::{Fate, Layout, MachineId, Scenario};
 
 /// Returns the ring, the five members, and a node that has no seat.
 fn ring_with_a_spare() -> (Scenario, Vec<MachineId>, MachineId) {
-    let mut ring = Scenario::calm(1, Layout::even(6, 5), always_relaying());
+    seeded_ring_with_a_spare(1)
+}
+
+fn seeded_ring_with_a_spare(seed: u64) -> (Scenario, Vec<MachineId>, MachineId) {
+    let mut ring = Scenario::calm(seed, Layout::even(6, 5), always_relaying());
     let members = ring.settle().group_of("k").machines();
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is left over");
     // The spare learns how far away the members are.
@@ -58,15 +62,29 @@ fn three_members_lock_and_accept_and_all_five_get_the_write() {
     ring.judge().unwrap();
 }
 
+/// The wait for the hedge is judged apart from the rest. The reserves may be at the furthest site, and the two round trips
+/// to that take up to 180 ms by themselves.
 #[test]
 fn a_silent_member_costs_a_hedge_and_no_timeout() {
-    for arc in 0..5 {
-        let (mut ring, members, spare) = ring_with_a_spare();
+    let timeout = always_relaying().commit_timeout;
+    for (seed, arc) in (1..=8).flat_map(|seed| (0..5).map(move |arc| (seed, arc))) {
+        let (mut ring, members, spare) = seeded_ring_with_a_spare(seed);
         ring.pause(members[arc]);
-        let began = ring.now();
-        put_k(&mut ring, spare, "hedged");
+        let (mut began, before) = (ring.now(), ring.events());
+        let count = |ring: &Scenario, event| ring.events().get(event) - before.get(event);
+        let call = ring.submit(spare, 1, Request::of([put("k", "hedged")]), PROMISE);
+        ring.step_until(PROMISE, |ring| count(ring, Event::Hedged) > 0 || ring.outcome(call).is_some());
+        if ring.outcome(call).is_none() {
+            let waited = ring.now() - began;
+            assert!(waited < timeout / 4, "seed {seed} hedges after {waited:?} without arc {arc}");
+            began = ring.now();
+            ring.step_until(PROMISE, |ring| ring.outcome(call).is_some());
+        }
         let took = ring.now() - began;
-        assert!(took < always_relaying().commit_timeout / 2, "{took:?} without arc {arc}");
+        assert!(took < timeout / 2, "seed {seed} takes {took:?} without arc {arc}");
+        assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))));
+        assert!(count(&ring, Event::Hedged) <= 1, "the second phase has waited for the member too");
+        assert_eq!([Event::Aborted, Event::CommitRecovered].map(|event| count(&ring, event)), [0, 0]);
         ring.judge().unwrap();
     }
 }

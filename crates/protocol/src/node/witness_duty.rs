@@ -109,3 +109,22 @@ impl Node {
 fn key_of(node: NodeId) -> Vec<u8> {
     [PREFIX, &node.0.to_be_bytes()].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv6Addr;
+
+    use super::*;
+    use crate::types::Incarnation;
+
+    #[test]
+    fn a_row_is_small() {
+        let peer = Peer { id: NodeId(u64::MAX), address: (Ipv6Addr::LOCALHOST, u16::MAX).into() };
+        let row = Witnessed { peer, milestone: Milestone { run: Incarnation(u64::MAX), count: u64::MAX } };
+        let Change::Put { key, value, .. } = Change::put(Table::Meta, key_of(peer.id), &row) else {
+            unreachable!()
+        };
+        let bytes = key.len() + value.len();
+        assert!(bytes <= 72, "{bytes} bytes");
+    }
+}

@@ -19,5 +19,5 @@ times that a node compares has been witnessed after the same renewal. The tests 
 **That could cost a lease its grace.** A node took the first scan that succeeded for the end of an outage, but that scan may have chosen its revision before the ring stopped. A checkpoint from the last moment then looked
 later than the outage, and the lease could end eight seconds after it. The node now goes by the second scan. The test is `a_scan_that_has_sat_out_an_outage_does_not_make_an_earlier_checkpoint_fresh`.
 
-**Still open.** What was counted since the last checkpoint is lost if all five stop before the next. `a_lease_ends_on_time_although_all_its_replicas_leave_between_two_checkpoints` is expected to fail. A checkpoint
-after each change of seats would mend that for nodes that go one after another, and has not been tried. Five that stop at once are an outage, which does not count.
+**Still open.** What was counted since the last checkpoint is lost if all five stop before the next. `a_lease_ends_on_time_although_all_its_replicas_leave_between_two_checkpoints` is expected to fail. A trial with a
+checkpoint every two seconds mended it, but writes every lease that often, against its holder's renewals. To do so only after a change of seats would put that load on a group just while it is being repaired, so it was not kept. Five that stop at once are an outage, which does not count.

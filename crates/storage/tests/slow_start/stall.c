@@ -1,4 +1,5 @@
 // Preloaded into a test's child, this keeps RocksDB from ever finishing a flush: the sync of a table does not return.
+// It also ends the child at any sync which a restart can do without, since each costs its time on a slow disk.
 
 #define _GNU_SOURCE
 #include <limits.h>
@@ -7,7 +8,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-enum { PATIENCE_SECONDS = 60, EXIT_STUCK = 77 };
+enum { PATIENCE_SECONDS = 60, EXIT_STUCK = 77, EXIT_NEEDLESS = 78 };
 
 int fdatasync(int fd) {
     char link[64], path[PATH_MAX] = {0};
@@ -17,4 +18,14 @@ int fdatasync(int fd) {
         _exit(EXIT_STUCK);
     }
     return syscall(SYS_fdatasync, fd);
+}
+
+int fsync(int fd) {
+    char link[64], path[PATH_MAX] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && (strstr(path, "/SYNCED") || !strstr(path, "/store"))) {
+        fprintf(stderr, "a needless sync of %s\n", path);
+        _exit(EXIT_NEEDLESS);
+    }
+    return syscall(SYS_fsync, fd);
 }

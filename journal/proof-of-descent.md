@@ -36,7 +36,8 @@ is 150 MB a tick until the answers get through. It now repeats the question for 
 line raises no alarm. It refutes eight weakened rules, among them both earlier designs. It leaves out splits, merges, opposite rulings and runs that wake.
 
 **The tests.** `two_lines_without_a_fork_are_noticed_too`, `a_very_old_disk_whose_fellows_are_gone_is_no_rival` and `lines_that_have_forgotten_up_to_the_same_fork_are_told_apart` failed before.
-`a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself` shows that an ordinary absence needs no person.
+`a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself` shows that an ordinary absence needs no person, and
+`lines_that_have_been_split_and_merged_again_meanwhile` that the pedigree tells lines apart where their views cannot.
 
 **The cost.** A view grows by about 45 bytes, and no longer by a fork for each power cut. Every request and heartbeat names its view in five bytes, where one sufficed before the first fork. Each change of view
 rewrites the pedigree, which takes about 13 bytes for each of up to 4,096 ancestors, and so at most 37 MB on a node with 700 segments, and a new member fetches it. A member that has missed more than six views needs one more round trip, and one that has missed

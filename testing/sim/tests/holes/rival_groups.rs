@@ -203,6 +203,60 @@ fn one_line_has_been_split_meanwhile() {
     }
 }
 
+/// Views do not contradict each other across a merge, so it takes the pedigree to tell them apart.
+#[test]
+fn lines_that_have_been_split_and_merged_again_meanwhile() {
+    for sides in [[true, false], [false, true], [true, true]] {
+        either_can_be_kept(&["before", "inside"], |seed| {
+            let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
+            let Divided { ring, inside, outside } = &mut divided;
+            for (via, _) in [inside[0], outside[0]].into_iter().zip(sides).filter(|(_, splits)| *splits) {
+                write(ring, via, filler);
+            }
+            ring.run_for(2 * PROMISE);
+            let is_whole = |ring: &Scenario| {
+                let mut seats =
+                    ring.running().into_iter().flat_map(|it| ring.report(it).expect("it runs").seats);
+                seats.all(|seat| seat.range == KeyRange::ALL)
+            };
+            assert!(!is_whole(ring));
+            ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
+            for _ in 0..30 {
+                if !is_whole(ring) {
+                    ring.run_for(PROMISE);
+                }
+            }
+            assert!(is_whole(ring));
+            met(divided)
+        });
+    }
+}
+
+/// The outside is left with two remainders of one view.
+#[test]
+fn a_group_that_has_lost_the_middle_of_its_keys_can_be_chosen_for_the_rest() {
+    for seed in SEEDS {
+        let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
+        write(&mut divided.ring, divided.inside[0], filler);
+        write(&mut divided.ring, divided.inside[0], |it| {
+            Request::of((40..99).map(|n| put(&format!("m{n}"), format!("{it} {n:050}"))))
+        });
+        divided.ring.run_for(3 * PROMISE);
+        let mut divided = met(divided);
+        let (inside, outside) = (divided.inside.clone(), divided.outside.clone());
+        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+        let is_middle = |range: &KeyRange| !range.start.is_empty() && range.end.key().is_some();
+        for (side, takes_middle) in [(&inside, true), (&outside, false)] {
+            let rulings = divided.rulings_within(side, |range| is_middle(range) == takes_middle);
+            assert!(!takes_middle || !rulings.is_empty());
+            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
+            divided.ring.run_for(3 * PROMISE);
+        }
+        heal(&mut divided.ring);
+        assert_eq!(divided.keys_once_settled(), ["before", "outside"]);
+    }
+}
+
 #[test]
 fn both_groups_stay_halted_through_a_power_cut_and_another_partition() {
     either_can_be_kept(&["before", "inside"], |seed| {

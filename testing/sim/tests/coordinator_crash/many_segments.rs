@@ -1,7 +1,7 @@
 //! After a power cut, no orphan is resolved until its segments have caught up, and hundreds do so at once. The simulator
 //! charges nothing for computing, so this counts the passes over all segments that kept real processors busy.
 
-use torc_checker::Request;
+use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::{PROMISE, SECOND, put, write};
@@ -81,4 +81,30 @@ fn a_change_of_view_looks_only_at_its_own_segments() {
     let segments = ring.settle().groups.len() as u64;
     assert!(segments > 200);
     assert!(most < 4 * segments, "one turn has made {most} visits to {segments} segments");
+}
+
+#[test]
+fn opening_a_cover_takes_few_passes_over_all_segments() {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 2048, max_segment_bytes: 2048, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: ONE_SITE, ..Layout::even(5, 5) }, tuning);
+    ring.ignore_invariants();
+    for first in (0..ROWS).step_by(32) {
+        let row = |attempt, n| put(&format!("m{n:05}"), format!("{attempt} {n:050}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((first..first + 32).map(|n| row(attempt, n))));
+    }
+    ring.run_for(30 * SECOND);
+    let segments = ring.settle().groups.len() as u64;
+    let reviews = |ring: &Scenario| {
+        Vec::from_iter(ring.running().into_iter().map(|node| ring.node(node).unwrap().count_reviews()))
+    };
+    let (before, deadline) = (reviews(&ring), ring.now() + 6 * PROMISE);
+    while ring.events().get(Event::CoverOpened) == 0 {
+        assert!(ring.now() < deadline, "no cover is opened");
+        let page = Read { limit: Some(2), descending: true, ..Read::of(Span::new("m", "n")) };
+        ring.submit(MachineId(0), 0, Request::of([Step::Read(page)]), PROMISE);
+        ring.run_for(SECOND / 10);
+    }
+    let most = reviews(&ring).iter().zip(before).map(|(now, before)| now - before).max().unwrap();
+    assert!(most < segments, "one node has made {most} passes over all its {segments} segments");
 }

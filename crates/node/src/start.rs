@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::prctl::{get_thp_disable, set_thp_disable};
-use nix::time::ClockId;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
 use torc_storage::{DiskStore, Folder, Syncer};
 
-use crate::driver::{Driver, Handle};
+use crate::driver::{Driver, Handle, cpu_time};
 use crate::gate::{ConnectionGate, Port, Trust};
 use crate::listener::Listener;
 use crate::meters::Meters;
@@ -83,9 +82,7 @@ async fn follow_wall_clock(node: Handle, settings: Settings) {
     }
 }
 
-/// All tasks run on the node's thread, so this thread's clock is that of the node.
 async fn follow_cpu_share(node: Handle) {
-    let cpu_time = || ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default();
     loop {
         let began = Instant::now();
         let used_before = cpu_time();

@@ -17,6 +17,9 @@ enum Trouble {
     SlowDisk,
     PacketLoss,
     Starved,
+    /// Its turns take as long as if it were starved, but through its own work.
+    LongTurns,
+    LongTurnsAndPacketLoss,
     /// For one second in every eight.
     Paused,
 }
@@ -71,6 +74,11 @@ impl Ring {
             Trouble::SlowDisk => world.cap_disk(id, 100.0),
             Trouble::PacketLoss => world.make_lossy(id, 0.05),
             Trouble::Starved => world.overload(id, Duration::from_millis(60), SECOND),
+            Trouble::LongTurns => world.keep_busy(id, Duration::from_millis(60)),
+            Trouble::LongTurnsAndPacketLoss => {
+                world.keep_busy(id, Duration::from_millis(60));
+                world.make_lossy(id, 0.05);
+            }
         }
     }
 
@@ -106,6 +114,18 @@ fn a_sick_machine_alone_is_found_out_gives_up_its_seats_and_comes_back() {
         ring.assert_well_spread();
         ring.world.judge().unwrap();
     }
+}
+
+/// A node with hundreds of seats works for tens of milliseconds at each tick.
+#[test]
+fn its_own_work_makes_no_node_sick_and_hides_no_bad_link() {
+    let mut ring = Ring::new(Layout::even(12, 5));
+    let victim = ring.fullest();
+    ring.run(60, &[victim], Trouble::LongTurns);
+    assert_eq!(ring.world.events().get(Event::BecameSlow), 0, "it blames its machine");
+
+    ring.run(60, &[victim], Trouble::LongTurnsAndPacketLoss);
+    assert_eq!(ring.report(victim).sick, Some(Ailment::LatePackets));
 }
 
 #[test]

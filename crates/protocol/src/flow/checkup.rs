@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::lateness::{LATE, Lateness};
+use super::lateness::Lateness;
 use crate::types::{Ailment, Instant, NodeId};
 use crate::wire::Symptoms;
 
@@ -106,7 +106,8 @@ impl Checkup {
             self.dazed_until = now + DAZED_FOR;
         }
         let weight = (now - last_tick).min(LONGEST_TICK).div_duration_f32(MEMORY);
-        let stalled = overdue.saturating_sub(LATE).min(LONGEST_TICK).div_duration_f32(MEMORY);
+        let stalled =
+            overdue.saturating_sub(self.lateness.tolerance(now)).min(LONGEST_TICK).div_duration_f32(MEMORY);
         self.stalled_share = self.stalled_share * (1.0 - weight) + stalled;
         let late_share =
             self.lateness.end_tick(now, 1.0 - weight, |node| self.slow_peers.contains_key(&node));

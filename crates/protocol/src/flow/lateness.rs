@@ -6,6 +6,8 @@
 //! sender about them in its next packet.
 //!
 //! Each peer sees too few of a lossy node's packets to judge it, but the node itself sums over all of them.
+//!
+//! A node with very much to do at each tick keeps packets waiting too. That is no fault of its machine, so it is allowed for.
 
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use crate::types::{Incarnation, Instant, NodeId, Sender};
 use crate::wire::{Pulse, Symptoms};
 
 /// A packet is late if it takes this much longer than the fastest.
-pub(super) const LATE: Duration = Duration::from_millis(25);
+const LATE: Duration = Duration::from_millis(25);
 /// The fastest packet is that of the last two such windows, so that a change of route or of clock is soon accepted.
 const WINDOW: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -58,6 +60,8 @@ struct Link {
 #[derive(Debug, Default)]
 pub(crate) struct Lateness {
     links: FxHashMap<NodeId, Link>,
+    /// The most processor time that a recent turn has used, and when.
+    longest_turn: (Duration, Instant),
 }
 
 impl Direction {
@@ -80,7 +84,21 @@ fn late_share(mut peers: Vec<Count>) -> f32 {
 }
 
 impl Lateness {
+    pub fn note_long_turn(&mut self, now: Instant, used: Duration) {
+        let (longest, at) = self.longest_turn;
+        if used >= longest || now - at >= WINDOW {
+            self.longest_turn = (used, now);
+        }
+    }
+
+    /// How long a packet or a timer may wait here. It may have to wait for one turn, and then for its own.
+    pub(super) fn tolerance(&self, now: Instant) -> Duration {
+        let (longest, at) = self.longest_turn;
+        if now - at < 2 * WINDOW { LATE + 2 * longest } else { LATE }
+    }
+
     pub fn note_arrival(&mut self, now: Instant, from: Sender, pulse: &Pulse) {
+        let tolerance = self.tolerance(now);
         let transit = now.0.wrapping_sub(pulse.sent_at.0) as i64;
         let link = self.links.entry(from.peer.id).or_default();
         if link.run != from.incarnation {
@@ -91,7 +109,7 @@ impl Lateness {
             link.window_began = now;
         }
         link.fastest[0] = link.fastest[0].min(transit);
-        if transit.abs_diff(link.fastest[0].min(link.fastest[1])) > LATE.as_micros() as u64 {
+        if transit.abs_diff(link.fastest[0].min(link.fastest[1])) > tolerance.as_micros() as u64 {
             link.inbound.this_tick.late += 1;
             link.unreported = link.unreported.saturating_add(1);
         }

@@ -1,9 +1,11 @@
 //! Feeds the node's measurements of itself, and acts when it falls sick or recovers.
 
+use std::time::Duration;
+
 use super::state_machine::Node;
 use crate::io::Output;
 use crate::types::transitions::Transition;
-use crate::types::{Ailment, Change, Event, Table};
+use crate::types::{Ailment, Change, Event, Instant, Table};
 use crate::wire::{Message, Packet};
 
 /// The row is never read. Writing it only gives an idle disk something to sync.
@@ -13,6 +15,11 @@ impl Node {
     /// Says what share of a core the thread that runs this node has used in the last second or so.
     pub fn note_cpu_share(&mut self, share: f32) {
         self.cx.flow.checkup.cpu_share = share;
+    }
+
+    /// Says how much processor time the last turn has used. Turns of a few milliseconds can be left out.
+    pub fn note_long_turn(&mut self, now: Instant, used: Duration) {
+        self.cx.flow.checkup.lateness.note_long_turn(now, used);
     }
 
     /// Why clients should turn to other nodes, if they should. A sick node is still better than none, so it keeps

@@ -5,7 +5,7 @@ the alert `TorcNoMajority` said that the rest of the ring is served.
 
 **The cause.** A reader of a covered listing asks only the root whether anybody is writing. So every writer has to leave a lock there.
 
-**Why no protocol can avoid it.** Suppose that a first page in segment F can be answered without segment S, and that S can be written without hearing from the nodes which answer that page. Part those
+**Why some outage must stop the writers.** Suppose that a first page in segment F can be answered without segment S, and that S can be written without hearing from the nodes which answer that page. Part those
 nodes from S, and let three things happen: the page is read and gets the revision `T`, a key in F is written after that, and a key in S is written.
 
 1. If the write in S comes first, it was acknowledged before the page was asked for. So a later page at `T` has to show it.
@@ -14,6 +14,9 @@ nodes from S, and let three things happen: the page is read and gets the revisio
 Each side gets the same requests in both orders, and no packet from the other. Only clocks could tell the orders apart, and no answer may rest on those. So once the partition has ended, the later page
 is wrong in one of them, or is refused. S cannot tell this partition from the death of the root's members. One of three things therefore has to give: the write waits for the root, the first page
 waits for every segment, or a later page is refused although its revision is within the history. Other quorums at the root change nothing, since all its members may be on the other side.
+
+This shows that writers depend on some nodes outside their own segment, and not that those must be one group. With three roots, of which each reader asks two and each writer locks two, a cover would outlast any one
+of them, and would stop with the second. That would cost every covered read and write a further segment, needs roots without common members, and has not been built.
 
 **What was tried.**
 

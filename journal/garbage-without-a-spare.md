@@ -20,6 +20,8 @@ others would then need an operator.
 - If the member came back and was replaced before it had caught up, nobody could speak for the seat, and the loss of two others called for an operator. The seat now has no past for as long as none of its holders can have voted.
 - A steward that alone could not hear a member suspended it, the others let it vote again, and so on at every tick: 193 views in two minutes. The wait now begins anew when a member may vote again.
 
+`torc status` also called for a person while such a member was copying beside two others, and `torc recover` warned of lost writes where none were at stake. Both now know of vacated seats.
+
 **The tests** are in `testing/sim/tests/holes/absent_members.rs`, first of all `garbage_is_collected_while_a_member_is_away_and_there_is_no_spare`. The model is `testing/models/src/vacancy.rs`. With two recoveries it has
 27 million states, so the tests run it with one.
 

@@ -66,6 +66,8 @@ pub struct Member {
     pub hears: usize,
     /// Whether it votes, or will again as soon as it has been seated.
     pub is_trusted: bool,
+    /// Whether it answers, and the other disks have all that its seat was counted on for.
+    pub is_vacated: bool,
     /// Whether it does not answer, and has been silent for longer than a restart takes.
     pub is_gone: bool,
     /// This replica's traffic, in reads of one key.
@@ -226,6 +228,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
             status,
             hears: seat.map_or(0, |seat| seat.healthy),
             is_trusted: status.votes() || seat.is_some_and(|seat| seat.trusted),
+            is_vacated: seat.is_some_and(|seat| seat.vacated),
             is_gone: node.is_none() && silence.is_none_or(|&secs| secs >= PASSING_SILENCE),
             ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),
         }

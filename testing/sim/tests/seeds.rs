@@ -50,6 +50,10 @@ fn crowd_at_a_tail() -> Events {
 fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
     let mut tally = pass(seeds(80), Options::default());
     *tally.entry("node.page_shared".into()).or_default() += crowd_at_a_tail().get(Event::PageShared);
+    // Seats are vacated only after long absences in rings without a spare.
+    let small_rings = Options { nodes: Some(3), replicas: Some(3), long_life: true, ..Options::default() };
+    let vacancies = pass((0..8).into_par_iter(), small_rings).remove("node.seat_vacated");
+    *tally.entry("node.seat_vacated".into()).or_default() += vacancies.unwrap_or(0);
     let events = Event::VARIANTS.iter().map(|&event| format!("node.{}", <&str>::from(event)));
     let faults = Fault::VARIANTS.iter().filter(|fault| fault.strikes()).map(|fault| format!("fault.{fault}"));
     let untried: Vec<_> =

@@ -195,7 +195,9 @@ pub struct SeatReport {
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.
     pub complete: bool,
-    /// Whether it votes, or can show that its disk has kept everything since it did.
+    /// Whether its seat has been vacated, so that the other disks have all that this one was counted on for.
+    pub vacated: bool,
+    /// Whether it votes, or can show that its disk has kept everything since it did, or that its seat has no past.
     pub trusted: bool,
     /// How many members have told this node lately that they vote, itself included.
     pub healthy: usize,

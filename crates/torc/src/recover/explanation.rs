@@ -101,6 +101,7 @@ fn paragraph(heading: &str, lines: Vec<String>) -> String {
 
 fn stakes(segment: &Segment) -> &'static str {
     let whole_disks = segment.members.iter().filter(|member| member.status.has_caught_up()).count();
+    let spoken_for = segment.members.iter().filter(|it| it.status.has_caught_up() || it.is_vacated).count();
     if segment.is_refuted {
         "Witnesses know of later copies of its members' disks. A LATER GROUP MAY BE SERVING THESE KEYS."
     } else if segment.is_outdated {
@@ -111,7 +112,7 @@ fn stakes(segment: &Segment) -> &'static str {
         } else {
             "Its members are waiting for witnesses. Nothing is lost, unless they were replaced and have come back on old disks."
         }
-    } else if whole_disks >= segment.majority() {
+    } else if spoken_for >= segment.majority() {
         "A majority still has the data. Nothing is lost, unless one of those disks is an old copy."
     } else if whole_disks > 0 {
         "Only a minority has the data. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
@@ -151,6 +152,14 @@ mod tests {
             |complete| stakes(&topology([restarted(1, true), restarted(2, complete)]).segments[0]);
         assert!(with_second_disk(true).contains("Nothing is lost"));
         assert!(with_second_disk(false).contains("MAY BE LOST"));
+    }
+
+    #[test]
+    fn the_disk_of_a_vacated_seat_counts_towards_that_majority() {
+        let restarted = SeatReport { voting: false, ..seat("", "", 1, [1, 2, 3]) };
+        let vacated = SeatReport { complete: false, vacated: true, ..restarted.clone() };
+        let topology = topology([node(1, [restarted]), node(2, [vacated])]);
+        assert!(stakes(&topology.segments[0]).contains("Nothing is lost"));
     }
 
     #[test]

@@ -125,6 +125,18 @@ fn no_seat_is_vacated_before_the_others_have_what_it_was_counted_on_for() {
     demand_the_right_keys(&mut ring, ABSENT);
 }
 
+/// Otherwise `torc status` would call for a person for as long as the copy takes.
+#[test]
+fn a_member_that_is_copying_for_a_vacated_seat_reports_that_it_needs_no_help() {
+    let mut ring = collected_without(&[ABSENT], |ring, member| ring.kill(member));
+    (0..2).for_each(|member| ring.destroy(MachineId(member)));
+    lose(&mut ring, |it| it.to != ABSENT && it.carries(RequestKind::Pull));
+    ring.start(ABSENT);
+    ring.run_for(PROMISE);
+    let seats = ring.report(ABSENT).unwrap().seats;
+    assert!(seats.iter().all(|seat| !seat.voting && seat.vacated && seat.trusted), "{seats:?}");
+}
+
 #[test]
 fn three_disks_lose_nothing_although_two_are_of_vacant_seats() {
     let mut ring = collected_without(&[ABSENT, MachineId(3)], |ring, member| ring.crash(member));

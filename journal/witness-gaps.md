@@ -6,7 +6,7 @@ Hostile stories and fresh seeds found these in the first version of the [witness
 **Lost milestones revived a view on a whole network.** One member's last milestones were lost before its disk was rolled back. With two honest absentees that
 made three vouched members, and they answered without an acknowledged key, although the real members were among their witnesses. A witness was asked only for the
 milestone. Now a rebooted member also asks for any later view in which the witness has a seat, and that answer leaves ahead of the confirmation. It costs one more
-small message to each witness and contact after a reboot. The test is `a_disk_whose_milestones_were_lost_on_a_whole_network`.
+small message to each witness and contact after a reboot. The tests are `a_disk_whose_milestones_were_lost_on_a_whole_network` and `a_disk_whose_milestones_were_lost_and_whose_lookups_are_lost_too`.
 
 If no real member was asked or in reach, the view still came back. That took [another fix](unheard-acceptances.md).
 

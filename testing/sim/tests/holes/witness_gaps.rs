@@ -27,6 +27,15 @@ enum Loss {
     Everything,
 }
 
+/// What the former members hear when they are back.
+#[derive(Clone, Copy)]
+enum Reach {
+    Everybody,
+    /// Their lookups are lost, so only the question for later views can bring them the real one.
+    NoLookups,
+    NoRealMember,
+}
+
 impl Loss {
     fn befall(self, past: &mut Past, unheard: MachineId) {
         let members = past.members.clone();
@@ -47,7 +56,7 @@ impl Loss {
 
 /// No witness hears from the third member while the two absentees are to be replaced. If they are replaced all the same,
 /// none hears from it between its copy and its rollback, so it is vouched for like those two.
-fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reaches_the_group: bool) -> Result<(), String> {
+fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reach: Reach) -> Result<(), String> {
     let mut past = Past::of(seed, Layout::even(nodes, 5), Tuning::default());
     // The first of those that are left offers the seats, and would offer none to a suspect.
     past.members.swap(2, 4);
@@ -69,10 +78,12 @@ fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reaches_the_group: 
     past.roll_back_from(3);
     let outsider = past.outsider();
     write_key(&mut past.ring, outsider, "second");
-    if !reaches_the_group {
-        let (real, old) = (past.ring.settle().group_of("first").machines(), members.clone());
-        lose(&mut past.ring, move |it| real.contains(&it.from) && old.contains(&it.to));
-    }
+    let (real, old) = (past.ring.settle().group_of("first").machines(), members.clone());
+    lose(&mut past.ring, move |it| match reach {
+        Reach::Everybody => false,
+        Reach::NoLookups => old.contains(&it.from) && it.carries(MessageKind::Lookup),
+        Reach::NoRealMember => real.contains(&it.from) && old.contains(&it.to),
+    });
     members.iter().for_each(|&member| past.ring.start(member));
     demand_no_stale_read(&mut past.ring, &members)
 }
@@ -80,18 +91,23 @@ fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reaches_the_group: 
 #[test]
 fn a_disk_whose_milestones_were_lost_on_a_whole_network() {
     for nodes in [10, 15, 30] {
-        in_every_seed(|seed| with_lost_milestones(seed, nodes, Loss::Everything, true));
+        in_every_seed(|seed| with_lost_milestones(seed, nodes, Loss::Everything, Reach::Everybody));
     }
 }
 
 #[test]
+fn a_disk_whose_milestones_were_lost_and_whose_lookups_are_lost_too() {
+    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Everything, Reach::NoLookups));
+}
+
+#[test]
 fn a_disk_whose_milestones_were_lost_and_that_reaches_no_real_member() {
-    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Milestones, false));
+    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Milestones, Reach::NoRealMember));
 }
 
 #[test]
 fn a_member_that_alone_takes_its_witnesses_for_dead() {
-    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Probes, false));
+    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Probes, Reach::NoRealMember));
 }
 
 /// The spares are away for a while, and other witnesses take their places. They are back before the third member's disk is

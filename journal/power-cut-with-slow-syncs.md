@@ -34,6 +34,9 @@ A split that was accepted just before the cut has to be completed first, which a
 **The cost.** A node that crashes again during that flush has one more file to replay, up to four. A restart's checkpoint flushes what has expired together with the new rows, which can cause one wider compaction.
 Balancing pauses for eight seconds after a restart.
 
+**A trial.** A restart that moves large values, and serves a write meanwhile, was cut short at each of its 71 writes, with that write garbled. The next restart was cut short at each of its own.
+In those 5,071 pairs no store was set aside and no synced row was lost.
+
 **A latecomer.** With syncs of 900 ms, 4 seeds in 600 still took 10.1 or 10.2 s. A node that had inherited an intent began its recovery a second after the others, with an old view of the managers. Its first attempt was turned away at once,
 so its second had a higher round, and outbid a recovery whose promises were just being synced. An attempt that fails in this way within one commit timeout of the start is now repeated in the same round. Any ballot is safe as long as no two are equal,
 and each still has its own serial number. Of 800 seeds none now takes more than 8.45 s. With syncs of 500 ms, the worst of 200 went from 6.4 to 5.65 s.

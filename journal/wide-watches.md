@@ -28,3 +28,14 @@ On real processes the 3,000 watches were now created in 1 s, and all had a write
 `a_watch_that_begins_in_a_crowd_does_not_depend_on_the_segments_of_others` and `a_crowd_that_shares_its_reading_is_told_of_every_change_once`.
 
 **The cost.** In such a crowd, feeds look once a second and do not sleep, so events come one or two seconds late. A batch of more than 8 MiB is not kept, and each feed reads it at the pace.
+
+## Two faults of the sharing
+
+**A crowd fell out of a short history.** With `--history-secs 1`, quiet watches in a crowd were cancelled as compacted. Their feeds took batches that were half a second old, and then paused for a second. Both times now
+shrink with a history of less than four seconds, as a lone feed's sleep does. The test is `a_crowd_of_quiet_watches_does_not_fall_out_of_a_short_history`.
+
+**A new watch depended on the segments of others.** Those that began together parted only in the first round. If a segment answered that and not the second, they all failed as unavailable, which ends a call with `hasleader`,
+and the rest of the crowd gathered again. They now part after a second in either round. That is safe because each watch that goes on has had the timestamp marked by a majority of each of its own segments.
+The test is `a_watch_that_begins_in_a_crowd_does_not_wait_for_the_marks_of_others`.
+
+**The cost.** With so short a history, a crowd's feeds look up to four times a second. A new watch whose second round takes more than a second may have to ask again.

@@ -12,7 +12,7 @@ use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Kind, RequestKind};
-use torc_sim::script::{PROMISE, SECOND, get, put, read, small_and_forgetful, write};
+use torc_sim::script::{PROMISE, SECOND, get, lose, put, read, small_and_forgetful, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
 const VIA: MachineId = MachineId(0);
@@ -25,8 +25,11 @@ fn key(number: usize) -> String {
 
 /// Gives the revision of its last write too.
 fn ring_of_many_segments() -> (Scenario, Timestamp) {
-    let tuning = Tuning { history: 3600 * SECOND, ..small_and_forgetful() };
-    let mut ring = Scenario::calm(1, Layout::even(3, 3), tuning);
+    ring_with(3, Tuning { history: 3600 * SECOND, ..small_and_forgetful() })
+}
+
+fn ring_with(nodes: usize, tuning: Tuning) -> (Scenario, Timestamp) {
+    let mut ring = Scenario::calm(1, Layout::even(nodes, 3), tuning);
     for first in (0..KEYS).step_by(50) {
         let row = |attempt, number| put(&key(number), format!("{number:05} {attempt:045}"));
         write(&mut ring, VIA, |attempt| Request::of((first..first + 50).map(|number| row(attempt, number))));
@@ -180,6 +183,57 @@ fn a_watch_that_begins_in_a_crowd_does_not_depend_on_the_segments_of_others() {
     ring.run_for(SECOND / 10);
     let begun = begin_crowd(&mut ring, topic, 2 * SECOND);
     assert_eq!(begun, (0..CROWD).step_by(2).collect());
+}
+
+#[test]
+fn a_watch_that_begins_in_a_crowd_does_not_wait_for_the_marks_of_others() {
+    let (mut ring, _) = ring_with(12, Tuning { min_segment_bytes: 256, ..small_and_forgetful() });
+    ring.run_for(30 * SECOND);
+    let groups = ring.settle().groups;
+    read(&mut ring, VIA, Span::new("m", "n"));
+    let longest_run_without = |pair: &[MachineId]| {
+        let runs = groups.split(|group| pair.iter().all(|machine| group.machines().contains(machine)));
+        runs.max_by_key(|run| run.len()).unwrap()
+    };
+    // Two members of a segment answer the first round but not the second, as they would if their disks hung.
+    let pairs = groups.iter().map(|group| group.machines()[..2].to_vec()).filter(|pair| !pair.contains(&VIA));
+    let deaf = pairs.max_by_key(|pair| longest_run_without(pair).len()).unwrap();
+    let sound = longest_run_without(&deaf);
+    assert!(sound.len() > 32, "so few segments would not wait in a crowd");
+    let sound = sound[0].range.hull(&sound[sound.len() - 1].range);
+    lose(&mut ring, move |envelope| deaf.contains(&envelope.to) && envelope.carries(RequestKind::Changes));
+    let topic = |number: usize| {
+        let range = if number.is_multiple_of(2) { sound.clone() } else { KeyRange::new("l", "n") };
+        Topic { range, with_previous: false }
+    };
+    let begun = begin_crowd(&mut ring, topic, 2 * SECOND);
+    assert_eq!(begun.len(), CROWD / 2, "watches of sound segments have not begun");
+    assert_eq!(begun, (0..CROWD).step_by(2).collect());
+}
+
+#[test]
+fn a_crowd_of_quiet_watches_does_not_fall_out_of_a_short_history() {
+    let (mut ring, start) = ring_with(3, Tuning { history: SECOND, ..small_and_forgetful() });
+    let follow = |ring: &mut Scenario, number, after| {
+        let follow = Follow { topic: wide_topic(number), position: FollowFrom::After(after) };
+        (ring.follow_unrecorded(VIA, follow, PROMISE), number)
+    };
+    let mut open: BTreeMap<_, _> = (0..300).map(|number| follow(&mut ring, number, start)).collect();
+    let mut heard = vec![ring.now(); open.len()];
+    for round in 0..4500 {
+        if round % 10 == 0 {
+            ring.submit(VIA, round, Request::of([put("z", round.to_string())]), PROMISE);
+        }
+        ring.run_for(SECOND / 100);
+        while let Some((call, until)) = ring.next_progress() {
+            let number = open.remove(&call).unwrap();
+            heard[number] = ring.now();
+            open.extend([follow(&mut ring, number, until)]);
+        }
+    }
+    assert!(ring.events().get(Event::SweepShared) > 0);
+    let ended = heard.iter().filter(|&&at| at + 3 * SECOND < ring.now()).count();
+    assert_eq!(ended, 0, "quiet watches have grown too old");
 }
 
 #[test]

@@ -15,12 +15,12 @@ use super::sweep::Sweep;
 use crate::io::RequestId;
 use crate::quorum::{Call, Context, HasCall, take_in_reply};
 use crate::types::changes::{ChangeBatch, FollowError};
-use crate::types::{Bug, Instant, KeyRange};
+use crate::types::{Bug, Instant, KeyRange, Timestamp};
 use crate::wire::{Reply, Request};
 
 /// Only a few hundred followers begin at once, so those of no more segments than this need no further bound.
 const FEW_SEGMENTS: usize = 32;
-/// For so long, followers that begin together wait for each other's segments.
+/// For so long in each round, followers that begin together wait for each other's segments.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 impl HasCall for (KeyRange, Call) {
@@ -49,7 +49,8 @@ pub(crate) struct Present {
     /// The keys whose replicas have yet to be asked in the first round, and those that have yet to answer.
     unasked: Vec<KeyRange>,
     calls: Vec<(KeyRange, Call)>,
-    marking: Option<Sweep>,
+    /// The second round, with its timestamp and the time at which it began.
+    marking: Option<(Sweep, Timestamp, Instant)>,
 }
 
 impl Present {
@@ -89,14 +90,21 @@ impl Present {
         }
         let began = ready!(self.await_turn(cx, &mut shared.wide_beginnings))?;
         if self.hear_clocks(cx).is_pending() {
-            ready!(self.leave_stragglers(cx, shared, began));
+            let silent = self.calls.iter().map(|(range, _)| range).chain(&self.unasked);
+            ready!(leave_stragglers(cx, shared, &mut self.askers, silent, began));
+            self.calls.clear();
+            self.unasked.clear();
         }
-        let marking = self.marking.get_or_insert_with(|| {
+        let (marking, at, began) = self.marking.get_or_insert_with(|| {
             let at = cx.io.timestamp();
-            Sweep::new(cx.io.now, union_of(&self.askers), at, at, false, false)
+            (Sweep::new(cx.io.now, union_of(&self.askers), at, at, false, false), at, cx.io.now)
         });
-        // A timestamp that has taken this long to mark is of no use, but another may be.
-        marking.advance(cx).map(|swept| Ok(swept.ok().flatten().ok_or(FollowError::Unavailable)?.batch))
+        if let Poll::Ready(swept) = marking.advance(cx) {
+            // A timestamp that has taken this long to mark is of no use, but another may be.
+            return Poll::Ready(Ok(swept.ok().flatten().ok_or(FollowError::Unavailable)?.batch));
+        }
+        ready!(leave_stragglers(cx, shared, &mut self.askers, marking.unanswered(), *began));
+        Poll::Ready(Ok(ChangeBatch { after: *at, until: *at, changes: Vec::new() }))
     }
 
     /// Ready with the time at which the search began.
@@ -145,25 +153,6 @@ impl Present {
         Stage::SearchingSince(now)
     }
 
-    /// Ready once it goes on for only those askers whose segments have all answered. The others ask again.
-    fn leave_stragglers(&mut self, cx: &mut Context, shared: &mut SharedByFeeds, began: Instant) -> Poll<()> {
-        if self.askers.len() == 1 {
-            return Poll::Pending;
-        }
-        ready!(cx.io.sleep_until(began + PATIENCE));
-        let silent = || self.calls.iter().map(|(range, _)| range).chain(&self.unasked);
-        let is_held_up = |asker: &Asker| silent().any(|range| range.overlaps(&asker.range));
-        if self.askers.iter().all(is_held_up) {
-            return Poll::Pending;
-        }
-        for asker in self.askers.extract_if(.., |asker| is_held_up(asker)) {
-            shared.answer(asker.request, Err(FollowError::Overloaded));
-        }
-        self.calls.clear();
-        self.unasked.clear();
-        Poll::Ready(())
-    }
-
     fn hear_clocks(&mut self, cx: &mut Context) -> Poll<()> {
         ready!(take_in_reply(cx, &mut self.calls));
         self.calls.retain_mut(|(range, call)| {
@@ -192,4 +181,26 @@ impl Present {
         });
         if self.calls.is_empty() && self.unasked.is_empty() { Poll::Ready(()) } else { Poll::Pending }
     }
+}
+
+/// Ready once only those askers are left who have none of the `silent` keys. The others ask again.
+fn leave_stragglers<'a>(
+    cx: &mut Context,
+    shared: &mut SharedByFeeds,
+    askers: &mut Vec<Asker>,
+    silent: impl Iterator<Item = &'a KeyRange> + Clone,
+    began: Instant,
+) -> Poll<()> {
+    if askers.len() == 1 {
+        return Poll::Pending;
+    }
+    ready!(cx.io.sleep_until(began + PATIENCE));
+    let is_held_up = |asker: &Asker| silent.clone().any(|range| range.overlaps(&asker.range));
+    if askers.iter().all(is_held_up) {
+        return Poll::Pending;
+    }
+    for asker in askers.extract_if(.., |asker| is_held_up(asker)) {
+        shared.answer(asker.request, Err(FollowError::Overloaded));
+    }
+    Poll::Ready(())
 }

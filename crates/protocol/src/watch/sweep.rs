@@ -121,6 +121,11 @@ impl Sweep {
         self.bytes + self.rows.len() * ROW_BYTES + self.bytes_in_wave() + self.wave.len() * CALL_BYTES
     }
 
+    /// The keys that a majority has yet to answer for.
+    pub fn unanswered(&self) -> impl Iterator<Item = &KeyRange> + Clone {
+        self.wave.iter().map(|(piece, _)| piece).chain(&self.unread).map(|piece| &piece.range)
+    }
+
     fn bytes_in_wave(&self) -> usize {
         self.wave.iter().map(|(_, call)| call.bytes_held()).sum()
     }

@@ -11,7 +11,7 @@ If the survivors had been down, the ring's time may be below the follower's revi
 
 **The tests** are in `testing/sim/tests/holes/given_up_history.rs`, two in `crates/torc/tests/copy/follow.rs`, and `a_ruling_ends_the_history`.
 
-**The cost.** Such a recovery ends the segment's history, and that of a neighbour which merges with it. Each view has one more field. A follower asks for its hold before it goes on.
+**The cost.** Such a recovery ends the segment's history. Each view has one more field. A follower asks for its hold before it goes on.
 
 ## Revisions beyond the recovery
 
@@ -21,7 +21,7 @@ its revision again. So did a follower of a majority that had served on. And a wa
 **The fix.**
 
 - The history now begins at the median of the wall clocks if that is later, and the ring's time leaps there, as it does when a range is founded anew. A wall clock can thereby only have more refused than before.
-- A majority that was given up is [known for a rival](rival-groups.md) by having writes beyond the recovery. So the fork notes the time without a leap that those nodes have missed.
+- A majority that was given up is [known for a rival](rival-groups.md) by having writes beyond the recovery. So the fork notes the time without the leaps that those nodes may have missed.
 - The median is now taken of the clocks' readings. Their leads on the ring's time are stale after a leap, and made it leap again for the next segment.
 - Nodes report where their histories begin. Whenever a follower begins a watch, it makes a gap if its unbroken changes reach across that time. This needs no wall clock.
 - A watch of one key skips nothing from before a recovery.
@@ -32,6 +32,22 @@ its revision again. So did a follower of a majority that had served on. And a wa
 **The cost.** Revisions may jump at such a recovery, and by too much if most wall clocks are ahead. A follower asks all nodes for their reports whenever it begins a watch, and takes a needless full backup if its range has merged with
 a recovered one. A seat's report and a refusal of changes each have one more field.
 
-**Still open.** A majority that is given up although it runs goes on giving out the same revisions as the recovered group. A watcher sends only a revision, so its request is the same from whichever group it has come, and one of
+## What the leap broke
+
+**Lost writes.** A fork's time left out only the last jump that its proposer had seen in its present run. After two leaps, after a restart, or if the proposer had been down during the leap, the fork was dated beyond everything that
+the other majority wrote afterwards. That majority then gave up its acknowledged writes unasked, if it was restarted before the groups met. A node now stores every jump of its clock, even one by which it only catches up,
+and the fork's time leaves out all of them beyond the group's resolved timestamp. Up to there a majority has kept up. A time that is too low can only make more members hold out.
+The tests are `two_leaps_do_not_hide_a_later_write_of_the_majority` and the two after it.
+
+The cost is one more row on disk. And if the survivors were down while the others wrote, a majority that was given up and returns after all now always calls for an operator's ruling. Before, it did so only if no other node had kept the ring's time.
+
+**A healthy segment lost its history** when it merged with a recovered one, and with it its holds and its watchers that were behind. Two segments whose histories begin at different times now merge only once neither time is kept any more.
+The test is `a_healthy_segment_does_not_lose_its_history_to_a_merge_with_a_recovered_one`. The others in `testing/sim/tests/holes/leaps.rs` show that the leap itself ends no history and no hold, even if it is ten years long.
+
+**The view was written before the holds that its leap prolongs**, so a restart between the two could have leapt without them. That was found by reading, and sixty power cuts did not show it. The order is now the other.
+
+## What stays open
+
+A majority that is given up although it runs goes on giving out the same revisions as the recovered group. A watcher sends only a revision, so its request is the same from whichever group it has come, and one of
 the two answers must be wrong. If the groups meet, the ruling ends the history. The test is `no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery`. The same holds if the survivors had been down and most wall clocks are
-behind. A follower is safe from both only if its certificate may read the nodes' reports.
+behind the ring's time, as they are for good once it has leapt to clocks that were far ahead. A follower is safe from both only if its certificate may read the nodes' reports.

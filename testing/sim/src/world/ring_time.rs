@@ -19,8 +19,10 @@ const SLACK: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct RingTime {
     rings: BTreeSet<RingId>,
-    /// What the founder's wall clock would have shown at the beginning of virtual time.
+    /// What the founder's wall clock would have shown at the beginning of virtual time, plus the leaps since.
     origin: Timestamp,
+    /// The same for the latest wall clock at an overruling, to which the ring's time may leap. It excuses no loss of history.
+    latest_origin: Timestamp,
     /// How far the restarts and the long turns so far may have pushed the ring's time.
     pushes: Duration,
     /// The revisions that clients were given, each with the time at which the first such call began.
@@ -51,7 +53,7 @@ impl RingTime {
     }
 
     pub fn check_clock(&self, now: Duration, clock: Timestamp) {
-        let expected = self.origin + now;
+        let expected = self.origin.max(self.latest_origin) + now;
         let lead = Duration::from_micros(clock.0.saturating_sub(expected.0));
         let explained = self.explained_lead();
         assert!(
@@ -75,12 +77,13 @@ impl RingTime {
     /// Such a recovery takes the ring's time to the median of some wall clocks.
     pub fn note_overruling(&mut self, now: Duration, latest_wall: Timestamp) {
         self.has_overruling = true;
-        self.origin = self.origin.max(latest_wall - now);
+        self.latest_origin = self.latest_origin.max(latest_wall - now);
     }
 
     pub fn note_given_up(&mut self, now: Duration, at: Timestamp) {
         self.check_clock(now, at);
         self.given_up_at = self.given_up_at.max(at);
+        self.origin = self.origin.max(at - now);
     }
 
     /// For a call that was refused as compacted.
@@ -125,4 +128,20 @@ fn revisions_read(operation: &Operation) -> Vec<Revision> {
         }
     }
     revisions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "compacted too early")]
+    fn one_wall_clock_that_is_far_ahead_excuses_no_cancelled_watch() {
+        let (now, hour) = (Duration::from_secs(10), Duration::from_secs(3600));
+        let at = Timestamp::ZERO + hour;
+        let mut ring_time = RingTime::default();
+        ring_time.note_overruling(now, at + hour);
+        ring_time.note_given_up(now, at);
+        ring_time.check_watch_compacted(now, hour / 12, at.next());
+    }
 }

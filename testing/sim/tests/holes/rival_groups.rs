@@ -418,18 +418,16 @@ fn a_majority_that_loses_power_right_after_its_first_write() {
     }
 }
 
-/// The survivors' time has leapt an hour, as by the recovery of another segment, and the majority has not heard of that.
-#[test]
-fn a_leap_of_the_survivors_time_does_not_hide_a_later_write_of_the_majority() {
+/// The survivors' time leaps, as by the recovery of another segment, and the majority does not hear of that.
+fn write_beyond_a_recovery_after(leap: impl Fn(&mut Scenario, [MachineId; 3])) {
     for seed in SEEDS {
         let mut ring = Scenario::calm(seed, Layout::even(6, 5), Tuning::default());
         let group = ring.settle().group_of("k").machines();
         let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there is one");
-        let Divided { mut ring, outside, .. } = Divided::cut(ring, vec![group[0], group[1], spare]);
+        let inside = [group[0], group[1], spare];
+        let Divided { mut ring, outside, .. } = Divided::cut(ring, inside.to_vec());
         ring.run_for(PROMISE);
-        ring.kill(spare);
-        ring.start_ahead(spare, 3600 * SECOND);
-        ring.run_for(2 * PROMISE);
+        leap(&mut ring, inside);
         let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
         ring.declare_lost(lost);
         ring.run_for(PROMISE);
@@ -444,6 +442,43 @@ fn a_leap_of_the_survivors_time_does_not_hide_a_later_write_of_the_majority() {
             assert!(holds_out, "{node:?} has given up a write that is later than the recovery");
         }
     }
+}
+
+fn leap_to(ring: &mut Scenario, node: MachineId, hours: u32) {
+    ring.kill(node);
+    ring.start_ahead(node, hours * 3600 * SECOND);
+    ring.run_for(2 * PROMISE);
+}
+
+#[test]
+fn a_leap_of_the_survivors_time_does_not_hide_a_later_write_of_the_majority() {
+    write_beyond_a_recovery_after(|ring, [.., spare]| leap_to(ring, spare, 1));
+}
+
+/// The proposers of two recoveries may know different wall clocks.
+#[test]
+fn two_leaps_do_not_hide_a_later_write_of_the_majority() {
+    write_beyond_a_recovery_after(|ring, [.., spare]| (1..=2).for_each(|hours| leap_to(ring, spare, hours)));
+}
+
+#[test]
+fn a_leap_before_a_restart_does_not_hide_a_later_write_of_the_majority() {
+    write_beyond_a_recovery_after(|ring, inside| {
+        leap_to(ring, inside[2], 1);
+        inside.iter().for_each(|&node| ring.kill(node));
+        inside.iter().for_each(|&node| ring.start(node));
+        ring.run_for(PROMISE);
+    });
+}
+
+#[test]
+fn a_leap_while_the_survivors_were_down_does_not_hide_a_later_write_of_the_majority() {
+    write_beyond_a_recovery_after(|ring, [first, second, spare]| {
+        [first, second].into_iter().for_each(|node| ring.kill(node));
+        leap_to(ring, spare, 1);
+        [first, second].into_iter().for_each(|node| ring.start(node));
+        ring.run_for(PROMISE);
+    });
 }
 
 /// No claim gets through, and one node of the majority hears of no other view, so that it asks its own.

@@ -107,10 +107,15 @@ impl Scale {
         replicas: &Replicas,
         replica: &Replica,
         reconcilers: &BTreeMap<Key, Reconciler>,
+        oldest_kept: Timestamp,
     ) -> Option<ViewProposal> {
         let reconciler = reconcilers.get(&replica.range.start)?;
+        // A merged segment's history begins at the later of the two beginnings, and a recovery must not end its neighbour's.
+        let history_start = |half: &Replica| half.view.ancestry.given_up_at.max(oldest_kept);
         let is_aligned = |other: &&Replica| {
-            other.is_serving(cx.io.me) && have_same_full_members(&other.view, &replica.view)
+            other.is_serving(cx.io.me)
+                && have_same_full_members(&other.view, &replica.view)
+                && history_start(other) == history_start(replica)
         };
         let left = replicas.below(&replica.range.start).filter(is_aligned);
         let right = replica.range.end.key().and_then(|end| replicas.get(end)).filter(is_aligned);

@@ -4,16 +4,17 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::next_view::Promise;
 use super::proposal::ViewProposal;
-use crate::quorum::Context;
-use crate::types::{NodeId, Timestamp};
+use crate::io::Io;
+use crate::types::Timestamp;
 use crate::wire::{Ancestor, Fork, ForkCause, Line, Promisers, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
-    cx: &mut Context,
+    io: &mut Io,
     view: &View,
     promises: &[Promise],
     proposal: &ViewProposal,
+    resolved_ts: Timestamp,
 ) -> Option<ForkCause> {
     if let ViewProposal::Prevail(ruling) = proposal {
         return Some(ForkCause::Ruling { overruled: ruling.overruled.clone() });
@@ -24,16 +25,14 @@ pub(super) fn fork_cause(
     let given_up =
         view.members.iter().filter(|member| !member.is_lost() && proposal.gives_up(member.peer.id));
     let members = Vec::from_iter(given_up.map(|member| member.peer.id));
-    (members.len() >= view.majority()).then(|| ForkCause::LostMajority { at: time_of(cx, &members), members })
-}
-
-/// The ring's time as these nodes would have it. They have missed the leap of another segment's recovery, and that must
-/// not make their later writes look earlier than this one.
-fn time_of(Context { io, peers, .. }: &mut Context, members: &[NodeId]) -> Timestamp {
-    let is_missed =
-        |since| members.iter().all(|&node| !peers.detector.heard_within(io.now, node, io.now - since));
-    let missed = io.last_jump.filter(|&(since, _)| is_missed(since));
-    io.timestamp() - missed.map(|(_, length)| length).unwrap_or_default()
+    (members.len() >= view.majority()).then(|| {
+        // They may have missed any jump since the group last had a majority, such as the leap of another segment's recovery.
+        // That must not make their later writes look earlier than this one.
+        let resolved_ts =
+            promises.iter().filter_map(|(_, promise)| promise.full_to).fold(resolved_ts, Ord::max);
+        let now = io.timestamp();
+        ForkCause::LostMajority { members, at: io.jumps.without_those_after(resolved_ts, now) }
+    })
 }
 
 /// Where there is a choice, it leaves out the seats that another run of the same disk is most likely to have answered for.

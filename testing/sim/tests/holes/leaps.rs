@@ -1,0 +1,115 @@
+//! A recovery that gives writes up makes the ring's time leap. The other segments must not suffer from that.
+
+use std::time::Duration;
+
+use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
+use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
+use torc_protocol::config::Tuning;
+use torc_protocol::identity::NodeId;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const DECADE: i64 = 10 * 365 * 24 * 3600;
+
+fn divided(history: Duration) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning { history, ..small_and_forgetful() });
+    write(&mut ring, MachineId(0), filler);
+    ring.run_for(6 * PROMISE);
+    ring
+}
+
+/// A ring in which one segment has lost three of its members, and that of the key `m31` has not.
+struct Damaged {
+    ring: Scenario,
+    /// That key has been overwritten since.
+    revision: Revision,
+    lost: Vec<NodeId>,
+}
+
+impl Damaged {
+    fn with(history: Duration, wall_offset_secs: i64) -> Self {
+        Self::of(divided(history), wall_offset_secs)
+    }
+
+    fn of(mut ring: Scenario, wall_offset_secs: i64) -> Self {
+        let topology = ring.settle();
+        let (first, last) = (topology.group_of("m00").machines(), topology.group_of("m31").machines());
+        let mut doomed = first;
+        doomed.sort_by_key(|node| last.contains(node));
+        doomed.truncate(3);
+        assert!(doomed.iter().any(|node| !last.contains(node)), "the groups are the same");
+        ring.machines().into_iter().for_each(|node| ring.set_wall_clock(node, wall_offset_secs));
+        let Outcome::Answered(answer) = ring.call(MachineId(0), Request::of([get("m31")]), PROMISE) else {
+            panic!("the ring does not serve")
+        };
+        write(&mut ring, MachineId(0), |_| Request::of([put("m31", "later")]));
+        let lost = doomed.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
+        doomed.iter().for_each(|&node| ring.destroy(node));
+        ring.ignore_invariants();
+        ring.run_for(PROMISE);
+        Self { ring, revision: answer.revision, lost }
+    }
+
+    fn recover(&mut self) {
+        self.ring.declare_lost(self.lost.clone());
+        self.ring.settle();
+        assert!(!self.can_read("m00"), "nothing was given up");
+    }
+
+    fn can_read(&mut self, key: &str) -> bool {
+        let read = Step::Read(Read { revision: Some(self.revision), ..Read::of(Span::key(key)) });
+        self.ring.running().into_iter().all(|via| {
+            matches!(self.ring.call(via, Request::of([read.clone()]), PROMISE), Outcome::Answered(_))
+        })
+    }
+
+    fn assert_has_history(&mut self) {
+        assert!(self.can_read("m31"), "a healthy segment has lost its history");
+        let topic = Topic { range: KeyRange::new("m31", "z"), with_previous: true };
+        let position = FollowFrom::PromptlyAfter(Timestamp(self.revision.cast_unsigned()));
+        let via = self.ring.running()[0];
+        self.ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
+        self.ring.run_for(PROMISE);
+        assert!(self.ring.next_progress().is_some(), "a watch of a healthy segment cannot go on");
+    }
+}
+
+#[test]
+fn a_healthy_segment_keeps_its_history_whatever_the_wall_clocks_show() {
+    for wall_offset_secs in [-DECADE, 0, 100, DECADE] {
+        let mut damaged = Damaged::with(30 * PROMISE, wall_offset_secs);
+        damaged.recover();
+        damaged.ring.run_for(12 * PROMISE);
+        damaged.assert_has_history();
+        damaged.ring.run_for(30 * PROMISE);
+        assert!(!damaged.can_read("m31"), "the history never ends");
+    }
+}
+
+#[test]
+fn a_hold_of_a_healthy_segment_outlasts_a_leap() {
+    let mut damaged = Damaged::with(3 * PROMISE, DECADE);
+    let via = damaged.ring.running()[0];
+    damaged.ring.hold(via, damaged.revision);
+    damaged.recover();
+    damaged.ring.run_for(HOLD_LASTS / 2);
+    damaged.assert_has_history();
+}
+
+/// The deleted values are collected soon after the recovery, which leaves both segments tiny.
+#[test]
+fn a_healthy_segment_does_not_lose_its_history_to_a_merge_with_a_recovered_one() {
+    let mut ring = divided(60 * PROMISE);
+    write(&mut ring, MachineId(0), |_| Request::of([Step::Delete(Span::new("m00", "m31"))]));
+    ring.run_for(55 * PROMISE);
+    let mut damaged = Damaged::of(ring, 0);
+    damaged.recover();
+    (0..3).for_each(|_| _ = damaged.ring.add_machine());
+    damaged.ring.run_for(45 * PROMISE);
+    damaged.assert_has_history();
+    damaged.ring.run_for(45 * PROMISE);
+    assert_eq!(damaged.ring.settle().groups.len(), 1, "the segments never merge");
+}

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::events::Event;
@@ -69,6 +70,11 @@ fn a_silent_member_costs_a_hedge_and_no_timeout() {
     let timeout = always_relaying().commit_timeout;
     for (seed, arc) in (1..=8).flat_map(|seed| (0..5).map(move |arc| (seed, arc))) {
         let (mut ring, members, spare) = seeded_ring_with_a_spare(seed);
+        // The silent member is given its round trip, as much again as the furthest of a majority needs, and two syncs.
+        let mut trips = Vec::from_iter(members.iter().map(|&member| 2 * ring.least_delay(spare, member)));
+        let own_trip = trips[arc];
+        trips.sort();
+        let patience = (own_trip + trips[2] + Duration::from_millis(20)).min(timeout / 4);
         ring.pause(members[arc]);
         let (mut began, before) = (ring.now(), ring.events());
         let count = |ring: &Scenario, event| ring.events().get(event) - before.get(event);
@@ -76,7 +82,7 @@ fn a_silent_member_costs_a_hedge_and_no_timeout() {
         ring.step_until(PROMISE, |ring| count(ring, Event::Hedged) > 0 || ring.outcome(call).is_some());
         if ring.outcome(call).is_none() {
             let waited = ring.now() - began;
-            assert!(waited < timeout / 4, "seed {seed} hedges after {waited:?} without arc {arc}");
+            assert!(waited < patience, "seed {seed} hedges after {waited:?} without arc {arc}");
             began = ring.now();
             ring.step_until(PROMISE, |ring| ring.outcome(call).is_some());
         }

@@ -195,7 +195,7 @@ impl World {
         self.schedule.plan(at, WorldEvent::Arrival(envelope))
     }
 
-    pub(super) fn least_delay(&self, from: MachineId, to: MachineId) -> Duration {
+    pub fn least_delay(&self, from: MachineId, to: MachineId) -> Duration {
         let (here, there) = (self.site(from), self.site(to));
         // Sites 0, 1 and 2 lie one, two and three `site_latency` apart.
         let distance = if here == there { 0 } else { u32::from(here + there) };

@@ -16,6 +16,9 @@ The acceptor also answers once it suspects all those witnesses that have not con
 It now waits nine seconds for such acceptances, and a witness that reports a slow disk counts as dead after four. The tests are `a_member_is_replaced_although_most_witnesses_have_hung_disks` and
 `a_member_is_replaced_although_every_sync_takes_a_second_and_a_half`.
 
+**Rivals then ended each other's waits.** With two seats to fill and hung witnesses, two proposers each waited four seconds. Each repeated its request meanwhile, was told that the other had outbid it, and began again, for minutes.
+An acceptor now ignores the repetition of a request whose acceptance it holds, whatever it has promised since. That is safe, since it is the same as losing that packet. The test is `rival_proposers_do_not_end_each_others_waits_for_witnesses`.
+
 **The tests** are `a_disk_whose_milestones_were_lost_and_that_reaches_no_real_member`, and the model `witness`, in which a disk may now be rolled back at any time.
 
 **The cost.** To replace a member takes one more round trip and one more sync, in a row, which is about 50 ms with fast disks. It takes a second or two more if most of the witnesses have only just died, and four more if their disks hang.

@@ -14,3 +14,13 @@ with the last 30 of them. The test is `witnesses_that_were_dropped_are_told_afte
 it now probes all those from which it has not heard. The test is `spares_whose_leaves_were_cut_short_are_still_awaited`, which looked at only one member before.
 
 **The cost** is two new messages, which are sent only while most of an acceptor's witnesses seem dead, one more list in a row, and up to about 30 probes from each node that loses a witness.
+
+## What stays open
+
+**A fix is left to try if the other members reach the witnesses.** In `a_member_whose_milestones_are_lost_on_every_path`, which is expected to fail, what they pass on is lost too, and the acceptance has left already.
+Witnesses could confirm a milestone that was passed on, by the same way back. The acceptor would wait for that, and give up on a witness only once the members that it still hears suspect it too. That has not been tried.
+It would also have to carry back the milestone that a witness holds, since one from an earlier run is replaced only if the sender names it.
+
+**None is possible if no member gets a milestone onto the witnesses' disks,** as long as a group must be repaired although they are dead. In `a_whole_former_ring_whose_spares_disks_hung_through_its_end`, also expected to fail, they
+answer probes, but their disks hang until they lose power. They come back with the bytes that they had before, so this is [the run that cannot be told from a power cut](revived-views.md#what-stays-impossible).
+Waiting longer than four seconds would only ask for a longer hang. Waiting for ever would let the hung disks of nodes without a seat stop every repair.

@@ -110,6 +110,13 @@ fn a_member_that_alone_takes_its_witnesses_for_dead() {
     in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Probes, Reach::NoRealMember));
 }
 
+/// The witnesses run all the time, and the other members hear them. Nobody waits for what those pass on.
+#[test]
+#[should_panic(expected = "a former member read [\"first\"]")]
+fn a_member_whose_milestones_are_lost_on_every_path() {
+    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Everything, Reach::NoRealMember));
+}
+
 /// The spares are away for a while, and other witnesses take their places. They are back before the third member's disk is
 /// rolled back, but it has been restarted meanwhile.
 #[test]
@@ -153,6 +160,41 @@ fn a_whole_former_ring_whose_spares_missed_its_end() {
         past.roll_back_from(2);
         let outsider = past.outsider();
         write_key(&mut past.ring, outsider, "second");
+        let former = side.clone();
+        lose(&mut past.ring, move |it| former.contains(&it.from) != former.contains(&it.to));
+        side.iter().for_each(|&node| past.ring.start(node));
+        demand_no_stale_read(&mut past.ring, &past.members)
+    });
+}
+
+/// The spares hear of every milestone, but lose power before their disks have taken one.
+#[test]
+#[should_panic(expected = "a former member read [\"first\"]")]
+fn a_whole_former_ring_whose_spares_disks_hung_through_its_end() {
+    in_every_seed(|seed| {
+        let mut past = Past::of(seed, Layout::even(12, 5), Tuning::default());
+        let side = past.ring.running();
+        let spares = Vec::from_iter(side.iter().copied().filter(|it| !past.members.contains(it)));
+        let hang = |&spare: &MachineId| {
+            past.ring.hang_disk(spare, 60 * PROMISE);
+            past.ring.copy_disk(spare).expect("it has a disk")
+        };
+        let synced = Vec::from_iter(spares.iter().map(hang));
+        (0..6).for_each(|_| _ = past.ring.add_machine());
+        // The ring does not count as settled while disks hang.
+        for (index, &member) in past.members.iter().enumerate() {
+            match index {
+                0 | 1 => past.ring.crash(member),
+                _ => past.ring.roll_back(member, past.copies[index].clone()),
+            }
+            if index > 0 {
+                past.ring.run_for(6 * PROMISE);
+            }
+        }
+        let outsider = *past.ring.running().last().expect("the new machines run");
+        write_key(&mut past.ring, outsider, "second");
+        // A mere crash would keep a random part of what was not synced.
+        spares.iter().zip(synced).for_each(|(&spare, disk)| past.ring.roll_back(spare, disk));
         let former = side.clone();
         lose(&mut past.ring, move |it| former.contains(&it.from) != former.contains(&it.to));
         side.iter().for_each(|&node| past.ring.start(node));

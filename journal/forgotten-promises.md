@@ -10,6 +10,8 @@ It keeps its copy, notes that on disk, and has the real group call for a person.
 sleeps, restarts or is cut off remembers its promises or is no voter, so this never stops one.
 
 A roll call has more promises than are needed. Those of continuous members are named first, and those from new addresses last, so one copy of a disk that was started elsewhere is left out.
+Seed 6010104 then raised a false alarm with two runs that took turns at one address, beside two rebooted members. So a disk that is known to be an old copy now comes last of all
+(`a_roll_call_names_rebooted_promisers_before_a_twin_at_the_same_address`). Any majority of the promises is as safe as another.
 
 **What was rejected.** A view could say by when its ancestors were surely sealed, for a voter to compare with its own timestamps. But the ring's time stands still in a snapshot, so the woken members' writes seem older than the end of their view.
 
@@ -17,7 +19,7 @@ A roll call has more promises than are needed. Those of continuous members are n
 `one_disk_that_has_run_twice_in_a_roll_call_needs_no_ruling` is the control. The model has no runs that wake, so it does not cover this rule.
 
 **The cost.** Two bytes for each ancestor. One machine that is resumed from a snapshot of its memory may now call for a person, where it used to rejoin. That cannot be helped: with two members that
-missed the change, it may have been a majority. The same can happen if a disk runs twice at one address, and the copy answers a roll call.
+missed the change, it may have been a majority. The same can happen if a disk runs twice at one address, and the copy answers a roll call before it is known for one.
 
 ## What stays open
 

@@ -6,7 +6,7 @@ use super::next_view::Promise;
 use super::proposal::ViewProposal;
 use crate::io::Io;
 use crate::types::Timestamp;
-use crate::wire::{Ancestor, Fork, ForkCause, Line, Promisers, View};
+use crate::wire::{Ancestor, Fork, ForkCause, Line, Promisers, Standing, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
@@ -40,7 +40,9 @@ pub(super) fn fork_cause(
 pub(super) fn promisers(view: &View, promises: &[Promise], round: u32) -> Promisers {
     let mut seats = Vec::from_iter(promises.iter().filter_map(|(from, promise)| {
         let arc = view.arc_of(from.peer.id)?;
-        Some((!promise.is_continuous, from.peer != view.members[arc].peer, arc))
+        // A twin may have taken the address too, but its disk knows nothing of the run that has been seated since.
+        let is_refuted = promise.standing == Standing::Refuted;
+        Some((!promise.is_continuous, is_refuted, from.peer != view.members[arc].peer, arc))
     }));
     seats.sort();
     Promisers::new(seats.into_iter().map(|(.., arc)| arc).take(view.majority()), round)

@@ -167,6 +167,8 @@ impl Maintenance {
             };
             if is_unneeded && reconciler.job.is_none() && replica.contents != Contents::Nothing {
                 server.drop_contents(&mut cx.io, key);
+            } else if reconciler.job.is_some() && !view.mentions(me) {
+                server.drop_expired_intents(&mut cx.io, key);
             }
             return;
         }

@@ -32,9 +32,14 @@ impl Replica {
         let Some((entry, arc)) = self.entry_in(later).zip(self.view.arc_of(io.me.peer.id)) else {
             return false;
         };
-        // A restart or a later ballot would hide it, but must not end it.
+        // A process that was only killed remembers as much as one that has gone on.
+        let would_remember = io.disk.has_token_of(self.view.members[arc].incarnation)
+            && self.is_complete(io.me)
+            && self.is_intact()
+            && self.halted_by.is_none();
+        // A reboot or a later ballot would hide it, but must not end it.
         self.forgotten == Some(entry.promisers) && !self.has_accepted_line_of(later)
-            || self.is_serving(io.me) && self.promised.round < entry.promisers.round_of(arc)
+            || would_remember && self.promised.round < entry.promisers.round_of(arc)
     }
 
     fn has_accepted_line_of(&self, later: &View) -> bool {

@@ -842,13 +842,11 @@ fn a_woken_member_that_has_forgotten_its_promise_waits_for_a_ruling() {
     }
 }
 
-/// They are killed before they meet the real group, and then look like any restored disks.
-#[test]
-#[should_panic(expected = "has given up an acknowledged write")]
-fn a_woken_majority_that_is_restarted_and_scattered_keeps_its_copies() {
-    let Divided { mut ring, inside, .. } = woken_majority(0, 0);
+/// They are stopped in that way, and started again, before they meet the real group.
+fn assert_kept_through_restart(seed: u64, stop: impl Fn(&mut Scenario, MachineId)) {
+    let Divided { mut ring, inside, .. } = woken_majority(seed, 0);
     write_key(&mut ring, inside[0], "inside");
-    inside.iter().for_each(|&node| ring.kill(node));
+    inside.iter().for_each(|&node| stop(&mut ring, node));
     let woken = inside.clone();
     lose(&mut ring, move |it| {
         it.carries(MessageKind::Relay)
@@ -859,6 +857,72 @@ fn a_woken_majority_that_is_restarted_and_scattered_keeps_its_copies() {
     let holds_out =
         |node| ring.report(node).expect("it runs").seats.iter().any(|seat| seat.dispute.is_some());
     assert!(inside.into_iter().any(holds_out), "every member has given up an acknowledged write");
+}
+
+/// Their boot tokens show that they would remember a promise. In some seeds a witness objects before the view arrives.
+#[test]
+fn a_woken_majority_that_is_restarted_and_scattered_keeps_its_copies() {
+    for seed in 0..6 {
+        assert_kept_through_restart(seed, |ring, node| ring.kill(node));
+    }
+}
+
+/// They then look like any restored disks.
+#[test]
+#[should_panic(expected = "has given up an acknowledged write")]
+fn a_woken_majority_that_is_rebooted_and_scattered_keeps_its_copies() {
+    assert_kept_through_restart(0, |ring, node| ring.crash(node));
+}
+
+/// The others were rebooted, and the roll call cannot tell the copy from them. The copy is gone when the original wakes.
+fn twin_in_place_in_a_roll_call(seed: u64, age_of_copy: u32) -> Divided {
+    let mut ring = Scenario::calm(seed, Layout::even(7, 5), Tuning::default());
+    write_key(&mut ring, MachineId(0), "before");
+    let mut group = ring.settle().group_of("k").machines();
+    let original = group.remove(0);
+    let copy = ring.copy_disk(original).expect("it has a disk");
+    for _ in 0..age_of_copy {
+        write_key(&mut ring, original, "before");
+        ring.run_for(SECOND);
+    }
+    ring.pause(original);
+    group.iter().for_each(|&node| ring.crash(node));
+    let twin = ring.start_copy_in_place(original, copy);
+    group.iter().for_each(|&node| ring.start(node));
+    ring.run_for(PROMISE);
+    write_key(&mut ring, group[0], "outside");
+    ring.destroy(twin);
+    ring.resume(original);
+    Divided { ring, inside: vec![original], outside: group }
+}
+
+#[test]
+#[should_panic(expected = "still calls for a person")]
+fn one_disk_that_has_run_twice_at_one_address_needs_no_ruling() {
+    let mut divided = twin_in_place_in_a_roll_call(0, 0);
+    divided.ring.ignore_invariants();
+    assert_eq!(divided.keys_once_settled(), ["before", "outside"]);
+}
+
+/// Its witnesses give the copy away.
+#[test]
+fn a_backup_that_has_run_at_the_address_of_its_original_needs_no_ruling() {
+    for seed in SEEDS {
+        assert_eq!(twin_in_place_in_a_roll_call(seed, 30).keys_once_settled(), ["before", "outside"]);
+    }
+}
+
+#[test]
+fn a_group_serves_while_one_run_of_a_disk_holds_out() {
+    for seed in SEEDS {
+        let mut divided = twin_in_place_in_a_roll_call(seed, 0);
+        divided.ring.ignore_invariants();
+        divided.ring.run_for(3 * PROMISE);
+        let outside = divided.outside.clone();
+        assert_eq!(read(&mut divided.ring, outside[0], Span::new("a", "z")), ["before", "outside"]);
+        write_key(&mut divided.ring, outside[0], "outside");
+        assert_eq!(divided.keep(&outside), ["before", "outside"]);
+    }
 }
 
 /// The others were rebooted, so it takes a roll call, in which the copy answers for the original.

@@ -904,6 +904,30 @@ fn one_disk_that_has_run_twice_at_one_address_needs_no_ruling() {
     assert_eq!(divided.keys_once_settled(), ["before", "outside"]);
 }
 
+/// The others come back at new addresses, as containers do.
+#[test]
+#[should_panic(expected = "still calls for a person")]
+fn one_disk_that_has_run_twice_while_the_others_moved_needs_no_ruling() {
+    let mut ring = Scenario::calm(0, Layout::even(9, 5), Tuning::default());
+    write_key(&mut ring, MachineId(0), "before");
+    let group = ring.settle().group_of("k").machines();
+    ring.ignore_invariants();
+    let original = group[0];
+    lose(&mut ring, move |it| it.to == original);
+    ring.pause(original);
+    group[1..].iter().for_each(|&node| ring.crash(node));
+    let copies = Vec::from_iter(group.iter().map(|&it| ring.copy_disk(it).expect("it has a disk")));
+    group[1..].iter().for_each(|&node| ring.destroy(node));
+    let moved = Vec::from_iter(group.iter().zip(copies).map(|(&it, copy)| ring.start_copy(it, copy)));
+    ring.run_for(PROMISE);
+    write_key(&mut ring, moved[1], "outside");
+    ring.destroy(moved[0]);
+    heal(&mut ring);
+    ring.resume(original);
+    let mut undivided = Divided { ring, inside: vec![original], outside: moved };
+    assert_eq!(undivided.keys_once_settled(), ["before", "outside"]);
+}
+
 /// Its witnesses give the copy away.
 #[test]
 fn a_backup_that_has_run_at_the_address_of_its_original_needs_no_ruling() {

@@ -1,6 +1,7 @@
 //! A copy that takes long must neither be thrown away for a passing reason, nor wait for one that matters less.
 
 use torc_checker::Request;
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::report::{CopyReport, Purpose};
@@ -101,4 +102,34 @@ fn a_source_does_not_make_a_repair_pay_for_its_moves_for_balance() {
     let began = ring.now();
     ring.settle();
     assert!(ring.now() - began < 60 * SECOND, "the repair took {:?}", ring.now() - began);
+}
+
+/// The cause of seed 1360's failure. The restarted member lacks nothing, but needs many chunks to find that out.
+#[test]
+fn a_catch_up_that_fetches_nothing_does_not_queue_behind_other_copies() {
+    let tuning = Tuning { copy_bandwidth: 500, chunk_rows: 4, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    let [via, _, dead, restarted, behind] = ring.settle().group_of("k").machines()[..] else {
+        panic!("there are five")
+    };
+    ring.kill(behind);
+    // Without anti-entropy none of these writes is resolved, so a catch-up has to compare them all.
+    lose(&mut ring, |it| it.carries(RequestKind::Pull));
+    for batch in 0..8 {
+        let row = |attempt, n| put(&format!("k{batch}/{n}"), format!("{attempt} {batch} {n:040}"));
+        write(&mut ring, via, |attempt| Request::of((0..50).map(|n| row(attempt, n))));
+    }
+    ring.run_for(SECOND);
+    ring.kill(restarted);
+    ring.destroy(dead);
+    ring.start(behind);
+    ring.start(restarted);
+    ring.run_for(3 * SECOND);
+    heal(&mut ring);
+    let votes =
+        |ring: &Scenario| ring.report(restarted).expect("it runs").seats.iter().all(|seat| seat.voting);
+    assert!(!votes(&ring));
+    assert!(ring.step_until(PROMISE, votes), "the group is still without a majority");
+    write(&mut ring, via, |attempt| Request::of([put("k", attempt.to_string())]));
+    ring.judge().unwrap();
 }

@@ -21,6 +21,12 @@ others would then need an operator.
 - A steward that alone could not hear a member suspended it, the others let it vote again, and so on at every tick: 193 views in two minutes. The wait now begins anew when a member may vote again.
 
 `torc status` also called for a person while such a member was copying beside two others, and `torc recover` warned of lost writes where none were at stake. Both now know of vacated seats.
+At first they also counted the successor of a member that had come back and voted, so `torc recover` could say that nothing was lost when something was
+(`the_successor_of_a_member_that_has_voted_again_does_not_report_a_vacated_seat`).
+
+**A suspension could take the group's majority.** In seed 2378 one of three members was dead. The steward set out to suspend it, and had to finish [an old proposal](late-views.md) of a twin that was gone. That took the vote from
+the second member, and the range refused until the third was back. A proposer may always stop, so one that only wants to suspend or vacate now does, unless a majority of the voters that have answered would keep their votes.
+Garbage then waits for the absent member or a spare. Other changes of view still finish such a proposal. The test is `a_group_does_not_give_up_its_majority_to_suspend_a_member`.
 
 **The tests** are in `testing/sim/tests/holes/absent_members.rs`, first of all `garbage_is_collected_while_a_member_is_away_and_there_is_no_spare`. The model is `testing/models/src/vacancy.rs`. With two recoveries it has
 27 million states, so the tests run it with one.

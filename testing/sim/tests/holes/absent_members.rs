@@ -225,3 +225,20 @@ fn a_member_may_return_at_any_step_with_a_commit_that_it_left_half_done() {
         ring.judge().unwrap();
     }
 }
+
+/// Otherwise `torc recover` would count the successor's empty disk, and say that nothing is lost.
+#[test]
+fn the_successor_of_a_member_that_has_voted_again_does_not_report_a_vacated_seat() {
+    let mut ring = collected_without(&[ABSENT], |ring, member| ring.kill(member));
+    ring.start(ABSENT);
+    ring.settle();
+    write(&mut ring, ABSENT, |attempt| Request::of([put("kept", format!("again {attempt}"))]));
+    lose(&mut ring, |it| it.carries(RequestKind::SourceStatus));
+    ring.destroy(ABSENT);
+    let newcomer = ring.add_machine();
+    let is_seated = |ring: &Scenario| Topology::of(ring).group_of("kept").machines().contains(&newcomer);
+    assert!(ring.step_until(6 * PROMISE, is_seated));
+    ring.run_for(SECOND);
+    let seats = ring.report(newcomer).unwrap().seats;
+    assert!(!seats.is_empty() && seats.iter().all(|seat| !seat.vacated), "{seats:?}");
+}

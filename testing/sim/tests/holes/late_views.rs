@@ -163,3 +163,35 @@ fn a_late_view_seats_a_run_from_before_a_crash_loop() {
     ring.add_machine();
     assert_eq!(keys(&mut ring, rebooted).expect("an honest disk is taken for an old copy"), ["first"]);
 }
+
+/// The schedule of seed 2378, when it was found. The twin's view would take the vote from one of the two that are left.
+#[test]
+fn a_group_does_not_give_up_its_majority_to_suspend_a_member() {
+    let tuning = Tuning { vacate_after: 2 * PROMISE, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), tuning);
+    write_key(&mut ring, MachineId(0), "first");
+    let [first, honest, absent] = ring.settle().group_of("first").machines()[..] else {
+        panic!("there are three")
+    };
+    let before = epoch(&ring);
+    lose(&mut ring, is_acceptance);
+    ring.pause(first);
+    let copy = ring.copy_disk(first).expect("it has a disk");
+    let twin = ring.start_copy_in_place(first, copy);
+    ring.run_for(3 * SECOND);
+    ring.destroy(twin);
+    lose(&mut ring, changes_a_view);
+    ring.resume(first);
+    ring.run_for(PROMISE);
+    heal(&mut ring);
+    ring.kill(absent);
+    write_key(&mut ring, honest, "second");
+    assert_eq!(epoch(&ring), before);
+
+    ring.run_for(6 * PROMISE);
+    assert_eq!(keys(&mut ring, honest).expect("two of three members serve"), ["first", "second"]);
+    ring.start(absent);
+    ring.settle();
+    assert_eq!(keys(&mut ring, absent).expect("it serves"), ["first", "second"]);
+    ring.judge().unwrap();
+}

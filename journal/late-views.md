@@ -32,4 +32,7 @@ A third story shows that the operator overrules nobody while a later disk may re
 thus took itself for an old copy, and the range needed its witnesses overruled. It now notes the run in which it proposed itself, and keeps that until it hears of a later view. That costs
 one small write for each candidacy. The test is `a_late_view_seats_a_run_from_before_a_crash_loop`.
 
+**The ordeal of orphaned commits could break its own premise,** that no group loses its majority. In seed 2378 a late view took the vote from one of three members, and the ordeal crashed a second 90 ms later.
+It now strikes only when no member's disk is in doubt. Its limit of ten seconds is the same.
+
 **The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

@@ -51,12 +51,20 @@ fn run_until_a_coordinator_sends(
             && world.now() >= earliest
             && turn.packets() > 0
             && world.is_coordinating_a_write(turn.machine)
+            && !has_a_doubted_member(world)
         {
             return Some(turn);
         }
         clients.act(world);
     }
     None
+}
+
+/// A late view (`journal/late-views.md`) can put a member's disk in doubt after the faults have ended. Until it has
+/// caught up it is one of its group's failures, and a further minority would take the majority.
+fn has_a_doubted_member(world: &World) -> bool {
+    let reports = world.running().into_iter().filter_map(|id| world.report(id));
+    reports.flat_map(|report| report.seats).any(|seat| seat.complete && !seat.trusted)
 }
 
 fn await_release(world: &mut World) -> Result<(), String> {

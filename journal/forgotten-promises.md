@@ -32,8 +32,10 @@ One restored disk is promised to rejoin without a person, so from then on this o
 If it names the copy, the original finds that it has forgotten a promise. The group goes on serving (`a_group_serves_while_one_run_of_a_disk_holds_out`). To name only continuous members would cure that, but a woken majority would then lose its writes
 whenever a roll call had ended its view, which is worse.
 
-**Two smaller gaps have no test.** A woken member passes if it has itself promised a round as high, in a change of view that was under way at the snapshot or has failed since. To name the whole ballot would not do, since a sound member may have promised
-a higher one afterwards, but a member could keep the ballots that it has promised in a view, and look for the named one. And if the others have given way, the copies that are kept are too few to be chosen by a ruling. They stay on disk until the real group is chosen.
+**There are two smaller gaps.** A woken member passes if it has itself promised a round as high, in a change of view that was under way at the snapshot or has failed since
+(`a_woken_majority_that_has_promised_as_high_a_round_keeps_its_copies`). To name the whole ballot would not do, since a sound member may have promised
+a higher one afterwards, but a member could keep the ballots that it has promised in a view, and look for the named one. And if the others have given way, the copies that are kept are too few to be chosen by a ruling
+(`a_lone_holdout_can_be_chosen_by_a_ruling`). They stay on disk until the real group is chosen.
 
 **What has not been tried** is to compare the data. Before a member gives way to a view that it has had no part in choosing, it could ask that line for each version that it holds from its own view. One that the line lacks, although its history would show it, proves
 a second line, whatever has been rebooted or promised. And a member whose versions and intents are all accounted for has nothing to hold out for. That would leave only the writes of which no trace is left.

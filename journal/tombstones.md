@@ -53,7 +53,7 @@ way instead is kept as two planted bugs.
 ## Still open
 
 - Voids are lost in a restart. Three million tombstones then took 12 s to walk, once: the first reader timed out, the second
-  took 2.4 s and the third 17 ms.
+  took 2.4 s and the third 17 ms. The test is `the_first_page_after_a_restart_is_in_time_however_many_keys_were_deleted`.
 - Runs shorter than 32 are walked, though not sent. A node remembers 4,096 voids.
 - A read of the past walks the keys that were written since, and those deleted up to about twice as long ago.
 - A replica that has missed a delete refuses a writer who has read that range, until it is level.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use torc_checker::{Read, Request, Response, Span, Step};
+use torc_checker::{Outcome, Read, Request, Response, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_sim::script::{PROMISE, SECOND, put};
 use torc_sim::{Layout, MachineId, Scenario};
@@ -103,4 +103,28 @@ fn after_a_restart_only_the_first_reader_walks_the_tombstones() {
     }
     read(&mut ring, first_page());
     assert_cheap(&mut ring, first_page(), 3000);
+}
+
+/// With so few rows in a reply, these tombstones take as many replies as a million do by default.
+#[test]
+#[should_panic(expected = "the first read after the restart has timed out")]
+fn the_first_page_after_a_restart_is_in_time_however_many_keys_were_deleted() {
+    let mut ring = filled_ring();
+    delete(&mut ring, 0..KEYS - 10);
+    ring.retune(|tuning| tuning.page_rows = 8);
+    let page = || Request::of([Step::Read(first_page())]);
+    ring.run_for(SECOND);
+    assert!(matches!(ring.call(VIA, page(), SECOND), Outcome::Answered(_)), "it is slow without a restart");
+
+    for node in ring.running() {
+        ring.crash(node);
+        ring.start(node);
+        ring.settle();
+    }
+    let began = ring.now();
+    let is_answered = matches!(ring.call(VIA, page(), PROMISE), Outcome::Answered(_));
+    let took = ring.now() - began;
+    assert!(is_answered || took > PROMISE - SECOND, "it has failed after only {took:?}");
+    assert!(matches!(ring.call(VIA, page(), PROMISE), Outcome::Answered(_)), "a retry fails too");
+    assert!(is_answered, "the first read after the restart has timed out");
 }

@@ -874,6 +874,64 @@ fn a_woken_majority_that_is_rebooted_and_scattered_keeps_its_copies() {
     assert_kept_through_restart(0, |ring, node| ring.crash(node));
 }
 
+/// Lets the woken members reach the real group but not each other, and gives those that keep their copies.
+fn holdouts_once_scattered(ring: &mut Scenario, inside: &[MachineId]) -> Vec<MachineId> {
+    let woken = inside.to_vec();
+    lose(ring, move |it| {
+        carries_any(it, &[MessageKind::Relay, MessageKind::Invite])
+            || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
+    });
+    ring.run_for(3 * PROMISE);
+    let holds_out = |node: &MachineId| {
+        ring.report(*node).expect("it runs").seats.iter().any(|it| it.complete && it.dispute.is_some())
+    };
+    inside.iter().copied().filter(holds_out).collect()
+}
+
+/// One of them is killed and started again. They promise ballots for the view that would seat it, and none is accepted.
+#[test]
+#[should_panic(expected = "has given up an acknowledged write")]
+fn a_woken_majority_that_has_promised_as_high_a_round_keeps_its_copies() {
+    let Divided { mut ring, inside, .. } = woken_majority(0, 0);
+    write_key(&mut ring, inside[0], "inside");
+    let woken = inside.clone();
+    lose(&mut ring, move |it| {
+        woken.contains(&it.from) != woken.contains(&it.to)
+            || woken.contains(&it.to) && it.carries(RequestKind::AcceptView)
+    });
+    ring.kill(inside[2]);
+    ring.start(inside[2]);
+    ring.run_for(3 * PROMISE);
+    let holdouts = holdouts_once_scattered(&mut ring, &inside);
+    assert!(!holdouts.is_empty(), "every member has given up an acknowledged write");
+}
+
+/// The other woken members have given way, so its copy is the only one with their write.
+#[test]
+#[should_panic(expected = "the ruling has not brought back the holdout's write")]
+fn a_lone_holdout_can_be_chosen_by_a_ruling() {
+    let Divided { mut ring, inside, outside } = woken_majority(0, 0);
+    write_key(&mut ring, inside[0], "inside");
+    let [holdout] = holdouts_once_scattered(&mut ring, &inside)[..] else { panic!("just one holds out") };
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+
+    let [seat] = &ring.report(holdout).expect("it runs").seats[..] else { panic!("it has one seat") };
+    let dispute = seat.dispute.as_ref().expect("it calls for a person");
+    let others = ring.running().into_iter().filter(|&node| node != holdout);
+    let ruling = Ruling {
+        range: seat.range.clone(),
+        epoch: seat.epoch,
+        members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
+        rival_epoch: dispute.rival_epoch,
+        overruled: others.map(|node| ring.report(node).expect("it runs").peer).collect(),
+    };
+    ring.rule(&ruling);
+    ring.run_for(6 * PROMISE);
+    let keys = read(&mut ring, outside[0], Span::new("a", "z"));
+    assert_eq!(keys, ["before", "inside"], "the ruling has not brought back the holdout's write");
+}
+
 /// The others were rebooted, and the roll call cannot tell the copy from them. The copy is gone when the original wakes.
 fn twin_in_place_in_a_roll_call(seed: u64, age_of_copy: u32) -> Divided {
     let mut ring = Scenario::calm(seed, Layout::even(7, 5), Tuning::default());

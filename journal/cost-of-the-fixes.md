@@ -19,8 +19,13 @@ measured again. A restore takes longer, since its writes are named, and so do wa
 - A few schedules with several lost or old disks [need `torc recover --overrule-witnesses`](late-views.md).
 - [Two groups for one range](rival-groups.md) both stop when they meet, until a person chooses one.
 - While much of the ring is silent, `torc recover` [needs `--not-a-partition`](recover-in-partition.md).
+- A machine that was restored with its memory, and in rare cases a disk that has run twice, [calls for a ruling](forgotten-promises.md). So does a node that has missed [more than 4,096 views](proof-of-descent.md).
+- A recovery that gives writes up [ends the history](given-up-history.md) of its keys, and revisions may jump there.
+- A member that has been away for an hour in a ring without a spare [copies its segments in full](garbage-without-a-spare.md).
+- To get a waiter's key by its name [takes a second round](withdrawn-holders.md#a-key-that-was-adopted-by-a-read), and keeps the key in the queue.
+- In a crowd of [wide watches](wide-watches.md), events come one or two seconds late.
 - After a quick restart of the whole ring, the first commit waits for up to 2 s.
 - Large reads at one node [take turns](unbudgeted-reads.md), and some may be refused.
 - A restore or an import needs the segments with the leases, and `--until` [refuses times that it cannot place](restores-to-a-time-of-day.md).
 
-**Formats.** The wire format went from 9 to 10, and the disk format from 6 to 7. Older peers and folders are refused, so data has to come over in a backup.
+**Formats.** The wire format went from 9 to 11, and the disk format from 6 to 8. Older peers and folders are refused, so data has to come over in a backup.

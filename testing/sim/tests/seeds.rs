@@ -5,8 +5,8 @@ use strum::VariantArray;
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::{Event, Events};
-use torc_sim::script::{PROMISE, SECOND, put};
-use torc_sim::{Fault, Layout, Options, Scenario, Tally, Trace, Verdict, simulate};
+use torc_sim::script::{PROMISE, SECOND, put, read, small_and_forgetful, write};
+use torc_sim::{Fault, Layout, MachineId, Options, Scenario, Tally, Trace, Verdict, simulate};
 
 fn seeds(per_core: usize) -> impl ParallelIterator<Item = u64> {
     (0..(per_core * rayon::current_num_threads().max(2)) as u64).into_par_iter()
@@ -46,10 +46,40 @@ fn crowd_at_a_tail() -> Events {
     ring.events()
 }
 
+/// Feeds share what they read only among hundreds of wide watches, which no seed has. Here a replica crashes under them.
+fn crowd_of_wide_watches() -> Events {
+    let tuning = Tuning { history: 3600 * SECOND, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 3), tuning);
+    let (via, victim) = (MachineId(0), MachineId(4));
+    let key = |number: usize| format!("m{number:04}");
+    let rewrite = |ring: &mut Scenario, round: usize| {
+        let row = |attempt, place: usize| {
+            put(&key(round % 40 + place * 40), format!("{round:02} {place:02} {attempt:045}"))
+        };
+        write(ring, via, |attempt| Request::of((0..50).map(|place| row(attempt, place))));
+    };
+    (0..40).for_each(|round| rewrite(&mut ring, round));
+    ring.settle();
+    // In a crowd, a node has a watch ask again until it knows the range's views, and these watchers never do.
+    ring.running().into_iter().for_each(|via| _ = read(&mut ring, via, Span::new("m", "n")));
+    ring.start_watchers((0..900).map(|n| Span::new(key(n % 600), key(1999 - n * 7 % 600))).collect(), 1);
+    for round in 40..60 {
+        match round {
+            48 => ring.crash(victim),
+            54 => ring.start(victim),
+            _ => rewrite(&mut ring, round),
+        }
+        ring.run_for(SECOND / 2);
+    }
+    ring.judge().unwrap();
+    ring.events()
+}
+
 #[test]
 fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
     let mut tally = pass(seeds(80), Options::default());
     *tally.entry("node.page_shared".into()).or_default() += crowd_at_a_tail().get(Event::PageShared);
+    *tally.entry("node.sweep_shared".into()).or_default() += crowd_of_wide_watches().get(Event::SweepShared);
     // Seats are vacated only after long absences in rings without a spare.
     let small_rings = Options { nodes: Some(3), replicas: Some(3), long_life: true, ..Options::default() };
     let vacancies = pass((0..8).into_par_iter(), small_rings).remove("node.seat_vacated");

@@ -45,15 +45,19 @@ fn run_until_a_coordinator_sends(
     at_least: Duration,
 ) -> Option<Turn> {
     let earliest = world.now() + at_least;
-    let deadline = earliest + 3 * SECOND;
+    let mut deadline = earliest + 3 * SECOND;
     while world.now() < deadline {
         if let Some(turn) = world.step(clients.next_at().min(deadline))
             && world.now() >= earliest
             && turn.packets() > 0
             && world.is_coordinating_a_write(turn.machine)
-            && !has_a_doubted_member(world)
         {
-            return Some(turn);
+            if !has_a_doubted_member(world) {
+                return Some(turn);
+            }
+            // That only puts the crash off.
+            assert!(world.now() < earliest + 6 * PROMISE, "a member's disk has stayed in doubt for a minute");
+            deadline = world.now() + 3 * SECOND;
         }
         clients.act(world);
     }

@@ -12,6 +12,16 @@ Each bug's own entry gives its cost. This page has the sum.
 The later commit took more CPU in each pair, and its median is 10% higher. That is within the spread of the earlier one's runs, so the size of the cost is uncertain. Peak was not
 measured again. A restore takes longer, since its writes are named, and so do watches of many different ranges with large changes.
 
+The fixes that followed were measured in the same way, `4713910` against `e40a3cc`.
+
+| | server CPU for an operation, in µs | p99 of a read, in ms | p99 of an edit, in ms | on time |
+|---|---|---|---|---|
+| before | 219, 225, 234 | 11.7, 12.8, 14.1 | 36.6, 40.8, 56.3 | 99.998 to 100% |
+| after | 241, 216, 226 | 14.4, 11.9, 12.8 | 44.6, 37.9, 40.1 | 100% |
+
+They show no further cost, though one of a few percent would be lost in the spread. The later commit moved 22 to 31 seats in a run where the earlier moved 14 to 19, and its nodes sent each other about
+15% more bytes. The cause has not been traced.
+
 **Availability.**
 
 - After a power cut, a range waits for [witnesses](revived-views.md). That takes a small ring 2 s longer, and a ring with only one or two spares needs them back, or `torc recover`.

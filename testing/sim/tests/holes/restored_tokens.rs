@@ -122,3 +122,33 @@ fn killed_members_need_no_witness() {
         keys(&mut past.ring, survivors[0]).map(|_| ()).ok_or("refused".to_owned())
     });
 }
+
+/// The machine has helped to end a view since its snapshot. With two members that missed that, it could have been a majority.
+#[test]
+#[should_panic(expected = "one restored machine calls for a person")]
+fn one_machine_that_is_restored_with_its_memory_rejoins_by_itself() {
+    in_every_seed(|seed| {
+        let mut ring = Scenario::calm(seed, Layout::even(9, 5), Tuning::default());
+        let group = ring.settle().group_of("first").machines();
+        let (restored, other) = (group[0], group[4]);
+        write_key(&mut ring, other, "first");
+        ring.ignore_invariants();
+        ring.kill(restored);
+        let snapshot = ring.snapshot(restored).expect("it has a disk");
+        ring.start(restored);
+        ring.run_for(PROMISE);
+        ring.kill(other);
+        ring.start(other);
+        ring.run_for(PROMISE);
+
+        ring.restore_snapshot(restored, snapshot);
+        ring.start(restored);
+        ring.run_for(6 * PROMISE);
+        write_key(&mut ring, other, "second");
+        let reports = ring.running().into_iter().filter_map(|node| ring.report(node));
+        match reports.flat_map(|report| report.seats).any(|seat| seat.dispute.is_some()) {
+            true => Err("one restored machine calls for a person".to_owned()),
+            false => Ok(()),
+        }
+    });
+}

@@ -319,6 +319,8 @@ mod tests {
     fn a_writer_of_many_rows_waits_for_a_checkpoint_only_once_the_next_file_is_far_too_heavy() {
         let dir = tempfile::tempdir().unwrap();
         let disk = &Disk::open(Folder::claim(dir.path()).unwrap(), Sizes::default()).unwrap();
+        // While the start's own checkpoint runs, the first file grows instead of beginning the one that is held up below.
+        drop(disk.active.lock().await_checkpoint());
         let (sender, written) = mpsc::channel();
         thread::scope(|scope| {
             // No checkpoint can end while this is held.

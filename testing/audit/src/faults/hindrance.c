@@ -115,7 +115,9 @@ int fdatasync(int file) {
     return note_sync(file, REAL(fdatasync)(file));
 }
 
+// A store's start makes about ten of these, one after another.
 int fsync(int file) {
+    sleep_ms(orders->sync_ms);
     return note_sync(file, REAL(fsync)(file));
 }
 

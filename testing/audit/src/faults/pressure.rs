@@ -24,10 +24,11 @@ impl Stage<'_> {
         ids.iter().try_for_each(|id| hindrance::slow_syncs(&self.ring.nodes[*id], millis))
     }
 
-    fn slow_down(&mut self, ids: &[Id]) -> Result<()> {
+    /// Returns how many milliseconds a sync takes now.
+    fn slow_down(&mut self, ids: &[Id]) -> Result<u32> {
         let millis = self.rng.random_range(60..=500);
         self.recorder.note(format_args!("    syncs take {millis} ms"));
-        self.set_syncs(ids, millis)
+        self.set_syncs(ids, millis).map(|()| millis)
     }
 
     pub async fn slow_syncs(&mut self) -> Result<()> {
@@ -51,8 +52,8 @@ impl Stage<'_> {
     pub async fn orphans(&mut self) -> Result<()> {
         let ids = self.lineup_at(FLOOD);
         let (survivors, coordinator) = ids.split_at(ids.len() - 1);
-        self.slow_down(&ids)?;
-        let (prefix, _writers) = self.flood(coordinator, 2000).await?;
+        let sync_ms = self.slow_down(&ids)?;
+        let (prefix, _writers) = self.flood(coordinator, 2000, sync_ms).await?;
         self.ring.kill(coordinator).await?;
         self.demand_resolution(&prefix, survivors).await;
         self.set_syncs(&ids, 0)?;
@@ -62,8 +63,8 @@ impl Stage<'_> {
     /// The ten seconds count from when the managers run again.
     pub async fn orphans_in_blackout(&mut self) -> Result<()> {
         let ids = self.lineup_at(FLOOD);
-        self.slow_down(&ids)?;
-        let (prefix, _writers) = self.flood(&ids[..1], 200).await?;
+        let sync_ms = self.slow_down(&ids)?;
+        let (prefix, _writers) = self.flood(&ids[..1], 200, sync_ms).await?;
         self.ring.cut_power(&ids).await?;
         self.ring.start(&ids)?;
         let listens = async |id: &Id| {
@@ -77,14 +78,16 @@ impl Stage<'_> {
     }
 
     /// Sends many transactions through one node, and returns while they are in flight.
-    async fn flood(&mut self, through: &[Id], count: usize) -> Result<(String, JoinSet<()>)> {
+    /// They begin over the time of several syncs, so that some are at each step of a commit however slow the disks are.
+    async fn flood(&mut self, through: &[Id], count: usize, sync_ms: u32) -> Result<(String, JoinSet<()>)> {
+        let millis = u64::from(6 * sync_ms).max(1000);
         let (prefix, mut client) = (format!("{FLOOD}{}/", self.recorder.serial()), self.client_at(through));
         client.connect().await;
         let mut writers = JoinSet::new();
         for _ in 0..count {
             let (mut client, prefix) = (client.sibling(), prefix.clone());
             writers.spawn(async move {
-                client.rest(0..1000).await;
+                client.rest(0..millis).await;
                 let number = client.recorder.serial();
                 let key = |third| {
                     format!("{prefix}{:02}/{number}", (number as usize + third * SLICES / 3) % SLICES)
@@ -93,7 +96,7 @@ impl Stage<'_> {
                 client.call_within(RESOLUTION, txn).await;
             });
         }
-        self.wait(1000..1100).await?;
+        self.wait(millis..millis + 100).await?;
         Ok((prefix, writers))
     }
 

@@ -29,7 +29,7 @@ results if that write was made before the view ended, and the disk was copied ju
 One restored disk is promised to rejoin without a person, so from then on this one must too. That proves nothing for the time before, or for a key that has not been written since.
 
 **One machine that is restored with its memory needs a ruling** (`one_machine_that_is_restored_with_its_memory_rejoins_by_itself`). The audit's fault `memory-snapshots` showed that in six strikes of six, and so
-breaks promise 75 now. One such node also did not end within two minutes of a SIGTERM. The rule is kept, because without it acknowledged writes are lost without a word.
+breaks promise 75 now. The rule is kept, because without it acknowledged writes are lost without a word.
 
 **One disk that runs twice can need a ruling**, although that is within the limits (`one_disk_that_has_run_twice_at_one_address_needs_no_ruling`). A roll call cannot tell a fresh copy from a member that was rebooted, unless only the copy has moved.
 If it names the copy, the original finds that it has forgotten a promise. The group goes on serving (`a_group_serves_while_one_run_of_a_disk_holds_out`). To name only continuous members would cure that, but a woken majority would then lose its writes

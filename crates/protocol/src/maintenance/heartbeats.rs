@@ -152,7 +152,9 @@ impl Maintenance {
         let is_heard =
             |peer: &Peer| cx.peers.detector.heard_within(cx.io.now, peer.id, 4 * cx.io.tuning.probe_interval);
         let is_urgent = view.peers().filter(is_heard).count() < view.slack();
-        if is_deserted && view.mentions(me) && (is_urgent || cx.io.rng.u8(..8) == 0) {
+        let is_concerned =
+            view.mentions(me) || self.leave_advanced_at.is_some() && replica.candidate_in.is_some();
+        if is_deserted && is_concerned && (is_urgent || cx.io.rng.u8(..8) == 0) {
             // The group may have moved on, and all who knew this node may be gone.
             cx.peers.views.look_up(cx.io.now, key);
         }

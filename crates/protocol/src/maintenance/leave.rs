@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use super::job::Job;
+use super::reconciler::Reconciler;
 use super::state::Maintenance;
+use super::views::proposal::ViewProposal;
 use crate::io::{Io, Stop};
 use crate::quorum::Context;
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
+use crate::wire::View;
 
 /// In probe intervals: how long a leave may stand still before the node stops anyway.
 const LEAVE_TIMEOUT: u32 = 60;
@@ -18,34 +21,65 @@ impl Maintenance {
     pub fn begin_leave(&mut self, io: &mut Io, ring: &mut Ring) {
         if !ring.descriptor.leaving {
             ring.update_descriptor(io, |descriptor| descriptor.leaving = true);
-            self.last_progress = io.now;
+            self.leave_advanced_at = Some(io.now);
             for reconciler in self.reconcilers.values_mut() {
                 reconciler.job.take_if(|job| matches!(job, Job::Handoff(_)));
             }
         }
     }
 
-    /// For a node that is leaving: how the leave has ended, if it has.
+    /// For a segment that needed this node in `old`. Only a seat that has moved or been filled brings a leave nearer to
+    /// its end. Splits, merges and restarts can go on for ever.
+    pub fn note_next_view(&mut self, io: &Io, old: &View, new: &View) {
+        let seats =
+            |view: &View| Vec::from_iter(view.members.iter().map(|it| (it.peer.id, it.thin.is_some())));
+        if self.leave_advanced_at.is_some() && seats(old) != seats(new) {
+            self.advance_leave(io);
+        }
+    }
+
+    pub(super) fn advance_leave(&mut self, io: &Io) {
+        self.leave_advanced_at = self.leave_advanced_at.map(|_| io.now);
+    }
+
+    /// For a node that is leaving: how the leave has ended, if it has. To give up is always safe, since the disk is kept.
     pub fn departure(&self, cx: &Context, server: &Server, ring: &Ring) -> Option<Stop> {
+        let advanced_at = self.leave_advanced_at?;
         let is_needed = |replica: &&Replica| {
-            let is_seated = replica.view.arc_of(cx.io.me.peer.id).is_some();
-            is_seated || replica.has_replica_id() && replica.view.mentions(cx.io.me.peer.id)
+            replica.has_stake(cx.io.me)
+                || is_awaited(&cx.io, replica, self.reconcilers.get(&replica.range.start))
         };
         let needed: Vec<&Replica> = server.replicas.iter().filter(is_needed).collect();
         if needed.is_empty() {
             return Some(Stop::HandedOver);
         }
-        let live = ring.contacts.live(cx);
+        let mut staying = ring.contacts.live(cx);
+        staying.retain(|descriptor| !descriptor.leaving);
         let has_candidate = |replica: &&Replica| {
             let is_outside = |node| replica.view.arc_of(node).is_none();
-            is_outside(cx.io.me.peer.id)
-                || live.iter().any(|descriptor| !descriptor.leaving && is_outside(descriptor.peer.id))
+            staying.iter().any(|descriptor| is_outside(cx.io.me.peer.id) || is_outside(descriptor.peer.id))
         };
         let timeout = if needed.iter().any(has_candidate) { LEAVE_TIMEOUT } else { HOPELESS_LEAVE_TIMEOUT };
-        let patience = cx.io.tuning.probe_interval * timeout + time_to_fill(&cx.io, &needed);
-        let is_stuck = cx.io.now - self.last_progress > patience;
+        let filling = if staying.is_empty() { Duration::ZERO } else { time_to_fill(&cx.io, &needed) };
+        let is_stuck = cx.io.now - advanced_at > cx.io.tuning.probe_interval * timeout + filling;
         is_stuck.then_some(Stop::NobodyToTakeOver)
     }
+}
+
+/// Whether a roll call may come to need this node's answer, although it has no copy that counts. It may have asked for a
+/// seat that it can still be given. Or it has had one, and only it can tell its successor that it never voted there.
+pub(super) fn is_awaited(io: &Io, replica: &Replica, reconciler: Option<&Reconciler>) -> bool {
+    let view = &replica.view;
+    let has_caught_up = |arc: usize| reconciler.is_some_and(|it| it.is_complete(view.members[arc].peer.id));
+    replica.candidate_in.is_some()
+        || replica.has_stay_without_catch_up(io.me) && !view.relievers_of(io.me.peer.id).all(has_caught_up)
+}
+
+/// What a leaver proposes in a segment where it has no seat. A proposal that any member has accepted can be chosen at any
+/// later time, so a candidacy ends only with the next view.
+pub(super) fn withdrawal(replica: &Replica) -> Option<ViewProposal> {
+    replica.candidate_in?;
+    Some(if replica.is_intact() { ViewProposal::Withdraw } else { ViewProposal::Learn })
 }
 
 /// A group with a thin seat has all its voters, but is short of full copies, and the leaver has one. That seat is filled

@@ -180,6 +180,8 @@ pub enum ViewCause {
     Leave,
     Placement,
     Balance,
+    #[strum(to_string = "a candidate that withdraws")]
+    Withdrawal,
     #[strum(to_string = "a member's restart")]
     Restart,
     #[strum(to_string = "the suspension of a member that stays away")]

@@ -74,7 +74,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             next.members[*arc] = Member { origin, vacant_until: incumbent.vacant_until, ..newcomer.clone() };
         }
         ViewProposal::Fill { arc } if next.members[*arc].thin.is_some() => return None,
-        ViewProposal::Fill { .. } => {}
+        ViewProposal::Fill { .. } | ViewProposal::Withdraw => {}
         ViewProposal::Suspend { arc } => next.members[*arc].attendance = Attendance::Suspended,
         ViewProposal::Vacate { arc, replica_id, txn_gc_ts } => {
             let member = &mut next.members[*arc];

@@ -1,0 +1,16 @@
+# A leave that never ended
+
+**How it showed.** Now and then, in the test that terminates a whole ring under load, some nodes still ran two minutes after their SIGTERM. So did a node that [held out](forgotten-promises.md).
+
+**The cause.** A leaver gives up when its leave has stood still for a while, and it took every view that it adopted for progress. The nodes of a ring that is stopped as a whole cannot relieve each other, but
+they go on serving. The clients' writes split their segments, and each split began the wait anew. A holdout can never hand its seat over, and was kept in the same way by the splits of segments that it had left long ago.
+
+The wait was also too long where it could lead nowhere. A former member waited 30 seconds for its successor, and a member 8 more for a thin seat to be filled, although every other node was leaving or gone.
+
+**The fix.** A leave now advances only when a seat moves or is filled in a segment that needs the leaver, or when a peer's copy from it has more chunks to come. The last chunk does not count, because a copy can be repeated without end. A leaver
+that knows of no node which stays waits two seconds. To give up is always safe, since the node keeps its disk.
+
+**The tests** are in `testing/sim/tests/holes/stopping.rs`. `splits_do_not_keep_a_leaver_that_nobody_can_relieve`, `a_former_member_does_not_wait_in_a_ring_where_nobody_stays`, `a_node_that_holds_out_stops_and_keeps_its_disk`
+and `a_ring_that_is_stopped_as_a_whole_ends_soon_and_comes_back` all failed before.
+
+**The cost.** A leaver gives up if none of its seats moves for 30 seconds and nobody copies from it. That was so before, but a split or a merge could lengthen the wait by luck.

@@ -1,0 +1,175 @@
+//! A node that is asked to leave must end soon if it cannot hand over, and may wipe its disk only if nobody will ask for it
+//! (`journal/endless-leaves.md`, `journal/leavers-that-are-missed.md`).
+
+use std::time::Duration;
+
+use torc_checker::{Request, Span};
+use torc_protocol::RequestKind;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+use crate::revived::write_key;
+
+/// A ring that has the key `first`, the members of its only group, and its spares.
+fn ring_of(seed: u64, nodes: usize, tuning: Tuning) -> (Scenario, Vec<MachineId>, Vec<MachineId>) {
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(nodes, 5) }, tuning);
+    write_key(&mut ring, MachineId(0), "first");
+    let members = ring.settle().group_of("first").machines();
+    let spares = ring.running().into_iter().filter(|node| !members.contains(node)).collect();
+    (ring, members, spares)
+}
+
+fn is_seated(ring: &Scenario, node: MachineId) -> bool {
+    ring.report(node).is_some_and(|report| !report.seats.is_empty())
+}
+
+/// Takes a fifth of a second. A few of these split a small segment.
+fn append(ring: &mut Scenario, via: MachineId) {
+    let serial = ring.now().as_millis();
+    let request = Request::of([put(&format!("n{serial:08}"), format!("{serial:0400}"))]);
+    ring.submit(via, serial as usize, request, SECOND);
+    ring.run_for(SECOND / 5);
+}
+
+fn await_stop_under_load(ring: &mut Scenario, leavers: &[MachineId], time_limit: Duration) {
+    let deadline = ring.now() + time_limit;
+    while let Some(leaver) = leavers.iter().find(|leaver| ring.running().contains(leaver)) {
+        assert!(ring.now() < deadline, "{leaver:?} still runs");
+        append(ring, *leaver);
+    }
+}
+
+/// After this a group needs an answer from every node that its view waits for.
+fn assert_survives_power_cut(ring: &mut Scenario) {
+    let kept = ring.machines();
+    kept.iter().for_each(|&node| ring.crash(node));
+    kept.iter().for_each(|&node| ring.start(node));
+    ring.run_for(PROMISE);
+    assert_eq!(read(ring, kept[0], Span::key("first")), ["first"]);
+    ring.judge().unwrap();
+}
+
+/// Stops right after the turn in which a candidate asks the members to accept it for the seat of `leaver`.
+fn propose(ring: &mut Scenario, leaver: MachineId) {
+    ring.leave(leaver);
+    run_until(ring, Event::SeatMoved);
+}
+
+/// Gives a ring whose seat has passed to a spare that cannot catch up, and that spare.
+fn ring_with_learner(nodes: usize) -> (Scenario, MachineId) {
+    let (mut ring, members, spares) = ring_of(1, nodes, Tuning::default());
+    lose(&mut ring, |it| it.carries(RequestKind::SourceStatus));
+    ring.leave(members[0]);
+    let learner = |ring: &Scenario| spares.iter().copied().find(|&spare| is_seated(ring, spare));
+    assert!(ring.step_until(PROMISE, |ring| learner(ring).is_some()));
+    let learner = learner(&ring).unwrap();
+    (ring, learner)
+}
+
+#[test]
+fn a_candidate_that_leaves_after_it_was_accepted_is_not_missed() {
+    let (mut ring, members, spares) = ring_of(1, 6, Tuning::default());
+    propose(&mut ring, members[0]);
+    ring.leave(spares[0]);
+    ring.run_for(PROMISE);
+    assert_survives_power_cut(&mut ring);
+}
+
+#[test]
+fn a_candidate_that_nobody_has_accepted_withdraws_and_gets_away() {
+    let (mut ring, members, spares) = ring_of(1, 6, Tuning::default());
+    lose(&mut ring, |it| it.carries(RequestKind::AcceptView));
+    propose(&mut ring, members[0]);
+    ring.kill(members[0]);
+    ring.start(members[0]);
+    ring.leave(spares[0]);
+    ring.run_for(SECOND / 10);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    assert_eq!(ring.machines().len(), 5, "the candidate has kept its disk");
+    assert_survives_power_cut(&mut ring);
+}
+
+#[test]
+fn a_member_that_never_caught_up_waits_for_its_successor() {
+    let (mut ring, learner) = ring_with_learner(7);
+    ring.leave(learner);
+    assert!(ring.step_until(PROMISE, |ring| !is_seated(ring, learner)));
+    ring.run_for(PROMISE);
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    heal(&mut ring);
+    assert_survives_power_cut(&mut ring);
+}
+
+#[test]
+fn a_member_that_never_caught_up_gets_away_once_its_successor_has() {
+    let (mut ring, learner) = ring_with_learner(7);
+    ring.leave(learner);
+    ring.run_for(2 * PROMISE);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    assert_eq!(ring.machines().len(), 5, "a leaver has kept its disk");
+    assert_survives_power_cut(&mut ring);
+}
+
+#[test]
+fn splits_do_not_keep_a_leaver_that_nobody_can_relieve() {
+    let (mut ring, members, _) = ring_of(1, 5, small_and_forgetful());
+    ring.leave(members[0]);
+    await_stop_under_load(&mut ring, &members[..1], PROMISE);
+    assert_eq!(ring.machines().len(), 5);
+}
+
+#[test]
+fn a_former_member_does_not_wait_in_a_ring_where_nobody_stays() {
+    let (mut ring, _) = ring_with_learner(6);
+    let all = ring.running();
+    all.iter().for_each(|&node| ring.leave(node));
+    await_stop_under_load(&mut ring, &all, PROMISE);
+    heal(&mut ring);
+    assert_survives_power_cut(&mut ring);
+}
+
+#[test]
+fn a_node_that_holds_out_stops_and_keeps_its_disk() {
+    let (mut ring, members, _) = ring_of(1, 9, small_and_forgetful());
+    write(&mut ring, members[0], filler);
+    let members = ring.settle().group_of("first").machines();
+    let (restored, other) = (members[0], members[4]);
+    ring.ignore_invariants();
+    ring.kill(restored);
+    let snapshot = ring.snapshot(restored).expect("it has a disk");
+    ring.start(restored);
+    ring.run_for(PROMISE);
+    ring.kill(other);
+    ring.start(other);
+    ring.run_for(PROMISE);
+    ring.restore_snapshot(restored, snapshot);
+    ring.start(restored);
+    ring.run_for(PROMISE);
+    assert!(ring.report(restored).unwrap().seats.iter().any(|seat| seat.dispute.is_some()));
+    // Its ring goes on giving it seats in other segments, and it follows their views after it has handed them back.
+    for _ in 0..150 {
+        append(&mut ring, restored);
+    }
+    ring.leave(restored);
+    await_stop_under_load(&mut ring, &[restored], 6 * PROMISE);
+    assert!(ring.machines().contains(&restored));
+}
+
+#[test]
+fn a_ring_that_is_stopped_as_a_whole_ends_soon_and_comes_back() {
+    for seed in 0..8 {
+        let (mut ring, members, _) = ring_of(seed, 9, small_and_forgetful());
+        write(&mut ring, members[0], filler);
+        let all = ring.running();
+        for &node in &all {
+            ring.leave(node);
+            ring.run_for(SECOND / 20 * (1 + seed as u32));
+        }
+        await_stop_under_load(&mut ring, &all, 2 * PROMISE);
+        assert_survives_power_cut(&mut ring);
+    }
+}

@@ -30,6 +30,17 @@ The tests are `a_key_that_a_recipe_has_only_read_is_not_withdrawn` and the two a
 **The cost.** Such a read takes a second round if it finds a key that is named after its own lease, and the client may write that key. It then needs the segment of the `attached` row.
 The first such read of a service's key also commits. A full segment at first refused that, and so the read, and now lets it pass (`a_full_ring_lets_a_waiters_key_be_pinned`). No other read does more than before.
 
+## A key that was read beside a write
+
+**How it showed.** A recipe got its key by name in a `Txn` that also wrote some other key. The key was withdrawn afterwards, although the README advised to get it by name.
+
+**The cause.** A read is pinned afterwards, and is repeated if the key has gone meanwhile. A write cannot be repeated, so such transactions had been left out.
+
+**The fix.** The name of a waiter's key tells its lease, and so its row. The branch that asks for such a key now begins by pinning it, if the key has that lease.
+The test is `a_key_that_a_recipe_has_read_beside_a_write_is_not_withdrawn`.
+
+**The cost.** Such a branch checks the lease of each key that it gets and whose name ends in a slash and a hexadecimal number, even in a nested branch that does not run. Only a real waiter's key takes a further round, and the leases' rows.
+
 ## What stays open
 
 Each of these is one record of requests of which two promises demand opposite things, so no store can keep both. A test expects failure on the side that was given up.
@@ -41,7 +52,7 @@ only looking, it must go. Nothing in the request says which, so all that can be 
   `a_cancelled_call_leaves_the_queue_although_its_key_was_asked_for_by_name`.
 - A listing, a watch or a compare does not (`a_key_that_a_recipe_has_found_in_a_listing_is_not_withdrawn`). A trial in which listings pinned the key mended that test, and
   broke `a_cancelled_call_leaves_the_queue_although_others_have_seen_its_key`. That is the ordinary case of a library's waiter behind a call that times out, and the lock
-  would be blocked for as long as the lease is renewed. A read inside a `Txn` that may write does not pin either, since the `Txn` cannot be repeated if the key has gone meanwhile.
+  would be blocked for as long as the lease is renewed. The same goes for the first key of a queue in a `Txn` that may write, which Go's mutex asks for whenever it joins.
 
 **A call's node falls silent, and a later call with its lease is cancelled.** If the node is only cut off, the key must stay, and if it is dead, the key must go. A trial that never struck out
 earlier claims mended `a_call_that_is_cut_off_keeps_its_place_when_a_later_one_is_given_up`, and broke `a_cancelled_call_leaves_the_queue_although_an_earlier_one_has_died_with_its_node`.

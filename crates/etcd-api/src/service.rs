@@ -20,7 +20,7 @@ use crate::error::{
 use crate::host::OnRuntime;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
-use crate::queue::Adoptions;
+use crate::queue::{Adoptions, Lookups};
 use crate::timing::ServerTiming;
 use crate::translate::Call;
 use crate::unserved::unimplemented;
@@ -49,8 +49,8 @@ impl<B: Backend> Service<'_, B> {
     ) -> Reply<C::Response> {
         let transaction = self.admit(&call)?;
         let only_reads = !transaction.may_write();
-        let adoptions = Adoptions::of(&transaction);
-        let transaction = adoptions.pin_before(transaction);
+        let (adoptions, lookups) = (Adoptions::of(&transaction), Lookups::of(&transaction));
+        let transaction = adoptions.pin_before(lookups.pin_before(transaction, self.0.rights()));
         let timeout = deadline::timeout(headers);
         let deadline = Instant::now() + timeout;
         let Answer { timestamp, outcome } = match name_in(headers)? {
@@ -67,7 +67,8 @@ impl<B: Backend> Service<'_, B> {
                 })?
             }
         };
-        let response = call.answer(self.header(timestamp), adoptions.own_outcome(outcome));
+        let response =
+            call.answer(self.header(timestamp), lookups.own_outcome(adoptions.own_outcome(outcome)));
         if only_reads && !self.sightings(&call, &response).is_empty() {
             return Box::pin(self.pin_sightings(&call, response, deadline)).await;
         }

@@ -6,6 +6,7 @@
 
 mod adoption;
 mod claims;
+mod lookups;
 mod sighting;
 mod waiter;
 mod withdrawal;
@@ -22,6 +23,7 @@ use torc_protocol::reserved::{escape, escape_range, unescape};
 use torc_protocol::time::Timestamp;
 
 pub use self::adoption::Adoptions;
+pub use self::lookups::Lookups;
 use self::waiter::Waiter;
 use crate::backend::Backend;
 use crate::error::refused;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use etcd_client::{
-    Client, Compare, CompareOp, Error, GetOptions, LockOptions, PutOptions, SortOrder, SortTarget, Txn, TxnOp,
+    Client, Compare, CompareOp, Error, GetOptions, LeaseTimeToLiveOptions, LockOptions, PutOptions,
+    SortOrder, SortTarget, Txn, TxnOp, TxnOpResponse,
 };
 use nix::sys::signal::Signal;
 use tokio::task::JoinHandle;
@@ -185,6 +186,34 @@ async fn a_key_that_a_recipe_has_read_in_a_transaction_is_not_withdrawn() {
     given_up.abort();
     sleep(UNTIL_WITHDRAWN).await;
     assert_eq!(queue.version().await, 1, "the recipe's key is gone");
+}
+
+/// Such a transaction cannot be run again, so it has to pin the key itself.
+#[tokio::test]
+async fn a_key_that_a_recipe_has_read_beside_a_write_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    let given_up = queue.call(1).await;
+    let nested = Txn::new().and_then([TxnOp::get(&*queue.key, None)]);
+    let recipe = Txn::new()
+        .when([Compare::version("absent", CompareOp::Greater, 0)])
+        .or_else([TxnOp::put("worker", "here", None), TxnOp::txn(nested)]);
+    let responses = queue.client.txn(recipe).await.unwrap().op_responses();
+    let [TxnOpResponse::Put(_), TxnOpResponse::Txn(nested)] = &responses[..] else { panic!("{responses:?}") };
+    assert!(matches!(&nested.op_responses()[..], [TxnOpResponse::Get(found)] if found.count() == 1));
+    given_up.abort();
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 1, "the recipe's key is gone");
+}
+
+#[tokio::test]
+async fn a_key_that_is_read_and_deleted_at_once_leaves_its_lease() {
+    let mut queue = Queue::new().await;
+    let _waiting = queue.call(1).await;
+    let read = TxnOp::txn(Txn::new().and_then([TxnOp::get(&*queue.key, None)]));
+    queue.client.txn(Txn::new().and_then([TxnOp::delete(&*queue.key, None), read])).await.unwrap();
+    let with_keys = Some(LeaseTimeToLiveOptions::new().with_keys());
+    let lease = queue.client.lease_time_to_live(queue.lease, with_keys).await.unwrap();
+    assert_eq!(lease.keys().len(), 0);
 }
 
 /// Go's `ResumeElection` goes on with the key that `Leader` has shown.

@@ -25,5 +25,8 @@ buckets times segments. A dropped segment lingers for one more tick.
 - **A read of an old version** took one step for each later version of its key, or for each second in which that was unchanged, whichever were fewer. It now also tries
   buckets in between, so 20,000 of each take under 1,000 reads of the store, where 1,800 took 3,600. The work still grows with the square root of the history's length. The test is
   `nor_do_many_versions_after_a_long_quiet_time`.
+- **Short walks had no bound in one turn.** Each feed that is a few seconds behind passes only a few buckets, but a node may have 65,536 feeds, and after a pause all ask at once. In the simulator, 20,000 of them took 320,000 scans
+  in one turn. A turn now passes at most some 4,096 buckets in short walks, and the others wait in a queue of their own. Beyond 32 MiB of those, requests are lost and repeated. The test is
+  `a_crowd_of_narrow_watches_catches_up_in_several_turns`.
 - **A watch from far back heard nothing for a long time.** Its sweeps double while they find nothing, and now took a round trip for every 64 buckets. After ten seconds of that, a watch
   that asks for a leader is ended. A sweep that has taken two seconds now ends with its next full page. The test is `a_distant_watch_keeps_hearing_of_progress_in_a_long_history`.

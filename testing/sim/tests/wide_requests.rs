@@ -313,3 +313,26 @@ fn a_crowd_of_long_transactions_begins_in_several_turns() {
     assert!(most < all / 3, "one turn has asked for {most} bytes' worth of {all}");
     assert!(calls.iter().all(|&call| matches!(ring.outcome(call), Some(Outcome::Answered(_)))));
 }
+
+/// Each of them reads a few seconds of the change index, which is no long walk.
+#[test]
+fn a_crowd_of_narrow_watches_catches_up_in_several_turns() {
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), Tuning::default());
+    let deadline = ring.now() + PROMISE;
+    let last = ring.insist(VIA, deadline, |attempt| Request::of([put("a", attempt.to_string())])).unwrap();
+    let after = Timestamp(last.revision.cast_unsigned());
+    ring.run_for(8 * SECOND);
+    let mut open = BTreeSet::new();
+    ring.pause(VIA);
+    for number in 0..20_000 {
+        let topic = Topic { range: KeyRange::single(key(number).as_bytes()), with_previous: false };
+        let follow = Follow { topic, position: FollowFrom::After(after) };
+        open.insert(ring.follow_unrecorded(VIA, follow, PROMISE));
+    }
+    ring.resume(VIA);
+    ring.run_for(SECOND);
+    while let Some((call, _)) = ring.next_progress() {
+        open.remove(&call);
+    }
+    assert_eq!(open.len(), 0, "some watches have not caught up");
+}

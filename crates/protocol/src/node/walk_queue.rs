@@ -1,28 +1,98 @@
-//! Requests that may take a long walk through a timeline wait here until a turn has room for them.
+//! Requests that walk through a timeline wait here until a turn has room for them.
 //!
-//! As in the load queue, nothing is done for a request before its wait is over.
+//! As in the load queue, nothing is done for a request before its wait is over. Short walks have a queue of their own, so that
+//! watches of the present do not wait behind catch-ups. Every request passes that first.
 
 use std::collections::VecDeque;
 
 use super::load_queue::Incoming;
 use crate::io::WalkBudget;
-use crate::replica::is_long_walk;
+use crate::replica::{count_buckets, is_long_walk};
+use crate::types::encoded_size;
 use crate::wire::{PullPosition, Request, TxnStateCursor};
 
-/// Any more are lost, and will be repeated.
+/// Any more long walks are lost, and will be repeated. So are short ones beyond these bytes.
 const MOST_WAITING: usize = 4096;
+const MOST_WAITING_BYTES: usize = 32 << 20;
+/// A turn begins no further short walk once they have passed so many buckets. Each of a node's feeds may ask for one at once.
+const BUCKETS_PER_TURN: u64 = 4096;
 
 #[derive(Debug, Default)]
 pub(super) struct WalkQueue {
-    waiting: VecDeque<Incoming>,
-    budget: WalkBudget,
+    short: ShortWalks,
+    long: LongWalks,
 }
 
 impl WalkQueue {
     /// Keeps a request that has to wait, and gives any other back.
     pub fn hold(&mut self, incoming: Incoming) -> Option<Incoming> {
+        self.long.hold(self.short.hold(incoming)?)
+    }
+
+    /// The next request that this turn has room for.
+    pub fn next(&mut self) -> Option<Incoming> {
+        self.long
+            .next()
+            .or_else(|| std::iter::from_fn(|| self.short.next()).find_map(|it| self.long.hold(it)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.short.waiting.is_empty() && self.long.waiting.is_empty()
+    }
+
+    pub fn end_turn(&mut self) {
+        self.short.buckets_this_turn = 0;
+        self.long.budget = WalkBudget::default();
+    }
+}
+
+#[derive(Debug, Default)]
+struct ShortWalks {
+    waiting: VecDeque<Incoming>,
+    bytes: usize,
+    buckets_this_turn: u64,
+}
+
+impl ShortWalks {
+    fn hold(&mut self, incoming: Incoming) -> Option<Incoming> {
+        let buckets = buckets_of_short_walk(&incoming.request);
         let may_go = match &incoming.request {
             // It must not overtake the request that it follows.
+            Request::Ping { .. } => self.waiting.is_empty(),
+            _ => buckets == 0 || self.waiting.is_empty() && self.has_room(),
+        };
+        if may_go {
+            self.buckets_this_turn += buckets;
+            return Some(incoming);
+        }
+        if self.bytes < MOST_WAITING_BYTES {
+            self.bytes += weigh(&incoming);
+            self.waiting.push_back(incoming);
+        }
+        None
+    }
+
+    fn next(&mut self) -> Option<Incoming> {
+        let next = self.has_room().then(|| self.waiting.pop_front())??;
+        self.bytes -= weigh(&next);
+        self.buckets_this_turn += buckets_of_short_walk(&next.request);
+        Some(next)
+    }
+
+    fn has_room(&self) -> bool {
+        self.buckets_this_turn < BUCKETS_PER_TURN
+    }
+}
+
+#[derive(Debug, Default)]
+struct LongWalks {
+    waiting: VecDeque<Incoming>,
+    budget: WalkBudget,
+}
+
+impl LongWalks {
+    fn hold(&mut self, incoming: Incoming) -> Option<Incoming> {
+        let may_go = match &incoming.request {
             Request::Ping { .. } => self.waiting.is_empty(),
             request => !walks_far(request) || self.waiting.is_empty() && self.budget.take(),
         };
@@ -35,17 +105,22 @@ impl WalkQueue {
         None
     }
 
-    /// The next request that this turn has room for.
-    pub fn next(&mut self) -> Option<Incoming> {
+    fn next(&mut self) -> Option<Incoming> {
         self.waiting.pop_front_if(|next| !walks_far(&next.request) || self.budget.take())
     }
+}
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
+fn weigh(incoming: &Incoming) -> usize {
+    size_of::<Incoming>() + encoded_size(&incoming.segment) + encoded_size(&incoming.request)
+}
 
-    pub fn end_turn(&mut self) {
-        self.budget = WalkBudget::default();
+/// Zero for a request that takes no short walk.
+fn buckets_of_short_walk(request: &Request) -> u64 {
+    match request {
+        Request::Changes(query) if !walks_far(request) => count_buckets(query.after, query.until),
+        // A feed goes to sleep only near the present.
+        Request::AwaitWrite { .. } => 2,
+        _ => 0,
     }
 }
 

@@ -8,6 +8,7 @@
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use torc_protocol::keys::KeyRange;
@@ -103,6 +104,17 @@ impl Folder {
         self.chain_from(full.origin.revision).last().map_or(full.origin.revision, |file| file.until)
     }
 
+    /// A revision that is at least `keep` older than `newest` by both clocks. That of this machine may be wrong, and the
+    /// ring's time may have leapt.
+    pub fn oldest_to_keep(&self, newest: Origin, keep: Duration) -> i64 {
+        let by_ring = newest.revision.saturating_sub(keep.as_micros().try_into().unwrap_or(i64::MAX));
+        let is_old = |origin: &Origin| {
+            Duration::from_secs(newest.unix_seconds.saturating_sub(origin.unix_seconds)) >= keep
+        };
+        let last_old = self.fulls.iter().map(|full| full.origin).take_while(is_old).last();
+        by_ring.min(last_old.map_or(0, |origin| origin.revision))
+    }
+
     /// The files that no restore to `revision` or later needs. Full backups come first, so that deleting in this
     /// order never leaves one without its changes.
     pub fn not_needed_from(&self, revision: i64) -> Vec<&Path> {
@@ -174,5 +186,20 @@ mod tests {
         ] {
             assert_eq!(folder.not_needed_from(revision), Vec::from_iter(files.iter().map(Path::new)));
         }
+    }
+
+    #[test]
+    fn neither_clock_alone_makes_a_backup_old() {
+        let origin = |(ring_seconds, unix_seconds): (i64, u64)| Origin {
+            ring: 1,
+            revision: ring_seconds * 1_000_000,
+            unix_seconds,
+        };
+        let full = |times| Full { path: PathBuf::new(), origin: origin(times), range: EVERY_KEY };
+        let fulls = [(10, 10), (20, 20), (30, 30)].map(full).into();
+        let folder = Folder { fulls, changes: Vec::new(), unreadable: Vec::new() };
+        let deleted =
+            |now| folder.not_needed_from(folder.oldest_to_keep(origin(now), Duration::from_secs(20))).len();
+        assert_eq!([(40, 40), (900, 40), (40, 900), (900, 900)].map(deleted), [1, 1, 1, 2]);
     }
 }

@@ -46,8 +46,33 @@ The test is `a_healthy_segment_does_not_lose_its_history_to_a_merge_with_a_recov
 
 **The view was written before the holds that its leap prolongs**, so a restart between the two could have leapt without them. That was found by reading, and sixty power cuts did not show it. The order is now the other.
 
+## A leap of a year
+
+**How it showed.** A watcher or a paged read still went on in two cases: if its majority had served beyond its recovery, and if the survivors had been down while most wall clocks were behind. A follower noticed both
+from the nodes' reports, but not with a certificate that is limited to prefixes, nor when the reports could not be had. A restore then gave a state in which the ring had never been.
+
+**The cause.** Both groups gave out the same revisions. It had been argued that nothing can help, since a watcher sends only a revision. But the recovered group can choose which revisions it gives out.
+
+**The fix.**
+
+- The history now begins a year beyond the ring's time and the median wall clock. Whatever the given-up nodes give out within that year is refused as compacted. `torc recover` dates all that it declares
+  by its first look at the ring, so the time leaps once for a command, and not for each segment. A recovery that loses nothing does not leap.
+- A watcher can now also come from nodes that have leapt to a ring that has not, and would wait there in silence. So a watch that begins more than half a year ahead is cancelled as compacted, once the range's replicas have confirmed the present.
+- A follower asks its node when writes to its keys were last given up, with `POST /given-up`. A majority of each segment has to answer, any certificate that may read the keys may ask, and the follower waits for the answer.
+- `--keep` went by revisions alone, so any leap made all earlier backups look old, and had them deleted just when they were needed. A backup must now be old by the machine's clock too.
+
+Marks in a revision's low bits were not tried. Clients add and subtract one, and a transaction has one revision for all its segments, so every clock in the ring would have to skip most values.
+
+**The tests** are `no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery`, `no_watch_goes_on_although_the_survivors_were_down_and_the_wall_clocks_are_behind`,
+`a_watch_from_beyond_a_leap_that_the_ring_has_not_made_is_cancelled`, `a_limited_follower_carries_nothing_over_from_a_majority_that_has_served_beyond_its_recovery` and `neither_clock_alone_makes_a_backup_old`.
+
+**The cost.** After such a recovery, revisions no longer tell the date anywhere in the ring, and after some 200 of them they pass 2^53. Each one is a long jump, so a held revision below a `Compact` is refused until its hold is renewed,
+and `TimeToLive` says 0 until a lease's next renewal or checkpoint. In the simulator, rings of 30 to 300 nodes failed none of 300 writes across a leap. Unlike in etcd, no watch can wait for a revision that is half a year away.
+A node's report has one more field. `--keep` may keep one more full backup.
+
 ## What stays open
 
-A majority that is given up although it runs goes on giving out the same revisions as the recovered group. A watcher sends only a revision, so its request is the same from whichever group it has come, and one of
-the two answers must be wrong. If the groups meet, the ruling ends the history. The test is `no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery`. The same holds if the survivors had been down and most wall clocks are
-behind the ring's time, as they are for good once it has leapt to clocks that were far ahead. A follower is safe from both only if its certificate may read the nodes' reports.
+The two groups still give out the same revisions if the given-up one has run for a year longer than the survivors, or has leapt as well. It leaps if an operator gives up writes on its side too, or if it hears the other side's clock.
+No choice of revisions can rule that out. The given-up nodes cannot know of the recovery, so they may run long enough, or be recovered often enough, to reach any revision. The watcher's request is then the same from either group, and one of
+the two answers must be wrong. If the groups meet, the ruling ends the history. The test is `no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well`.
+A follower notices even that, unless it has begun anew since with a full backup of the given-up group.

@@ -72,6 +72,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         keeps_restarting: false,
         slow: None,
         sick: None,
+        clock: Timestamp::ZERO,
         clock_offset_ms: 0,
         bytes: 0,
         max_bytes: None,

@@ -13,6 +13,7 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use torc_node::Loss;
+use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
 use torc_topology::Topology;
@@ -131,6 +132,12 @@ impl Caller {
         timeout(2 * TIMEOUT, self.0.post(node, &path, "application/octet-stream", key.into()))
             .await?
             .map(drop)
+    }
+
+    /// When an operator last gave up writes to some of these keys, or zero.
+    pub async fn given_up_at(&self, node: &str, range: &KeyRange) -> Result<i64> {
+        let answer = self.0.post(node, "/given-up", "application/json", serde_json::to_vec(range)?);
+        Ok(serde_json::from_slice(&timeout(2 * TIMEOUT, answer).await??)?)
     }
 
     pub async fn declare(&self, node: &str, loss: &Loss) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic, is_leap_ahead};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
@@ -24,6 +24,11 @@ pub async fn follow(
 ) -> Result<Arc<ChangeBatch>, FollowError> {
     let range = topic.range.clone();
     let mut result = backend.follow(Follow { topic, position }, TIMEOUT).await;
+    if let Err(FollowError::LeapAhead) = result
+        && let FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) = position
+    {
+        result = Err(Box::pin(judge_leap(backend, &range, after)).await);
+    }
     if let Err(FollowError::Collected { oldest, given_up_at }) = result
         && let FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) = position
         && range.only_key().is_some()
@@ -40,6 +45,19 @@ pub async fn follow(
             Err(error)
         }
         result => result,
+    }
+}
+
+/// Only the range's replicas can tell whether it is this node that is behind. If it is not, the follower has its revision
+/// from nodes that were given up, and would miss every change while it waited.
+async fn judge_leap(backend: &impl Backend, range: &KeyRange, after: Timestamp) -> FollowError {
+    let topic = Topic { range: range.clone(), with_previous: false };
+    match backend.follow(Follow { topic, position: FollowFrom::Now }, TIMEOUT).await {
+        Ok(present) if is_leap_ahead(after, present.until) => {
+            FollowError::Collected { oldest: present.until, given_up_at: Timestamp::MAX }
+        }
+        Ok(_) => FollowError::Unavailable,
+        Err(error) => error,
     }
 }
 

@@ -283,7 +283,7 @@ impl<B: Backend> Session<B> {
         match result {
             Ok(batch) if self.find_room(id, &batch, room) => self.pass_on(id, &batch),
             Ok(_) => {}
-            Err(FollowError::Unavailable | FollowError::Overloaded) => {}
+            Err(FollowError::Unavailable | FollowError::Overloaded | FollowError::LeapAhead) => {}
             Err(FollowError::Collected { oldest, .. }) => {
                 self.cancel(id, COMPACTED.to_owned(), oldest.next())
             }
@@ -447,7 +447,7 @@ mod tests {
         let (at, value, lease) = (Timestamp(1), Default::default(), Default::default());
         let entry = Entry { key: "k".into(), value, created: at, modified: at, generation: 0, lease };
         let changes = vec![KeyChange { entry, previous: None }; CHANGES_AT_ONCE];
-        let batch = ChangeBatch { after: Timestamp::ZERO, until: at, changes };
+        let batch = ChangeBatch::new(Timestamp::ZERO, at, changes);
         let create = pb::WatchCreateRequest { key: "k".into(), start_revision: 1, ..Default::default() };
         let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
         let mut responses = pin!(watch(Streaming {

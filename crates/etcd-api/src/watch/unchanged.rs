@@ -33,7 +33,7 @@ pub async fn skip_unchanged(
         let read = Read { detail: Detail::Keys, at: Some(until), ..Read::of(key.clone()) };
         match backend.execute(Operation::Read(read).into(), TIMEOUT).await.result {
             Ok(answer) if is_unchanged(&answer.outcome.effects, after) => {
-                return Some(Ok(Arc::new(ChangeBatch { after, until, changes: Vec::new() })));
+                return Some(Ok(Arc::new(ChangeBatch::new(after, until, Vec::new()))));
             }
             Err(Refusal::Unavailable | Refusal::Overloaded) => return Some(Err(FollowError::Unavailable)),
             Err(Refusal::Collected) => {}

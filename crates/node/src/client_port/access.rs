@@ -27,7 +27,7 @@ const OPEN_TO_ALL: [&str; 4] = [
     "/version",
 ];
 /// Whoever may read keys may back them up.
-const HOLD: &str = "/hold/";
+const FOR_BACKUPS: [&str; 2] = ["/hold/", "/given-up"];
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Access {
@@ -78,7 +78,7 @@ impl Routes {
         }
         let (is_allowed, refusal) = if OPEN_TO_ALL.iter().any(|open| path.starts_with(open)) {
             return Ok(());
-        } else if path.starts_with(HOLD) {
+        } else if FOR_BACKUPS.iter().any(|route| path.starts_with(route)) {
             (self.may_hold, "this needs a client's certificate, and an invitation is not one")
         } else if only_looks {
             (self.may_see_the_ring, "a certificate that is limited to key prefixes may not look at the ring")

@@ -6,6 +6,7 @@
 //! so gRPC clients back off and use their other endpoints. HTTP/1 is still served, and its health check fails.
 
 mod access;
+mod given_up;
 mod hold;
 mod http2;
 mod metrics;
@@ -65,7 +66,9 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
         let node = node.on_behalf_of(access.rights.clone());
         let routes = access.routes;
         let build = || {
-            let by_rights = json::routes(node.clone()).merge(hold::routes(node.clone()));
+            let by_rights = json::routes(node.clone())
+                .merge(hold::routes(node.clone()))
+                .merge(given_up::routes(node.clone()));
             access::guard(by_rights.merge(pages.clone()), routes)
         };
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();

@@ -27,7 +27,7 @@ pub(super) const ANY_KEY: &[u8] = b"health";
 pub(super) const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
 
 /// The body of `POST /recover`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Loss {
     /// Nodes whose disks will never return.
@@ -46,6 +46,8 @@ pub enum Loss {
     MovedOn(Peer),
     /// Keys of which no replica will return, and which this node is to found anew with some of the survivors.
     Abandoned { range: KeyRange, survivors: Vec<NodeId> },
+    /// One of the others, with the ring's time `at` which the operator looked at the ring.
+    Dated { at: Timestamp, loss: Box<Loss> },
 }
 
 pub fn routes(node: Handle) -> Router {
@@ -99,7 +101,12 @@ async fn report_of_peer(State(node): State<Handle>, Path(peer): Path<SocketAddr>
 
 async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl IntoResponse {
     tracing::warn!(?loss, "an operator has declared a loss for good");
+    let loss = match loss {
+        Loss::Dated { at, loss } => node.date_loss(at).await.map(|()| *loss).ok_or(STOPPING)?,
+        loss => loss,
+    };
     match loss {
+        Loss::Dated { .. } => return Err((StatusCode::BAD_REQUEST, "a loss has only one date")),
         Loss::Lost(nodes) => node.declare_lost(nodes).await,
         Loss::Outdated(range) => node.declare_outdated(range).await,
         Loss::Refuted(range) => node.overrule_witnesses(range).await,

@@ -101,7 +101,7 @@ mod tests {
         let (at, value, lease) = (Timestamp(1), value.clone(), Default::default());
         let entry = Entry { key: "k".into(), value, created: at, modified: at, generation: 1, lease };
         let changes = vec![KeyChange { entry, previous: None }];
-        Arc::new(ChangeBatch { after: Timestamp::ZERO, until: at, changes })
+        Arc::new(ChangeBatch::new(Timestamp::ZERO, at, changes))
     }
 
     /// Lends each batch in a turn of its own, to a follower that does not come for it until the last has been lent.

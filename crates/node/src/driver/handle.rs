@@ -39,6 +39,7 @@ pub enum Command {
     SetCopyBandwidth(u64),
     Leave,
     WindDown(watch::Sender<bool>),
+    DateLoss(Timestamp),
     DeclareLost(Vec<NodeId>),
     DeclareOutdated(KeyRange),
     OverruleWitnesses(KeyRange),
@@ -158,6 +159,10 @@ impl Handle {
     }
 
     /// This and those that follow give `None` once the node has stopped.
+    pub async fn date_loss(&self, at: Timestamp) -> Option<()> {
+        self.command(Command::DateLoss(at)).await
+    }
+
     pub async fn declare_lost(&self, lost: Vec<NodeId>) -> Option<()> {
         self.command(Command::DeclareLost(lost)).await
     }

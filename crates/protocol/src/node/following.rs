@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::RequestId;
-use crate::types::changes::{Follow, FollowError, FollowFrom, Topic};
+use crate::types::changes::{Follow, FollowError, FollowFrom, Topic, is_leap_ahead};
 use crate::types::{Instant, Timestamp};
 use crate::watch::{Feed, Follower, Present};
 use crate::wire::{Reply, TaskId};
@@ -37,6 +37,11 @@ impl Node {
                     follow.topic.range,
                     deadline,
                 ))));
+            }
+            FollowFrom::After(after) | FollowFrom::PromptlyAfter(after)
+                if !self.cx.io.clock.may_be_behind(now) && is_leap_ahead(after, self.cx.io.timestamp()) =>
+            {
+                self.shared_by_feeds.answer(request, Err(FollowError::LeapAhead))
             }
             FollowFrom::After(after) => self.add_follower(follow.topic, client(false), after),
             FollowFrom::PromptlyAfter(after) => self.add_follower(follow.topic, client(true), after),

@@ -94,6 +94,7 @@ impl Node {
             keeps_restarting: descriptor.keeps_restarting,
             slow: cx.flow.checkup.ailment(),
             sick: cx.flow.sickness.cause(),
+            clock: descriptor.issued,
             clock_offset_ms: descriptor
                 .wall_lead
                 .map_or(0, |lead| lead.saturating_sub(ring.median_wall_lead(cx)) / 1000),

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::api::Entry;
+use super::api::{Entry, LEAP};
 use super::keys::KeyRange;
 use super::time::Timestamp;
 
@@ -34,6 +34,11 @@ pub enum FollowFrom {
     PromptlyAfter(Timestamp),
 }
 
+/// Whether `after` is further beyond `now` than anybody would wait.
+pub fn is_leap_ahead(after: Timestamp, now: Timestamp) -> bool {
+    after > now + LEAP / 2
+}
+
 /// Every change in a range with a timestamp above `after` and up to `until`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeBatch {
@@ -41,9 +46,16 @@ pub struct ChangeBatch {
     pub until: Timestamp,
     /// In the order of their timestamps, and then of their keys.
     pub changes: Vec<KeyChange>,
+    /// Only in the answer to [`FollowFrom::Now`]: no writes to the range have been given up later than this.
+    #[serde(skip)]
+    pub given_up_at: Timestamp,
 }
 
 impl ChangeBatch {
+    pub fn new(after: Timestamp, until: Timestamp, changes: Vec<KeyChange>) -> Self {
+        Self { after, until, changes, given_up_at: Timestamp::ZERO }
+    }
+
     pub fn weight(&self) -> usize {
         self.changes.iter().map(KeyChange::weight).sum()
     }
@@ -79,6 +91,10 @@ pub enum FollowError {
     /// The changes after `oldest` could still be had at this moment. Those before `given_up_at` may even have been undone.
     #[error("the changes are older than the history that is kept")]
     Collected { oldest: Timestamp, given_up_at: Timestamp },
+    /// Either this node has yet to hear of a leap of the ring's time, or the follower comes from nodes that have made
+    /// one without the ring.
+    #[error("the follower is a leap ahead of this node")]
+    LeapAhead,
     #[error("the values that one transaction replaced are too large to hold at once")]
     TooLarge,
     #[error("the node has too many followers just now")]

@@ -41,6 +41,8 @@ pub struct Report {
     /// Why it is giving up its seats and its clients, if it has been slow for so long.
     #[serde(default)]
     pub sick: Option<Ailment>,
+    /// The ring's time, as it has lately read it.
+    pub clock: Timestamp,
     /// How far its wall clock is ahead of the median of its contacts' and its own. Zero while that is unknown.
     pub clock_offset_ms: i64,
     pub bytes: u64,

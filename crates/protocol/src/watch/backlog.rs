@@ -62,8 +62,7 @@ impl Backlog {
         if first.batch.after == after && (later.len() == 0 || first.bytes >= JOINED_BYTES) {
             return Some(first.batch.clone());
         }
-        let mut joined =
-            ChangeBatch { after, until: first.batch.until, changes: first.batch.above(after).to_vec() };
+        let mut joined = ChangeBatch::new(after, first.batch.until, first.batch.above(after).to_vec());
         let mut bytes = first.bytes;
         for kept in later {
             bytes += kept.bytes;

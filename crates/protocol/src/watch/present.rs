@@ -51,6 +51,8 @@ pub(crate) struct Present {
     calls: Vec<(KeyRange, Call)>,
     /// The second round, with its timestamp and the time at which it began.
     marking: Option<(Sweep, Timestamp, Instant)>,
+    /// The latest in the views in which majorities have answered.
+    given_up_at: Timestamp,
 }
 
 impl Present {
@@ -62,12 +64,14 @@ impl Present {
             unasked: Vec::new(),
             calls: Vec::new(),
             marking: None,
+            given_up_at: Timestamp::ZERO,
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut SharedByFeeds) -> Poll<()> {
         let result = if cx.io.sleep_until(self.deadline).is_pending() {
-            ready!(self.find(cx, shared)).map(Arc::new)
+            ready!(self.find(cx, shared))
+                .map(|batch| Arc::new(ChangeBatch { given_up_at: self.given_up_at, ..batch }))
         } else if self.stage == Stage::Gathering {
             self.askers = shared.wide_beginnings.leave(&cx.io);
             Err(FollowError::Overloaded)
@@ -86,7 +90,7 @@ impl Present {
     ) -> Poll<Result<ChangeBatch, FollowError>> {
         if cx.io.planted(Bug::WatchFromOwnClock) {
             let at = cx.io.timestamp();
-            return Poll::Ready(Ok(ChangeBatch { after: at, until: at, changes: Vec::new() }));
+            return Poll::Ready(Ok(ChangeBatch::new(at, at, Vec::new())));
         }
         let began = ready!(self.await_turn(cx, &mut shared.wide_beginnings))?;
         if self.hear_clocks(cx).is_pending() {
@@ -104,7 +108,7 @@ impl Present {
             return Poll::Ready(Ok(swept.ok().flatten().ok_or(FollowError::Unavailable)?.batch));
         }
         ready!(leave_stragglers(cx, shared, &mut self.askers, marking.unanswered(), *began));
-        Poll::Ready(Ok(ChangeBatch { after: *at, until: *at, changes: Vec::new() }))
+        Poll::Ready(Ok(ChangeBatch::new(*at, *at, Vec::new())))
     }
 
     /// Ready with the time at which the search began.
@@ -159,7 +163,9 @@ impl Present {
             match call.poll_majority(cx) {
                 Poll::Pending => return true,
                 Poll::Ready(Err(_)) => self.unasked.push(range.clone()),
-                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Ok(())) => {
+                    self.given_up_at = self.given_up_at.max(call.view().ancestry.given_up_at)
+                }
             }
             for reply in call.replies() {
                 if let Reply::Settled { clock } = *reply {

@@ -309,7 +309,7 @@ impl Sweep {
     fn finish(&mut self) -> Swept {
         let rows = std::mem::take(&mut self.rows).into_values();
         let changes = rows.map(|row| KeyChange { entry: row.into_entry(), previous: None }).collect();
-        let batch = ChangeBatch { after: self.after, until: self.until, changes };
+        let batch = ChangeBatch::new(self.after, self.until, changes);
         Swept { batch, limit: self.limit, calls: self.calls, bytes: self.bytes }
     }
 }

@@ -112,7 +112,7 @@ pub async fn run(args: Args) -> Result<()> {
         println!("No node that does not answer now may ever run with its data again.");
         confirm(args.yes)?;
         covers::close_over(&caller, &args, topology.uncovered.iter().collect()).await?;
-        found_anew(&caller, &args, &topology.uncovered).await?;
+        found_anew(&caller, &args, &topology).await?;
         println!("These ranges serve again, empty.");
     }
     Ok(())
@@ -169,7 +169,7 @@ async fn declare_until_served(
     loop {
         for survivor in &survivors {
             for loss in losses {
-                if let Err(error) = caller.declare(survivor, loss).await {
+                if let Err(error) = caller.declare(survivor, &dated(topology, loss.clone())).await {
                     eprintln!("could not tell {survivor}: {error}");
                 }
             }
@@ -191,9 +191,9 @@ async fn declare_until_served(
 }
 
 /// Looks again before each step, so that nothing is given up that has come back since it was confirmed.
-async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Result<()> {
+async fn found_anew(caller: &Caller, args: &Args, confirmed: &Topology) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
-    let is_confirmed = |range: &KeyRange| confirmed.iter().any(|it| it.covers(range));
+    let is_confirmed = |range: &KeyRange| confirmed.uncovered.iter().any(|it| it.covers(range));
     loop {
         let topology = caller.topology(&args.entrance.endpoint).await?;
         let empty: Vec<_> = topology.uncovered.iter().filter(|range| is_confirmed(range)).collect();
@@ -208,10 +208,17 @@ async fn found_anew(caller: &Caller, args: &Args, confirmed: &[KeyRange]) -> Res
             callable.min().and_then(|id| topology.client_port_of(id)).expect("the entrance has answered");
         for range in empty {
             let survivors = topology.nodes.iter().map(|node| node.peer.id).collect();
-            caller.declare(&founder, &Loss::Abandoned { range: range.clone(), survivors }).await?;
+            let loss = Loss::Abandoned { range: range.clone(), survivors };
+            caller.declare(&founder, &dated(confirmed, loss)).await?;
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// All that one command declares has the same date, so that the ring's time leaps only once.
+fn dated(confirmed: &Topology, loss: Loss) -> Loss {
+    let at = confirmed.nodes.iter().map(|node| node.clock).max().unwrap_or_default();
+    Loss::Dated { at, loss: Box::new(loss) }
 }
 
 fn reachable_members<'a>(

@@ -417,12 +417,19 @@ async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_reco
     assert!(restored(survivor, folder, &[]).await.unwrap() == present, "the ring never was in that state");
 }
 
+/// The loss is declared without a date, so the ring's time does not leap. That is as if the majority had leapt too.
 async fn recover_first_two(fleet: &mut Fleet) {
+    let lost = serde_json::to_string(&fleet.loss_of(2..5)).unwrap();
     fleet.kill(2..5).await;
     (0..3).for_each(|_| fleet.add());
     eventually(async || {
         fleet.status()["nodes"].get(4).map(drop).ok_or("the new nodes have not joined".to_owned())
     })
     .await;
-    run(fleet[0].client, &["recover", "--yes", "--not-a-partition"]).await.unwrap();
+    for survivor in 0..2 {
+        let request = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = request.post(format!("http://{}/recover", fleet[survivor].client));
+        let request = request.header("content-type", "application/json").body(lost.clone());
+        request.send().await.unwrap().error_for_status().unwrap();
+    }
 }

@@ -60,6 +60,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
         (Enter, "GET /revocations", ""),
         (Enter, "POST /revocations", &list),
         (Read, "POST /hold/1", ""),
+        (Read, "POST /given-up", r#"{"start": [107], "end": {"Before": [107, 0]}}"#),
         (Administer, "POST /recover", r#"{"lost": []}"#),
         (Read, "POST /v3/kv/range", key),
         (Enter, "POST /v3/kv/txn", ""),

@@ -2,6 +2,7 @@
 
 mod caller;
 mod floods;
+mod followers;
 mod leases;
 mod lifecycle;
 mod prefixes;

@@ -11,6 +11,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
+use torc_node::Loss;
+use torc_protocol::identity::NodeId;
 
 use super::{TIMEOUT, free_ports, torc, torc_with_hosts};
 
@@ -158,6 +160,17 @@ impl Fleet {
         status.args(["status", "--json", &format!("--endpoint={}", self.endpoint())]);
         status.args(self.has_tls().then(|| format!("--cert={}", self[0].invitation.display())));
         serde_json::from_slice(&status.output().unwrap().stdout).unwrap_or_default()
+    }
+
+    /// What declares these running nodes lost.
+    pub fn loss_of(&self, numbers: impl Iterator<Item = usize>) -> Loss {
+        let status = self.status();
+        let id = |number: usize| {
+            let mut nodes = status["nodes"].as_array().unwrap().iter();
+            let node = nodes.find(|node| node["client"] == self[number].client.to_string()).unwrap();
+            NodeId(u64::from_str_radix(node["id"].as_str().unwrap(), 16).unwrap())
+        };
+        Loss::Lost(numbers.map(id).collect())
     }
 
     /// The nodes that vote on the first segment.

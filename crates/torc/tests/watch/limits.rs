@@ -5,6 +5,7 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use tonic::Code;
 use torc_etcd_api::pb;
+use torc_protocol::api::LEAP;
 
 use crate::support::client::{Client, put, txn};
 use crate::support::fleet::{Fleet, eventually};
@@ -133,4 +134,14 @@ async fn a_watch_of_one_key_does_not_outlast_a_recovery_that_has_lost_its_last_w
         response.cancel_reason.contains("compacted"),
         "the watcher goes on with a lost value: {response:?}"
     );
+}
+
+/// It comes from nodes that were recovered beside this ring, or from a later state than the disks that it has come back on.
+#[tokio::test]
+async fn a_watch_from_beyond_a_leap_that_the_ring_has_not_made_is_cancelled() {
+    let fleet = Fleet::found(5).await;
+    let present = write(&Client::new(fleet[0].client), put("a/1", "")).await;
+    let request = pb::WatchCreateRequest { start_revision: present + LEAP.as_micros() as i64, ..under("a") };
+    let response = Watcher::open(fleet[1].client, request).await.next().await;
+    assert!(response.cancel_reason.contains("compacted"), "{response:?}");
 }

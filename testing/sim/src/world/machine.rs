@@ -8,6 +8,7 @@ use std::time::Duration;
 use torc_checker::Revision;
 use torc_protocol::BootToken;
 use torc_protocol::Node;
+use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Config};
 use torc_protocol::disputes::Ruling;
 use torc_protocol::identity::{Location, NodeId};
@@ -337,9 +338,18 @@ impl World {
         &self.destroyed
     }
 
+    /// Goes before each declaration, as it does in `torc recover`.
+    fn date_loss(&mut self) -> Timestamp {
+        let clocks = self.running().into_iter().filter_map(|id| Some(self.report(id)?.clock));
+        let at = clocks.max().unwrap_or_default();
+        self.running().into_iter().for_each(|id| self.feed(id, Input::DateLoss(at)));
+        at
+    }
+
     /// Tells every running node that these disks no longer exist.
     pub fn declare_lost(&mut self, lost: Vec<NodeId>) {
         self.note(format_args!("an operator declares lost: {lost:?}"));
+        self.date_loss();
         for id in self.running() {
             self.feed(id, Input::DeclareLost(lost.clone()));
         }
@@ -347,6 +357,7 @@ impl World {
 
     pub fn declare_outdated(&mut self, range: &KeyRange) {
         self.note(format_args!("an operator gives up the past of {range:?}"));
+        self.date_loss();
         for id in self.running() {
             self.feed(id, Input::DeclareOutdated(range.clone()));
         }
@@ -354,9 +365,10 @@ impl World {
 
     pub fn overrule_witnesses(&mut self, range: &KeyRange) {
         self.note(format_args!("an operator overrules the witnesses of {range:?}"));
-        let latest_wall = self.running().into_iter().map(|id| self.wall_clock(id)).max().unwrap_or_default();
+        let date = self.date_loss();
+        let latest_wall = self.running().into_iter().map(|id| self.wall_clock(id)).fold(date, Ord::max);
         if let Some(ring_time) = &mut self.ring_time {
-            ring_time.note_overruling(self.now, latest_wall);
+            ring_time.note_overruling(self.now, latest_wall + LEAP);
         }
         for id in self.running() {
             self.feed(id, Input::OverruleWitnesses(range.clone()));
@@ -365,6 +377,7 @@ impl World {
 
     pub fn declare_older_data_lost(&mut self, range: &KeyRange, kept_to: Timestamp) {
         self.note(format_args!("an operator gives up the older data of {range:?} above {kept_to:?}"));
+        self.date_loss();
         // Committed writes are given up.
         self.ignore_invariants();
         for id in self.running() {
@@ -394,6 +407,7 @@ impl World {
     /// Tells one node that no replica of these keys exists any more.
     pub fn found_anew(&mut self, via: MachineId, range: KeyRange) {
         self.note(format_args!("an operator has {via:?} found {range:?} anew"));
+        self.date_loss();
         // Committed writes are given up, and their range begins again without its watermarks.
         self.ignore_invariants();
         let survivors = self.running().into_iter().filter_map(|id| Some(self.report(id)?.peer.id)).collect();

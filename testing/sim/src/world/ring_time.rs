@@ -74,7 +74,7 @@ impl RingTime {
         self.compacted = self.compacted.max(revision);
     }
 
-    /// Such a recovery takes the ring's time to the median of some wall clocks.
+    /// Such a recovery takes the ring's time a leap beyond itself, or beyond the median of some wall clocks.
     pub fn note_overruling(&mut self, now: Duration, latest_wall: Timestamp) {
         self.has_overruling = true;
         self.latest_origin = self.latest_origin.max(latest_wall - now);

@@ -209,7 +209,7 @@ impl World {
                 }
                 watcher.watch = None;
             }
-            (Err(FollowError::Unavailable), _) => watcher.via = None,
+            (Err(FollowError::Unavailable | FollowError::LeapAhead), _) => watcher.via = None,
             (Err(error), _) => panic!("watcher {number} was refused: {error}"),
         }
         let dawdles = !*are_diligent && dice.chance(0.1);

@@ -1,6 +1,7 @@
 //! What was read from a group that an operator has given up must not be continued from the group that is left.
 
 use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
+use torc_protocol::api::LEAP;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
@@ -9,6 +10,7 @@ use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
 const SURVIVOR: MachineId = MachineId(0);
+const MAJORITY: MachineId = MachineId(2);
 
 /// The first two nodes miss a write, whose revision is given.
 fn write_to_majority(miss: impl FnOnce(&mut Scenario)) -> (Scenario, Revision) {
@@ -95,6 +97,22 @@ fn no_watch_goes_on_from_a_revision_that_the_survivors_had_not_reached() {
     assert!(!can_follow(&mut ring, written), "a watcher goes on with a write that the ring lacks");
 }
 
+#[test]
+fn no_watch_goes_on_although_the_survivors_were_down_and_the_wall_clocks_are_behind() {
+    let (mut ring, written) = write_to_majority(kill_for_a_minute);
+    give_up(&mut ring, 2, start_again_with_slow_clocks);
+    ring.run_for(6 * PROMISE);
+    assert!(!can_follow(&mut ring, written), "a watcher goes on with a write that the ring lacks");
+    assert_eq!(read_at(&mut ring, Some(written)), None, "a revision reads differently the second time");
+}
+
+/// These outnumber the machines that are added later.
+fn start_again_with_slow_clocks(ring: &mut Scenario) {
+    start_again(ring);
+    (0..3).for_each(|_| _ = ring.add_machine());
+    ring.machines().into_iter().for_each(|node| ring.set_wall_clock(node, -3600));
+}
+
 /// The segments are recovered one after another, while the nodes still tell of how far the ring's time was behind before.
 #[test]
 fn the_rings_time_leaps_only_once_for_many_segments() {
@@ -105,14 +123,14 @@ fn the_rings_time_leaps_only_once_for_many_segments() {
     let before = lead(&mut ring);
     kill_for_a_minute(&mut ring);
     give_up(&mut ring, 2, start_again);
-    let gained = lead(&mut ring) - before;
-    assert!(gained.unsigned_abs() < 5_000_000, "the ring's time is {gained} µs ahead of the wall clocks");
+    let gained = lead(&mut ring) - before - LEAP.as_micros() as Revision;
+    assert!(
+        gained.unsigned_abs() < 5_000_000,
+        "the ring's time is {gained} µs more than a leap ahead of the wall clocks"
+    );
 }
 
-/// An open bug: the two groups give out the same revisions, and a watcher sends nothing else.
-#[test]
-#[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
-fn no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery() {
+fn serve_beyond_recovery(meanwhile: impl FnOnce(&mut Scenario)) {
     let (mut ring, _) = write_to_majority(cut_off);
     let majority = ring.machines().split_off(2);
     ring.ignore_invariants();
@@ -123,11 +141,27 @@ fn no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery() {
     let lost = majority.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
     ring.declare_lost(lost);
     ring.run_for(PROMISE);
-    let Outcome::Answered(answer) = ring.call(majority[0], Request::of([put("k", "later")]), PROMISE) else {
+    meanwhile(&mut ring);
+    let Outcome::Answered(answer) = ring.call(MAJORITY, Request::of([put("k", "later")]), PROMISE) else {
         panic!("the majority does not serve")
     };
     majority.iter().for_each(|&node| ring.destroy(node));
     ring.run_for(PROMISE);
     assert_eq!(read(&mut ring, SURVIVOR, Span::key("k")).len(), 0);
     assert!(!can_follow(&mut ring, answer.revision), "a watcher goes on with a write that the ring lacks");
+}
+
+#[test]
+fn no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery() {
+    serve_beyond_recovery(|_| {});
+}
+
+/// An open bug: the two groups give out the same revisions, and a watcher sends nothing else.
+#[test]
+#[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
+fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well() {
+    serve_beyond_recovery(|ring| {
+        ring.force_clock(MAJORITY, LEAP);
+        ring.run_for(SECOND);
+    });
 }

@@ -50,7 +50,7 @@ impl Backend for OneValue {
         match follow.position {
             FollowFrom::After(after) if after < WRITTEN => {
                 let changes = vec![KeyChange { entry: entry(), previous: None }];
-                Ok(Arc::new(ChangeBatch { after, until: WRITTEN, changes }))
+                Ok(Arc::new(ChangeBatch::new(after, WRITTEN, changes)))
             }
             _ => std::future::pending().await,
         }

@@ -54,9 +54,10 @@ pub(crate) fn view_anew(
     Some(view)
 }
 
-/// The ring's time may have fallen back in an outage, to the last that the survivors had logged.
+/// A time beyond those of the nodes that are given up. Theirs may have run on while that of the survivors stood still, and may
+/// even run on from now.
 pub(in crate::maintenance) fn latest_time(cx: &mut Context, ring: &Ring) -> Timestamp {
-    cx.io.timestamp().max(ring.median_wall_time(cx))
+    cx.io.timestamp().max(ring.median_wall_time(cx)).max(cx.io.leap_to)
 }
 
 /// Nobody knows the epochs of lost views, yet their successor's must be higher. Epochs rise by one with each change, and no

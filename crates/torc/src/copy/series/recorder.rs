@@ -11,7 +11,6 @@ use tokio::time::{Instant, sleep, timeout};
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::event::EventType;
 use torc_protocol::keys::KeyRange;
-use torc_protocol::reserved::escape_range;
 
 use super::folder::changes_path;
 use super::readings::Readings;
@@ -25,6 +24,7 @@ use crate::copy::store::Store;
 const LONGEST_SILENCE: Duration = Duration::from_secs(12);
 /// On a slow link one large response takes longer, so the patience doubles up to this while nothing gets through.
 const MOST_PATIENCE: Duration = Duration::from_secs(600);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const READ_CLOCK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -82,9 +82,16 @@ impl<'a> Recorder<'a> {
             let watch = ring.watch(&request).await;
             let (node, mut responses) =
                 watch.map_err(|it| anyhow!("cannot watch the keys: {}", it.message()))?;
-            // The ring refuses only the revisions before a recovery. A majority that was given up may have served later ones.
-            if given_up_at(caller, &node.address, range).await > self.settings.unbroken_since {
-                return Ok(Compacted { after: self.through });
+            // The ring refuses only the revisions before a recovery. A majority that was given up may have leapt too.
+            match caller.given_up_at(&node.address, range).await {
+                Ok(at) if at > self.settings.unbroken_since => return Ok(Compacted { after: self.through }),
+                Ok(_) => {}
+                Err(error) => {
+                    eprintln!("{} cannot say yet whether writes have been given up: {error}", node.address);
+                    ring.has_failed(&node);
+                    sleep(ASK_AGAIN_AFTER).await;
+                    continue;
+                }
             }
             // The events of a revision that has not come whole yet.
             let mut pending = Vec::new();
@@ -148,15 +155,6 @@ impl<'a> Recorder<'a> {
         self.saved.set(self.through);
         Ok(self.readings.clear()?)
     }
-}
-
-/// When an operator last gave up writes to some of these keys, as far as the nodes around this one say.
-async fn given_up_at(caller: &Caller, node: &str, range: &KeyRange) -> i64 {
-    let range = escape_range(range);
-    let topology = caller.look(&[node.to_owned()], true).await;
-    let seats = topology.iter().flat_map(|topology| &topology.nodes).flat_map(|report| &report.seats);
-    let times = seats.filter(|seat| seat.range.overlaps(&range)).map(|seat| seat.given_up_at);
-    times.max().unwrap_or_default().0.cast_signed()
 }
 
 /// Adds a response to the `pending` events, and takes out those that are now complete, with the revision up to which they are.

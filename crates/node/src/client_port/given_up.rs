@@ -1,0 +1,42 @@
+//! `POST /given-up` says when an operator last gave up writes to some keys, so that a backup can tell if it has any of those.
+
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::post;
+use axum::{Json, Router};
+use torc_etcd_api::Backend;
+use torc_protocol::api::MAX_KEY_BYTES;
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
+use torc_protocol::keys::KeyRange;
+use torc_protocol::reserved::escape_range;
+
+use crate::driver::Handle;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Two keys, with up to four characters for each byte.
+const MAX_BODY_BYTES: usize = 9 * MAX_KEY_BYTES;
+
+/// `node` must have the caller's rights.
+pub fn routes(node: Handle) -> Router {
+    let given_up = post(given_up).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
+    Router::new().route("/given-up", given_up).with_state(node)
+}
+
+/// A majority of each of the range's segments has to answer.
+async fn given_up(State(node): State<Handle>, Json(range): Json<KeyRange>) -> impl IntoResponse {
+    let range = escape_range(&range);
+    if range.is_empty() {
+        return Err((StatusCode::BAD_REQUEST, "that range is empty"));
+    }
+    if !node.rights().may_read(&range) {
+        return Err((StatusCode::FORBIDDEN, "this certificate may not read those keys"));
+    }
+    let follow = Follow { topic: Topic { range, with_previous: false }, position: FollowFrom::Now };
+    let present = node.follow(follow, TIMEOUT).await;
+    present
+        .map(|present| Json(present.given_up_at))
+        .map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, "this node cannot read the ring"))
+}

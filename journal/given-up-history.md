@@ -46,6 +46,18 @@ The test is `a_healthy_segment_does_not_lose_its_history_to_a_merge_with_a_recov
 
 **The view was written before the holds that its leap prolongs**, so a restart between the two could have leapt without them. That was found by reading, and sixty power cuts did not show it. The order is now the other.
 
+## A majority whose time had stood still
+
+**How it showed.** A majority was cut off and paused for ten seconds, and was then given up. It acknowledged a write, lost power, met the recovered group, and gave that write up unasked.
+
+**The cause.** Its members took their writes for older than the recovery if the timestamps were lower. Leaving out the survivors' jumps was not enough, since the majority's time stands still while it is paused.
+
+**The fix.** They now compare with the survivors' resolved timestamp, which needs no clock. A majority has promised to propose only above it, and each write needs one of those.
+The test is `a_majority_that_was_paused_before_its_recovery_keeps_what_it_writes_afterwards`.
+
+**The cost.** A member that was lost while its segment was being written now calls for a ruling if it returns after all, and a majority of them stops the range until then. That of a quiet segment still gives way
+(`a_majority_that_was_lost_while_nothing_was_written_gives_way`). A fork has one more field.
+
 ## A leap of a year
 
 **How it showed.** A watcher or a paged read still went on in two cases: if its majority had served beyond its recovery, and if the survivors had been down while most wall clocks were behind. A follower noticed both

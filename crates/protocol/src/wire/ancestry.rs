@@ -71,6 +71,8 @@ pub(crate) enum ForkCause {
     LostMajority {
         members: Vec<NodeId>,
         at: Timestamp,
+        /// Whatever they write by themselves lies above this, however far their clocks have fallen behind.
+        resolved_ts: Timestamp,
     },
     FoundedAnew,
     /// An operator chose this line, and gave up what these nodes have of any other.

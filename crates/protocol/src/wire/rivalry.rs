@@ -58,7 +58,7 @@ impl View {
         self.may_be_rival_of(locked) && !self.forks_over(locked).any(is_later)
     }
 
-    /// When this line went on without `node` and most other members of `earlier`, if it did.
+    /// If this line went on without `node` and most other members of `earlier`, the timestamp up to which it had all their writes.
     pub fn gave_up(&self, node: NodeId, earlier: &View) -> Option<Timestamp> {
         self.lost_majority_of(earlier).filter(|(members, _)| members.contains(&node)).map(|(_, at)| at)
     }
@@ -86,8 +86,8 @@ impl View {
 
     fn lost_majority_of<'a>(&'a self, earlier: &'a View) -> Option<(&'a [NodeId], Timestamp)> {
         self.forks_over(earlier).find_map(|fork| match &fork.cause {
-            ForkCause::LostMajority { members, at } if fork.ended == earlier.epoch => {
-                Some((&members[..], *at))
+            ForkCause::LostMajority { members, resolved_ts, .. } if fork.ended == earlier.epoch => {
+                Some((&members[..], *resolved_ts))
             }
             _ => None,
         })

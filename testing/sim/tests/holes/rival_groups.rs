@@ -481,6 +481,53 @@ fn a_leap_while_the_survivors_were_down_does_not_hide_a_later_write_of_the_major
     });
 }
 
+/// The survivors' resolved timestamp is beyond the founding, so no jump of their clocks hides the difference.
+fn cut_after_a_write() -> Divided {
+    let mut ring = Scenario::calm(1, Layout::even(6, 5), Tuning::default());
+    write_key(&mut ring, MachineId(0), "before");
+    ring.run_for(PROMISE);
+    let group = ring.settle().group_of("k").machines();
+    let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there is one");
+    Divided::cut(ring, vec![group[0], group[1], spare])
+}
+
+/// The majority's time has stood still, so its later writes have lower timestamps than the recovery.
+#[test]
+fn a_majority_that_was_paused_before_its_recovery_keeps_what_it_writes_afterwards() {
+    let Divided { mut ring, outside, .. } = cut_after_a_write();
+    let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+    outside.iter().for_each(|&node| ring.pause(node));
+    ring.run_for(PROMISE);
+    outside.iter().for_each(|&node| ring.resume(node));
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost);
+    ring.run_for(PROMISE / 2);
+    write_key(&mut ring, outside[0], "outside");
+    outside.iter().for_each(|&node| ring.crash(node));
+    outside.iter().for_each(|&node| ring.start(node));
+    heal(&mut ring);
+    ring.run_for(3 * PROMISE);
+    for &node in &outside {
+        let seats = ring.report(node).expect("it runs").seats;
+        let holds_out = seats.iter().any(|seat| seat.complete && seat.dispute.is_some());
+        assert!(holds_out, "{node:?} has given up a write that is later than the recovery");
+    }
+}
+
+#[test]
+fn a_majority_that_was_lost_while_nothing_was_written_gives_way() {
+    let mut divided = cut_after_a_write();
+    let Divided { ring, outside, .. } = &mut divided;
+    let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+    outside.iter().for_each(|&node| ring.crash(node));
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost);
+    ring.run_for(PROMISE);
+    heal(ring);
+    outside.iter().for_each(|&node| ring.start(node));
+    assert_eq!(divided.keys_once_settled(), ["before"]);
+}
+
 /// No claim gets through, and one node of the majority hears of no other view, so that it asks its own.
 #[test]
 fn a_member_that_has_seen_a_higher_rival_serves_no_more() {

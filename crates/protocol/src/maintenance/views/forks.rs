@@ -27,11 +27,11 @@ pub(super) fn fork_cause(
     let members = Vec::from_iter(given_up.map(|member| member.peer.id));
     (members.len() >= view.majority()).then(|| {
         // They may have missed any jump since the group last had a majority, such as the leap of another segment's recovery.
-        // That must not make their later writes look earlier than this one.
+        // That must not make their later commits look earlier than this one.
         let resolved_ts =
             promises.iter().filter_map(|(_, promise)| promise.full_to).fold(resolved_ts, Ord::max);
         let now = io.timestamp();
-        ForkCause::LostMajority { members, at: io.jumps.without_those_after(resolved_ts, now) }
+        ForkCause::LostMajority { members, at: io.jumps.without_those_after(resolved_ts, now), resolved_ts }
     })
 }
 

@@ -50,6 +50,8 @@ struct Observations {
     round_trip: Option<RoundTrip>,
     unanswered: u32,
     suspected_since: Option<Instant>,
+    /// When it last answered after so many probes had gone unanswered that it was suspected.
+    reappeared_at: Option<Instant>,
     doubt: Option<Doubt>,
     probation_until: Instant,
     health: Health,
@@ -133,8 +135,11 @@ impl Detector {
     }
 
     /// Only a reply clears a suspect: hearing a peer does not show that it hears us.
-    pub fn note_probe_reply(&mut self, node: NodeId, believed: bool) {
+    pub fn note_probe_reply(&mut self, now: Instant, node: NodeId, believed: bool) {
         let peer = self.peers.entry(node).or_default();
+        if peer.unanswered > MISSED_PROBES {
+            peer.reappeared_at = Some(now);
+        }
         peer.unanswered = 0;
         if believed {
             peer.suspected_since = None;
@@ -287,6 +292,11 @@ impl Detector {
 
     pub fn suspects(&self, node: NodeId) -> bool {
         self.suspected_since(node).is_some()
+    }
+
+    /// Whether the peer has lately been out of reach. Behind a line that loses most packets, it keeps seeming to be back.
+    pub fn has_reappeared_within(&self, now: Instant, node: NodeId, span: Duration) -> bool {
+        self.peers.get(&node).and_then(|peer| peer.reappeared_at).is_some_and(|at| now - at < span)
     }
 
     /// Whether the peer is a suspect, or has not been heard since it left some node's request or probe unanswered.

@@ -312,7 +312,7 @@ impl Ring {
             self.update_descriptor(&mut cx.io, |_| {});
         }
         let believed = cx.io.rng.f64() >= cx.io.tuning.suspect_rate;
-        cx.peers.detector.note_probe_reply(node, believed);
+        cx.peers.detector.note_probe_reply(cx.io.now, node, believed);
         cx.peers.detector.note_round_trip(cx.io.now, node, reply.sent);
         cx.peers.detector.note_site(node, &reply.descriptor.location.site);
         if !believed && cx.peers.detector.declare_dead(cx.io.now, node) {

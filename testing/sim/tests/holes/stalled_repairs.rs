@@ -1,9 +1,13 @@
 //! Whatever keeps a group short, its members must say for how long that has lasted, so that a person can be called.
 
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use torc_protocol::ReplyKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 #[test]
 fn the_members_report_a_catch_up_that_keeps_failing_although_the_learner_restarts() {
@@ -20,4 +24,63 @@ fn the_members_report_a_catch_up_that_keeps_failing_although_the_learner_restart
     heal(&mut ring);
     ring.run_for(PROMISE);
     assert_eq!(stalled_secs(&ring), 0);
+}
+
+/// A member dies in a ring of twenty, in which 60% of the packets between the members and all spares but one are lost.
+/// That spare is at the dead member's site, or else at one that has enough seats already.
+fn ring_with_lossy_spares(seed: u64, is_well_placed: bool) -> Scenario {
+    let mut ring = Scenario::calm(seed, Layout::even(20, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    let seats_at = |site| members.iter().filter(|&&member| ring.site(member) == site).count();
+    let dead = *members
+        .iter()
+        .find(|&&it| seats_at(ring.site(it)) == if is_well_placed { 2 } else { 1 })
+        .expect("two sites have two seats");
+    let mut lossy = Vec::from_iter(ring.running().into_iter().filter(|node| !members.contains(node)));
+    let sound = lossy.iter().position(|&spare| (ring.site(spare) == ring.site(dead)) == is_well_placed);
+    lossy.remove(sound.expect("every site has spares"));
+
+    let mut rng = SmallRng::seed_from_u64(seed);
+    ring.intercept(move |packet| {
+        let is_among = |nodes: &[MachineId]| nodes.contains(&packet.from) || nodes.contains(&packet.to);
+        if is_among(&members) && is_among(&lossy) && rng.random_bool(0.6) {
+            Fate::Drop
+        } else {
+            Fate::Deliver
+        }
+    });
+    ring.destroy(dead);
+    ring
+}
+
+fn is_whole(ring: &Scenario) -> bool {
+    let topology = Topology::of(ring);
+    topology.demand_replicas(topology.group_of("k"), 5).is_ok()
+}
+
+fn becomes_whole(ring: &mut Scenario, within: Duration) -> bool {
+    (0..within.as_secs()).any(|_| {
+        ring.run_for(SECOND);
+        is_whole(ring)
+    })
+}
+
+#[test]
+fn a_repair_finds_the_one_spare_whose_packets_are_not_lost() {
+    for seed in 0..8 {
+        assert!(becomes_whole(&mut ring_with_lossy_spares(seed, true), 120 * SECOND), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the seat keeps going to spares that cannot catch up")]
+fn a_repair_crowds_a_site_if_no_other_spare_can_catch_up() {
+    for seed in 0..8 {
+        let mut ring = ring_with_lossy_spares(seed, false);
+        let is_repaired = becomes_whole(&mut ring, 120 * SECOND);
+        let reports = ring.running().into_iter().filter_map(|node| ring.report(node));
+        let stalled_secs = reports.flat_map(|report| report.seats).map(|seat| seat.stalled_secs).max();
+        assert!(is_repaired || stalled_secs > Some(110), "no member reports the stall");
+        assert!(is_repaired, "the seat keeps going to spares that cannot catch up");
+    }
 }

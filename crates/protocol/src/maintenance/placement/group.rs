@@ -177,7 +177,8 @@ impl<'a, 'b> Group<'a, 'b> {
         eligible: impl Fn(NodeId) -> bool,
     ) -> Option<&'b Arc<NodeDescriptor>> {
         let Replica { view, stats, .. } = self.replica;
-        let is_small = stats.bytes <= self.cx.io.tuning.copy_bandwidth;
+        let Context { io, peers, .. } = self.cx;
+        let is_small = stats.bytes <= io.tuning.copy_bandwidth;
         let willing = self.candidates.willing.iter().copied();
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
@@ -185,11 +186,14 @@ impl<'a, 'b> Group<'a, 'b> {
             let lot =
                 xxh3_64_with_seed(&view.range.start, descriptor.peer.id.0 ^ view.members[arc].peer.id.0);
             let lacks_room = stats.bytes >= descriptor.terms.room;
+            let was_out_of_reach =
+                peers.detector.has_reappeared_within(io.now, descriptor.peer.id, io.tuning.steady_after);
             (
                 self.drawbacks_of(arc, descriptor),
                 descriptor.keeps_restarting,
                 descriptor.is_sick,
                 lacks_room,
+                was_out_of_reach,
                 need,
                 lot,
             )

@@ -1,0 +1,22 @@
+# Repairs kept choosing spares that lose packets
+
+**How it showed.** A member died in a simulated ring of twenty, in which 60% of the packets between the members and all spares but one were lost. In 8 of 24 seeds the group was still short after two minutes, and in one after twenty.
+
+**The cause.** Nothing was stuck, but nothing was learned either. Five of six round trips to such a spare fail, so it hardly ever finishes a catch-up. But one answered probe clears it of suspicion, and an offer that
+came to nothing is forgotten after two seconds. Ties between candidates are broken by a fixed hash, so some lossy spare nearly always stood ahead of the sound one.
+
+**The fix.** The failure detector notes when a peer answers again after it has missed enough probes to be suspected. For `steady_after` from then on, that peer comes last among the candidates that are as well placed.
+This is only a choice among nodes that could all be seated safely. All 24 seeds are now whole after 6 to 63 s.
+
+**The test.** `a_repair_finds_the_one_spare_whose_packets_are_not_lost` is in `testing/sim/tests/holes/stalled_repairs.rs`.
+
+**The cost.** A node that has been down or cut off for two seconds is passed over for two minutes, if another is as good. Two stewards may disagree about that, and outbid each other once.
+
+## What stays open
+
+If the only sound spare would crowd a site, the lossy ones still go first. `a_repair_crowds_a_site_if_no_other_spare_can_catch_up` is expected to fail.
+
+We tried to rank a node below all others once it has reappeared five times. Eleven of twelve seeds were then whole within a minute. But a steward knows little of a spare that it does not watch, and soon moved the seat
+to a lossy one again, for the sake of the spread. Six of those eleven groups were short for over 450 of the next 600 s. So that was not kept. A cure would have a candidate prove its lines to all the members before a sound member makes way for it.
+
+The ring does not hide such a stall. The members' `stalled_secs` went on rising through a dozen changes of view, to 1,199 after twenty minutes, and `torc status` calls for a person at 900. The same holds if no spare is sound.

@@ -68,6 +68,8 @@ pub(super) struct Machine {
     pub disk: Option<Disk>,
     /// No sync that begins from now on ends before this.
     pub disk_busy_until: Duration,
+    /// The part of that which is a fault.
+    disk_hangs_until: Duration,
     /// On a disk whose operations are capped, syncs take this long each, one after another.
     pub capped_sync: Option<Duration>,
     pub starts: u32,
@@ -147,6 +149,7 @@ impl World {
             seeds: Vec::new(),
             disk: Some(Disk::holding(image)),
             disk_busy_until: Duration::ZERO,
+            disk_hangs_until: Duration::ZERO,
             capped_sync: None,
             starts: 0,
             token: None,
@@ -232,6 +235,7 @@ impl World {
         let (Some(process), Some(disk)) = (machine.process.take(), &machine.disk) else { return };
         let lost = disk.lose_power(&mut self.dice);
         machine.disk_busy_until = Duration::ZERO;
+        machine.disk_hangs_until = Duration::ZERO;
         self.note(format_args!("{id:?} goes down, and loses {lost} unsynced batches"));
         self.bury(process);
     }
@@ -310,8 +314,13 @@ impl World {
 
     pub fn hang_disk(&mut self, id: MachineId, span: Duration) {
         self.note(format_args!("{id:?} has its disk hang for {span:.3?}"));
-        let busy_until = &mut self.machines[id.0].disk_busy_until;
-        *busy_until = (self.now + span).max(*busy_until);
+        let machine = &mut self.machines[id.0];
+        machine.disk_hangs_until = (self.now + span).max(machine.disk_hangs_until);
+        machine.disk_busy_until = machine.disk_hangs_until.max(machine.disk_busy_until);
+    }
+
+    pub(crate) fn has_hung_disk(&self, id: MachineId) -> bool {
+        self.now < self.machines[id.0].disk_hangs_until
     }
 
     pub fn cap_disk(&mut self, id: MachineId, operations_per_second: f64) {

@@ -38,7 +38,8 @@ impl Node {
             peer: descriptor.peer,
             client_address: descriptor.client_address,
             suspected: cx.peers.detector.suspects(descriptor.peer.id),
-            keeps_restarting: descriptor.keeps_restarting,
+            // A node that has died has never taken that back.
+            keeps_restarting: descriptor.keeps_restarting && !ring.contacts.is_stale(descriptor),
             leaving: descriptor.leaving,
             location: descriptor.location.clone(),
         };

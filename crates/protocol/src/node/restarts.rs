@@ -19,8 +19,9 @@ pub(super) struct Restarts {
 impl Restarts {
     pub fn count_this_start(disk: &mut Disk, identity: &Identity, now: Instant) -> Self {
         let mut starts = 0;
-        // A disk that belongs to no ring stays blank.
-        if identity.ring_config.is_some() {
+        // A disk that belongs to no ring stays blank. A founder has its configuration one start before the others, and
+        // must not be a restart ahead of them for that.
+        if identity.ring_config.is_some_and(|ring_config| ring_config.ring.is_some()) {
             starts = disk.load(Table::Meta, STARTS_KEY).unwrap_or(0u32).saturating_add(1);
             disk.write(vec![Change::put(Table::Meta, STARTS_KEY, &starts)]);
         }

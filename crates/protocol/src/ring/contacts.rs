@@ -56,7 +56,11 @@ impl Contacts {
     }
 
     fn is_live(&self, cx: &Context, descriptor: &NodeDescriptor) -> bool {
-        descriptor.issued > self.cutoff && !cx.peers.detector.suspects(descriptor.peer.id)
+        !self.is_stale(descriptor) && !cx.peers.detector.suspects(descriptor.peer.id)
+    }
+
+    pub fn is_stale(&self, descriptor: &NodeDescriptor) -> bool {
+        descriptor.issued <= self.cutoff
     }
 
     pub fn is_recent(&self, descriptor: &NodeDescriptor) -> bool {
@@ -65,7 +69,7 @@ impl Contacts {
 
     /// All that are not stale, suspects included.
     pub fn snapshot(&self) -> Vec<Arc<NodeDescriptor>> {
-        self.all().filter(|descriptor| descriptor.issued > self.cutoff).cloned().collect()
+        self.all().filter(|descriptor| !self.is_stale(descriptor)).cloned().collect()
     }
 
     /// The nearest live successors of `origin` and its nearest live predecessors, both in ring order. An old

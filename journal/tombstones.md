@@ -13,7 +13,7 @@ A queue, which is read just where it was deleted, got slower with every item tak
   scan below is as long as before. Not built.
 - **Move them there once the replica is level.** No reader is ever in doubt. But it is a second sweep, and the last two
   seconds' worth are still walked and sent. Not built.
-- **Leave them where they are, and remember the long runs.** Chosen. Nothing changes on disk, and a node without such runs
+- **Leave them where they are, and remember the long runs.** Chosen. Nothing changes among the keys on disk, and a node without such runs
   pays for a look into an empty map.
 
 ## How it works
@@ -24,6 +24,8 @@ tells who is right; otherwise one more round lists the tombstones from that key 
 A run of 32 tombstones or more becomes a **void**, which scans hop over. Every scan finds them, and so does one deletion in 32, by
 looking to both sides; so the first reader after a great delete is quick too. Neighbours are joined only when they are of
 like age. A single void that took in every fresh tombstone would be of no use to a snapshot that is a moment old.
+
+Voids were lost in a restart at first, and are [now saved](saved-tombstone-runs.md).
 
 A lock hops as well. For that, a tombstone no longer counts against a key that was read as absent.
 
@@ -52,8 +54,6 @@ way instead is kept as two planted bugs.
 
 ## Still open
 
-- Voids are lost in a restart. Three million tombstones then took 12 s to walk, once: the first reader timed out, the second
-  took 2.4 s and the third 17 ms. The test is `the_first_page_after_a_restart_is_in_time_however_many_keys_were_deleted`.
 - Runs shorter than 32 are walked, though not sent. A node remembers 4,096 voids.
 - A read of the past walks the keys that were written since, and those deleted up to about twice as long ago.
 - A replica that has missed a delete refuses a writer who has read that range, until it is level.

@@ -107,7 +107,6 @@ fn after_a_restart_only_the_first_reader_walks_the_tombstones() {
 
 /// With so few rows in a reply, these tombstones take as many replies as a million do by default.
 #[test]
-#[should_panic(expected = "the first read after the restart has timed out")]
 fn the_first_page_after_a_restart_is_in_time_however_many_keys_were_deleted() {
     let mut ring = filled_ring();
     delete(&mut ring, 0..KEYS - 10);
@@ -127,4 +126,19 @@ fn the_first_page_after_a_restart_is_in_time_however_many_keys_were_deleted() {
     assert!(is_answered || took > PROMISE - SECOND, "it has failed after only {took:?}");
     assert!(matches!(ring.call(VIA, page(), PROMISE), Outcome::Answered(_)), "a retry fails too");
     assert!(is_answered, "the first read after the restart has timed out");
+}
+
+#[test]
+fn a_key_that_is_written_among_tombstones_is_found_after_a_power_cut() {
+    let mut ring = filled_ring();
+    delete(&mut ring, 0..3000);
+    for first in [2500, 1500, 1499, 0] {
+        fill(&mut ring, first..first + 1);
+        let nodes = ring.running();
+        nodes.iter().for_each(|&node| ring.crash(node));
+        nodes.iter().for_each(|&node| ring.start(node));
+        ring.settle();
+        assert_eq!(read(&mut ring, first_page()).0, key(first));
+    }
+    ring.judge().unwrap();
 }

@@ -15,7 +15,7 @@ use strum::VariantArray;
 use super::shapes::Shapes;
 use crate::io::{Jumps, Lineage, Runs};
 use crate::node::{Identity, Witnessed};
-use crate::replica::{LoggedCeiling, Replica, timeline_key};
+use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version};
@@ -119,6 +119,7 @@ fn records_are_as_their_version_says() {
         .with::<Runs>()
         .with::<Lineage>()
         .with::<Witnessed>()
+        .with::<TombstoneRun>()
         // The receipt of a named request.
         .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()

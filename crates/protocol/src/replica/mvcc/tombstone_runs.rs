@@ -1,16 +1,19 @@
 //! Long runs of keys in which this node's disk has nothing but tombstones, so that a scan can hop over them.
 //!
 //! A run is always true of the newest versions: it is learned by walking them, and split wherever a key is written.
-//! Garbage collection only takes rows away. Runs are kept in memory, and forgetting one costs a walk.
+//! Garbage collection only takes rows away. Forgetting a run costs a walk, so runs are saved too. A split is saved before
+//! the version that causes it is written, and a crash keeps a prefix of the writes, so the saved runs are as true.
 
 use std::cmp::Reverse;
 use std::ops::ControlFlow;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layout::parse;
+use super::run_table::RunTable;
 use super::versions::scan_current;
-use crate::types::{Direction, Key, KeyRange, RangeMap, Ranged, Store, Timestamp, Tuning};
+use crate::types::{Change, Direction, Key, KeyRange, Ranged, Store, Timestamp, Tuning};
 use crate::wire::Row;
 
 const MAX_RUNS: usize = 4096;
@@ -19,8 +22,8 @@ const RUNS_PER_REPLY: usize = 64;
 /// How far a deletion looks to each side, as a multiple of the length of a long run.
 const LOOK_AROUND: usize = 16;
 
-#[derive(Clone, Debug)]
-struct TombstoneRun {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TombstoneRun {
     range: KeyRange,
     /// None of its tombstones is later, so a read from then on finds nothing here.
     latest: Timestamp,
@@ -70,21 +73,29 @@ impl TombstoneRun {
 
 #[derive(Debug)]
 pub(crate) struct TombstoneRuns {
-    known: RangeMap<TombstoneRun>,
+    known: RunTable,
     long_run: usize,
 }
 
 impl TombstoneRuns {
-    pub fn new(tuning: &Tuning) -> Self {
-        Self { known: RangeMap::default(), long_run: (tuning.page_rows / RUNS_PER_REPLY).max(1) }
+    pub fn load(store: &dyn Store, tuning: &Tuning) -> Self {
+        Self { known: RunTable::load(store), long_run: (tuning.page_rows / RUNS_PER_REPLY).max(1) }
     }
 
-    /// Must be told of every version that is stored, before the next scan.
-    pub fn note_stored(&mut self, store: &dyn Store, within: &KeyRange, rows: &[Row]) {
+    /// Must be told of every version that is about to be stored. The batch must be written first.
+    #[must_use]
+    pub fn before_storing(&mut self, store: &dyn Store, rows: &[Row]) -> Vec<Change> {
         rows.iter().for_each(|row| self.split_at(store, row));
+        self.known.take_unsaved()
+    }
+
+    /// Looks for new runs. The batch saves them.
+    #[must_use]
+    pub fn after_storing(&mut self, store: &dyn Store, within: &KeyRange, rows: &[Row]) -> Vec<Change> {
         rows.iter()
             .filter(|row| !row.version.is_live())
             .for_each(|row| self.look_around(store, within, &row.key));
+        self.known.take_unsaved()
     }
 
     /// Splits the run that a new version falls in, and keeps each side that is still long.
@@ -250,20 +261,37 @@ fn go_on_if(condition: bool) -> ControlFlow<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::Table;
     use crate::types::memory_store::Memory;
-    use crate::types::{Change, Table};
     use crate::wire::Version;
 
     fn write(store: &mut Memory, tombstone_runs: &mut TombstoneRuns, key: Key, version: Version) {
         let value = version.record(&[]);
+        let rows = [Row { key: key.clone(), version, value: Default::default() }];
+        store.write(tombstone_runs.before_storing(store, &rows));
+        assert_saved_runs_are_true(store);
         store.write(vec![Change::Put { table: Table::Current, key: key.to_vec(), value }]);
-        tombstone_runs.note_stored(store, &KeyRange::ALL, &[Row { key, version, value: Default::default() }]);
+        assert_saved_runs_are_true(store);
+        store.write(tombstone_runs.after_storing(store, &KeyRange::ALL, &rows));
+        assert_saved_runs_are_true(store);
+        let ranges = |runs: &RunTable| Vec::from_iter(runs.iter().map(|run| run.range.clone()));
+        assert_eq!(ranges(&RunTable::load(store)), ranges(&tombstone_runs.known));
+    }
+
+    fn assert_saved_runs_are_true(store: &Memory) {
+        for run in RunTable::load(store).iter() {
+            scan_current(store, &run.range, Direction::Ascending, |_, record| {
+                let version = parse(record).0;
+                assert!(!version.is_live() && version.at <= run.latest, "{run:?} hides {version:?}");
+                ControlFlow::Continue(())
+            });
+        }
     }
 
     #[test]
     fn a_run_does_not_grow_by_being_split_and_combined() {
         let (mut store, mut tombstone_runs) =
-            (Memory::default(), TombstoneRuns { known: RangeMap::default(), long_run: 1 });
+            (Memory::default(), TombstoneRuns { known: RunTable::default(), long_run: 1 });
         let tombstone = Version::tombstone(Timestamp(1));
         (0..9).for_each(|key| write(&mut store, &mut tombstone_runs, vec![key].into(), tombstone));
         for version in [Version { generation: 1, ..tombstone }, tombstone].repeat(100) {
@@ -276,7 +304,7 @@ mod tests {
     fn a_scan_passes_over_nothing_but_the_tombstones_that_it_reports() {
         for seed in 0..200 {
             let (mut rng, mut store) = (fastrand::Rng::with_seed(seed), Memory::default());
-            let mut tombstone_runs = TombstoneRuns { known: RangeMap::default(), long_run: rng.usize(1..5) };
+            let mut tombstone_runs = TombstoneRuns { known: RunTable::default(), long_run: rng.usize(1..5) };
             let any_key = |rng: &mut fastrand::Rng| Key::from([rng.u8(..30), 0][..rng.usize(1..=2)].to_vec());
             for now in 1..400 {
                 let (key, generation) = (any_key(&mut rng), (rng.u8(..8) == 0).into());

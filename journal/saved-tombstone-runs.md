@@ -1,0 +1,15 @@
+# The first read after a restart walked every tombstone
+
+**How it showed.** A million keys were deleted, and the nodes were restarted. The first page of that range timed out after 10 s, and a retry took 2.5 s.
+
+**The cause.** A node hops over [long runs of tombstones](tombstones.md), but knew them only in memory. After a restart the first reader had to find them again, 2,048 tombstones in each round.
+
+**The fix.** The runs are saved in the table `Meta`, and loaded at the start. A run that is wrong would hide a live key, so the order of the writes matters. Before a version is stored, any run that it falls in is split,
+and every unsaved change of the runs is written in one batch. A crash keeps a prefix of the batches, so no disk has the version without the split. Garbage collection and wipes only take rows away, which leaves a run true.
+A walk in the background after each start would have needed no such argument, but it takes longer the more keys there are, and the first reader may come before its end.
+
+**The tests.** `the_first_page_after_a_restart_is_in_time_however_many_keys_were_deleted` and `a_key_that_is_written_among_tombstones_is_found_after_a_power_cut` are in `testing/sim/tests/tombstones.rs`.
+The unit tests of `tombstone_runs.rs` check the saved runs against the rows after every batch.
+
+**The cost.** The disk format has a new kind of row, of which a node keeps about 4,096 at most. One deletion in 32 of a large delete writes a few of them, and so does a write into a run. No sync is added.
+A run that only a reader has found is saved with the node's next write.

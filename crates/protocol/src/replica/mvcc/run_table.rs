@@ -5,20 +5,22 @@
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Deref};
 
-use super::tombstone_runs::TombstoneRun;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
 use crate::types::{Change, Direction, Key, KeyRange, RangeMap, Ranged, Store, Table, decode};
 
 const PREFIX: &[u8] = b"tombstones/";
 const PREFIX_END: &[u8] = b"tombstones0";
 
-#[derive(Debug, Default)]
-pub(super) struct RunTable {
-    runs: RangeMap<TombstoneRun>,
+#[derive(Debug)]
+pub(super) struct RunTable<Run> {
+    runs: RangeMap<Run>,
     /// The first keys of the runs that have come, gone or changed since the last saving.
     unsaved: BTreeSet<Key>,
 }
 
-impl RunTable {
+impl<Run: Ranged + Serialize + DeserializeOwned> RunTable<Run> {
     pub fn load(store: &dyn Store) -> Self {
         let mut runs = RangeMap::default();
         store.scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, record| {
@@ -28,12 +30,12 @@ impl RunTable {
         Self { runs, unsaved: BTreeSet::new() }
     }
 
-    pub fn insert(&mut self, run: TombstoneRun) {
+    pub fn insert(&mut self, run: Run) {
         self.unsaved.insert(run.range().start.clone());
         self.runs.insert(run);
     }
 
-    pub fn carve(&mut self, range: &KeyRange) -> Vec<TombstoneRun> {
+    pub fn carve(&mut self, range: &KeyRange) -> Vec<Run> {
         for run in self.runs.overlapping(range) {
             self.unsaved.insert(run.range().start.clone());
             self.unsaved.extend(run.range().without(range).map(|rest| rest.start));
@@ -54,8 +56,8 @@ impl RunTable {
     }
 }
 
-impl Deref for RunTable {
-    type Target = RangeMap<TombstoneRun>;
+impl<Run> Deref for RunTable<Run> {
+    type Target = RangeMap<Run>;
 
     fn deref(&self) -> &Self::Target {
         &self.runs

@@ -73,7 +73,7 @@ impl TombstoneRun {
 
 #[derive(Debug)]
 pub(crate) struct TombstoneRuns {
-    known: RunTable,
+    known: RunTable<TombstoneRun>,
     long_run: usize,
 }
 
@@ -274,12 +274,12 @@ mod tests {
         assert_saved_runs_are_true(store);
         store.write(tombstone_runs.after_storing(store, &KeyRange::ALL, &rows));
         assert_saved_runs_are_true(store);
-        let ranges = |runs: &RunTable| Vec::from_iter(runs.iter().map(|run| run.range.clone()));
+        let ranges = |runs: &RunTable<TombstoneRun>| Vec::from_iter(runs.iter().map(|run| run.range.clone()));
         assert_eq!(ranges(&RunTable::load(store)), ranges(&tombstone_runs.known));
     }
 
     fn assert_saved_runs_are_true(store: &Memory) {
-        for run in RunTable::load(store).iter() {
+        for run in RunTable::<TombstoneRun>::load(store).iter() {
             scan_current(store, &run.range, Direction::Ascending, |_, record| {
                 let version = parse(record).0;
                 assert!(!version.is_live() && version.at <= run.latest, "{run:?} hides {version:?}");
@@ -291,7 +291,7 @@ mod tests {
     #[test]
     fn a_run_does_not_grow_by_being_split_and_combined() {
         let (mut store, mut tombstone_runs) =
-            (Memory::default(), TombstoneRuns { known: RunTable::default(), long_run: 1 });
+            (Memory::default(), TombstoneRuns { known: RunTable::load(&Memory::default()), long_run: 1 });
         let tombstone = Version::tombstone(Timestamp(1));
         (0..9).for_each(|key| write(&mut store, &mut tombstone_runs, vec![key].into(), tombstone));
         for version in [Version { generation: 1, ..tombstone }, tombstone].repeat(100) {
@@ -304,7 +304,8 @@ mod tests {
     fn a_scan_passes_over_nothing_but_the_tombstones_that_it_reports() {
         for seed in 0..200 {
             let (mut rng, mut store) = (fastrand::Rng::with_seed(seed), Memory::default());
-            let mut tombstone_runs = TombstoneRuns { known: RunTable::default(), long_run: rng.usize(1..5) };
+            let mut tombstone_runs =
+                TombstoneRuns { known: RunTable::load(&Memory::default()), long_run: rng.usize(1..5) };
             let any_key = |rng: &mut fastrand::Rng| Key::from([rng.u8(..30), 0][..rng.usize(1..=2)].to_vec());
             for now in 1..400 {
                 let (key, generation) = (any_key(&mut rng), (rng.u8(..8) == 0).into());

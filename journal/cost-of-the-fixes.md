@@ -20,7 +20,8 @@ The fixes that followed were measured in the same way, `4713910` against `e40a3c
 | after | 241, 216, 226 | 14.4, 11.9, 12.8 | 44.6, 37.9, 40.1 | 100% |
 
 They show no further cost, though one of a few percent would be lost in the spread. The later commit moved 22 to 31 seats in a run where the earlier moved 14 to 19, and its nodes sent each other about
-15% more bytes. The cause has not been traced.
+15% more bytes. That seems to be the balancer's scatter. In four more pairs, of `4713910` and `cb655d5` at 3,000 operations a second on three crowded cores, the earlier moved 10 to 26 seats and
+sent 1.22 to 1.75 GB, and the later moved 7 to 22 and sent 1.20 to 1.48 GB. The bytes rose and fell with the copies. In none of those runs was a node suspected or a member evicted. They do not rule out a difference at the higher rate.
 
 **Availability.**
 

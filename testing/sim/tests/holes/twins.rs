@@ -149,3 +149,27 @@ fn writes_go_on_beside_two_runs_that_cannot_talk() {
         ring.judge().unwrap();
     }
 }
+
+/// The copy may lack what the original has voted for, and the original cannot know that the copy has not voted since.
+#[test]
+fn an_even_partition_just_after_a_copy_is_seated_stops_writes_only_while_it_lasts() {
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning::default());
+    let settled = ring.settle().group_of("k").clone();
+    let members = settled.machines();
+    let original = members[4];
+    let copy = start_copy_of(&mut ring, original);
+    lose(&mut ring, move |it| [it.from, it.to].iter().all(|end| [original, copy].contains(end)));
+    assert!(ring.step_until(PROMISE, |ring| Topology::of(ring).group_of("k").epoch > settled.epoch));
+
+    let side = members[2..].to_vec();
+    lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+    let is_written = |ring: &mut Scenario, via: MachineId, within: Duration| {
+        let now = ring.now();
+        ring.insist(via, now + within, |attempt| Request::of([put("k", format!("{now:?} {attempt}"))]))
+            .is_some()
+    };
+    assert!(!is_written(&mut ring, members[0], 5 * SECOND) && !is_written(&mut ring, members[2], 5 * SECOND));
+    heal(&mut ring);
+    assert!(is_written(&mut ring, members[0], 3 * SECOND));
+    ring.judge().unwrap();
+}

@@ -298,10 +298,13 @@ impl Tables {
                 Ok(()) => tracing::error!("the next start will set this store aside and begin empty"),
                 Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
             }
-        } else {
-            tracing::error!("all that was synced is kept: make room or mend the disk, and start again");
         }
         thread::sleep(EXIT_DELAY);
+        // Other threads go on logging. An operator looks at the last line, so none may follow the advice.
+        let _log = io::stderr().lock();
+        if !error.is_damage() {
+            tracing::error!("all that was synced is kept: make room or mend the disk, and start again");
+        }
         // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
         signal_hook::low_level::exit(1)
     }
@@ -309,11 +312,48 @@ impl Tables {
 
 #[cfg(test)]
 mod tests {
+    use std::env;
+    use std::path::Path;
+    use std::process::Command;
     use std::sync::mpsc;
 
     use torc_wal::{Action, Entry};
 
     use super::*;
+
+    const WORK_IN: &str = "TORC_TEST_WORK_IN";
+
+    /// Runs the present test again in a process of its own, which finds `folder` in its environment.
+    fn child_in(folder: &Path) -> Command {
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args(["--nocapture", "--exact", thread::current().name().unwrap()]).env(WORK_IN, folder);
+        child
+    }
+
+    fn append_row(disk: &Disk, key: u8, weight: usize) {
+        let entry = Entry { action: Action::Put, table: Table::Meta, key: &[key], operand: &[] };
+        disk.append(weight, |wal| wal.entries.add(entry));
+    }
+
+    #[test]
+    fn no_other_thread_has_the_last_word_when_the_disk_is_full() {
+        if let Some(path) = env::var_os(WORK_IN) {
+            tracing_subscriber::fmt().with_writer(io::stderr).init();
+            let disk = Disk::open(Folder::claim(path.as_ref()).unwrap(), Sizes::default()).unwrap();
+            thread::spawn(|| {
+                loop {
+                    tracing::info!("routine news");
+                    thread::yield_now();
+                }
+            });
+            disk.or_stop("write", Err::<(), _>(io::Error::from(io::ErrorKind::StorageFull)));
+        }
+        let dir = tempfile::tempdir().unwrap();
+        let output = child_in(dir.path()).output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        let last_line = log.lines().last().unwrap_or_default();
+        assert!(output.status.code() == Some(1) && last_line.contains("make room"), "{last_line}");
+    }
 
     #[test]
     fn a_writer_of_many_rows_waits_for_a_checkpoint_only_once_the_next_file_is_far_too_heavy() {
@@ -338,5 +378,39 @@ mod tests {
             assert!(written.recv_timeout(Duration::from_millis(200)).is_err(), "the file has no bound");
             drop(hold);
         });
+    }
+
+    /// In the child no flush ever ends, and so neither does the start's own checkpoint.
+    #[test]
+    fn the_first_file_has_the_same_bound_while_the_start_finishes_its_recovery() {
+        let open = |path: &Path| Disk::open(Folder::claim(path).unwrap(), Sizes::default()).unwrap();
+        if let Some(path) = env::var_os(WORK_IN) {
+            let (disk, (sender, written)) = (Arc::new(open(path.as_ref())), mpsc::channel());
+            let writers_disk = disk.clone();
+            thread::spawn(move || {
+                for key in 0..HEAVIEST_FILE_FACTOR as u8 {
+                    append_row(&writers_disk, key, MAX_UNWRITTEN_WEIGHT);
+                    sender.send(()).unwrap();
+                }
+            });
+            let began =
+                (1..HEAVIEST_FILE_FACTOR).all(|_| written.recv_timeout(Duration::from_secs(50)).is_ok());
+            let has_bound = written.recv_timeout(Duration::from_millis(500)).is_err();
+            eprintln!("the writer has begun: {began}; the file has a bound: {has_bound}");
+            // To drop the disk would be to wait for the flush.
+            signal_hook::low_level::exit(i32::from(!(began && has_bound)));
+        }
+        let [build, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let library = build.path().join("stall.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/slow_start/stall.c");
+        let compiled = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+        assert!(compiled.unwrap().success());
+        for key in 0..2 {
+            let disk = open(dir.path());
+            append_row(&disk, key, 0);
+            disk.sync(Caller::Syncer);
+        }
+        let output = child_in(dir.path()).env("LD_PRELOAD", &library).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
     }
 }

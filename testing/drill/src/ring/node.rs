@@ -139,10 +139,7 @@ impl Node {
     pub async fn end_on_full_disk(&mut self) -> Result<()> {
         let Some(status) = self.reap()? else { return self.kill().await };
         let log = self.read_log()?;
-        // Its other threads go on for a moment, and may log routine news after the advice.
-        let last_run = log.lines().rev().take_while(|line| !line.contains(" INFO listening "));
-        let mut last_words = last_run.filter(|line| !line.contains(" INFO ") && !line.contains(" WARN "));
-        let advises = last_words.next().is_some_and(|line| line.contains("make room"));
+        let advises = log.lines().last().is_some_and(|line| line.contains("make room"));
         ensure!(status.code() == Some(1) && advises, "{self} did not explain why it ended with {status}");
         Ok(())
     }

@@ -51,16 +51,25 @@ fn a_restart_serves_before_the_engine_has_been_flushed() {
 
     run(dir.path());
     run(dir.path());
-    for _ in 0..3 {
+    let run_child = || {
         let mut child = Command::new(env::current_exe().unwrap());
         child.args(["--nocapture", "--exact", thread::current().name().unwrap()]);
-        let output = child.env(WORK_IN, dir.path()).env("LD_PRELOAD", &library).output().unwrap();
+        child.env(WORK_IN, dir.path()).env("LD_PRELOAD", &library).output().unwrap()
+    };
+    for _ in 0..3 {
+        let output = run_child();
         assert!(output.status.success(), "the start waits for a flush, or has failed: {output:?}");
     }
 
     assert_eq!(files_with(dir.path(), "changes-"), 4);
-    let (_store, earlier_runs) = run(dir.path());
+    let (mut store, earlier_runs) = run(dir.path());
     assert_eq!(earlier_runs, 5);
     assert_eq!(files_with(dir.path(), "changes-"), 1, "the files of short runs pile up");
     assert_eq!(files_with(dir.path(), ".values"), 1);
+
+    // This write is left in the page cache, so the next start has to sync it.
+    store.write(vec![Change::Put { table: Table::Meta, key: b"unsynced".to_vec(), value: "".into() }]);
+    drop(store);
+    let output = run_child();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a sync of the earlier run's"), "{output:?}");
 }

@@ -1,7 +1,9 @@
 // Preloaded into a test's child, this keeps RocksDB from ever finishing a flush: the sync of a table does not return.
-// It also ends the child at any sync which a restart can do without, since each costs its time on a slow disk.
+// It also ends the child at any sync which a restart can do without if the last run had synced all its writes, since
+// each costs its time on a slow disk.
 
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <string.h>
@@ -16,6 +18,10 @@ int fdatasync(int fd) {
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".sst")) {
         sleep(PATIENCE_SECONDS);
         _exit(EXIT_STUCK);
+    }
+    if (strstr(path, "/changes-") && (fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+        fprintf(stderr, "a sync of the earlier run's %s\n", path);
+        _exit(EXIT_NEEDLESS);
     }
     return syscall(SYS_fdatasync, fd);
 }

@@ -182,24 +182,50 @@ async fn a_key_that_gets_a_lease_is_left_out_as_from_a_full_backup() {
     assert_eq!(Vec::from_iter(restored(node, folder, &[]).await.unwrap().into_keys()), ["page"]);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_follower_that_comes_back_too_late_says_so_and_begins_again() {
-    let (fleet, node, taps) = tapped_ring(&["--history-secs=2"]).await;
-    // The follower's hold would otherwise last for minutes.
-    taps.lock().unwrap().swallows_holds = true;
-    let folder = &fleet.folder().join("backups").display().to_string();
+/// A follower stops, the whole ring restarts, and a write grows older than its history of two seconds. Gives the revisions of
+/// the follower's last write and of that one.
+async fn miss_a_restart_and_a_write(fleet: &mut Fleet, node: SocketAddr, folder: &str) -> (i64, i64) {
     let follower = follow(node, folder, &[]);
     await_file(folder, "full", 1).await;
     let saved = write(node, "page", "saved").await;
     await_file(folder, "changes", saved).await;
     stop(follower).await;
 
+    fleet.kill(0..5).await;
+    (0..5).for_each(|number| fleet.start(number));
+    fleet.await_whole().await;
     let unsaved = write(node, "page", "unsaved").await;
     eventually(async || {
         let present = write(node, "other", "").await;
         (present > unsaved + 8_000_000).then_some(()).ok_or("history has yet to expire".into())
     })
     .await;
+    (saved, unsaved)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_followers_hold_outlasts_a_restart_of_the_ring() {
+    let mut fleet = Fleet::found_with(5, &["--history-secs=2"]).await;
+    let node = fleet.endpoint();
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let (saved, unsaved) = miss_a_restart_and_a_write(&mut fleet, node, folder).await;
+
+    let follower = follow(node, folder, &[]);
+    await_file(folder, "changes", write(node, "page", "latest").await).await;
+    assert!(!stop(follower).await.contains("there is a gap"));
+    for (revision, value) in [(saved, "saved"), (unsaved, "unsaved")] {
+        let contents = restored(node, folder, &[&format!("--until-revision={revision}")]).await.unwrap();
+        assert_eq!(contents[&b"page"[..]], value);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_comes_back_too_late_says_so_and_begins_again() {
+    let (mut fleet, node, taps) = tapped_ring(&["--history-secs=2"]).await;
+    // The follower's hold would otherwise last for minutes.
+    taps.lock().unwrap().swallows_holds = true;
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let (saved, unsaved) = miss_a_restart_and_a_write(&mut fleet, node, folder).await;
 
     let follower = follow(node, folder, &[]);
     await_file(folder, "full", unsaved).await;

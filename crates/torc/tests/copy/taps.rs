@@ -37,7 +37,7 @@ fn contains(bytes: &[u8], text: &str) -> bool {
 
 /// Also gives the address of one proxy. The fleet's own addresses lead past them.
 pub async fn tapped_ring(options: &[&str]) -> (Fleet, SocketAddr, Arc<Mutex<Taps>>) {
-    let mut fleet = Fleet::without_nodes(&[]);
+    let mut fleet = Fleet::without_nodes(options);
     let taps = Arc::new(Mutex::new(Taps::default()));
     let mut proxies = Vec::new();
     for _ in 0..5 {
@@ -46,8 +46,8 @@ pub async fn tapped_ring(options: &[&str]) -> (Fleet, SocketAddr, Arc<Mutex<Taps
         let listener = TcpListener::bind((node.ip(), 0)).await.unwrap();
         proxies.push(listener.local_addr().unwrap());
         let entry = if number == 0 { "--found".to_owned() } else { format!("--join={}", fleet[0].peer) };
-        let mut line = vec![entry, format!("--advertise-client={}", proxies[number])];
-        line.extend(options.iter().map(ToString::to_string));
+        fleet[number].advertised_client = Some(proxies[number]);
+        let line = Vec::from_iter([entry].into_iter().chain(options.iter().map(ToString::to_string)));
         fleet[number].start(&line);
         let taps = taps.clone();
         tokio::spawn(async move {

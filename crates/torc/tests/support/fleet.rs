@@ -108,6 +108,7 @@ impl Fleet {
             program: None,
             preload: None,
             hosts: None,
+            advertised_client: None,
             process: None,
         });
         if self.has_tls() {
@@ -223,6 +224,7 @@ pub struct Node {
     pub preload: Option<PathBuf>,
     /// A file that its next runs see as /etc/hosts.
     pub hosts: Option<PathBuf>,
+    pub advertised_client: Option<SocketAddr>,
     process: Option<Child>,
 }
 
@@ -249,6 +251,7 @@ impl Node {
         command.arg("node").arg("--data").arg(&self.data).args(options);
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         command.arg(format!("--host=node{}", self.number)).stdin(Stdio::null()).stderr(log);
+        command.args(self.advertised_client.map(|address| format!("--advertise-client={address}")));
         command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         self.process = Some(command.spawn().unwrap());
     }

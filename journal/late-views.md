@@ -17,7 +17,7 @@ The ring said what was wrong, and [the operator's guide](../docs/operating.md#me
 disk will return. But the simulated operator never overruled a witness.
 
 **The fix** is in the simulator, and changes no fault and no limit. It now keeps its own account of the runs whose disks were destroyed or rolled
-back. Its operator overrules an objection only if a majority of the seats name such runs, and no member still has a twin. Any other objection
+back. Its operator overrules an objection only if a majority of the seats name such runs, one of those was seated late, and no member still has a twin. With `--only-kills` it overrules nobody. Any other objection
 that lasts still fails the seed, and so does any write that is lost. Both seeds then pass, on the commit on which they were found.
 
 **Why the ring cannot go on by itself.** Take the first schedule, and a second run that agrees with it until the twin's view has been accepted. There the twin hears so. It goes on with the second member while
@@ -34,5 +34,9 @@ one small write for each candidacy. The test is `a_late_view_seats_a_run_from_be
 
 **The ordeal of orphaned commits could break its own premise,** that no group loses its majority. In seed 2378 a late view took the vote from one of three members, and the ordeal crashed a second 90 ms later.
 It now strikes only when no member's disk is in doubt. Its limit of ten seconds is the same.
+
+**It takes no reboot, and no twin.** In `replay 55 --only-kills --nodes 5 --replicas 3 --faults leave,grudge,wipe,roll-back,suspicion,pause`, when it was found, a node proposed itself for a seat and was asked to leave.
+It stopped with that proposal unfinished. Ten seconds later one disk was rolled back, its owner had to finish the proposal, and the group was left with one voter of three. A leaver that stayed until its own proposals
+were settled would avoid that case, and this has not been tried.
 
 **The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

@@ -143,7 +143,8 @@ impl Topology {
     }
 
     /// Whether witnesses object to the group's members, and are right, and no later disk will ever return. They are right
-    /// only if a majority of the seats name runs that no disk remembers. Any other objection the ring must get over alone.
+    /// only if a majority of the seats name runs that no disk remembers, and only a view that was chosen late excuses that.
+    /// Any other objection the ring must get over alone.
     pub(crate) fn is_objected_to_for_good(&self, group: &Group, world: &World) -> bool {
         let has_objection = |node| {
             let seat = self.seat(group, node).filter(|seat| seat.epoch == group.epoch);
@@ -154,8 +155,9 @@ impl Topology {
             world.running().into_iter().find(|&id| world.node_on(id).is_some_and(has_objection));
         let seated =
             complainant.and_then(|id| world.node(id)).map(|node| node.seated_runs(&group.range.start));
-        let forgotten = seated.into_iter().flatten().filter(|&run| world.is_forgotten(run));
-        !has_twin && 2 * forgotten.count() > group.members.len()
+        let forgotten = Vec::from_iter(seated.into_iter().flatten().filter(|&run| world.is_forgotten(run)));
+        let is_late = forgotten.iter().any(|&run| world.is_seated_late(run, &group.range.start));
+        !has_twin && is_late && 2 * forgotten.len() > group.members.len()
     }
 
     /// Every node must point first at the next one by position; spares come first, by id.

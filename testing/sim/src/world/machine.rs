@@ -377,7 +377,7 @@ impl World {
         let date = self.date_loss();
         let latest_wall = self.running().into_iter().map(|id| self.wall_clock(id)).fold(date, Ord::max);
         if let Some(ring_time) = &mut self.ring_time {
-            ring_time.note_overruling(self.now, latest_wall + LEAP);
+            ring_time.note_overruling(self.now, range, latest_wall + LEAP);
         }
         for id in self.running() {
             self.feed(id, Input::OverruleWitnesses(range.clone()));

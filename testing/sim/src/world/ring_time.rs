@@ -6,10 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use torc_checker::{Operation, Outcome, Revision, Step};
+use torc_checker::{Operation, Outcome, Revision, Span, Step};
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::identity::RingId;
+use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
+
+use super::translate;
 
 /// How far above its clock a node logs its ceiling.
 const PUSH_OF_A_RESTART: Duration = Duration::from_secs(2);
@@ -21,7 +24,9 @@ pub(super) struct RingTime {
     rings: BTreeSet<RingId>,
     /// What the founder's wall clock would have shown at the beginning of virtual time, plus the leaps since.
     origin: Timestamp,
-    /// The same for the latest wall clock at an overruling, to which the ring's time may leap. It excuses no loss of history.
+    /// The origin before each leap, with the latest time that the ring can have reached by then.
+    leaps: Vec<(Timestamp, Timestamp)>,
+    /// The origin for the latest wall clock at an overruling, to which the ring's time may leap. It excuses no loss of history.
     latest_origin: Timestamp,
     /// How far the restarts and the long turns so far may have pushed the ring's time.
     pushes: Duration,
@@ -30,9 +35,10 @@ pub(super) struct RingTime {
     pub held: Option<Revision>,
     /// The highest revision at which a client has asked for a compaction.
     compacted: Revision,
-    pub has_overruling: bool,
-    /// Where a recovery from doubted disks has ended the history.
-    given_up_at: Timestamp,
+    /// The ranges whose witnesses an operator has overruled.
+    overruled: Vec<KeyRange>,
+    /// The segments whose history that has ended, and where.
+    given_up: Vec<(KeyRange, Timestamp)>,
 }
 
 impl RingTime {
@@ -75,36 +81,54 @@ impl RingTime {
     }
 
     /// Such a recovery takes the ring's time a leap beyond itself, or beyond the median of some wall clocks.
-    pub fn note_overruling(&mut self, now: Duration, latest_wall: Timestamp) {
-        self.has_overruling = true;
+    pub fn note_overruling(&mut self, now: Duration, range: &KeyRange, latest_wall: Timestamp) {
+        self.overruled.push(range.clone());
         self.latest_origin = self.latest_origin.max(latest_wall - now);
     }
 
-    pub fn note_given_up(&mut self, now: Duration, at: Timestamp) {
+    pub fn has_overruling(&self) -> bool {
+        !self.overruled.is_empty()
+    }
+
+    /// Only the segment that was overruled is believed, and not its neighbours, even once it has merged with them.
+    pub fn note_given_up(&mut self, now: Duration, segment: &KeyRange, at: Timestamp) {
         self.check_clock(now, at);
-        self.given_up_at = self.given_up_at.max(at);
-        self.origin = self.origin.max(at - now);
+        let is_known = self.given_up.iter().any(|(range, known)| *known == at && range.overlaps(segment));
+        if is_known || !self.overruled.iter().any(|range| range.overlaps(segment)) {
+            return;
+        }
+        self.given_up.push((segment.clone(), at));
+        if self.origin < at - now {
+            self.leaps.push((self.origin, self.origin + now + self.explained_lead()));
+            self.origin = at - now;
+        }
     }
 
     /// For a call that was refused as compacted.
     pub fn check_compacted(&self, now: Duration, history: Duration, operation: &Operation) {
         let revisions = revisions_read(operation);
-        let must_be_kept = |revision: &Revision| match self.held {
-            _ if revision.cast_unsigned() < self.given_up_at.0 => false,
-            Some(held) if held <= *revision && self.hold_is_in_force(now) => true,
-            _ => *revision >= self.compacted && self.is_younger_than(now, *revision, history),
+        let must_be_kept = |&(span, revision): &(&Span, Revision)| match self.held {
+            _ if self.is_given_up(span, Timestamp(revision.cast_unsigned())) => false,
+            Some(held) if held <= revision && self.hold_is_in_force(now) => true,
+            _ => revision >= self.compacted && self.is_younger_than(now, revision, history),
         };
         let is_too_early = !revisions.is_empty() && revisions.iter().all(must_be_kept);
         assert!(!is_too_early, "compacted too early: {operation}");
     }
 
     /// For a watch that was cancelled as compacted, when it had been told of everything up to `after`.
-    pub fn check_watch_compacted(&self, now: Duration, history: Duration, after: Timestamp) {
-        let latest_time = self.origin + now + self.explained_lead();
+    pub fn check_watch_compacted(&self, now: Duration, history: Duration, span: &Span, after: Timestamp) {
+        // A leap does not age the history from before it.
+        let next_leap = self.leaps.iter().find(|&&(_, reached)| after <= reached);
+        let latest_time = next_leap.map_or(self.origin, |&(origin, _)| origin) + now + self.explained_lead();
         assert!(
-            after < self.given_up_at.max(latest_time - history),
+            after < latest_time - history || self.is_given_up(span, after),
             "a watch after {after:?} was compacted too early"
         );
+    }
+
+    fn is_given_up(&self, span: &Span, time: Timestamp) -> bool {
+        self.given_up.iter().any(|(range, at)| time < *at && range.overlaps(&translate::range(span)))
     }
 
     pub fn hold_is_in_force(&self, now: Duration) -> bool {
@@ -120,11 +144,11 @@ impl RingTime {
     }
 }
 
-fn revisions_read(operation: &Operation) -> Vec<Revision> {
+fn revisions_read(operation: &Operation) -> Vec<(&Span, Revision)> {
     let mut revisions = Vec::new();
     for step in operation.request.success.iter().chain(&operation.request.failure) {
         if let Step::Read(read) = step {
-            revisions.extend(read.revision);
+            revisions.extend(read.revision.map(|revision| (&read.span, revision)));
         }
     }
     revisions
@@ -134,14 +158,37 @@ fn revisions_read(operation: &Operation) -> Vec<Revision> {
 mod tests {
     use super::*;
 
+    const NOW: Duration = Duration::from_secs(10);
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    /// The ring's time leaps by an hour as the keys from `a` to `m` lose their history. Gives the end of the leap.
+    fn after_an_overruling() -> (RingTime, Timestamp) {
+        let (range, at) = (KeyRange::new("a", "m"), Timestamp::ZERO + 2 * HOUR);
+        let mut ring_time = RingTime { origin: Timestamp::ZERO + HOUR, ..RingTime::default() };
+        ring_time.note_overruling(NOW, &range, at + HOUR);
+        for segment in [range, KeyRange::new("m", "z"), KeyRange::new("a", "z")] {
+            ring_time.note_given_up(NOW, &segment, at);
+        }
+        (ring_time, at)
+    }
+
+    #[test]
+    fn an_overruling_excuses_a_cancelled_watch_of_its_range() {
+        let (ring_time, _) = after_an_overruling();
+        ring_time.check_watch_compacted(NOW, HOUR / 12, &Span::new("l", "z"), Timestamp::ZERO + HOUR + NOW);
+    }
+
+    #[test]
+    #[should_panic(expected = "compacted too early")]
+    fn it_excuses_none_of_other_keys() {
+        let (ring_time, _) = after_an_overruling();
+        ring_time.check_watch_compacted(NOW, HOUR / 12, &Span::new("m", "z"), Timestamp::ZERO + HOUR + NOW);
+    }
+
     #[test]
     #[should_panic(expected = "compacted too early")]
     fn one_wall_clock_that_is_far_ahead_excuses_no_cancelled_watch() {
-        let (now, hour) = (Duration::from_secs(10), Duration::from_secs(3600));
-        let at = Timestamp::ZERO + hour;
-        let mut ring_time = RingTime::default();
-        ring_time.note_overruling(now, at + hour);
-        ring_time.note_given_up(now, at);
-        ring_time.check_watch_compacted(now, hour / 12, at.next());
+        let (ring_time, at) = after_an_overruling();
+        ring_time.check_watch_compacted(NOW, HOUR / 12, &Span::new("a", "m"), at.next());
     }
 }

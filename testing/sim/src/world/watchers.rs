@@ -17,6 +17,7 @@ use crate::dice::Dice;
 const FIRST_CALL: u64 = 1 << 50;
 /// The ids of the calls that bypass the record begin here.
 const FIRST_UNRECORDED: u64 = 1 << 51;
+const PAUSE_IN_A_CROWD: Duration = Duration::from_millis(50);
 
 struct Watcher {
     span: Span,
@@ -37,6 +38,8 @@ pub(super) struct Watchers {
     pub record: Vec<Watch>,
     /// Set at the end of a run, when nobody dawdles or starts anew any more.
     are_diligent: bool,
+    /// How often a node has had no room for a watcher, if a script expects that. Otherwise it is a failure.
+    crowded_out: Option<u64>,
     /// How many calls have bypassed the record, and how far those got that have not been collected.
     unrecorded: u64,
     progress: VecDeque<(CallId, Timestamp)>,
@@ -49,6 +52,7 @@ impl Default for Watchers {
             watchers: Vec::new(),
             record: Vec::new(),
             are_diligent: false,
+            crowded_out: None,
             unrecorded: 0,
             progress: VecDeque::new(),
         }
@@ -74,6 +78,15 @@ impl World {
             });
         }
         self.watchers.dice = dice;
+    }
+
+    /// From now on a watcher for which its node has no room asks again, as the API's do.
+    pub fn let_watchers_retry(&mut self) {
+        self.watchers.crowded_out = Some(0);
+    }
+
+    pub fn watchers_crowded_out(&self) -> u64 {
+        self.watchers.crowded_out.unwrap_or(0)
     }
 
     /// Gives the watcher's number. Without `after`, it watches from its first poll on.
@@ -183,7 +196,12 @@ impl World {
             return self.watchers.progress.extend(result.map(|batch| (call, batch.until)));
         }
         let number = (call.0 - FIRST_CALL) as usize;
-        let Watchers { dice, watchers, record, are_diligent, .. } = &mut self.watchers;
+        let Watchers { dice, watchers, record, are_diligent, crowded_out, .. } = &mut self.watchers;
+        if let (Err(FollowError::Overloaded), Some(count)) = (&result, crowded_out) {
+            *count += 1;
+            self.schedule.plan(self.now + PAUSE_IN_A_CROWD, WorldEvent::Watch(number));
+            return;
+        }
         let watcher = &mut watchers[number];
         let now = self.now.as_micros() as u64;
         match (&result, watcher.watch) {
@@ -205,7 +223,7 @@ impl World {
             (Err(FollowError::Collected { .. }), Some(watch)) => {
                 if let Some(ring_time) = &self.ring_time {
                     let after = Timestamp(record[watch].through() as u64);
-                    ring_time.check_watch_compacted(self.now, self.spec.tuning.history, after);
+                    ring_time.check_watch_compacted(self.now, self.spec.tuning.history, &watcher.span, after);
                 }
                 watcher.watch = None;
             }

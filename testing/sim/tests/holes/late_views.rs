@@ -39,7 +39,7 @@ fn demand_refusal_and_recovery(mut ring: Scenario, via: MachineId) {
 }
 
 /// The schedule of seed 1488, when it was found. Gives the member whose disk was never old.
-fn seat_a_twin_that_is_gone() -> (Scenario, MachineId) {
+fn seat_a_twin_that_is_gone(reboots: bool) -> (Scenario, MachineId) {
     let (mut ring, members) = ring_of(3, 3);
     let [first, honest, second] = members[..] else { panic!("there are three members") };
     let before = epoch(&ring);
@@ -64,7 +64,9 @@ fn seat_a_twin_that_is_gone() -> (Scenario, MachineId) {
     lose(&mut ring, changes_a_view);
     ring.run_for(SECOND);
     ring.roll_back(second, old_copy);
-    ring.crash(honest);
+    if reboots {
+        ring.crash(honest);
+    }
     heal(&mut ring);
     members.iter().for_each(|&member| ring.start(member));
     (ring, honest)
@@ -72,14 +74,26 @@ fn seat_a_twin_that_is_gone() -> (Scenario, MachineId) {
 
 #[test]
 fn a_late_view_seats_a_twin_that_is_gone() {
-    let (ring, honest) = seat_a_twin_that_is_gone();
-    demand_refusal_and_recovery(ring, honest);
+    for reboots in [true, false] {
+        let (ring, honest) = seat_a_twin_that_is_gone(reboots);
+        demand_refusal_and_recovery(ring, honest);
+    }
 }
 
 #[test]
 #[should_panic(expected = "all faults have ended, but an operator is needed")]
 fn a_late_view_needs_no_operator() {
-    let (mut ring, honest) = seat_a_twin_that_is_gone();
+    demand_service(true);
+}
+
+#[test]
+#[should_panic(expected = "all faults have ended, but an operator is needed")]
+fn a_late_view_needs_no_operator_if_the_honest_member_keeps_running() {
+    demand_service(false);
+}
+
+fn demand_service(reboots: bool) {
+    let (mut ring, honest) = seat_a_twin_that_is_gone(reboots);
     ring.run_for(6 * PROMISE);
     assert!(keys(&mut ring, honest).is_some(), "all faults have ended, but an operator is needed");
 }
@@ -126,6 +140,19 @@ fn the_operator_overrules_nobody_while_a_later_disk_may_return() {
     ring.run_for(2 * PROMISE);
     members.iter().for_each(|&member| ring.pause(member));
     members.iter().zip(copies).for_each(|(&member, copy)| _ = ring.start_copy_in_place(member, copy));
+    assert!(ring.tend(3 * PROMISE).is_err());
+    let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
+    assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
+}
+
+/// The later disks are gone here too, but no late view excuses that.
+#[test]
+fn the_operator_overrules_nobody_for_a_view_that_was_chosen_in_time() {
+    let (mut ring, members) = ring_of(6, 3);
+    let copies = Vec::from_iter(members.iter().map(|&member| ring.copy_disk(member).expect("it has a disk")));
+    write_key(&mut ring, members[0], "second");
+    ring.run_for(3 * PROMISE);
+    members[1..].iter().zip(&copies[1..]).for_each(|(&member, copy)| ring.roll_back(member, copy.clone()));
     assert!(ring.tend(3 * PROMISE).is_err());
     let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
     assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));

@@ -254,6 +254,27 @@ fn a_crowd_that_shares_its_reading_is_told_of_every_change_once() {
     ring.judge().unwrap();
 }
 
+/// The nodes have just started, and know no views. They refuse a part of the crowd until they have looked those up.
+#[test]
+fn a_crowd_of_watches_gets_in_by_asking_again_at_nodes_that_know_no_views() {
+    let (mut ring, _) = ring_with(5, Tuning { history: 3600 * SECOND, ..small_and_forgetful() });
+    ring.running().into_iter().for_each(|node| ring.kill(node));
+    ring.machines().into_iter().for_each(|node| ring.start(node));
+    let rewrite = |ring: &mut Scenario, round: usize| {
+        let row = |attempt| Request::of([put(&key(KEYS / 2 + round), format!("{round} {attempt}"))]);
+        let deadline = ring.now() + PROMISE;
+        ring.insist(VIA, deadline, row).expect("the crowd keeps writers out").revision
+    };
+    let first = rewrite(&mut ring, 0);
+    ring.let_watchers_retry();
+    ring.start_watchers((0..900).map(|n| Span::new(key(n % 600), key(KEYS - 1 - n * 7 % 600))).collect(), 1);
+    ring.await_that(PROMISE, |ring| ring.demand_watchers_at(first)).unwrap();
+    assert!(ring.watchers_crowded_out() > 0, "nobody was refused");
+    let last = (1..5).map(|round| rewrite(&mut ring, round)).last().expect("there are rounds");
+    ring.await_that(PROMISE, |ring| ring.demand_watchers_at(last)).unwrap();
+    ring.judge().unwrap();
+}
+
 /// The span goes on to the end of the keys, and begins in a place of its own.
 fn wide_read(number: usize) -> Read {
     Read::of(Span::new(format!("l{number}"), "n"))

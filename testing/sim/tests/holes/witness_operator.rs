@@ -100,3 +100,18 @@ fn a_spare_that_is_wiped_in_a_power_cut_is_still_awaited() {
     ring.declare_lost(id);
     assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
 }
+
+/// Otherwise `torc recover` could not tell that most of the ring is silent.
+#[test]
+fn a_node_that_is_restarted_behind_a_cut_still_reports_its_witnesses() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    let members = ring.settle().group_of("first").machines();
+    let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("there are spares");
+    ring.run_for(PROMISE);
+    lose(&mut ring, move |it| it.from == spare || it.to == spare);
+    ring.crash(spare);
+    ring.start(spare);
+    ring.run_for(PROMISE);
+    let witnesses = ring.report(spare).expect("it runs").witnesses;
+    assert!(witnesses.len() > 4, "{witnesses:?}");
+}

@@ -112,4 +112,4 @@ On real processes, `scripts/fail-under-load 10 12000 50000` pauses one replica o
 timed out or aborted. Each had one hedge, after 87 ms at most, and then two round trips to the furthest site, which took up to 169 ms. So the story was wrong. It now allows 100 ms until the hedge and 200 ms after it, runs eight seeds,
 and also demands that there is no second hedge, no abort and no recovery.
 
-A flat 100 ms let a hedge pass that was 40 ms late, which the first story had caught. The limit now follows the distance of the members. With a hedge delayed on purpose, both stories pass at 10 ms and fail at 20 ms, and both fail without a hedge.
+A flat 100 ms let a hedge pass that was 40 ms late, which the first story had caught. The limit now follows the distance of the members. With a hedge delayed on purpose, both stories pass at 10 ms and fail at 20 ms, and both fail without a hedge. [The 200 ms in all have since come back](tests-that-were-eased.md) wherever the distances allow them.

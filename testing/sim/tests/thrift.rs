@@ -63,8 +63,8 @@ fn three_members_lock_and_accept_and_all_five_get_the_write() {
     ring.judge().unwrap();
 }
 
-/// The wait for the hedge is judged apart from the rest. The reserves may be at the furthest site, and the two round trips
-/// to that take up to 180 ms by themselves.
+/// Each of the two waits gets what the distances explain, and no more. Together they get half a timeout, unless the reserves
+/// are at the furthest site, since two round trips to that take up to 180 ms by themselves.
 #[test]
 fn a_silent_member_costs_a_hedge_and_no_timeout() {
     let timeout = always_relaying().commit_timeout;
@@ -73,10 +73,16 @@ fn a_silent_member_costs_a_hedge_and_no_timeout() {
         // The silent member is given its round trip, as much again as the furthest of a majority needs, and two syncs.
         let mut trips = Vec::from_iter(members.iter().map(|&member| 2 * ring.least_delay(spare, member)));
         let own_trip = trips[arc];
+        let mut other_trips = trips.clone();
+        other_trips.remove(arc);
         trips.sort();
+        other_trips.sort();
+        // Each phase may find a sync under way, and a sync takes up to 4 ms.
+        let phase = other_trips[2] * 3 / 2 + Duration::from_millis(8);
         let patience = (own_trip + trips[2] + Duration::from_millis(20)).min(timeout / 4);
         ring.pause(members[arc]);
-        let (mut began, before) = (ring.now(), ring.events());
+        let (submitted, before) = (ring.now(), ring.events());
+        let mut began = submitted;
         let count = |ring: &Scenario, event| ring.events().get(event) - before.get(event);
         let call = ring.submit(spare, 1, Request::of([put("k", "hedged")]), PROMISE);
         ring.step_until(PROMISE, |ring| count(ring, Event::Hedged) > 0 || ring.outcome(call).is_some());
@@ -87,7 +93,9 @@ fn a_silent_member_costs_a_hedge_and_no_timeout() {
             ring.step_until(PROMISE, |ring| ring.outcome(call).is_some());
         }
         let took = ring.now() - began;
-        assert!(took < timeout / 2, "seed {seed} takes {took:?} without arc {arc}");
+        assert!(took < (2 * phase).min(timeout / 2), "seed {seed} takes {took:?} without arc {arc}");
+        let (in_all, is_far) = (ring.now() - submitted, other_trips[2] >= Duration::from_millis(60));
+        assert!(in_all < timeout / 2 || is_far, "seed {seed} takes {in_all:?} in all without arc {arc}");
         assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))));
         assert!(count(&ring, Event::Hedged) <= 1, "the second phase has waited for the member too");
         assert_eq!([Event::Aborted, Event::CommitRecovered].map(|event| count(&ring, event)), [0, 0]);

@@ -68,24 +68,34 @@ fn reads_wait_behind_a_writer_whose_packets_were_lost() {
     assert_eq!(wait.resend, Some(Resend::Repeated));
 }
 
-/// A peer reports its disk as slow once a sync has taken 250 ms. From then on the trace may name the disk outright, if the
-/// awaited peer's report has come in time.
+/// Gives the cause, and whether the awaited peer had answered.
+fn wait_for_disks(millis: [u32; 3]) -> (String, bool) {
+    let mut ring = ring(Tuning::default());
+    for (machine, millis) in A_MAJORITY.into_iter().zip(millis) {
+        ring.hang_disk(machine, millis * MILLISECOND);
+    }
+    let began = ring.now();
+    let write = submit(&mut ring, put("k", "v"));
+    while ring.outcome(write).is_none() {
+        run_with_traffic(&mut ring, 1);
+    }
+    let trace = ring.trace_of(write).expect("the call was slow");
+    assert!(trace.total().abs_diff(ring.now() - began) < 2 * MILLISECOND, "{trace}");
+    let (_, wait) = trace.longest_wait.expect("it has waited for a peer");
+    (trace.cause().to_string(), wait.was_answered)
+}
+
+/// A peer reports its disk as slow from when a sync has taken 250 ms until it is over. Only then may the disk be named outright.
 #[test]
 fn a_write_waits_for_disks_and_its_stages_add_up() {
-    for (millis, causes) in [(240, &["lock/lock_or_disk"][..]), (300, &["lock/lock_or_disk", "lock/disk"])] {
-        let mut ring = ring(Tuning::default());
-        for machine in A_MAJORITY {
-            ring.hang_disk(machine, millis * MILLISECOND);
-        }
-        let began = ring.now();
-        let write = submit(&mut ring, put("k", "v"));
-        while ring.outcome(write).is_none() {
-            run_with_traffic(&mut ring, 1);
-        }
-        let trace = ring.trace_of(write).expect("the call was slow");
-        assert!(causes.contains(&&*trace.cause().to_string()), "{trace}");
-        assert!(trace.total().abs_diff(ring.now() - began) < 2 * MILLISECOND, "{trace}");
+    assert_eq!(wait_for_disks([240; 3]).0, "lock/lock_or_disk");
+    for millis in [[300, 400, 400], [400, 300, 400], [400, 400, 300]] {
+        let (cause, was_answered) = wait_for_disks(millis);
+        assert_eq!(cause, if was_answered { "lock/lock_or_disk" } else { "lock/disk" }, "{millis:?}");
     }
+    // The end of the silent peer's report races with the other's reply.
+    let (cause, was_answered) = wait_for_disks([300; 3]);
+    assert!(cause == "lock/lock_or_disk" || cause == "lock/disk" && !was_answered, "{cause}");
 }
 
 #[test]

@@ -35,6 +35,11 @@ impl Node {
         members.filter(|member| !member.is_lost()).map(|member| member.incarnation.0).collect()
     }
 
+    /// The epoch of the view that this node would ask about `key`, if it knows one.
+    pub fn cached_epoch(&self, key: &Key) -> Option<u64> {
+        self.cx.peers.views.view_at(key).map(|view| view.epoch.0)
+    }
+
     pub fn anchors_of_open_txn_records(&self) -> Vec<Key> {
         self.server.manager.open_txn_records().map(|(_, txn_record)| txn_record.anchor.clone()).collect()
     }

@@ -11,7 +11,7 @@ use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::{PROMISE, SECOND, get, heal, lose, put, read, write};
 use torc_sim::{Envelope, Fate, MachineId, Scenario};
 
-use super::{THREE_SITES, learn_views, outsider, resolves, ring_with_keys_apart, write_both};
+use super::{THREE_SITES, has_old_view, learn_views, outsider, resolves, ring_with_keys_apart, write_both};
 
 /// Time enough for the prepares to arrive, but not for a recovery.
 const IMPATIENT: Duration = Duration::from_millis(100);
@@ -67,15 +67,20 @@ fn a_put_commits_although_its_coordinator_dies_as_soon_as_its_prepares_have_left
 
 #[test]
 fn a_put_commits_although_no_vote_reaches_a_manager() {
-    let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
-    learn_views(&mut ring, outsider(&groups));
-    lose(&mut ring, |packet| packet.carries(RequestKind::Vote));
-    write(&mut ring, outsider(&groups), |attempt| {
-        assert_eq!(attempt, 0, "the first call should have succeeded");
-        Request::of([put("a", "relayed")])
-    });
-    assert!(ring.events().get(Event::DirectVotesMissed) > 0);
-    ring.judge().unwrap();
+    for reads_first in [false, true] {
+        let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
+        if reads_first {
+            learn_views(&mut ring, outsider(&groups));
+        }
+        let may_be_relayed = !reads_first && has_old_view(&ring, outsider(&groups), "a");
+        lose(&mut ring, |packet| packet.carries(RequestKind::Vote));
+        write(&mut ring, outsider(&groups), |attempt| {
+            assert_eq!(attempt, 0, "the first call should have succeeded");
+            Request::of([put("a", "relayed")])
+        });
+        assert!(ring.events().get(Event::DirectVotesMissed) > 0 || may_be_relayed);
+        ring.judge().unwrap();
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -17,7 +17,7 @@ While bugs were being fixed, eight checks or setups became milder than they were
 the log locked until it has gone. The test is `no_other_thread_has_the_last_word_when_the_disk_is_full`. It costs nothing, except that a node which is killed in those 250 ms has logged only the error.
 
 **The operator of the seeds** had overruled no witness. After [a late view](late-views.md) the ring cannot go on without that, which is an open bug with a test. A run with `--only-kills` now fails on it, as it
-should: `--nodes 3 --replicas 3 --faults twin,grudge,roll-back` shows it in about one seed in a hundred. So it takes no reboot, although the README had said so. Other runs still get the operator, or one in a thousand or two would fail
+should: seed 107 with `--nodes 3 --replicas 3 --faults twin,grudge,roll-back` had passed, and then showed it. So it takes no reboot, although the README had said so. Other runs still get the operator, or one in a thousand or two would fail
 for a known reason. But the simulator must itself have seen that a run was seated only after its disk had gone (`the_operator_overrules_nobody_for_a_view_that_was_chosen_in_time`).
 
 **History** must end where witnesses are overruled, since [writes may be lost there](given-up-history.md). The check had then excused every range, and had let the leap of the ring's time age all history. Now it excuses
@@ -43,3 +43,7 @@ all three disks ending at once, it depends on whose packet comes first. The stor
 
 It killed three nodes 20 ms after they had adopted the first view, and started two. With 41 of 60 seeds it failed on `fd46961`. A view is synced within 40 ms, so it was often on neither disk, and the founding had not got beyond the
 founder. The story was wrong to demand service then. It now runs 60 seeds, each with the original timing and again after the syncs, and starts the founder only if neither of the others has the view.
+
+## The story of a late view after a crash loop
+
+It failed with 3 of 30 other seeds. Its operator declared a disk lost in the very moment of its end, while its last packets were on their way, and a node that is heard from is rightly not taken for lost. The operator now says it again 100 ms later.

@@ -183,7 +183,10 @@ fn a_late_view_seats_a_run_from_before_a_crash_loop() {
     ring.start(rebooted);
     heal(&mut ring);
     ring.declare_lost(vec![lost]);
-    assert!(ring.step_until(PROMISE, |ring| epoch(ring) > before));
+    // A last packet from that node may have been on its way, which takes the operator's word back.
+    ring.run_for(SECOND / 10);
+    ring.declare_lost(vec![lost]);
+    assert!(ring.step_until(PROMISE - SECOND / 10, |ring| epoch(ring) > before));
     assert!(Topology::of(&ring).group_of("first").machines().contains(&spare));
     ring.run_for(PROMISE);
     ring.declare_lost(vec![lost]);

@@ -21,7 +21,7 @@ should: seed 107 with `--nodes 3 --replicas 3 --faults twin,grudge,roll-back` ha
 for a known reason. But the simulator must itself have seen that a run was seated only after its disk had gone (`the_operator_overrules_nobody_for_a_view_that_was_chosen_in_time`).
 
 **History** must end where witnesses are overruled, since [writes may be lost there](given-up-history.md). The check had then excused every range, and had let the leap of the ring's time age all history. Now it excuses
-only reads and watches that touch the overruled segment, with the bounds that it had then. The unit tests in `world/ring_time.rs` show that.
+only reads and watches that touch the overruled segment, with the bounds that it had then. The unit tests in `world/ring_time.rs` show that, and `an_overruling_ends_no_history_in_other_ranges` holds the ring to it.
 
 **Five members that lose power while their only spare is cut off** do not serve, and [cannot](last-witness.md). The original is `members_serve_after_a_power_cut_although_their_only_spare_is_cut_off`. What it says
 of history and holds is now demanded both of those six nodes after kills, and of eight after a power cut.

@@ -36,7 +36,7 @@ impl World {
     }
 
     /// From now on the ring's time must follow virtual time. It cannot if clocks drift, or are forced ahead.
-    pub(crate) fn watch_ring_time(&mut self) {
+    pub fn watch_ring_time(&mut self) {
         self.ring_time = Some(RingTime::default());
     }
 

@@ -1,10 +1,10 @@
 //! An operator recovers a former view, although a later group still serves some or all of its keys.
 
-use torc_checker::Request;
+use torc_checker::{Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Topology};
+use torc_sim::{Group, Layout, MachineId, Scenario, Topology};
 
 use super::revived::{Past, in_every_seed, keys, write_key};
 
@@ -98,4 +98,36 @@ fn a_group_that_was_overruled_by_mistake_keeps_its_copies() {
     for left in [1, 3, 5] {
         in_every_seed(|seed| overrule_in_a_partition(seed, left));
     }
+}
+
+/// Most disks of one group are rolled back. The ring's time leaps when they are overruled, and the simulator objects if
+/// that costs a watch of any other range its history.
+#[test]
+fn an_overruling_ends_no_history_in_other_ranges() {
+    in_every_seed(|seed| {
+        let tuning = Tuning { history: 6 * PROMISE, ..small_and_forgetful() };
+        let mut ring = Scenario::calm(seed, Layout::even(9, 3), tuning);
+        ring.watch_ring_time();
+        write(&mut ring, MachineId(0), filler);
+        let topology = ring.settle();
+        let victims = topology.group_of("a").machines().split_off(1);
+        let copies = Vec::from_iter(victims.iter().map(|&node| ring.copy_disk(node).expect("it has a disk")));
+        ring.start_watchers(
+            Vec::from_iter(["a", "m10", "m20", "z"].repeat(4).into_iter().map(Span::key)),
+            seed,
+        );
+        ring.run_for(3 * PROMISE);
+        victims.iter().zip(copies).for_each(|(&node, copy)| ring.roll_back(node, copy));
+        victims.iter().for_each(|&node| ring.start(node));
+        let is_doubted = |group: &&Group| victims.iter().all(|node| group.machines().contains(node));
+        let doubted =
+            Vec::from_iter(Topology::of(&ring).groups.iter().filter(is_doubted).map(|it| it.range.clone()));
+        for _ in 0..10 {
+            ring.run_for(SECOND);
+            doubted.iter().for_each(|range| ring.overrule_witnesses(range));
+        }
+        ring.run_for(9 * PROMISE);
+        keys(&mut ring, victims[0]).ok_or("the ring does not serve")?;
+        ring.judge()
+    });
 }

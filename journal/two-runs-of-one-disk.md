@@ -43,6 +43,15 @@ them, since [copies now outlast views](crash-loops.md).
 - Once disks came back at other addresses in random seeds, four stalls appeared that have nothing to do with twins: three
   in roll calls, and a relay that had moved, to which a crowded node went on sending. The last showed in 3 of 100,000 seeds.
 
+## A partition between the two runs
+
+Calls once stalled for 9 s with a run on each side of a partition. We began 120 simulated partitions of 15 s at different moments after the copy's start. In two, neither side took a write until half a second after the partition had ended. No other had a gap of much over a second.
+In both, each side had one of the runs and two other members, and neither run had a vote.
+
+That happens if the copy has just been seated, and has not caught up. It may not, since the original and its two companions may have committed a write that its own side lacks. The original may not take the seat back either,
+since for all it can tell the copy has caught up, and its side has committed more. A disk that has run twice counts as an old one, so each side lacks three of five, and must refuse.
+The story is `an_even_partition_just_after_a_copy_is_seated_stops_writes_only_while_it_lasts`.
+
 ## What is still assumed
 
 A virtual machine that is cloned or rolled back *with its memory* has two processes with one incarnation. Nothing in

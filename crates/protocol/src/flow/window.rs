@@ -10,8 +10,10 @@ use crate::wire::Pressure;
 
 /// A node that lags by more than this is overloaded.
 const TOLERABLE_LAG: Duration = Duration::from_millis(15);
-/// It then aims lower, since a request waits for several nodes in turn. A busy but healthy node must stay below this.
+/// It then aims lower, since a request waits for several nodes in turn.
 pub(super) const TARGET_LAG: Duration = Duration::from_millis(7);
+/// It does so for this long. On a crowded machine no window may reach that aim, and the node would be overloaded for good.
+const AIMS_LOWER_FOR: Duration = Duration::from_secs(20);
 /// A node that lags by this much declines new work as a replica too, and leaves it to the other members.
 const FAR_BEHIND: Duration = Duration::from_millis(150);
 /// The lag is averaged over about this long.
@@ -31,6 +33,7 @@ pub(crate) struct WindowControl {
     sampled_at: Instant,
     /// When the lag was last above the aim.
     lagged_at: Instant,
+    aims_lower_until: Instant,
     /// How often the open window has been halved.
     halvings: f32,
 }
@@ -51,10 +54,13 @@ impl WindowControl {
         let weight = elapsed.div_duration_f32(MEMORY).min(0.4);
         self.lag = self.lag.mul_f32(1.0 - weight) + sample.min(4 * self.lag.max(TARGET_LAG)).mul_f32(weight);
 
+        if self.lag > TOLERABLE_LAG {
+            self.aims_lower_until = now + AIMS_LOWER_FOR;
+        }
         let is_open = self.halvings == 0.0;
         let is_narrow = self.pressure().window() < NARROW;
         let ratio = match (is_open, is_narrow) {
-            (false, false) => self.lag.div_duration_f32(TARGET_LAG),
+            (false, false) if now < self.aims_lower_until => self.lag.div_duration_f32(TARGET_LAG),
             (_, true) if !is_busy => 0.0,
             _ => self.lag.div_duration_f32(TOLERABLE_LAG),
         };
@@ -127,6 +133,18 @@ mod tests {
         let mut trial = Trial { is_idle: true, ..Trial::default() };
         for _ in 0..1000 {
             assert!(trial.turns(1, 100) > 1.0);
+        }
+    }
+
+    #[test]
+    fn a_lag_that_was_tolerable_before_an_overload_is_so_afterwards() {
+        for is_idle in [true, false] {
+            let mut trial = Trial { is_idle, ..Trial::default() };
+            assert_eq!(trial.turns(1000, 10), Pressure::OPEN_WINDOW);
+            trial.is_idle = false;
+            assert!(trial.turns(60, 50) < 1.0);
+            trial.is_idle = is_idle;
+            assert_eq!(trial.turns(6000, 10), Pressure::OPEN_WINDOW, "it is overloaded for good");
         }
     }
 

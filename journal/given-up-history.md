@@ -87,4 +87,5 @@ A node's report has one more field. `--keep` may keep one more full backup.
 The two groups still give out the same revisions if the given-up one has run for a year longer than the survivors, or has leapt as well. It leaps if an operator gives up writes on its side too, or if it hears the other side's clock.
 No choice of revisions can rule that out. The given-up nodes cannot know of the recovery, so they may run long enough, or be recovered often enough, to reach any revision. The watcher's request is then the same from either group, and one of
 the two answers must be wrong. If the groups meet, the ruling ends the history. The test is `no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well`.
+The same can befall a watcher if all the surviving disks are from before an earlier leap, since their own leap may then land among its revisions.
 A follower notices even that, unless it has begun anew since with a full backup of the given-up group.

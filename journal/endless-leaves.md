@@ -7,10 +7,12 @@ they go on serving. The clients' writes split their segments, and each split beg
 
 The wait was also too long where it could lead nowhere. A former member waited 30 seconds for its successor, and a member 8 more for a thin seat to be filled, although every other node was leaving or gone.
 
-**The fix.** A leave now advances only when a seat moves or is filled in a segment that needs the leaver, or when a peer's copy from it has more chunks to come. The last chunk does not count, because a copy can be repeated without end. A leaver
+And it was too short where it mattered. A candidate copies from any member, so a leaver that was not the source gave up after 30 seconds in the midst of a long copy, and left its group short.
+
+**The fix.** A leave now advances only when a seat moves or is filled in a segment that needs the leaver, when a candidate tells the members that its copy for a leave advances, or when a peer's copy from it has more chunks to come. The last chunk does not count, because a copy can be repeated without end. A leaver
 that knows of no node which stays waits two seconds. To give up is always safe, since the node keeps its disk.
 
-**The tests** are in `testing/sim/tests/holes/stopping.rs`. `splits_do_not_keep_a_leaver_that_nobody_can_relieve`, `a_former_member_does_not_wait_in_a_ring_where_nobody_stays`, `a_node_that_holds_out_stops_and_keeps_its_disk`
+**The tests** are in `testing/sim/tests/holes/stopping.rs`. `splits_do_not_keep_a_leaver_that_nobody_can_relieve`, `a_former_member_does_not_wait_in_a_ring_where_nobody_stays`, `a_node_that_holds_out_stops_and_keeps_its_disk`, `a_leaver_waits_for_a_long_copy`
 and `a_ring_that_is_stopped_as_a_whole_ends_soon_and_comes_back` all failed before.
 
-**The cost.** A leaver gives up if none of its seats moves for 30 seconds and nobody copies from it. That was so before, but a split or a merge could lengthen the wait by luck.
+**The cost.** A new message, which goes to each member twice a second while a copy for a leave lasts.

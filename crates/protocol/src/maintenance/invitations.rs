@@ -9,7 +9,7 @@ use super::transfer::handoff::Handoff;
 use crate::io::Io;
 use crate::replica::{Replica, Server};
 use crate::types::Sender;
-use crate::wire::{Invitation, Load, Message, NodeDescriptor};
+use crate::wire::{Invitation, Load, Message, NodeDescriptor, Reason};
 
 pub(super) const MAX_HANDOFFS: usize = 32;
 /// Copies share the bandwidth and so end together. A node therefore takes on only so many seconds' worth at once.
@@ -47,6 +47,12 @@ impl Maintenance {
             Some(Job::Handoff(handoff)) if handoff.is_renewed_by(&invitation) => {
                 if handoff.has_advanced_since_renewal() {
                     io.send(from.peer, Message::StillCopying(key.clone()));
+                    if invitation.reason == Reason::Leave && handoff.is_copying() {
+                        invitation
+                            .view
+                            .peers()
+                            .for_each(|peer| io.send(peer, Message::CopyingForLeave(key.clone())));
+                    }
                 }
                 handoff.renew(io.now, invitation.reason)
             }

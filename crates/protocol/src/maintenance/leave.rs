@@ -8,8 +8,9 @@ use super::state::Maintenance;
 use super::views::proposal::ViewProposal;
 use crate::io::{Io, Stop};
 use crate::quorum::Context;
-use crate::replica::{Replica, Server};
+use crate::replica::{Replica, Replicas, Server};
 use crate::ring::Ring;
+use crate::types::Key;
 use crate::wire::View;
 
 /// In probe intervals: how long a leave may stand still before the node stops anyway.
@@ -34,6 +35,13 @@ impl Maintenance {
         let seats =
             |view: &View| Vec::from_iter(view.members.iter().map(|it| (it.peer.id, it.thin.is_some())));
         if self.leave_advanced_at.is_some() && seats(old) != seats(new) {
+            self.advance_leave(io);
+        }
+    }
+
+    /// The copy may be for another leaver, whose seat moves first.
+    pub fn on_copying_for_leave(&mut self, io: &Io, replicas: &Replicas, key: &Key) {
+        if replicas.seat_at(io, key).is_some() {
             self.advance_leave(io);
         }
     }

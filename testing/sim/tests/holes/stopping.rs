@@ -173,3 +173,19 @@ fn a_ring_that_is_stopped_as_a_whole_ends_soon_and_comes_back() {
         assert_survives_power_cut(&mut ring);
     }
 }
+
+/// The candidate copies from any member, so the leaver may see nothing of that.
+#[test]
+fn a_leaver_waits_for_a_long_copy() {
+    for seed in 0..4 {
+        let (mut ring, members, _) = ring_of(seed, 6, Tuning::default());
+        for row in 0..60 {
+            let value = |attempt| format!("{row} {attempt:01000}");
+            write(&mut ring, members[0], |attempt| Request::of([put(&format!("m{row}"), value(attempt))]));
+        }
+        ring.retune(|tuning| (tuning.copy_bandwidth, tuning.chunk_bytes) = (1000, 1000));
+        ring.leave(members[2]);
+        ring.run_for(12 * PROMISE);
+        assert_eq!(ring.machines().len(), 5, "in seed {seed} the leaver has kept its disk");
+    }
+}

@@ -125,6 +125,24 @@ fn a_read_waits_for_paused_peers() {
 }
 
 #[test]
+fn an_overload_does_not_hide_a_pause() {
+    for (pause, cause) in [(50, "read/peer_overloaded"), (800, "read/peer_silent")] {
+        let mut ring = ring(Tuning::default());
+        A_MAJORITY.into_iter().for_each(|machine| ring.overload(machine, 50 * MILLISECOND, 10 * SECOND));
+        for _ in 0..20 {
+            submit(&mut ring, get("other"));
+            ring.run_for(50 * MILLISECOND);
+        }
+        A_MAJORITY.into_iter().for_each(|machine| ring.pause(machine));
+        let read = submit(&mut ring, get("k"));
+        ring.run_for(pause * MILLISECOND);
+        A_MAJORITY.into_iter().for_each(|machine| ring.resume(machine));
+        ring.run_for(SECOND);
+        expect_cause(&ring, read, cause);
+    }
+}
+
+#[test]
 fn a_hedge_names_the_member_that_made_it_necessary() {
     let mut ring = ring(Tuning { trace_after: 5 * MILLISECOND, ..Tuning::default() });
     let dead = MachineId(3);

@@ -47,7 +47,8 @@ impl AwaitedReply {
         let detector = &cx.peers.detector;
         let is_local = node == cx.io.me.peer.id;
         let health = cx.health_of(node);
-        if health.is_overloaded() {
+        // An overloaded peer can be paused or cut off like any other, and that is then the longer delay.
+        if health.is_overloaded() && (is_local || !detector.was_silent(now, node, self.asked_at)) {
             return Delay::PeerOverloaded;
         }
         let is_prompt = |asked_at| !is_local && now - asked_at <= detector.timeout(now, node);

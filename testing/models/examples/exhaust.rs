@@ -13,6 +13,7 @@ use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
 use torc_models::vacancy::Vacancy;
+use torc_models::waking::Waking;
 use torc_models::witness::Witness;
 use torc_models::{exhaust, walk};
 
@@ -21,6 +22,7 @@ enum Command {
     Choice(Choice),
     Witness(Witness),
     Descent(Descent),
+    Waking(Waking),
     Handover(Handover),
     Commit(Commit),
     RollCall(RollCall),
@@ -49,6 +51,7 @@ fn main() -> ExitCode {
         Command::Choice(model) => exhaust(model),
         Command::Witness(model) => exhaust(model),
         Command::Descent(model) => exhaust(model),
+        Command::Waking(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::RollCall(model) => exhaust(model),

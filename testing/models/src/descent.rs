@@ -4,7 +4,7 @@
 //! Each view has three of four nodes, and names only its parent. A second line begins when a disk is rolled back, which nobody
 //! can notice, or when an operator gives up a majority that is still running. A choice is one step, in which its majority adopts
 //! the view. To stop serving only takes steps away, so no node does. A halt takes a node that is certain of a rival, so that is what counts as an alarm.
-//! A run that is brought back with its memory, and goes on without a restart, is left out.
+//! A run that is brought back with its memory, and goes on without a restart, is left to [`crate::waking`].
 
 use stateright::{Model, Property};
 

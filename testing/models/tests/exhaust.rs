@@ -11,6 +11,7 @@ use torc_models::roll_call::{self, RollCall};
 use torc_models::sequencer::{self, Sequencer};
 use torc_models::thin::{self, Thin};
 use torc_models::vacancy::{self, Vacancy};
+use torc_models::waking::{self, Waking};
 use torc_models::witness::{self, Witness};
 use torc_models::{Refutation, exhaust, walk};
 
@@ -96,6 +97,24 @@ fn a_majority_that_was_given_up_keeps_its_writes_until_an_operator_rules() {
     use descent::Flaw::*;
     let flaws = [GivenUpMajorityGivesWay, GivingUpIsForgotten, DoubtGivesWay];
     check(&flaws, |flaw| exhaust(Descent { rollbacks: 0, operator: true, flaw, ..LINES }));
+}
+
+#[test]
+fn a_woken_majority_keeps_its_write_and_one_old_disk_raises_no_alarm() {
+    use waking::Flaw::*;
+    let flaws = [
+        NothingIsCompared,
+        RebootedMembersGiveWay,
+        MembersThatRememberGiveWay,
+        RoundsSuffice,
+        VotesAreIgnored,
+        OldDisksCountAllVotes,
+        CollectedIsPresent,
+        CollectedIsAbsent,
+        UnresolvedIsAbsent,
+        OnePromiserIsNamed,
+    ];
+    check(&flaws, |flaw| exhaust(Waking { flaw }));
 }
 
 #[test]

@@ -30,8 +30,8 @@ sent 1.22 to 1.75 GB, and the later moved 7 to 22 and sent 1.20 to 1.48 GB. The 
 - A few schedules with several lost or old disks [need `torc recover --overrule-witnesses`](late-views.md).
 - [Two groups for one range](rival-groups.md) both stop when they meet, until a person chooses one.
 - While much of the ring is silent, `torc recover` [needs `--not-a-partition`](recover-in-partition.md).
-- A machine that was restored with its memory, and in rare cases a disk that has run twice, [calls for a ruling](forgotten-promises.md). So does a node that has missed [more than 4,096 views](proof-of-descent.md).
 - A recovery that gives writes up [ends the history](given-up-history.md) of its keys, and the ring's revisions leap by a year there.
+- A machine that was restored with its memory, and in rare cases a disk that has run twice, [calls for a ruling](forgotten-promises.md) if the history no longer shows its last write. So does a node that has missed [more than 4,096 views](proof-of-descent.md).
 - A member that has been away for an hour in a ring without a spare [copies its segments in full](garbage-without-a-spare.md).
 - To get a waiter's key by its name [takes a second round](withdrawn-holders.md#a-key-that-was-adopted-by-a-read), and keeps the key in the queue.
 - In a crowd of [wide watches](wide-watches.md), events come one or two seconds late.

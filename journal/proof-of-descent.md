@@ -26,14 +26,14 @@ says only that a view has ended, not which line followed it.
 (`a_majority_that_wakes_in_a_view_that_has_ended`). Now a voter puts off a view that it did not accept while it still hears a majority in its own, and then proposes one. That is plain Paxos, so it cannot harm a sound
 group, and in this one it makes the second line visible. At first an acceptor of that proposal took the heartbeats of the new view for the end of its majority, and gave way just before the view arrived.
 
-Members that meet the real line while they hear no such majority are caught by [the promises that they have forgotten](forgotten-promises.md).
+Members that meet the real line while they hear no such majority are caught by [comparing their copies](forgotten-promises.md).
 
 **Two faults of old rings were found by review.** A full pedigree dropped its lowest epochs, so a quiet segment that merged with a busy one lost even its latest views, and a node that had missed a few called for a person.
 It now drops what it has had for longest (`a_merge_with_a_busy_neighbour_keeps_the_recent_views_of_a_quiet_segment`). And a member asked four others at every tick for each pedigree that it lacked, which for 700 segments
 is 150 MB a tick until the answers get through. It now repeats the question for eight segments a tick (`a_member_asks_again_for_only_a_few_pedigrees_at_a_time`).
 
 **The model.** `descent` tries every schedule of four views, with a disk that is rolled back, or with an operator who gives up a majority and later rules. No member gives up a write for another line without a ruling, and one
-line raises no alarm. It refutes eight weakened rules, among them both earlier designs. It leaves out splits, merges, opposite rulings and runs that wake.
+line raises no alarm. It refutes eight weakened rules, among them both earlier designs. It leaves out splits, merges, opposite rulings and runs that wake. The last have a model of their own.
 
 **The tests.** `two_lines_without_a_fork_are_noticed_too`, `a_very_old_disk_whose_fellows_are_gone_is_no_rival` and `lines_that_have_forgotten_up_to_the_same_fork_are_told_apart` failed before.
 `a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself` shows that an ordinary absence needs no person, and

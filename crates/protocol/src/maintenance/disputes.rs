@@ -107,7 +107,7 @@ impl Maintenance {
                 let claim = Message::Claim {
                     view: replica.view.clone(),
                     is_complete: replica.is_complete(me),
-                    is_outlived: replica.forgotten.is_some(),
+                    is_outlived: replica.outlived.is_some(),
                 };
                 cx.io.send(cx.peers.detector.locate(cx.io.now, peer), claim);
             }

@@ -7,6 +7,8 @@
 mod absences;
 mod balance;
 mod callers;
+mod comparing;
+mod comparison;
 mod covers;
 mod descent;
 mod disputes;

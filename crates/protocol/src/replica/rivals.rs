@@ -21,25 +21,9 @@ impl Replica {
         self.entry_in(later).is_some()
     }
 
-    fn entry_in(&self, later: &View) -> Option<Ancestor> {
+    pub(super) fn entry_in(&self, later: &View) -> Option<Ancestor> {
         let told = self.descendant.filter(|(id, _)| *id == later.id());
         later.entry_for(&self.view).or(told.map(|(_, entry)| entry))
-    }
-
-    /// Whether its seat made a promise for the line of `later` that this run does not remember, as when a machine is restored
-    /// with its memory. What it has voted for since then may be in no other copy.
-    fn has_forgotten_promise_for(&self, io: &Io, later: &View) -> bool {
-        let Some((entry, arc)) = self.entry_in(later).zip(self.view.arc_of(io.me.peer.id)) else {
-            return false;
-        };
-        // A process that was only killed remembers as much as one that has gone on.
-        let would_remember = io.disk.has_token_of(self.view.members[arc].incarnation)
-            && self.is_complete(io.me)
-            && self.is_intact()
-            && self.halted_by.is_none();
-        // A reboot or a later ballot would hide it, but must not end it.
-        self.forgotten == Some(entry.promisers) && !self.has_accepted_line_of(later)
-            || would_remember && self.promised.round < entry.promisers.round_of(arc)
     }
 
     fn has_accepted_line_of(&self, later: &View) -> bool {
@@ -49,13 +33,15 @@ impl Replica {
     /// Whether the copy may have writes that `other`'s line never had, or that line writes which the copy must not claim.
     /// Of a later view that is taken to be so until the contrary is shown.
     pub fn is_foreign_to(&self, io: &Io, other: &View) -> bool {
-        self.is_at_odds_with(io, other) || other.epoch > self.view.epoch && !self.is_ancestor_of(other)
+        self.is_at_odds_with(io, other)
+            || other.epoch > self.view.epoch && !self.is_ancestor_of(other)
+            || self.suspicion_before(io, other).is_some()
     }
 
     /// Whether that is certain.
     pub fn is_at_odds_with(&self, io: &Io, other: &View) -> bool {
         self.view.contradicts(other)
-            || self.has_forgotten_promise_for(io, other)
+            || self.has_outlived_view_for(other)
             || other.gave_up(io.me.peer.id, &self.view).is_some_and(|at| self.has_gone_on_since(io, at))
     }
 
@@ -109,7 +95,9 @@ impl Replica {
             && self.is_serving(io.me)
             && !matches!(self.view.merging, Merging::Pledged(_))
             && !self.has_accepted_line_of(later)
-            && (!self.is_foreign_to(io, later) || self.has_forgotten_promise_for(io, later))
+            && (!self.is_foreign_to(io, later)
+                || self.has_outlived_view_for(later)
+                || self.suspicion_before(io, later).is_some())
     }
 
     /// The rival that still halts this replica once it has adopted `later`.
@@ -138,15 +126,8 @@ impl Replicas {
         let staked = self.overlapping(&view.range).filter(|replica| replica.has_stake(io.me));
         for key in Vec::from_iter(staked.map(|replica| replica.range.start.clone())) {
             let Some(replica) = self.get_mut(&key) else { continue };
-            let is_highest = replica.outranked_by.as_ref().unwrap_or(&replica.view).epoch < view.epoch;
-            let is_outlived = replica.forgotten.is_none() && replica.has_forgotten_promise_for(io, view);
-            if is_highest {
+            if replica.outranked_by.as_ref().unwrap_or(&replica.view).epoch < view.epoch {
                 replica.outranked_by = Some(view.clone());
-            }
-            if is_outlived {
-                replica.forgotten = replica.entry_in(view).map(|entry| entry.promisers);
-            }
-            if is_highest || is_outlived {
                 replica.save(io);
                 io.disk.sync_by(io.now);
             }

@@ -27,4 +27,6 @@ pub struct Ruling {
     pub rival_epoch: u64,
     /// The nodes that are to delete what they have of those.
     pub overruled: Vec<Peer>,
+    /// If only a minority is left in the view that is kept: its other members, which are given up as in a recovery.
+    pub deserters: Vec<NodeId>,
 }

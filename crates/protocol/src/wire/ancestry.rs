@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::call::Ballot;
 use super::epoch::Epoch;
 use crate::types::{KeyRange, NodeId, Peer, Timestamp};
 
@@ -35,18 +36,20 @@ pub(crate) struct Ancestor {
 pub(crate) struct Promisers {
     /// One bit for each arc.
     arcs: u64,
-    /// The round of the ballot that they promised.
-    round: u32,
+    /// With `ballot`, which is its digest, the ballot that they promised. It is zero if the view was ended by a merge.
+    pub round: u32,
+    pub ballot: u16,
+    /// Their clocks had not passed this when they promised.
+    pub made_by: Timestamp,
 }
 
 impl Promisers {
-    pub fn new(arcs: impl Iterator<Item = usize>, round: u32) -> Self {
-        Self { arcs: arcs.map(bit).sum(), round }
+    pub fn new(arcs: impl Iterator<Item = usize>, ballot: Ballot, made_by: Timestamp) -> Self {
+        Self { arcs: arcs.map(bit).sum(), round: ballot.round, ballot: ballot.digest(), made_by }
     }
 
-    /// Zero if the seat is not one of them.
-    pub fn round_of(&self, arc: usize) -> u32 {
-        if self.arcs & bit(arc) == 0 { 0 } else { self.round }
+    pub fn includes(&self, arc: usize) -> bool {
+        self.arcs & bit(arc) != 0
     }
 }
 
@@ -119,6 +122,11 @@ impl Ancestry {
 
     pub fn ancestors(&self) -> &[Ancestor] {
         &self.ancestors
+    }
+
+    pub fn has_parent(&self, view: ViewId) -> bool {
+        let parents = if self.since_merge == 0 { 2 } else { 1 };
+        self.ancestors.iter().take(parents).any(|ancestor| ancestor.id == view)
     }
 
     /// Whether the last merge has ended this view.

@@ -1,6 +1,7 @@
 //! How a reply finds its way back, and how rival proposers are ordered.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::epoch::Epoch;
 use crate::types::{Incarnation, Peer};
@@ -40,4 +41,11 @@ pub(crate) struct Ballot {
     pub round: u32,
     /// No two attempts share these, not even of one node.
     pub proposer: (Incarnation, u64),
+}
+
+impl Ballot {
+    /// Tells it from the few others of one Paxos instance.
+    pub fn digest(&self) -> u16 {
+        xxh3_64(&postcard::to_stdvec(self).expect("a ballot can be encoded")) as u16
+    }
 }

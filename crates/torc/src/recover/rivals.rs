@@ -38,8 +38,13 @@ pub(super) fn explain(topology: &Topology) -> String {
 
 pub(super) async fn choose(caller: &Caller, args: &Args, topology: &Topology) -> Result<()> {
     let rulings = rulings(topology, &args.keep_group_of)?;
-    for Ruling { range, epoch, .. } in &rulings {
+    for Ruling { range, epoch, deserters, .. } in &rulings {
         println!("This keeps the group of epoch {epoch} for {}.", abridge::range(range));
+        if !deserters.is_empty() {
+            println!(
+                "Only a minority is left of it. Its members {deserters:?} are given up, with the writes that only they had."
+            );
+        }
     }
     println!(
         "It DELETES THE OTHER GROUPS' COPIES, with the writes that only they have. Transactions may be left in part."
@@ -90,10 +95,15 @@ fn rulings(topology: &Topology, names: &[String]) -> Result<Vec<Ruling>> {
             kept.iter().filter(overlaps).all(|other| other.is_same_view(group)),
             "nothing was changed; these names fit two groups for {keys}"
         );
+        let is_minority = group.adherents.len() < group.majority();
+        let mut seats = adherents(topology, group).flat_map(|node| &node.seats);
         ensure!(
-            group.adherents.len() >= group.majority(),
-            "nothing was changed; too few members are left of that group for {keys}, so stop the nodes of the other and recover as usual"
+            !is_minority || seats.any(|seat| seat.range.covers(&group.range) && seat.complete && !seat.thin),
+            "nothing was changed; no member that is left of that group for {keys} has a full copy"
         );
+        let peers = group.members.iter().map(|member| member.peer);
+        let deserters =
+            Vec::from_iter(peers.filter(|peer| is_minority && !group.adherents.contains(&peer.id)));
         let rivals = || others.iter().filter(overlaps);
         let members = rivals().flat_map(|rival| &rival.members).map(|member| member.peer);
         let former = rivals().flat_map(|rival| rival.relieved.iter().chain(&rival.holders));
@@ -105,10 +115,11 @@ fn rulings(topology: &Topology, names: &[String]) -> Result<Vec<Ruling>> {
             members: group.members.iter().map(|member| member.peer.id).collect(),
             rival_epoch: epochs.max().unwrap_or_default(),
             overruled: members
-                .chain(former.chain(met).copied())
+                .chain(former.chain(met).chain(&deserters).copied())
                 .collect::<BTreeSet<_>>()
                 .into_iter()
                 .collect(),
+            deserters: deserters.iter().map(|peer| peer.id).collect(),
         })
     };
     kept.iter().map(rule).collect()
@@ -120,6 +131,9 @@ fn adherents<'a>(topology: &'a Topology, group: &'a Segment) -> impl Iterator<It
 
 #[cfg(test)]
 mod tests {
+    use torc_protocol::disputes::DisputeReport;
+    use torc_protocol::identity::NodeId;
+    use torc_protocol::report::SeatReport;
     use torc_topology::fixtures::{node, seat, topology};
 
     use super::*;
@@ -137,5 +151,20 @@ mod tests {
         assert_eq!(outline("host-2"), (7, 9, vec![4, 5, 6]));
         assert_eq!(outline("host-4"), (9, 7, vec![1, 2, 3]));
         assert!(choose("site-1").is_err() && choose("host-9").is_err());
+    }
+
+    #[test]
+    fn a_minority_can_be_kept_if_it_has_a_full_copy() {
+        let choose = |thin, name: &str| {
+            let dispute = Some(DisputeReport { rival_epoch: 9, rivals: Vec::new(), is_halted: false });
+            let mut nodes = vec![node(1, [SeatReport { dispute, thin, ..seat("", "", 7, [1, 2, 3]) }])];
+            nodes.extend([3, 4, 5].map(|at| node(at, [seat("", "", 9, [3, 4, 5])])));
+            rulings(&topology(nodes), &[name.to_owned()]).map(|mut rulings| rulings.remove(0))
+        };
+        let ruling = choose(false, "host-1").unwrap();
+        assert_eq!(ruling.deserters, [2, 3].map(NodeId));
+        assert_eq!(Vec::from_iter(ruling.overruled.iter().map(|peer| peer.id.0)), [2, 3, 4, 5]);
+        assert!(choose(true, "host-1").is_err());
+        assert!(choose(false, "host-4").unwrap().deserters.is_empty());
     }
 }

@@ -125,7 +125,6 @@ fn killed_members_need_no_witness() {
 
 /// The machine has helped to end a view since its snapshot. With two members that missed that, it could have been a majority.
 #[test]
-#[should_panic(expected = "one restored machine calls for a person")]
 fn one_machine_that_is_restored_with_its_memory_rejoins_by_itself() {
     in_every_seed(|seed| {
         let mut ring = Scenario::calm(seed, Layout::even(9, 5), Tuning::default());

@@ -92,6 +92,7 @@ impl Divided {
                 members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
                 rival_epoch: rivals().map(|rival| rival.epoch).fold(dispute.rival_epoch, u64::max),
                 overruled: overruled.into_iter().collect(),
+                deserters: Vec::new(),
             });
         }
         rulings
@@ -813,10 +814,21 @@ fn the_chosen_group_reports_members_that_hold_out_for_another_ruling() {
 /// Three members only seem dead, and copies of their disks are started. Then they wake in the same runs, as machines do that are
 /// restored with their memory. They need no new view, so the other line truly descends from theirs.
 fn woken_majority(seed: u64, restarts: usize) -> Divided {
+    woken_majority_after(seed, restarts, |_, _| ())
+}
+
+/// `before_sleep` is given the group, of which the first three fall asleep.
+fn woken_majority_after(
+    seed: u64,
+    restarts: usize,
+    before_sleep: impl Fn(&mut Scenario, &[MachineId]),
+) -> Divided {
     let mut ring = Scenario::calm(seed, Layout::even(9, 5), Tuning::default());
     write_key(&mut ring, MachineId(0), "before");
-    let former = ring.settle().group_of("k").machines()[..3].to_vec();
+    let group = ring.settle().group_of("k").machines();
+    let former = group[..3].to_vec();
     ring.ignore_invariants();
+    before_sleep(&mut ring, &group);
     let asleep = former.clone();
     lose(&mut ring, move |it| asleep.contains(&it.to));
     former.iter().for_each(|&member| ring.pause(member));
@@ -914,11 +926,50 @@ fn a_woken_majority_that_is_restarted_and_scattered_keeps_its_copies() {
     }
 }
 
-/// They then look like any restored disks.
+/// They then look like any restored disks, and have no more of the write than their acceptance of its votes.
 #[test]
-#[should_panic(expected = "has given up an acknowledged write")]
 fn a_woken_majority_that_is_rebooted_and_scattered_keeps_its_copies() {
     assert_kept_through_restart(0, |ring, node| ring.crash(node));
+}
+
+/// The real group does `meanwhile`, and the woken members write `key`. They are rebooted once all have stored that.
+fn assert_kept_through_late_reboot(
+    seed: u64,
+    key: &'static str,
+    meanwhile: impl Fn(&mut Scenario, MachineId),
+) {
+    let Divided { mut ring, inside, outside } = woken_majority(seed, 0);
+    write_key(&mut ring, inside[0], key);
+    ring.run_for(PROMISE);
+    meanwhile(&mut ring, outside[0]);
+    inside.iter().for_each(|&node| ring.crash(node));
+    inside.iter().for_each(|&node| ring.start(node));
+    let holdouts = holdouts_once_scattered(&mut ring, &inside);
+    assert!(!holdouts.is_empty(), "every member has given up an acknowledged write");
+}
+
+#[test]
+fn a_rebooted_member_keeps_a_write_that_the_history_would_show() {
+    for seed in SEEDS {
+        assert_kept_through_late_reboot(seed, "inside", |_, _| ());
+        assert_kept_through_late_reboot(seed, "inside", |ring, via| write_key(ring, via, "inside"));
+    }
+}
+
+#[test]
+fn a_rebooted_member_keeps_a_write_of_a_key_that_has_not_changed_since() {
+    for seed in SEEDS {
+        assert_kept_through_late_reboot(seed, "before", |ring, via| {
+            overwrite_and_forget(ring, via, "outside")
+        });
+    }
+}
+
+/// The real group would look the same if it had had the key, and had deleted it.
+#[test]
+#[should_panic(expected = "has given up an acknowledged write")]
+fn a_rebooted_member_keeps_a_write_of_which_no_trace_could_be_left() {
+    assert_kept_through_late_reboot(0, "inside", |ring, via| overwrite_and_forget(ring, via, "outside"));
 }
 
 /// Lets the woken members reach the real group but not each other, and gives those that keep their copies.
@@ -937,7 +988,6 @@ fn holdouts_once_scattered(ring: &mut Scenario, inside: &[MachineId]) -> Vec<Mac
 
 /// One of them is killed and started again. They promise ballots for the view that would seat it, and none is accepted.
 #[test]
-#[should_panic(expected = "has given up an acknowledged write")]
 fn a_woken_majority_that_has_promised_as_high_a_round_keeps_its_copies() {
     let Divided { mut ring, inside, .. } = woken_majority(0, 0);
     write_key(&mut ring, inside[0], "inside");
@@ -953,34 +1003,107 @@ fn a_woken_majority_that_has_promised_as_high_a_round_keeps_its_copies() {
     assert!(!holdouts.is_empty(), "every member has given up an acknowledged write");
 }
 
+/// They accept a view that seats another member's new run, and do not hear that it has been chosen.
+fn begin_a_change_of_view(ring: &mut Scenario, group: &[MachineId]) {
+    let epoch_at = |ring: &Scenario, node| ring.report(node).expect("it runs").seats[0].epoch;
+    let (sleepers, epoch) = (group[..3].to_vec(), epoch_at(ring, group[0]));
+    lose(ring, move |it| sleepers.contains(&it.to) && it.carries(MessageKind::Views));
+    ring.kill(group[4]);
+    ring.start(group[4]);
+    assert!(ring.step_until(PROMISE, |ring| epoch_at(ring, group[3]) > epoch));
+    assert!(group[..3].iter().all(|&node| epoch_at(ring, node) == epoch));
+}
+
+/// They have forgotten no promise.
+#[test]
+fn a_majority_that_wakes_in_the_midst_of_a_change_keeps_its_copies() {
+    for seed in SEEDS {
+        let Divided { mut ring, inside, .. } = woken_majority_after(seed, 0, begin_a_change_of_view);
+        write_key(&mut ring, inside[0], "inside");
+        let holdouts = holdouts_once_scattered(&mut ring, &inside);
+        assert!(!holdouts.is_empty(), "every member has given up an acknowledged write");
+    }
+}
+
+/// The copies of their disks are still seated when they wake, so they seem to have only missed some views.
+#[test]
+fn a_majority_that_wakes_in_the_midst_of_a_change_and_is_still_seated_keeps_its_copies() {
+    let mut ring = Scenario::calm(0, Layout::even(9, 5), Tuning::default());
+    let group = ring.settle().group_of("k").machines();
+    let former = group[..3].to_vec();
+    ring.ignore_invariants();
+    begin_a_change_of_view(&mut ring, &group);
+    let asleep = former.clone();
+    lose(&mut ring, move |it| asleep.contains(&it.to));
+    former.iter().for_each(|&member| ring.pause(member));
+    for &member in &former {
+        let copy = ring.copy_disk(member).expect("it has a disk");
+        ring.start_copy(member, copy);
+    }
+    ring.run_for(PROMISE);
+    let mut ring = Divided::cut(ring, former.clone()).ring;
+    former.iter().for_each(|&member| ring.resume(member));
+    write_key(&mut ring, former[0], "inside");
+    ring.run_for(SECOND);
+    let woken = former.clone();
+    lose(&mut ring, move |it| {
+        it.carries(MessageKind::Relay)
+            || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
+    });
+    ring.run_for(3 * PROMISE);
+    let mut seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
+    assert!(seats.any(|seat| seat.dispute.is_some()), "every member has given up an acknowledged write");
+}
+
 /// The other woken members have given way, so its copy is the only one with their write.
 #[test]
-#[should_panic(expected = "the ruling has not brought back the holdout's write")]
 fn a_lone_holdout_can_be_chosen_by_a_ruling() {
+    for is_rebooted in [false, true] {
+        choose_a_lone_holdout(is_rebooted);
+    }
+}
+
+fn choose_a_lone_holdout(is_rebooted: bool) {
     let Divided { mut ring, inside, outside } = woken_majority(0, 0);
     write_key(&mut ring, inside[0], "inside");
     let [holdout] = holdouts_once_scattered(&mut ring, &inside)[..] else { panic!("just one holds out") };
+    if is_rebooted {
+        ring.crash(holdout);
+        ring.start(holdout);
+    }
     heal(&mut ring);
     ring.run_for(PROMISE);
 
     let [seat] = &ring.report(holdout).expect("it runs").seats[..] else { panic!("it has one seat") };
     let dispute = seat.dispute.as_ref().expect("it calls for a person");
     let others = ring.running().into_iter().filter(|&node| node != holdout);
+    let own_id = ring.report(holdout).expect("it runs").peer.id;
     let ruling = Ruling {
         range: seat.range.clone(),
         epoch: seat.epoch,
         members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
         rival_epoch: dispute.rival_epoch,
         overruled: others.map(|node| ring.report(node).expect("it runs").peer).collect(),
+        deserters: seat.members.iter().map(|(peer, _)| peer.id).filter(|&node| node != own_id).collect(),
     };
     ring.rule(&ruling);
     ring.run_for(6 * PROMISE);
     let keys = read(&mut ring, outside[0], Span::new("a", "z"));
     assert_eq!(keys, ["before", "inside"], "the ruling has not brought back the holdout's write");
+    assert_eq!(Divided { ring, inside, outside }.keys_once_settled(), ["before", "inside"]);
 }
 
 /// The others were rebooted, and the roll call cannot tell the copy from them. The copy is gone when the original wakes.
 fn twin_in_place_in_a_roll_call(seed: u64, age_of_copy: u32) -> Divided {
+    twin_in_place_after(seed, age_of_copy, |_, _| ())
+}
+
+/// `before_reboot` is given one of the others, once the original has stopped.
+fn twin_in_place_after(
+    seed: u64,
+    age_of_copy: u32,
+    before_reboot: impl Fn(&mut Scenario, MachineId),
+) -> Divided {
     let mut ring = Scenario::calm(seed, Layout::even(7, 5), Tuning::default());
     write_key(&mut ring, MachineId(0), "before");
     let mut group = ring.settle().group_of("k").machines();
@@ -991,6 +1114,7 @@ fn twin_in_place_in_a_roll_call(seed: u64, age_of_copy: u32) -> Divided {
         ring.run_for(SECOND);
     }
     ring.pause(original);
+    before_reboot(&mut ring, group[0]);
     group.iter().for_each(|&node| ring.crash(node));
     let twin = ring.start_copy_in_place(original, copy);
     group.iter().for_each(|&node| ring.start(node));
@@ -1002,7 +1126,6 @@ fn twin_in_place_in_a_roll_call(seed: u64, age_of_copy: u32) -> Divided {
 }
 
 #[test]
-#[should_panic(expected = "still calls for a person")]
 fn one_disk_that_has_run_twice_at_one_address_needs_no_ruling() {
     let mut divided = twin_in_place_in_a_roll_call(0, 0);
     divided.ring.ignore_invariants();
@@ -1011,7 +1134,6 @@ fn one_disk_that_has_run_twice_at_one_address_needs_no_ruling() {
 
 /// The others come back at new addresses, as containers do.
 #[test]
-#[should_panic(expected = "still calls for a person")]
 fn one_disk_that_has_run_twice_while_the_others_moved_needs_no_ruling() {
     let mut ring = Scenario::calm(0, Layout::even(9, 5), Tuning::default());
     write_key(&mut ring, MachineId(0), "before");
@@ -1041,11 +1163,33 @@ fn a_backup_that_has_run_at_the_address_of_its_original_needs_no_ruling() {
     }
 }
 
+/// The original wakes only when its last write has been overwritten, and the history of that is gone. No promiser had that as
+/// its own last write.
+fn original_that_wakes_late(seed: u64) -> Divided {
+    let mut divided = twin_in_place_after(seed, 1, |ring, via| write_key(ring, via, "outside"));
+    let Divided { ring, inside, outside } = &mut divided;
+    ring.ignore_invariants();
+    ring.pause(inside[0]);
+    overwrite_and_forget(ring, outside[0], "before");
+    ring.resume(inside[0]);
+    divided
+}
+
+fn overwrite_and_forget(ring: &mut Scenario, via: MachineId, key: &'static str) {
+    write_key(ring, via, key);
+    ring.run_for(Tuning::default().history + 6 * PROMISE);
+}
+
+#[test]
+#[should_panic(expected = "still calls for a person")]
+fn one_disk_that_has_run_twice_long_ago_needs_no_ruling() {
+    assert_eq!(original_that_wakes_late(0).keys_once_settled(), ["before", "outside"]);
+}
+
 #[test]
 fn a_group_serves_while_one_run_of_a_disk_holds_out() {
     for seed in SEEDS {
-        let mut divided = twin_in_place_in_a_roll_call(seed, 0);
-        divided.ring.ignore_invariants();
+        let mut divided = original_that_wakes_late(seed);
         divided.ring.run_for(3 * PROMISE);
         let outside = divided.outside.clone();
         assert_eq!(read(&mut divided.ring, outside[0], Span::new("a", "z")), ["before", "outside"]);

@@ -139,9 +139,13 @@ fn a_node_that_holds_out_stops_and_keeps_its_disk() {
     let members = ring.settle().group_of("first").machines();
     let (restored, other) = (members[0], members[4]);
     ring.ignore_invariants();
+    // It holds out only if its last writes have been overwritten, and the history of that is gone.
+    write(&mut ring, members[0], filler);
+    ring.run_for(SECOND);
     ring.kill(restored);
     let snapshot = ring.snapshot(restored).expect("it has a disk");
     ring.start(restored);
+    write(&mut ring, other, filler);
     ring.run_for(PROMISE);
     ring.kill(other);
     ring.start(other);

@@ -6,7 +6,7 @@ use super::next_view::Promise;
 use super::proposal::ViewProposal;
 use crate::io::Io;
 use crate::types::Timestamp;
-use crate::wire::{Ancestor, Fork, ForkCause, Line, Promisers, Standing, View};
+use crate::wire::{Ancestor, Ballot, Fork, ForkCause, Line, Promisers, Standing, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
@@ -16,7 +16,7 @@ pub(super) fn fork_cause(
     proposal: &ViewProposal,
     resolved_ts: Timestamp,
 ) -> Option<ForkCause> {
-    if let ViewProposal::Prevail(ruling) = proposal {
+    if let Some(ruling) = proposal.ruling() {
         return Some(ForkCause::Ruling { overruled: ruling.overruled.clone() });
     }
     if promises.iter().filter(|(_, promise)| promise.is_continuous).count() >= view.majority() {
@@ -37,7 +37,7 @@ pub(super) fn fork_cause(
 
 /// Where there is a choice, it leaves out the seats that another run of the same disk is most likely to have answered for.
 /// One such pair is within the limits, and should not need a person.
-pub(super) fn promisers(view: &View, promises: &[Promise], round: u32) -> Promisers {
+pub(super) fn promisers(view: &View, promises: &[Promise], ballot: Ballot, now: Timestamp) -> Promisers {
     let mut seats = Vec::from_iter(promises.iter().filter_map(|(from, promise)| {
         let arc = view.arc_of(from.peer.id)?;
         // A twin may have taken the address too, but its disk knows nothing of the run that has been seated since.
@@ -45,7 +45,7 @@ pub(super) fn promisers(view: &View, promises: &[Promise], round: u32) -> Promis
         Some((!promise.is_continuous, is_refuted, from.peer != view.members[arc].peer, arc))
     }));
     seats.sort();
-    Promisers::new(seats.into_iter().map(|(.., arc)| arc).take(view.majority()), round)
+    Promisers::new(seats.into_iter().map(|(.., arc)| arc).take(view.majority()), ballot, now)
 }
 
 /// The last step in drawing `next`, which still has the ancestry of the first of its `parents`. Only a merge has two.
@@ -61,7 +61,9 @@ pub(super) fn record_descent(
     }
     if let Some(right) = parents.get(1) {
         let mut theirs = right.ancestry.clone();
-        theirs.descend(Ancestor { id: right.id(), was_given_up, promisers: Promisers::default() });
+        // Nobody has promised anything there, so any member may be the one that has a write.
+        let promisers = Promisers::new(0..right.members.len(), Ballot::default(), Timestamp::ZERO);
+        theirs.descend(Ancestor { id: right.id(), was_given_up, promisers });
         next.ancestry.merge(&theirs);
     }
     if let Some(cause) = cause {

@@ -1,0 +1,144 @@
+//! Whether a member may have voted in its view after that had ended, and the versions by which that can be told.
+//!
+//! That takes a majority of machines that were restored with their memory. One of them is among the view's [`Promisers`].
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use super::mvcc::layout::{Timeline, end_of_bucket, whole_buckets};
+use super::mvcc::versions;
+use super::replicas::Replicas;
+use super::state::{Contents, Replica};
+use crate::io::Io;
+use crate::types::{Heads, Key, Table, Timestamp};
+use crate::wire::{Ballot, Finding, Promisers, VersionId, View};
+
+/// The newest version alone tells the lines apart, but a few more may still do so once it has been overwritten.
+const VERSIONS_COMPARED: usize = 16;
+/// A view whose end takes more ballots than these is rare, and the later ones are told by their rounds.
+const PROMISES_KEPT: usize = 32;
+
+/// Why a member has to compare its copy with a later view's, before it may adopt that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Suspicion {
+    /// Nothing shows that it has been restored, but the line has gone on without it.
+    Behind,
+    /// Its seat has made a promise that this disk lacks, as any old copy may.
+    OldDisk,
+    /// It lacks that promise although it has run on, or has a good boot token. So either its memory was restored, or its
+    /// disk has run twice.
+    OldMemory,
+}
+
+impl Replica {
+    pub(super) fn promise(&mut self, ballot: Ballot) {
+        if ballot > self.promised && self.promises.len() < PROMISES_KEPT {
+            self.promises.push(ballot.digest());
+        }
+        self.promised = ballot;
+    }
+
+    fn remembers(&self, promisers: &Promisers) -> bool {
+        self.promised.round >= promisers.round
+            && (self.promises.contains(&promisers.ballot) || self.promises.len() == PROMISES_KEPT)
+    }
+
+    /// Gives the promises that began the line of `later`, if the copy has yet to be compared with that.
+    pub fn suspicion_before(&self, io: &Io, later: &View) -> Option<(Promisers, Suspicion)> {
+        let (promisers, arc) = (self.entry_in(later)?.promisers, self.view.arc_of(io.me.peer.id)?);
+        let is_settled = [self.outlived, self.accounted_for].contains(&Some(promisers));
+        let may_have_voted = self.is_complete(io.me) && self.is_intact() && self.halted_by.is_none();
+        if is_settled || !may_have_voted || !promisers.includes(arc) {
+            return None;
+        }
+        let suspicion = if promisers.round == 0 || self.remembers(&promisers) {
+            // The members of the very next view may all be waiting here, and the copy goes on in it.
+            let is_next = later.ancestry.has_parent(self.view.id());
+            (!is_next || !later.mentions(io.me.peer.id)).then_some(Suspicion::Behind)?
+        } else if io.disk.has_token_of(self.view.members[arc].incarnation) {
+            Suspicion::OldMemory
+        } else {
+            Suspicion::OldDisk
+        };
+        Some((promisers, suspicion))
+    }
+
+    /// Whether a comparison has left it with writes that the line of `later` may lack.
+    pub(super) fn has_outlived_view_for(&self, later: &View) -> bool {
+        self.entry_in(later).is_some_and(|entry| self.outlived == Some(entry.promisers))
+    }
+
+    /// The record is saved with the first version of each bucket, so a restart still knows where the newest are listed.
+    pub(super) fn note_version(&mut self, io: &mut Io, key: &Key, at: Timestamp) {
+        let before = self.newest_version.as_ref().map_or(Timestamp::ZERO, |newest| newest.at);
+        if at > before {
+            let had_stored = self.has_stored_in_view;
+            (self.newest_version, self.has_stored_in_view) = (Some(VersionId { at, key: key.clone() }), true);
+            if at > end_of_bucket(before) || !had_stored {
+                self.save(io);
+            }
+        }
+    }
+
+    /// The last few that it has stored, the newest first.
+    pub fn newest_versions(&self, io: &Io) -> Vec<VersionId> {
+        let Some(newest) = &self.newest_version else { return Vec::new() };
+        let (after, until) = (whole_buckets(newest.at.previous()), end_of_bucket(newest.at));
+        let mut found = BTreeSet::from([newest.clone()]);
+        let bucket = Timeline { table: Table::ChangeIndex, range: &self.range, after, until };
+        bucket.scan(io.disk.store(), &[], |entry| {
+            found.insert(VersionId { at: entry.at, key: entry.key() });
+            if found.len() > VERSIONS_COMPARED {
+                found.pop_first();
+            }
+            ControlFlow::Continue(())
+        });
+        found.into_iter().rev().collect()
+    }
+
+    /// Looks for a version that somebody else holds.
+    pub fn find(&self, io: &Io, VersionId { at, key }: &VersionId) -> Finding {
+        if self.contents != Contents::Whole {
+            return Finding::Unresolved;
+        }
+        if versions::exact(&Heads(io.disk.store()), key.clone(), *at).is_some() {
+            return Finding::Present;
+        }
+        let may_be_garbage = *at <= self.watermarks.history_gc_ts.max(self.watermarks.tombstone_gc_ts)
+            && versions::newest(io, key).is_none_or(|newest| newest.at > *at);
+        if *at <= self.view.ancestry.given_up_at {
+            Finding::Collected
+        } else if *at > self.watermarks.resolved_ts {
+            Finding::Unresolved
+        } else if may_be_garbage {
+            Finding::Collected
+        } else {
+            Finding::Absent
+        }
+    }
+}
+
+impl Replicas {
+    /// The resolved timestamp of an idle segment stands still, unless something waits for it.
+    pub fn resolve_past(&mut self, key: &Key, at: Timestamp) {
+        if let Some(replica) = self.get_mut(key) {
+            replica.last_activity_ts = replica.last_activity_ts.max(at);
+        }
+    }
+
+    /// The copy has nothing that the line which began with these promises lacks.
+    pub fn note_accounted_for(&mut self, key: &Key, promisers: Promisers) {
+        if let Some(replica) = self.get_mut(key) {
+            replica.accounted_for = Some(promisers);
+        }
+    }
+
+    /// The copy is kept against that line, in later runs too.
+    pub fn note_outlived(&mut self, io: &mut Io, key: &Key, promisers: Promisers) {
+        if let Some(replica) = self.get_mut(key) {
+            replica.outlived = Some(promisers);
+            replica.save(io);
+            io.disk.sync_by(io.now);
+        }
+    }
+}

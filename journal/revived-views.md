@@ -31,7 +31,7 @@ vouched for only if more than half of its witnesses outside the view have answer
 chooses nothing without enough such members. It is the choice that is stopped, and not only the vote, because a false view that never votes still raises its epoch.
 
 The tests are the stories in `holes/revived.rs`, `witness_safety.rs`, `witness_progress.rs` and `witness_operator.rs`, the real processes in `faults/witnesses.rs`,
-and the model `witness`, which refutes eleven weaker rules. A seed's run changes with the protocol, so the schedule above is kept as
+and the model `witness`, which refutes thirteen weaker rules. A seed's run changes with the protocol, so the schedule above is kept as
 `three_disks_from_before_their_seats_choose_no_second_view`. The simulator's budget of faults is as it was, and its operator gives up only witnesses whose disks are destroyed.
 
 ## What stays impossible

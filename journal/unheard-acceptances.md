@@ -9,7 +9,7 @@ every node but the real members. They answered without an acknowledged key.
 a rebooted disk, so one of them objects. Other views need not wait. While the members stay the same, only a minority of their disks may be old, and the first view that replaces one covers all those before it.
 So killed members still get their seats back without any witness.
 
-The acceptor also answers once it suspects all those witnesses that have not confirmed, because a group must be repaired although they are dead. It then [asks others to reach them](unreached-witnesses.md). So a suspicion does end the wait. That is never worse than not to wait, but it leaves
+The acceptor also answers once it suspects all those witnesses that have not confirmed, and [the other members do too](unreached-witnesses.md), because a group must be repaired although they are dead. So a suspicion does end the wait. That is never worse than not to wait, but it leaves
 [a case that no protocol can close](revived-views.md#what-stays-impossible).
 
 **It stopped repairs at first.** Witnesses with hung disks answer probes, so they were awaited for ever. And with syncs of 1.2 s on every node, the proposer gave up before the witnesses had answered, each time.

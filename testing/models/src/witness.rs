@@ -3,8 +3,9 @@
 //!
 //! Members have their own witnesses, so it is enough to follow the one in which the two quorums overlap. Its disk may be
 //! rolled back at any time and to any time, again and again. The next view replaces a member, so the acceptance counts
-//! only once half of the witnesses have said that they know of it. The one assumption is that they are not taken for dead
-//! instead. Run 0 is the one that the view seats.
+//! only once half of the witnesses have said that they know of it, directly or through a helper, or nobody reaches the others.
+//! A helper may deliver a milestone at any later time. The one assumption is that witnesses whom nobody reaches do not come
+//! back. Run 0 is the one that the view seats.
 
 use stateright::{Model, Property};
 
@@ -24,6 +25,9 @@ pub struct Witness {
     /// How many milestones are passed in all for the sake of other segments.
     #[arg(long, default_value_t = 2)]
     pub other_milestones: u8,
+    /// Whether a helper may be asked to pass a milestone on, or the witnesses be given up.
+    #[arg(long)]
+    pub helper: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -46,6 +50,10 @@ pub enum Flaw {
     LostBeforeTelling,
     /// A disk drops all its witnesses outside the view while they are away.
     SilentWitnessesAreDropped,
+    /// The proposer hears of an acceptance once a helper has been asked to pass the milestone on.
+    HelperIsNotAwaited,
+    /// An answer that is passed back does not say which milestone the witness holds.
+    AnyAnswerConfirms,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,6 +74,14 @@ struct Disk {
     has_dropped_witnesses: bool,
 }
 
+/// The witnesses are all alike, so a helper is asked only once, and only about the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Helper {
+    Unasked,
+    PassingOn { latest: Milestone, seen: Option<Milestone> },
+    Done,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Member {
     disk: Disk,
@@ -76,8 +92,11 @@ pub struct Member {
     /// For each witness, what it holds, and what this run takes it to hold.
     held: Vec<Milestone>,
     seen: Vec<Milestone>,
-    /// The witnesses that have answered this run.
+    /// The witnesses that have answered this run directly.
     answered: Set,
+    helper: Helper,
+    /// The witnesses that neither this member nor any helper could reach.
+    given_up: Set,
     /// The count that the witnesses must reach before this run tells the proposer of its acceptance.
     held_until: Option<u8>,
     /// Whether the proposer has been told, and so the view has ended.
@@ -89,6 +108,12 @@ pub struct Member {
 pub enum Step {
     Accept,
     Reply,
+    /// The helpers, too, have failed to reach the witnesses that have not confirmed the acceptance.
+    GiveUp,
+    AskHelper,
+    PassOn {
+        is_answered: bool,
+    },
     DropWitnesses,
     PassMilestone,
     Tell {
@@ -127,23 +152,35 @@ impl Witness {
         self.flaw == Some(flaw)
     }
 
-    fn tell(&self, member: &mut Member, witness: u8, is_answered: bool) {
-        let index = usize::from(witness);
-        let (latest, held) = (member.disk.latest, &mut member.held[index]);
-        let may_replace = latest.count > member.disk.floor || self.has(Flaw::ObjectionIsOverwritten);
-        let is_seen = may_replace && *held == member.seen[index] || self.has(Flaw::WitnessForgetsUnasked);
+    fn seen_at(&self, member: &Member, witness: u8) -> Option<Milestone> {
+        let may_replace =
+            member.disk.latest.count > member.disk.floor || self.has(Flaw::ObjectionIsOverwritten);
+        may_replace.then_some(member.seen[usize::from(witness)])
+    }
+
+    /// Gives what the witness holds afterwards.
+    fn tell(
+        &self,
+        member: &mut Member,
+        witness: u8,
+        latest: Milestone,
+        seen: Option<Milestone>,
+    ) -> Milestone {
+        let held = &mut member.held[usize::from(witness)];
+        let is_seen = seen == Some(*held) || self.has(Flaw::WitnessForgetsUnasked);
         if latest.count > held.count && (latest.run == held.run || is_seen) {
             *held = latest;
         }
-        let held = *held;
-        if is_answered {
-            self.hear(member, witness, held);
-        }
+        *held
+    }
+
+    /// The witnesses that are not known to have a milestone with this count.
+    fn unaware(&self, member: &Member, count: u8) -> Vec<u8> {
+        (0..self.witnesses).filter(|&witness| member.seen[usize::from(witness)].count < count).collect()
     }
 
     fn hear(&self, member: &mut Member, witness: u8, held: Milestone) {
         member.seen[usize::from(witness)] = held;
-        member.answered.add(witness);
         let disk = &mut member.disk;
         let is_same_run = |it: &Milestone| it.run == held.run || self.has(Flaw::OldCopyGrows);
         if held.count > disk.floor && !disk.runs.iter().any(|it| is_same_run(it) && it.count >= held.count) {
@@ -194,6 +231,8 @@ impl Model for Witness {
             held: blank.clone(),
             seen: blank,
             answered: Set::default(),
+            helper: Helper::Unasked,
+            given_up: Set::default(),
             held_until: None,
             has_replied: false,
             other_milestones: 0,
@@ -205,6 +244,8 @@ impl Model for Witness {
         actions.extend([
             Accept,
             Reply,
+            GiveUp,
+            AskHelper,
             PassMilestone,
             DropWitnesses,
             ChooseNewWitness,
@@ -212,6 +253,7 @@ impl Model for Witness {
             Reboot,
             RollBack,
         ]);
+        actions.extend([false, true].map(|is_answered| PassOn { is_answered }));
         for witness in 0..=self.witnesses {
             actions.extend([false, true].map(|is_answered| Tell { witness, is_answered }));
             actions.push(AnswerEarly { witness });
@@ -219,6 +261,9 @@ impl Model for Witness {
     }
 
     fn next_state(&self, state: &Member, step: Step) -> Option<Member> {
+        if let Step::Tell { witness, .. } | Step::AnswerEarly { witness } = step {
+            demand(!state.given_up.has(witness))?;
+        }
         let mut next = state.clone();
         let member = &mut next;
         match step {
@@ -232,12 +277,34 @@ impl Model for Witness {
             }
             Step::Reply => {
                 let count = member.held_until.take()?;
-                let has_heard = |&witness: &u8| {
-                    witness < self.witnesses && member.seen[usize::from(witness)].count >= count
-                };
-                let told = member.answered.iter().filter(has_heard).count() as u8;
-                demand(2 * told >= self.witnesses || self.has(Flaw::LostBeforeTelling))?;
+                let is_witnessed = 2 * self.unaware(member, count).len() <= usize::from(self.witnesses);
+                let is_passed_on = member.helper != Helper::Unasked;
+                let is_hasty =
+                    self.has(Flaw::LostBeforeTelling) || self.has(Flaw::HelperIsNotAwaited) && is_passed_on;
+                demand(is_witnessed || is_hasty)?;
                 member.has_replied = true;
+            }
+            Step::GiveUp => {
+                let count = member.held_until.take()?;
+                let unaware = self.unaware(member, count);
+                demand(self.helper && 2 * unaware.len() > usize::from(self.witnesses))?;
+                unaware.into_iter().for_each(|witness| member.given_up.add(witness));
+                member.has_replied = true;
+            }
+            Step::AskHelper => {
+                demand(self.helper && member.held_until.is_some() && member.helper == Helper::Unasked)?;
+                member.helper =
+                    Helper::PassingOn { latest: member.disk.latest, seen: self.seen_at(member, 0) };
+            }
+            Step::PassOn { is_answered } => {
+                let Helper::PassingOn { latest, seen } = member.helper else { return None };
+                member.helper = Helper::Done;
+                let held = self.tell(member, 0, latest, seen);
+                if is_answered {
+                    demand(latest.run == member.run)?;
+                    let held = if self.has(Flaw::AnyAnswerConfirms) { member.disk.latest } else { held };
+                    self.hear(member, 0, held);
+                }
             }
             Step::DropWitnesses => {
                 demand(self.has(Flaw::SilentWitnessesAreDropped))?;
@@ -252,12 +319,17 @@ impl Model for Witness {
                 demand(witness < self.witnesses || member.disk.has_new_witness)?;
                 // Nothing else depends on the answers to a run that is continuous.
                 demand(member.run > 0 || member.held_until.is_some() || !is_answered)?;
-                self.tell(member, witness, is_answered);
+                let held = self.tell(member, witness, state.disk.latest, self.seen_at(state, witness));
+                if is_answered {
+                    member.answered.add(witness);
+                    self.hear(member, witness, held);
+                }
             }
             Step::AnswerEarly { witness } => {
                 let (latest, held) = (member.disk.latest, member.held[usize::from(witness)]);
                 demand(witness < self.witnesses || member.disk.has_new_witness)?;
                 demand(latest.run != member.run && latest.run == held.run && latest.count > held.count)?;
+                member.answered.add(witness);
                 self.hear(member, witness, held);
             }
             Step::ChooseNewWitness => {

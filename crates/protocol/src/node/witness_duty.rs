@@ -7,7 +7,9 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
+use super::acceptances::obstacle_to;
 use super::state_machine::Node;
+use super::witnesses::locate;
 use crate::io::Urgency;
 use crate::types::{Change, Direction, KeyRange, NodeId, Peer, Sender, Table, decode};
 use crate::wire::{Epoch, Message, Milestone};
@@ -49,11 +51,40 @@ impl Node {
         }
     }
 
-    pub(super) fn on_passed_on_milestone(&mut self, of: Peer, latest: Milestone, seen: Option<Milestone>) {
-        let row: Option<Witnessed> = self.cx.io.disk.load(Table::Meta, &key_of(of.id));
-        if row.is_none_or(|row| latest.replaces(row.milestone, seen)) {
-            self.remember(Witnessed { peer: of, milestone: latest });
-            self.cx.io.disk.sync_soon(self.cx.io.now);
+    /// The witnesses are probed, so that the asker, which repeats this, soon hears of those that are dead.
+    pub(super) fn pass_on_milestone(
+        &mut self,
+        of: Sender,
+        latest: Milestone,
+        to: Vec<(Peer, Option<Milestone>)>,
+    ) {
+        let Self { cx, ring, .. } = self;
+        let mut witnesses = Vec::new();
+        for (witness, seen) in to {
+            let witness = locate(cx, ring, witness);
+            ring.watch(witness);
+            cx.io.send(witness, Message::PassedOnMilestone { of, latest, seen });
+            witnesses.extend(obstacle_to(cx, witness.id).map(|obstacle| (witness.id, obstacle)));
+        }
+        cx.io.send(of.peer, Message::OutOfReach { latest, witnesses });
+    }
+
+    pub(super) fn on_passed_on_milestone(
+        &mut self,
+        via: Peer,
+        of: Sender,
+        latest: Milestone,
+        seen: Option<Milestone>,
+    ) {
+        let io = &mut self.cx.io;
+        let row: Option<Witnessed> = io.disk.load(Table::Meta, &key_of(of.peer.id));
+        if let Some(held) = row.map(|row| row.milestone).filter(|&held| !latest.replaces(held, seen)) {
+            let write = self.witnessed.get(&of.peer.id).copied().unwrap_or(self.started);
+            io.send_after(write, via, Message::PassBackWitnessed { to: of, held });
+        } else {
+            self.remember(Witnessed { peer: of.peer, milestone: latest });
+            let answer = Message::PassBackWitnessed { to: of, held: latest };
+            self.cx.io.send_synced_soon(Urgency::Unhurried, via, answer);
         }
     }
 

@@ -19,6 +19,13 @@ impl Milestone {
     }
 }
 
+/// Why a node cannot get a milestone onto a witness's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Obstacle {
+    Silence,
+    SlowDisk,
+}
+
 /// Whether a member's disk can be relied on to know of its view's end, if there has been one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Standing {

@@ -6,7 +6,7 @@ use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::WitnessVerdict;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Envelope, Layout, MachineId, Scenario};
 
 use super::packets::spreads_views;
 use super::revived::{Past, in_every_seed, keys, write_key};
@@ -25,6 +25,8 @@ enum Loss {
     Probes,
     /// So is whatever the other members pass on for it.
     Everything,
+    /// Its witnesses are cut off from all other nodes, which take them for dead too. Nothing is ever passed on to them.
+    Partition,
 }
 
 /// What the former members hear when they are back.
@@ -39,6 +41,12 @@ enum Reach {
 impl Loss {
     fn befall(self, past: &mut Past, unheard: MachineId) {
         let members = past.members.clone();
+        let witnesses = outside_witnesses(past, unheard);
+        if matches!(self, Self::Partition) {
+            // In a small ring, no spare would be left.
+            (0..3).for_each(|_| _ = past.ring.add_machine());
+            past.ring.run_for(SECOND);
+        }
         lose(&mut past.ring, move |it| {
             let is_milestone = it.from == unheard && it.carries(MessageKind::Milestone);
             let is_probe = it.to == unheard && it.carries(MessageKind::ProbeReply);
@@ -49,9 +57,18 @@ impl Loss {
                 Self::Everything => {
                     is_outside && (is_milestone || is_probe || it.carries(MessageKind::PassedOnMilestone))
                 }
+                Self::Partition => witnesses.contains(&it.from) != witnesses.contains(&it.to),
             }
         });
     }
+}
+
+fn outside_witnesses(past: &Past, member: MachineId) -> Vec<MachineId> {
+    let id = past.ring.report(member).expect("it runs").peer.id;
+    let is_witness = |&node: &MachineId| {
+        past.ring.node(node).expect("it runs").witnessed_nodes().iter().any(|peer| peer.id == id)
+    };
+    past.ring.running().into_iter().filter(|node| !past.members.contains(node)).filter(is_witness).collect()
 }
 
 /// No witness hears from the third member while the two absentees are to be replaced. If they are replaced all the same,
@@ -66,20 +83,24 @@ fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reach: Reach) -> Re
     members[..2].iter().for_each(|&member| past.ring.crash(member));
     let before = past.ring.events().get(Event::CaughtUpFromMajority);
     if !past.ring.step_until(6 * PROMISE, |ring| ring.events().get(Event::CaughtUpFromMajority) > before) {
-        assert!(matches!(loss, Loss::Milestones), "witnesses that seem dead hold the repair up");
+        let may_wait = matches!(loss, Loss::Milestones | Loss::Everything);
+        assert!(may_wait, "witnesses that seem dead, or that others can tell, hold the repair up");
         heal(&mut past.ring);
         run_until(&mut past.ring, Event::CaughtUpFromMajority);
         loss.befall(&mut past, unheard);
     }
     past.ring.run_for(SECOND / 2);
     past.ring.roll_back(unheard, past.copies[2].clone());
-    heal(&mut past.ring);
+    let is_kept_back =
+        move |it: &Envelope| matches!(loss, Loss::Partition) && it.carries(MessageKind::PassedOnMilestone);
+    lose(&mut past.ring, is_kept_back);
     past.await_repair();
     past.roll_back_from(3);
     let outsider = past.outsider();
     write_key(&mut past.ring, outsider, "second");
     let (real, old) = (past.ring.settle().group_of("first").machines(), members.clone());
     lose(&mut past.ring, move |it| match reach {
+        _ if is_kept_back(it) => true,
         Reach::Everybody => false,
         Reach::NoLookups => old.contains(&it.from) && it.carries(MessageKind::Lookup),
         Reach::NoRealMember => real.contains(&it.from) && old.contains(&it.to),
@@ -91,13 +112,13 @@ fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reach: Reach) -> Re
 #[test]
 fn a_disk_whose_milestones_were_lost_on_a_whole_network() {
     for nodes in [10, 15, 30] {
-        in_every_seed(|seed| with_lost_milestones(seed, nodes, Loss::Everything, Reach::Everybody));
+        in_every_seed(|seed| with_lost_milestones(seed, nodes, Loss::Partition, Reach::Everybody));
     }
 }
 
 #[test]
 fn a_disk_whose_milestones_were_lost_and_whose_lookups_are_lost_too() {
-    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Everything, Reach::NoLookups));
+    in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Partition, Reach::NoLookups));
 }
 
 #[test]
@@ -110,9 +131,8 @@ fn a_member_that_alone_takes_its_witnesses_for_dead() {
     in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Probes, Reach::NoRealMember));
 }
 
-/// The witnesses run all the time, and the other members hear them. Nobody waits for what those pass on.
+/// The witnesses run all the time, and the other members hear them. So the repair waits until a milestone gets through.
 #[test]
-#[should_panic(expected = "a former member read [\"first\"]")]
 fn a_member_whose_milestones_are_lost_on_every_path() {
     in_every_seed(|seed| with_lost_milestones(seed, 30, Loss::Everything, Reach::NoRealMember));
 }

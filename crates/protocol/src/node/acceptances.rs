@@ -1,0 +1,132 @@
+//! Decides when the proposer may hear that this node has accepted a view which replaces a member.
+//!
+//! That is once half of the witnesses outside the old view have a milestone from after the acceptance. A group must be
+//! repaired although they are dead, but this node does not decide that alone. It asks the proposer and the other members
+//! to pass the milestone on, and gives up on a witness only if they cannot get it onto that one's disk either.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::witnesses::locate;
+use crate::io::{HeldAcceptance, Io};
+use crate::quorum::Context;
+use crate::ring::Ring;
+use crate::types::{NodeId, Peer};
+use crate::wire::{Message, Milestone, Obstacle};
+
+/// After so many ticks, others are asked to help although the witnesses do not seem dead yet.
+const TICKS_ALONE: u64 = 2;
+/// A witness whose disk has kept an acceptance waiting for so many ticks is as good as dead, although it answers probes.
+const TICKS_FOR_SLOW_DISKS: u64 = 8;
+/// After so many ticks, the proposer no longer waits for an acceptance.
+const TICKS_TO_BE_WITNESSED: u64 = 20;
+
+/// What a helper said when it had passed on the milestone with this count.
+#[derive(Debug)]
+struct Attempt {
+    count: u64,
+    obstacles: Vec<(NodeId, Obstacle)>,
+}
+
+/// The nodes that are asked to pass this one's milestones on.
+#[derive(Debug, Default)]
+pub(super) struct Helpers {
+    /// The count that each has been given since the last tick.
+    asked: BTreeMap<NodeId, u64>,
+    attempts: BTreeMap<NodeId, Attempt>,
+}
+
+impl Helpers {
+    pub fn tick(&mut self, io: &mut Io) {
+        let testimony = &mut io.testimony;
+        testimony.held_acceptances.retain(|held| testimony.ticks < held.tick + TICKS_TO_BE_WITNESSED);
+        self.asked.clear();
+        if testimony.held_acceptances.is_empty() {
+            self.attempts.clear();
+        }
+    }
+
+    pub fn on_out_of_reach(&mut self, from: NodeId, latest: Milestone, obstacles: Vec<(NodeId, Obstacle)>) {
+        self.attempts.insert(from, Attempt { count: latest.count, obstacles });
+    }
+
+    /// Tells the proposers of the acceptances that need wait no longer.
+    pub fn release_acceptances(&mut self, cx: &mut Context, ring: &mut Ring) {
+        for held in std::mem::take(&mut cx.io.testimony.held_acceptances) {
+            if self.must_wait(cx, ring, &held) {
+                cx.io.testimony.held_acceptances.push(held);
+            } else {
+                let message = Message::Reply { call: held.caller.call, reply: held.reply };
+                cx.io.send_after(held.write, held.caller.peer, message);
+            }
+        }
+    }
+
+    fn must_wait(&mut self, cx: &mut Context, ring: &mut Ring, held: &HeldAcceptance) -> bool {
+        let awaited = cx.io.testimony.awaited_for(held);
+        if awaited.is_empty() {
+            return false;
+        }
+        // The milestone is passed only at the end of the turn.
+        if cx.io.testimony.lineage.latest().count < held.count {
+            return true;
+        }
+        let seem_dead = awaited.iter().all(|it| is_as_good_as_dead(&cx.io, held, obstacle_to(cx, it.id)));
+        if seem_dead || cx.io.testimony.ticks >= held.tick + TICKS_ALONE {
+            self.ask(cx, ring, held);
+        }
+        !(seem_dead && self.have_failed_too(cx, held, &awaited))
+    }
+
+    /// The proposer is awaited even if it seems dead, since the acceptance is of no use unless the two hear each other.
+    fn have_failed_too(&self, cx: &Context, held: &HeldAcceptance, awaited: &[Peer]) -> bool {
+        let has_failed = |attempt: &Attempt| {
+            let obstacle_to = |node| attempt.obstacles.iter().find(|it| it.0 == node).map(|it| it.1);
+            attempt.count >= held.count
+                && awaited.iter().all(|witness| is_as_good_as_dead(&cx.io, held, obstacle_to(witness.id)))
+        };
+        let is_excused = |node| node != held.caller.peer.id && cx.peers.detector.suspects(node);
+        let mut helpers = helpers_for(&cx.io, held).into_iter();
+        helpers.all(|Peer { id, .. }| is_excused(id) || self.attempts.get(&id).is_some_and(has_failed))
+    }
+
+    fn ask(&mut self, cx: &mut Context, ring: &mut Ring, held: &HeldAcceptance) {
+        let (latest, saved) = (cx.io.testimony.lineage.latest(), cx.io.testimony.saved);
+        for helper in helpers_for(&cx.io, held) {
+            if self.asked.get(&helper.id).is_some_and(|&count| count >= held.count) {
+                continue;
+            }
+            self.asked.insert(helper.id, latest.count);
+            let testimony = &cx.io.testimony;
+            let unaware =
+                testimony.lineage.witnesses().iter().filter(|it| !testimony.has_heard(it, latest.count));
+            let to = unaware.map(|it| (locate(cx, ring, it.peer), testimony.seen_at(it.peer.id))).collect();
+            let helper = if helper == held.caller.peer { helper } else { locate(cx, ring, helper) };
+            ring.watch(helper);
+            cx.io.send_after(saved, helper, Message::PassOnMilestone { latest, to });
+        }
+    }
+}
+
+/// Why this node cannot expect the witness to confirm a milestone, if that is so.
+pub(super) fn obstacle_to(cx: &Context, witness: NodeId) -> Option<Obstacle> {
+    if cx.peers.detector.suspects(witness) {
+        Some(Obstacle::Silence)
+    } else {
+        cx.health_of(witness).has_slow_disk.then_some(Obstacle::SlowDisk)
+    }
+}
+
+fn is_as_good_as_dead(io: &Io, held: &HeldAcceptance, obstacle: Option<Obstacle>) -> bool {
+    match obstacle {
+        None => false,
+        Some(Obstacle::Silence) => true,
+        Some(Obstacle::SlowDisk) => io.testimony.ticks >= held.tick + TICKS_FOR_SLOW_DISKS,
+    }
+}
+
+fn helpers_for(io: &Io, held: &HeldAcceptance) -> BTreeSet<Peer> {
+    let proposer = held.caller.peer;
+    let members = held.view.members.iter().filter(|it| !it.is_lost() && it.peer.id != proposer.id);
+    let all = members.map(|member| member.peer).chain([proposer]);
+    all.filter(|peer| peer.id != io.me.peer.id).collect()
+}

@@ -31,7 +31,7 @@ vouched for only if more than half of its witnesses outside the view have answer
 chooses nothing without enough such members. It is the choice that is stopped, and not only the vote, because a false view that never votes still raises its epoch.
 
 The tests are the stories in `holes/revived.rs`, `witness_safety.rs`, `witness_progress.rs` and `witness_operator.rs`, the real processes in `faults/witnesses.rs`,
-and the model `witness`, which refutes thirteen weaker rules. A seed's run changes with the protocol, so the schedule above is kept as
+and the model `witness`, which refutes fourteen weaker rules. A seed's run changes with the protocol, so the schedule above is kept as
 `three_disks_from_before_their_seats_choose_no_second_view`. The simulator's budget of faults is as it was, and its operator gives up only witnesses whose disks are destroyed.
 
 ## What stays impossible
@@ -48,7 +48,7 @@ The two runs are these. In the first, the ring of three loses power at the time 
 above. A and B have the copies' bytes and C its own, no machine has a boot token, the clocks agree, and only those three exchange packets. Nothing that the later nodes have written is on these disks, so no
 rule for the time between can help, and neither can waiting for every node that the ring ever had. A node could see that its files have been copied, but not that a whole volume has.
 
-The spares need not be restored if they were down meanwhile. Members cannot tell those from dead ones, and a group must be repaired although its ring's spares are dead. That is
+The spares need not be restored if they were down meanwhile, and [have not been back since](returned-witnesses.md). Members cannot tell those from dead ones, and a group must be repaired although its ring's spares are dead. That is
 `a_whole_former_ring_whose_spares_missed_its_end`. Only an operator at every power cut, or storage
 that cannot be rolled back, would close these. When such a group meets the real one, [both stop](rival-groups.md), and neither deletes anything.
 

@@ -4,8 +4,8 @@
 //! Members have their own witnesses, so it is enough to follow the one in which the two quorums overlap. Its disk may be
 //! rolled back at any time and to any time, again and again. The next view replaces a member, so the acceptance counts
 //! only once half of the witnesses have said that they know of it, directly or through a helper, or nobody reaches the others.
-//! A helper may deliver a milestone at any later time. The one assumption is that witnesses whom nobody reaches do not come
-//! back. Run 0 is the one that the view seats.
+//! A helper may deliver a milestone at any later time. The one assumption is that witnesses whom nobody reaches are given
+//! theirs before they answer again. Run 0 is the one that the view seats.
 
 use stateright::{Model, Property};
 
@@ -52,8 +52,10 @@ pub enum Flaw {
     SilentWitnessesAreDropped,
     /// The proposer hears of an acceptance once a helper has been asked to pass the milestone on.
     HelperIsNotAwaited,
-    /// An answer that is passed back does not say which milestone the witness holds.
-    AnyAnswerConfirms,
+    /// A witness that was given up comes back, and nobody has kept the milestone for it.
+    NoErrand,
+    /// A milestone that is passed on replaces only those of its own run.
+    ErrandWithoutTrail,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,10 +77,11 @@ struct Disk {
 }
 
 /// The witnesses are all alike, so a helper is asked only once, and only about the first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Helper {
     Unasked,
-    PassingOn { latest: Milestone, seen: Option<Milestone> },
+    /// It has the trail of this disk.
+    PassingOn(Disk),
     Done,
 }
 
@@ -97,6 +100,8 @@ pub struct Member {
     helper: Helper,
     /// The witnesses that neither this member nor any helper could reach.
     given_up: Set,
+    /// The disk as it was then.
+    errand: Option<Disk>,
     /// The count that the witnesses must reach before this run tells the proposer of its acceptance.
     held_until: Option<u8>,
     /// Whether the proposer has been told, and so the view has ended.
@@ -110,6 +115,10 @@ pub enum Step {
     Reply,
     /// The helpers, too, have failed to reach the witnesses that have not confirmed the acceptance.
     GiveUp,
+    /// A witness that was given up is back.
+    Return {
+        witness: u8,
+    },
     AskHelper,
     PassOn {
         is_answered: bool,
@@ -152,10 +161,16 @@ impl Witness {
         self.flaw == Some(flaw)
     }
 
-    fn seen_at(&self, member: &Member, witness: u8) -> Option<Milestone> {
-        let may_replace =
-            member.disk.latest.count > member.disk.floor || self.has(Flaw::ObjectionIsOverwritten);
-        may_replace.then_some(member.seen[usize::from(witness)])
+    fn may_replace(&self, disk: &Disk) -> bool {
+        disk.latest.count > disk.floor || self.has(Flaw::ObjectionIsOverwritten)
+    }
+
+    fn pass_on(&self, member: &mut Member, witness: u8, disk: &Disk) -> Milestone {
+        let held = member.held[usize::from(witness)];
+        let is_passed = held.count <= disk.floor
+            || disk.runs.iter().any(|it| it.run == held.run && it.count >= held.count);
+        let is_seen = is_passed && self.may_replace(disk) && !self.has(Flaw::ErrandWithoutTrail);
+        self.tell(member, witness, disk.latest, is_seen.then_some(held))
     }
 
     /// Gives what the witness holds afterwards.
@@ -233,6 +248,7 @@ impl Model for Witness {
             answered: Set::default(),
             helper: Helper::Unasked,
             given_up: Set::default(),
+            errand: None,
             held_until: None,
             has_replied: false,
             other_milestones: 0,
@@ -256,7 +272,7 @@ impl Model for Witness {
         actions.extend([false, true].map(|is_answered| PassOn { is_answered }));
         for witness in 0..=self.witnesses {
             actions.extend([false, true].map(|is_answered| Tell { witness, is_answered }));
-            actions.push(AnswerEarly { witness });
+            actions.extend([AnswerEarly { witness }, Return { witness }]);
         }
     }
 
@@ -289,20 +305,26 @@ impl Model for Witness {
                 let unaware = self.unaware(member, count);
                 demand(self.helper && 2 * unaware.len() > usize::from(self.witnesses))?;
                 unaware.into_iter().for_each(|witness| member.given_up.add(witness));
+                member.errand = Some(member.disk.clone());
                 member.has_replied = true;
+            }
+            Step::Return { witness } => {
+                demand(member.given_up.has(witness))?;
+                member.given_up = state.given_up.iter().filter(|&it| it != witness).collect();
+                if !self.has(Flaw::NoErrand) {
+                    self.pass_on(member, witness, state.errand.as_ref()?);
+                }
             }
             Step::AskHelper => {
                 demand(self.helper && member.held_until.is_some() && member.helper == Helper::Unasked)?;
-                member.helper =
-                    Helper::PassingOn { latest: member.disk.latest, seen: self.seen_at(member, 0) };
+                member.helper = Helper::PassingOn(member.disk.clone());
             }
             Step::PassOn { is_answered } => {
-                let Helper::PassingOn { latest, seen } = member.helper else { return None };
+                let Helper::PassingOn(disk) = &state.helper else { return None };
                 member.helper = Helper::Done;
-                let held = self.tell(member, 0, latest, seen);
+                let held = self.pass_on(member, 0, disk);
                 if is_answered {
-                    demand(latest.run == member.run)?;
-                    let held = if self.has(Flaw::AnyAnswerConfirms) { member.disk.latest } else { held };
+                    demand(disk.latest.run == member.run)?;
                     self.hear(member, 0, held);
                 }
             }
@@ -319,7 +341,8 @@ impl Model for Witness {
                 demand(witness < self.witnesses || member.disk.has_new_witness)?;
                 // Nothing else depends on the answers to a run that is continuous.
                 demand(member.run > 0 || member.held_until.is_some() || !is_answered)?;
-                let held = self.tell(member, witness, state.disk.latest, self.seen_at(state, witness));
+                let seen = self.may_replace(&state.disk).then_some(state.seen[usize::from(witness)]);
+                let held = self.tell(member, witness, state.disk.latest, seen);
                 if is_answered {
                     member.answered.add(witness);
                     self.hear(member, witness, held);

@@ -69,7 +69,7 @@ fn a_view_that_has_ended_stays_ended_on_any_number_of_old_disks() {
 #[test]
 fn a_view_stays_ended_when_milestones_are_passed_on() {
     use witness::Flaw::*;
-    let flaws = [HelperIsNotAwaited, AnyAnswerConfirms];
+    let flaws = [HelperIsNotAwaited, NoErrand, ErrandWithoutTrail];
     check(&flaws, |flaw| {
         exhaust(Witness { witnesses: 2, starts: 2, other_milestones: 1, helper: true, flaw })
     });

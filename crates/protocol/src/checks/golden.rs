@@ -18,7 +18,7 @@ use crate::node::{Identity, Witnessed};
 use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
-use crate::wire::{Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version};
+use crate::wire::{Errand, Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version};
 
 const VERSION: Version =
     Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8, lease: LeaseId::NONE };
@@ -120,6 +120,7 @@ fn records_are_as_their_version_says() {
         .with::<Lineage>()
         .with::<Witnessed>()
         .with::<TombstoneRun>()
+        .with::<Errand>()
         // The receipt of a named request.
         .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()

@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::errands::Errands;
 use super::witnesses::locate;
 use crate::io::{HeldAcceptance, Io};
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::{NodeId, Peer};
-use crate::wire::{Message, Milestone, Obstacle};
+use crate::wire::{Errand, Message, Milestone, Obstacle};
 
 /// After so many ticks, others are asked to help although the witnesses do not seem dead yet.
 const TICKS_ALONE: u64 = 2;
@@ -50,11 +51,13 @@ impl Helpers {
     }
 
     /// Tells the proposers of the acceptances that need wait no longer.
-    pub fn release_acceptances(&mut self, cx: &mut Context, ring: &mut Ring) {
+    pub fn release_acceptances(&mut self, cx: &mut Context, ring: &mut Ring, errands: &mut Errands) {
         for held in std::mem::take(&mut cx.io.testimony.held_acceptances) {
             if self.must_wait(cx, ring, &held) {
                 cx.io.testimony.held_acceptances.push(held);
             } else {
+                leave_errand(cx, &held);
+                errands.hand_to(held.caller.peer);
                 let message = Message::Reply { call: held.caller.call, reply: held.reply };
                 cx.io.send_after(held.write, held.caller.peer, message);
             }
@@ -62,13 +65,13 @@ impl Helpers {
     }
 
     fn must_wait(&mut self, cx: &mut Context, ring: &mut Ring, held: &HeldAcceptance) -> bool {
-        let awaited = cx.io.testimony.awaited_for(held);
-        if awaited.is_empty() {
-            return false;
-        }
         // The milestone is passed only at the end of the turn.
         if cx.io.testimony.lineage.latest().count < held.count {
             return true;
+        }
+        let awaited = cx.io.testimony.awaited_for(held);
+        if awaited.is_empty() {
+            return false;
         }
         let seem_dead = awaited.iter().all(|it| is_as_good_as_dead(&cx.io, held, obstacle_to(cx, it.id)));
         if seem_dead || cx.io.testimony.ticks >= held.tick + TICKS_ALONE {
@@ -99,11 +102,29 @@ impl Helpers {
             let testimony = &cx.io.testimony;
             let unaware =
                 testimony.lineage.witnesses().iter().filter(|it| !testimony.has_heard(it, latest.count));
-            let to = unaware.map(|it| (locate(cx, ring, it.peer), testimony.seen_at(it.peer.id))).collect();
+            let to = unaware.map(|it| locate(cx, ring, it.peer)).collect();
+            let trail = testimony.lineage.trail();
             let helper = if helper == held.caller.peer { helper } else { locate(cx, ring, helper) };
             ring.watch(helper);
-            cx.io.send_after(saved, helper, Message::PassOnMilestone { latest, to });
+            cx.io.send_after(saved, helper, Message::PassOnMilestone { trail, to });
         }
+    }
+}
+
+/// An old copy of this disk may list witnesses that seem dead now, or that have been dropped for that.
+fn leave_errand(cx: &mut Context, held: &HeldAcceptance) {
+    let testimony = &cx.io.testimony;
+    let lineage = &testimony.lineage;
+    let unaware = lineage.witnesses().iter().filter(|it| !testimony.has_heard(it, held.count));
+    let unreached = unaware.map(|it| it.peer).filter(|peer| obstacle_to(cx, peer.id).is_some());
+    let witnesses = Vec::from_iter(unreached.chain(lineage.former_witnesses()));
+    if witnesses.is_empty() {
+        return;
+    }
+    let (trail, saved) = (lineage.trail(), testimony.saved);
+    let errand = Errand { of: cx.io.me.peer, trail, witnesses, at: cx.io.timestamp() };
+    for peer in helpers_for(&cx.io, held).into_iter().chain([errand.of]) {
+        cx.io.send_after(saved, peer, Message::Errands(vec![errand.clone()]));
     }
 }
 

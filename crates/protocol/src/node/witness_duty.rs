@@ -12,7 +12,7 @@ use super::state_machine::Node;
 use super::witnesses::locate;
 use crate::io::Urgency;
 use crate::types::{Change, Direction, KeyRange, NodeId, Peer, Sender, Table, decode};
-use crate::wire::{Epoch, Message, Milestone};
+use crate::wire::{Epoch, Message, Milestone, Trail};
 
 const PREFIX: &[u8] = b"witnessed/";
 const PREFIX_END: &[u8] = b"witnessed0";
@@ -52,38 +52,28 @@ impl Node {
     }
 
     /// The witnesses are probed, so that the asker, which repeats this, soon hears of those that are dead.
-    pub(super) fn pass_on_milestone(
-        &mut self,
-        of: Sender,
-        latest: Milestone,
-        to: Vec<(Peer, Option<Milestone>)>,
-    ) {
+    pub(super) fn pass_on_milestone(&mut self, of: Peer, trail: Trail, to: Vec<Peer>) {
         let Self { cx, ring, .. } = self;
         let mut witnesses = Vec::new();
-        for (witness, seen) in to {
+        for witness in to {
             let witness = locate(cx, ring, witness);
             ring.watch(witness);
-            cx.io.send(witness, Message::PassedOnMilestone { of, latest, seen });
+            cx.io.send(witness, Message::PassedOnMilestone { of, trail: trail.clone() });
             witnesses.extend(obstacle_to(cx, witness.id).map(|obstacle| (witness.id, obstacle)));
         }
-        cx.io.send(of.peer, Message::OutOfReach { latest, witnesses });
+        cx.io.send(of, Message::OutOfReach { latest: trail.latest, witnesses });
     }
 
-    pub(super) fn on_passed_on_milestone(
-        &mut self,
-        via: Peer,
-        of: Sender,
-        latest: Milestone,
-        seen: Option<Milestone>,
-    ) {
+    pub(super) fn on_passed_on_milestone(&mut self, via: Peer, of: Peer, trail: &Trail) {
         let io = &mut self.cx.io;
-        let row: Option<Witnessed> = io.disk.load(Table::Meta, &key_of(of.peer.id));
-        if let Some(held) = row.map(|row| row.milestone).filter(|&held| !latest.replaces(held, seen)) {
-            let write = self.witnessed.get(&of.peer.id).copied().unwrap_or(self.started);
-            io.send_after(write, via, Message::PassBackWitnessed { to: of, held });
+        let row: Option<Witnessed> = io.disk.load(Table::Meta, &key_of(of.id));
+        let to = Sender { peer: of, incarnation: trail.latest.run };
+        if let Some(held) = row.map(|row| row.milestone).filter(|&held| !trail.replaces(held)) {
+            let write = self.witnessed.get(&of.id).copied().unwrap_or(self.started);
+            io.send_after(write, via, Message::PassBackWitnessed { to, held });
         } else {
-            self.remember(Witnessed { peer: of.peer, milestone: latest });
-            let answer = Message::PassBackWitnessed { to: of, held: latest };
+            self.remember(Witnessed { peer: of, milestone: trail.latest });
+            let answer = Message::PassBackWitnessed { to, held: trail.latest };
             self.cx.io.send_synced_soon(Urgency::Unhurried, via, answer);
         }
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::Incarnation;
+use crate::types::{Incarnation, Peer, Timestamp};
 
 /// A point in the life of one disk. The count rises from each to the next, through all the disk's runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,34 @@ impl Milestone {
     pub fn replaces(self, held: Milestone, seen: Option<Milestone>) -> bool {
         self.count > held.count && (self.run == held.run || Some(held) == seen)
     }
+}
+
+/// A disk's latest milestone, and the earlier ones that it may replace. Whoever passes it on need not ask that disk again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Trail {
+    pub latest: Milestone,
+    /// The disk would take no milestone up to this count for an objection.
+    pub floor: u64,
+    /// The last milestone of each of its runs.
+    pub runs: Vec<Milestone>,
+}
+
+impl Trail {
+    /// Whether the disk would see no objection in `held`, and would then have it replaced.
+    pub fn replaces(&self, held: Milestone) -> bool {
+        let is_passed = held.count <= self.floor
+            || self.runs.iter().any(|it| it.run == held.run && it.count >= held.count);
+        self.latest.replaces(held, is_passed.then_some(held))
+    }
+}
+
+/// A milestone `of` a node that these witnesses have missed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Errand {
+    pub of: Peer,
+    pub trail: Trail,
+    pub witnesses: Vec<Peer>,
+    pub at: Timestamp,
 }
 
 /// Why a node cannot get a milestone onto a witness's disk.

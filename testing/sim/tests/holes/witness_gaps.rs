@@ -1,17 +1,17 @@
 //! Former groups whose witnesses are slow, were not told, or object only after an operator has spoken.
 
-use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::WitnessVerdict;
+use torc_protocol::{MessageKind, ReplyKind};
 use torc_sim::script::*;
 use torc_sim::{Envelope, Layout, MachineId, Scenario};
 
 use super::packets::spreads_views;
 use super::revived::{Past, in_every_seed, keys, write_key};
 
-fn demand_no_stale_read(ring: &mut Scenario, via: &[MachineId]) -> Result<(), String> {
+pub fn demand_no_stale_read(ring: &mut Scenario, via: &[MachineId]) -> Result<(), String> {
     let stale = via.iter().filter_map(|&via| keys(ring, via)).find(|keys| keys.len() != 2);
     stale.map_or(Ok(()), |keys| Err(format!("a former member read {keys:?}")))
 }
@@ -25,7 +25,7 @@ enum Loss {
     Probes,
     /// So is whatever the other members pass on for it.
     Everything,
-    /// Its witnesses are cut off from all other nodes, which take them for dead too. Nothing is ever passed on to them.
+    /// Its milestones are lost, and its witnesses are cut off from all other nodes, which take them for dead too.
     Partition,
 }
 
@@ -43,6 +43,7 @@ impl Loss {
         let members = past.members.clone();
         let witnesses = outside_witnesses(past, unheard);
         if matches!(self, Self::Partition) {
+            Self::Milestones.befall(past, unheard);
             // In a small ring, no spare would be left.
             (0..3).for_each(|_| _ = past.ring.add_machine());
             past.ring.run_for(SECOND);
@@ -57,7 +58,7 @@ impl Loss {
                 Self::Everything => {
                     is_outside && (is_milestone || is_probe || it.carries(MessageKind::PassedOnMilestone))
                 }
-                Self::Partition => witnesses.contains(&it.from) != witnesses.contains(&it.to),
+                Self::Partition => is_milestone || witnesses.contains(&it.from) != witnesses.contains(&it.to),
             }
         });
     }
@@ -91,8 +92,11 @@ fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reach: Reach) -> Re
     }
     past.ring.run_for(SECOND / 2);
     past.ring.roll_back(unheard, past.copies[2].clone());
-    let is_kept_back =
-        move |it: &Envelope| matches!(loss, Loss::Partition) && it.carries(MessageKind::PassedOnMilestone);
+    // What others have kept for the witnesses would hide a flaw in the rules that are under test here.
+    let is_kept_back = |it: &Envelope| {
+        let is_handover = it.carries(MessageKind::Errands) && !it.carries(ReplyKind::AcceptedView);
+        is_handover || it.carries(MessageKind::PassedOnMilestone)
+    };
     lose(&mut past.ring, is_kept_back);
     past.await_repair();
     past.roll_back_from(3);

@@ -10,8 +10,11 @@ old ones, did the same.
 have answered or a second has passed. An objection makes it an old disk like any other, whenever it comes. A node also passes a milestone for every ten seconds in which its
 segments are written, so that a snapshot gives itself away although no view has changed. The tests are in `holes/restored_tokens.rs`.
 
-A token is also tied to the time at which its folder was created, where the file system records that. So it fits no folder that has been put back file by file, even if the token was saved and restored with it, as
-with the checkpoint of a container. That needs no witness (`a_token_does_not_fit_a_copy_that_is_put_in_its_folders_place`). It does not help if the whole volume is restored, or only the files inside the folder.
+A token is also tied to the times at which three things were created, where the file system records that: the folder, the store's lock file, and the token's own file. So it fits no folder that has been replaced, or emptied and
+filled again. And a token that a tool has brought back, as with the checkpoint of a container, fits no disk, however that was restored. That needs no witness, and the tests are in `driver/boot_token.rs`.
+
+What passes is a token whose file is still the same, as in a machine that is restored with its memory, together with a restored volume or with files that were overwritten in place. The latter differ in the times of their last change. But so
+do those of a killed node that wrote something after its last sync, or whose files a container's runtime has relabelled.
 
 **What stays impossible.** Take two runs of a ring with the members A, B, C, D and X. In both, C and D are stopped, and then X. In the first, A and B die, and the three are started. They are promised to
 serve without an operator. In the second, X's machine is snapshotted, X is started and acknowledges a write with A and B, which is promised too, and the snapshot is restored. The three then have the same disks and

@@ -12,5 +12,5 @@ after a mistake. In the same experiment, a disk that was restored without its to
 
 **The tests.** `a_survivor_is_not_trusted_after_a_power_cut` and `a_third_survivor_on_an_old_copy_refuses_and_the_missing_are_named` cover the two things that are now advised.
 
-**The advice is no fix.** A node that is restored with its token [still reads stale](restored-tokens.md) if no witness in reach knows better. The same experiment is refused only if it puts a new folder in the old one's place. With the old files
-restored inside the folder, as a real snapshot has them, it gives the overwritten value as before.
+**The advice is no fix.** A node that is restored with its token [still reads stale](restored-tokens.md) if no witness in reach knows better. The same experiment is refused if it replaces the folder, its files or the token's file. If it keeps all
+three, as a real snapshot does, it gives the overwritten value as before.

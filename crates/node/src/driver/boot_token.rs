@@ -4,7 +4,7 @@
 //! node works all the same, but after a restart it counts for less until it has caught up.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, Metadata, OpenOptions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -21,6 +21,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 const MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const PREFIX: &str = "torc-";
+/// The store creates this once, and keeps it for good.
+const LASTING_FILE: &str = "store/LOCK";
 /// The path of the data folder follows the token.
 const TOKEN_BYTES: usize = 16;
 /// A folder that seems gone may only be unmounted, or in another container, so its token is kept for this long.
@@ -29,8 +31,8 @@ const KEEP_ORPHANS: Duration = Duration::from_secs(3600);
 /// It is locked for as long as it is open.
 pub struct TokenFile {
     file: File,
-    /// It is mixed into the token's run, so that the token fits no other folder which is put in this one's place.
-    folder_id: u64,
+    /// It is mixed into the token's run, so that the token is void once it or the data has been put back file by file.
+    births: u64,
 }
 
 impl TokenFile {
@@ -42,15 +44,15 @@ impl TokenFile {
 
     fn open_in(memory: &Path, data: &Path) -> io::Result<Self> {
         let folder = data.canonicalize()?;
-        let folder_id = folder_id(&folder)?;
-        let folder = folder.as_os_str().as_bytes();
-        let name = xxh3_128(&[&fs::read(BOOT_ID)?, folder].concat());
+        let path = folder.as_os_str().as_bytes();
+        let name = xxh3_128(&[&fs::read(BOOT_ID)?, path].concat());
         let file = Self::lock(&memory.join(format!("{PREFIX}{name:032x}")), true)?;
         // Takes the room now, so that no later write can fail for lack of it.
         if file.metadata()?.len() == 0 {
-            file.write_all_at(&[&[0; TOKEN_BYTES], folder].concat(), 0)?;
+            file.write_all_at(&[&[0; TOKEN_BYTES], path].concat(), 0)?;
         }
-        Ok(Self { file, folder_id })
+        let births = [folder.metadata(), folder.join(LASTING_FILE).metadata(), file.metadata()].map(birth);
+        Ok(Self { file, births: xxh3_64(births.map(u128::to_le_bytes).as_flattened()) })
     }
 
     fn lock(path: &Path, may_create: bool) -> io::Result<File> {
@@ -76,12 +78,12 @@ impl TokenFile {
         let mut numbers = [[0; 8]; 2];
         self.file.read_exact_at(numbers.as_flattened_mut(), 0).ok()?;
         let [run, position] = numbers.map(u64::from_le_bytes);
-        Some(BootToken { run: Incarnation(run ^ self.folder_id), position })
+        Some(BootToken { run: Incarnation(run ^ self.births), position })
     }
 
     /// A node that went on with a stale token could later pass on an old copy of its disk, so a failure is fatal.
     pub fn note(&self, token: BootToken) {
-        let numbers = [token.run.0 ^ self.folder_id, token.position].map(u64::to_le_bytes);
+        let numbers = [token.run.0 ^ self.births, token.position].map(u64::to_le_bytes);
         if let Err(error) = self.file.write_all_at(numbers.as_flattened(), 0) {
             tracing::error!(%error, "cannot write the boot token in {MEMORY}");
             std::process::exit(1);
@@ -89,11 +91,11 @@ impl TokenFile {
     }
 }
 
-/// The time at which the folder was created, which no tool for copying files can set. Its inode would do too, but some file
+/// The time at which a file was created, which no tool for copying files can set. Its inode would do too, but some file
 /// systems number those anew when they are mounted again.
-fn folder_id(folder: &Path) -> io::Result<u64> {
-    let created = folder.metadata()?.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    Ok(xxh3_64(&created.unwrap_or_default().as_nanos().to_le_bytes()))
+fn birth(metadata: io::Result<Metadata>) -> u128 {
+    let created = metadata.and_then(|it| it.created()).ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    created.unwrap_or_default().as_nanos()
 }
 
 /// Removes this user's tokens whose data folders have been deleted. A failure only leaves a small file behind.
@@ -124,6 +126,8 @@ fn remove_if_orphaned(path: &Path, least_age: Duration) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+
     use super::*;
 
     #[test]
@@ -156,6 +160,37 @@ mod tests {
         fs::remove_dir(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
         let knows_births = folder.metadata().unwrap().created().is_ok();
         assert_eq!(TokenFile::open_in(memory.path(), &folder).unwrap().read() != Some(token), knows_births);
+    }
+
+    /// Writes a file anew with the same bytes, and says whether the token is void exactly if that can be seen.
+    fn is_void_after_restoring(which: impl Fn(&Path, &Path) -> PathBuf) -> bool {
+        let [memory, folder] = [(); 2].map(|()| tempfile::tempdir_in(MEMORY).unwrap());
+        let (memory, folder) = (memory.path(), folder.path());
+        fs::create_dir(folder.join("store")).and_then(|()| fs::write(folder.join(LASTING_FILE), "")).unwrap();
+        let token = BootToken { run: Incarnation(7), position: 9 };
+        TokenFile::open_in(memory, folder).unwrap().note(token);
+        // Files are stamped with a coarse clock.
+        std::thread::sleep(Duration::from_millis(50));
+        let (path, copy) = (which(memory, folder), folder.join("copy"));
+        fs::copy(&path, &copy).and_then(|_| fs::rename(&copy, &path)).unwrap();
+        let knows_births = path.metadata().unwrap().created().is_ok();
+        (TokenFile::open_in(memory, folder).unwrap().read() != Some(token)) == knows_births
+    }
+
+    #[test]
+    fn a_token_does_not_fit_files_that_are_restored_inside_its_folder() {
+        assert!(is_void_after_restoring(|_, folder| folder.join(LASTING_FILE)));
+    }
+
+    /// A container's checkpoint brings it back like that, perhaps together with a whole volume.
+    #[test]
+    fn a_token_that_is_restored_as_a_file_is_void() {
+        assert!(is_void_after_restoring(|memory, _| fs::read_dir(memory)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path()));
     }
 
     #[test]

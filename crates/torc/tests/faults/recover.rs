@@ -200,9 +200,12 @@ async fn a_third_survivor_on_an_old_copy_refuses_and_the_missing_are_named() {
     writers.shutdown().await;
 
     fleet.kill([2]).await;
-    // The folder itself stays, so that only the token's position gives the copy away.
+    // The folder and the store's lock stay, so that only the token's position gives the copy away.
+    let (lock, kept) = (data.join("store/LOCK"), fleet.folder().join("lock"));
+    std::fs::rename(&lock, &kept).unwrap();
     assert!(Command::new("find").arg(&data).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
     assert!(Command::new("cp").arg("-a").args([&copy.join("."), &data]).status().unwrap().success());
+    std::fs::rename(&kept, &lock).unwrap();
     fleet.start(2);
     assert_refuses(&fleet).await;
     eventually(async || {

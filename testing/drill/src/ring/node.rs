@@ -159,8 +159,12 @@ impl Node {
     }
 
     pub fn restore(&self) -> Result<()> {
-        // The folder itself stays, as on a volume that is rolled back. A new one would give itself away to the boot token.
+        // The folder and the store's lock stay, as on a volume that is rolled back. New ones would void the boot token.
         let swap_contents = || {
+            let [lock, its_copy] = [&self.disk, &self.backup()].map(|disk| disk.join("store/LOCK"));
+            if lock.exists() && its_copy.exists() {
+                fs::rename(lock, its_copy)?;
+            }
             for entry in fs::read_dir(&self.disk)? {
                 let path = entry?.path();
                 if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::candidates::Candidates;
-use super::group::Group;
+use super::group::{Drawbacks, Group};
 use super::seat_offer::SeatOffer;
 use super::spread::{Shortfall, fits};
 use crate::maintenance::reconciler::Reconciler;
@@ -77,10 +77,14 @@ impl<'a> Group<'a, '_> {
 
     fn restarts_too_often(&self, arc: usize) -> bool {
         let present = self.drawbacks_of_member(arc);
-        present.restarts
-            && self.candidate_for(arc).is_some_and(|candidate| {
-                !candidate.keeps_restarting && self.drawbacks_of(arc, candidate) < present
-            })
+        present.restarts && self.has_steadier_candidate(arc, present)
+    }
+
+    /// Whether a node that keeps restarting, and has these drawbacks, would have to give the seat up.
+    pub(super) fn has_steadier_candidate(&self, arc: usize, drawbacks: Drawbacks) -> bool {
+        self.candidate_for(arc).is_some_and(|candidate| {
+            !candidate.keeps_restarting && self.drawbacks_of(arc, candidate) < drawbacks
+        })
     }
 
     fn leave(&self) -> Option<SeatOffer<'a>> {

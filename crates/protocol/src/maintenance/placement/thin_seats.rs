@@ -94,7 +94,8 @@ impl<'a, 'b> Group<'a, 'b> {
     fn is_welcome(&self, arc: usize, holder: &NodeDescriptor) -> bool {
         let drawbacks = self.drawbacks_of(arc, holder);
         let present = self.drawbacks_of_member(arc);
-        let is_unreliable = drawbacks.restarts && present < drawbacks;
+        let is_unreliable =
+            drawbacks.restarts && (present < drawbacks || self.has_steadier_candidate(arc, drawbacks));
         let is_sicker = holder.is_sick && !self.candidates.sick.contains(&self.member(arc).peer.id);
         let keeps_vanishing = self.reconciler.evictions.keeps_vanishing(holder.peer.id);
         let is_unfit = is_unreliable || (is_sicker || keeps_vanishing) && present <= drawbacks;

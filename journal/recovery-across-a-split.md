@@ -7,6 +7,9 @@ fellows. They recovered the whole former range with an epoch from the clock, and
 
 **The fix.** The question names the whole range. In a large ring it may still reach nobody who knows, so `torc recover` also names a node of each later view to those members, and gives up nothing until they have heard of it.
 
+Members that must [compare their copies](forgotten-promises.md) before they adopt a later view brought the mistake back. If their newest version is in the lost half, nobody answers, so they kept the whole range
+and proposed to recover it. Their proposal now leaves out the keys of every later view that they know, as if they had adopted it. Without that, `an_overruling_spares_the_part_of_a_view_that_is_still_served` fails in about four seeds of ten.
+
 **The tests** are in `holes/overruled.rs`, and `a_survivor_from_before_a_split_is_told_of_the_half_that_is_served` for the command. One of the stories overrules witnesses behind a partition. The real group keeps its
 copies, and both stop when they meet.
 

@@ -39,6 +39,7 @@ impl Maintenance {
         let is_wanted = (is_thin || has_bandwidth)
             && self.balancer.welcomes(io, &server.replicas, &key, invitation.load, invitation.ceiling)
             && !descriptor.leaving
+            && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);
         let reconciler =
             self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));

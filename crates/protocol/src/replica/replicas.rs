@@ -87,7 +87,6 @@ impl Replicas {
         if let Some(replica) = self.get_mut(key).filter(|it| !it.candidate_in.is_some_and(is_listed)) {
             replica.candidate_in = Some(io.me.incarnation);
             replica.save(io);
-            io.disk.sync_soon(io.now);
         }
     }
 

@@ -193,6 +193,7 @@ impl<'a, 'b> Group<'a, 'b> {
                 descriptor.keeps_restarting,
                 descriptor.is_sick,
                 lacks_room,
+                self.cx.health_of(descriptor.peer.id).has_slow_disk,
                 was_out_of_reach,
                 need,
                 lot,

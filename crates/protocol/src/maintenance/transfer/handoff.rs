@@ -133,8 +133,10 @@ impl Handoff {
             }
             destination.server.replicas.note_candidacy(&mut cx.io, destination.key);
             let proposal = self.proposal(&mut cx.io, descriptor);
+            // An accepted proposal can be chosen at any later time, so not even a power cut may take that note back.
             self.change =
-                ViewChange::begin(cx, &destination.server.replicas, destination.key, rival, proposal);
+                ViewChange::begin(cx, &destination.server.replicas, destination.key, rival, proposal)
+                    .map(|change| change.after_sync(&mut cx.io));
         }
         match &mut self.change {
             Some(change) => change.advance(cx).map(HandoffEnd::ViewChange),

@@ -17,12 +17,17 @@ pub struct Memory {
     ceiling: Timestamp,
     floor: Timestamp,
     last_write: Option<SyncTicket>,
+    has_checked_runs: bool,
 }
 
 pub(crate) fn check(io: &mut Io, server: &Server, memory: &mut Memory) -> Result<Vec<Fact>, String> {
     io.facts.switch_on();
     check_watermarks(server, memory)?;
     check_replicas(io, server, &mut memory.replicas)?;
+    if !std::mem::replace(&mut memory.has_checked_runs, true) {
+        let hidden = server.participant.tombstone_runs.hidden_key(io.disk.store());
+        require!(hidden.is_none(), "a saved run of tombstones hides {hidden:?}");
+    }
     // Every change to an intent is logged, so a turn without a write has left the locks alone.
     let last_write = io.disk.unsynced();
     if last_write.is_some() && memory.last_write != last_write {

@@ -2,7 +2,7 @@
 //!
 //! The disk has all the runs as they were when they were last saved, since each saving is one batch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Deref};
 
 use serde::Serialize;
@@ -16,43 +16,66 @@ const PREFIX_END: &[u8] = b"tombstones0";
 #[derive(Debug)]
 pub(super) struct RunTable<Run> {
     runs: RangeMap<Run>,
-    /// The first keys of the runs that have come, gone or changed since the last saving.
+    /// What the disk has, by first key.
+    saved: BTreeMap<Key, Run>,
+    /// The first keys at which the two differ. Most runs that are taken out are put back as they were.
     unsaved: BTreeSet<Key>,
 }
 
-impl<Run: Ranged + Serialize + DeserializeOwned> RunTable<Run> {
+impl<Run: Ranged + PartialEq + Serialize + DeserializeOwned> RunTable<Run> {
     pub fn load(store: &dyn Store) -> Self {
-        let mut runs = RangeMap::default();
+        let mut runs = RangeMap::<Run>::default();
         store.scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, record| {
             runs.insert(decode(record));
             ControlFlow::Continue(())
         });
-        Self { runs, unsaved: BTreeSet::new() }
+        let saved = runs.iter().map(|run| (run.range().start.clone(), run.clone())).collect();
+        Self { runs, saved, unsaved: BTreeSet::new() }
     }
 
     pub fn insert(&mut self, run: Run) {
-        self.unsaved.insert(run.range().start.clone());
+        let start = run.range().start.clone();
         self.runs.insert(run);
+        self.compare_at(start);
     }
 
     pub fn carve(&mut self, range: &KeyRange) -> Vec<Run> {
+        let mut starts = Vec::new();
         for run in self.runs.overlapping(range) {
-            self.unsaved.insert(run.range().start.clone());
-            self.unsaved.extend(run.range().without(range).map(|rest| rest.start));
+            starts.push(run.range().start.clone());
+            starts.extend(run.range().without(range).map(|rest| rest.start));
         }
-        self.runs.carve(range)
+        let carved = self.runs.carve(range);
+        starts.into_iter().for_each(|start| self.compare_at(start));
+        carved
     }
 
     /// The batch that brings the disk up to date.
     pub fn take_unsaved(&mut self) -> Vec<Change> {
-        let change = |start: Key| {
-            let key = [PREFIX, &start].concat();
-            match self.runs.get(&start).filter(|run| run.range().start == start) {
-                Some(run) => Change::put(Table::Meta, key, run),
-                None => Change::Delete { table: Table::Meta, key },
-            }
+        std::mem::take(&mut self.unsaved).into_iter().map(|start| self.save_at(start)).collect()
+    }
+
+    fn save_at(&mut self, start: Key) -> Change {
+        let key = [PREFIX, &start].concat();
+        let Some(run) = self.beginning_at(&start).cloned() else {
+            self.saved.remove(&start);
+            return Change::Delete { table: Table::Meta, key };
         };
-        std::mem::take(&mut self.unsaved).into_iter().map(change).collect()
+        let change = Change::put(Table::Meta, key, &run);
+        self.saved.insert(start, run);
+        change
+    }
+
+    fn compare_at(&mut self, start: Key) {
+        if self.beginning_at(&start) == self.saved.get(&start) {
+            self.unsaved.remove(&start);
+        } else {
+            self.unsaved.insert(start);
+        }
+    }
+
+    fn beginning_at(&self, start: &Key) -> Option<&Run> {
+        self.runs.get(start).filter(|run| run.range().start == start)
     }
 }
 

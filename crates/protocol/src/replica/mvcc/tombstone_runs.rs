@@ -22,7 +22,7 @@ const RUNS_PER_REPLY: usize = 64;
 /// How far a deletion looks to each side, as a multiple of the length of a long run.
 const LOOK_AROUND: usize = 16;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TombstoneRun {
     range: KeyRange,
     /// None of its tombstones is later, so a read from then on finds nothing here.
@@ -96,6 +96,20 @@ impl TombstoneRuns {
             .filter(|row| !row.version.is_live())
             .for_each(|row| self.look_around(store, within, &row.key));
         self.known.take_unsaved()
+    }
+
+    /// A key that a scan would wrongly hop over.
+    #[cfg(feature = "invariants")]
+    pub fn hidden_key(&self, store: &dyn Store) -> Option<Key> {
+        self.known.iter().find_map(|run| {
+            let mut hidden = None;
+            scan_current(store, &run.range, Direction::Ascending, |key, record| {
+                let version = parse(record).0;
+                hidden = (version.is_live() || version.at > run.latest).then(|| Key::copy_from_slice(key));
+                go_on_if(hidden.is_none())
+            });
+            hidden
+        })
     }
 
     /// Splits the run that a new version falls in, and keeps each side that is still long.
@@ -274,8 +288,7 @@ mod tests {
         assert_saved_runs_are_true(store);
         store.write(tombstone_runs.after_storing(store, &KeyRange::ALL, &rows));
         assert_saved_runs_are_true(store);
-        let ranges = |runs: &RunTable<TombstoneRun>| Vec::from_iter(runs.iter().map(|run| run.range.clone()));
-        assert_eq!(ranges(&RunTable::load(store)), ranges(&tombstone_runs.known));
+        assert!(RunTable::<TombstoneRun>::load(store).iter().eq(tombstone_runs.known.iter()));
     }
 
     fn assert_saved_runs_are_true(store: &Memory) {
@@ -298,6 +311,39 @@ mod tests {
             write(&mut store, &mut tombstone_runs, vec![4].into(), version);
         }
         assert!(tombstone_runs.known.iter().map(|run| run.rows).sum::<usize>() < 200);
+    }
+
+    #[test]
+    fn a_deletion_does_not_save_the_runs_around_it_again() {
+        let mut store = Memory::default();
+        let mut tombstone_runs = TombstoneRuns { known: RunTable::load(&store), long_run: 1 };
+        let live = Version { generation: 1, ..Version::tombstone(Timestamp::ZERO) }.record(&[]);
+        let put = |key, value| vec![Change::Put { table: Table::Current, key: vec![key], value }];
+        (0..200).for_each(|key| store.write(put(key, live.clone())));
+        // Old and young runs alternate, so they touch and cannot be combined.
+        for (now, key) in (1..).zip((0..200).step_by(2).chain((1..200).step_by(2))) {
+            let version = Version::tombstone(Timestamp(now));
+            let rows = [Row { key: vec![key].into(), version, value: Default::default() }];
+            store.write(tombstone_runs.before_storing(&store, &rows));
+            store.write(put(key, version.record(&[])));
+            let batch = tombstone_runs.after_storing(&store, &KeyRange::ALL, &rows);
+            assert!(batch.len() < 20, "one deletion changes {} rows", batch.len());
+            store.write(batch);
+        }
+    }
+
+    #[test]
+    fn readers_leave_no_more_to_save_than_there_are_runs() {
+        let mut store = Memory::default();
+        let record = |key: u8| Version::tombstone(Timestamp(1 + u64::from(key))).record(&[]);
+        let put = |key| Change::Put { table: Table::Current, key: vec![key], value: record(key) };
+        store.write((0..200).map(put).collect());
+        let mut tombstone_runs = TombstoneRuns { known: RunTable::load(&store), long_run: 1 };
+        for start in (0..200).rev() {
+            let range = KeyRange { start: vec![start].into(), ..KeyRange::ALL };
+            tombstone_runs.scan(&store, &range, Direction::Ascending, Timestamp::MAX, |_, _| go_on_if(true));
+        }
+        assert_eq!(tombstone_runs.known.take_unsaved().len(), tombstone_runs.known.len());
     }
 
     #[test]

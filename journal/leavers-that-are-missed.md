@@ -13,4 +13,12 @@ The rules of a change of view are untouched: any node may propose, and this prop
 **The tests** are in `testing/sim/tests/holes/stopping.rs`. `a_candidate_that_leaves_after_it_was_accepted_is_not_missed` and `a_member_that_never_caught_up_waits_for_its_successor` failed before. Each has a control, in which
 the node gets away.
 
+A candidate that lost power could also [forget that it was one](forgotten-candidacy.md), and then leave in the same way. The test for that is `a_candidate_remembers_its_proposal_after_a_power_cut`.
+
 **The cost.** One more view, when a candidate leaves. If the group cannot choose one, the candidate stops without wiping its folder.
+
+## What stays open
+
+A recovery names its stand-ins without asking them, so a spare can leave and wipe its folder while the view that seats it is being accepted. The roll call then waits for it, as for a stand-in that has died, until
+`torc recover` gives it up too. Nothing is lost, since it never had a copy. A fix would have each stand-in note its candidacy before it is proposed, which takes another round of messages and has not been tried.
+`a_stand_in_that_leaves_during_a_recovery_is_not_missed` is expected to fail.

@@ -78,6 +78,21 @@ fn a_candidate_that_leaves_after_it_was_accepted_is_not_missed() {
 }
 
 #[test]
+fn a_candidate_remembers_its_proposal_after_a_power_cut() {
+    for seed in 0..4 {
+        let (mut ring, members, spares) = ring_of(seed, 6, Tuning::default());
+        ring.hang_disk(spares[0], 3 * SECOND);
+        propose(&mut ring, members[0]);
+        ring.crash(spares[0]);
+        ring.run_for(SECOND / 100);
+        ring.start(spares[0]);
+        ring.leave(spares[0]);
+        ring.run_for(PROMISE);
+        assert_survives_power_cut(&mut ring);
+    }
+}
+
+#[test]
 fn a_candidate_that_nobody_has_accepted_withdraws_and_gets_away() {
     let (mut ring, members, spares) = ring_of(1, 6, Tuning::default());
     lose(&mut ring, |it| it.carries(RequestKind::AcceptView));
@@ -112,6 +127,27 @@ fn a_member_that_never_caught_up_gets_away_once_its_successor_has() {
     ring.run_for(PROMISE);
     assert_eq!(ring.machines().len(), 5, "a leaver has kept its disk");
     assert_survives_power_cut(&mut ring);
+}
+
+/// A recovery names its stand-ins without asking them. Here it takes longer to be accepted than one of them takes to leave.
+#[test]
+#[should_panic(expected = "the recovery waits for a stand-in that has left")]
+fn a_stand_in_that_leaves_during_a_recovery_is_not_missed() {
+    let (mut ring, members, spares) = ring_of(1, 8, Tuning::default());
+    let id = |&node: &MachineId| ring.report(node).unwrap().peer.id;
+    let (lost, leaver) = (Vec::from_iter(members[..3].iter().map(id)), id(&spares[0]));
+    members[..3].iter().for_each(|&node| ring.destroy(node));
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost);
+    run_until(&mut ring, Event::RecoveredByOperator);
+    members[3..].iter().for_each(|&node| ring.hang_disk(node, 2 * SECOND));
+    ring.leave(spares[0]);
+    let deadline = ring.now() + 3 * PROMISE;
+    let has_served = ring.insist(members[4], deadline, |_| Request::of([get("first")])).is_some();
+
+    ring.declare_lost(vec![leaver]);
+    assert_eq!(read(&mut ring, members[4], Span::key("first")), ["first"]);
+    assert!(has_served, "the recovery waits for a stand-in that has left");
 }
 
 #[test]

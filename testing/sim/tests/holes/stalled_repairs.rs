@@ -84,3 +84,16 @@ fn a_repair_crowds_a_site_if_no_other_spare_can_catch_up() {
         assert!(is_repaired, "the seat keeps going to spares that cannot catch up");
     }
 }
+
+/// A lossy spare can end up like this member: it has a full seat, and is heard often enough not to be evicted.
+#[test]
+#[should_panic(expected = "a member that cannot catch up keeps its seat")]
+fn a_member_that_cannot_catch_up_makes_way_for_a_sound_spare() {
+    let mut ring = Scenario::calm(1, Layout::even(20, 5), Tuning::default());
+    let member = ring.settle().group_of("k").machines()[0];
+    lose(&mut ring, move |it| it.to == member && it.carries(ReplyKind::TxnStatePage));
+    ring.kill(member);
+    ring.start(member);
+    ring.run_for(PROMISE);
+    assert!(becomes_whole(&mut ring, 300 * SECOND), "a member that cannot catch up keeps its seat");
+}

@@ -36,7 +36,8 @@ one small write for each candidacy. The test is `a_late_view_seats_a_run_from_be
 It now strikes only when no member's disk is in doubt. Its limit of ten seconds is the same.
 
 **It takes no reboot, and no twin.** In `replay 55 --only-kills --nodes 5 --replicas 3 --faults leave,grudge,wipe,roll-back,suspicion,pause`, when it was found, a node proposed itself for a seat and was asked to leave.
-It stopped with that proposal unfinished. Ten seconds later one disk was rolled back, its owner had to finish the proposal, and the group was left with one voter of three. A leaver that stayed until its own proposals
-were settled would avoid that case, and this has not been tried.
+It stopped with that proposal unfinished. Ten seconds later one disk was rolled back, its owner had to finish the proposal, and the group was left with one voter of three. A leaver now
+[stays until its proposal is settled](leavers-that-are-missed.md), or else keeps its disk. In seed 167 the candidate's disk was wiped instead. A healthy group now [finishes such a proposal early](unfinished-views.md), which leaves
+only the cases in which the next fault comes before the repair.
 
 **The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

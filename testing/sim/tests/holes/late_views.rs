@@ -15,16 +15,16 @@ fn ring_of(nodes: usize, replicas: u8) -> (Scenario, Vec<MachineId>) {
     (ring, members)
 }
 
-fn epoch(ring: &Scenario) -> u64 {
+pub fn epoch(ring: &Scenario) -> u64 {
     Topology::of(ring).group_of("first").epoch
 }
 
 /// Members accept proposals, but no proposer hears of it.
-fn is_acceptance(envelope: &Envelope) -> bool {
+pub fn is_acceptance(envelope: &Envelope) -> bool {
     envelope.carries(ReplyKind::AcceptedView)
 }
 
-fn changes_a_view(envelope: &Envelope) -> bool {
+pub fn changes_a_view(envelope: &Envelope) -> bool {
     carries_any(envelope, &[RequestKind::PromiseView, RequestKind::AcceptView])
 }
 

@@ -26,7 +26,7 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
         member.thin.take_if(|thin| promise.full_to >= Some(thin.base));
     }
     match proposal {
-        ViewProposal::Learn => return None,
+        ViewProposal::Learn | ViewProposal::Finish => return None,
         ViewProposal::Reseat { proposer } => {
             // Without the proposer's own promise the view would not seat it, and it would only ask for another.
             if promises.iter().all(|(from, _)| from != proposer) {

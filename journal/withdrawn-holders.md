@@ -41,6 +41,17 @@ The test is `a_key_that_a_recipe_has_read_beside_a_write_is_not_withdrawn`.
 
 **The cost.** Such a branch checks the lease of each key that it gets and whose name ends in a slash and a hexadecimal number, even in a nested branch that does not run. Only a real waiter's key takes a further round, and the leases' rows.
 
+## The first key, read beside a write
+
+**How it showed.** A `Txn` ended the holder's turn and asked who was next. It was shown the key of a cancelled call, which was withdrawn afterwards.
+
+**The cause.** Nobody knows beforehand which key will be first, so no pin could be put in front of that read.
+
+**The fix.** The evaluation of the transaction pins the key that it finds, as it keeps a lease's other rows. The test is `a_key_that_has_been_shown_as_the_first_beside_a_write_is_not_withdrawn`.
+A transaction that may join the queue pins nothing in this way (`a_cancelled_call_leaves_the_queue_although_a_joiner_has_seen_it_first`). Nor does a read whose filters may skip the first key.
+
+**The cost.** If the first key is named after its lease, such a transaction takes one more round, and needs the segment of the `attached` row.
+
 ## What stays open
 
 Each of these is one record of requests of which two promises demand opposite things, so no store can keep both. A test expects failure on the side that was given up.
@@ -52,7 +63,7 @@ only looking, it must go. Nothing in the request says which, so all that can be 
   `a_cancelled_call_leaves_the_queue_although_its_key_was_asked_for_by_name`.
 - A listing, a watch or a compare does not (`a_key_that_a_recipe_has_found_in_a_listing_is_not_withdrawn`). A trial in which listings pinned the key mended that test, and
   broke `a_cancelled_call_leaves_the_queue_although_others_have_seen_its_key`. That is the ordinary case of a library's waiter behind a call that times out, and the lock
-  would be blocked for as long as the lease is renewed. The same goes for the first key of a queue in a `Txn` that may write, which Go's mutex asks for whenever it joins.
+  would be blocked for as long as the lease is renewed. The same goes for the first key of a queue in a `Txn` that may join it, since Go's mutex asks for that whenever it joins.
 
 **A call's node falls silent, and a later call with its lease is cancelled.** If the node is only cut off, the key must stay, and if it is dead, the key must go. A trial that never struck out
 earlier claims mended `a_call_that_is_cut_off_keeps_its_place_when_a_later_one_is_given_up`, and broke `a_cancelled_call_leaves_the_queue_although_an_earlier_one_has_died_with_its_node`.

@@ -20,7 +20,7 @@ use crate::error::{
 use crate::host::OnRuntime;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
-use crate::queue::{Adoptions, Lookups};
+use crate::queue::{Adoptions, Lookups, pin_fronts};
 use crate::timing::ServerTiming;
 use crate::translate::Call;
 use crate::unserved::unimplemented;
@@ -50,6 +50,7 @@ impl<B: Backend> Service<'_, B> {
         let transaction = self.admit(&call)?;
         let only_reads = !transaction.may_write();
         let (adoptions, lookups) = (Adoptions::of(&transaction), Lookups::of(&transaction));
+        let transaction = pin_fronts(&call, transaction, self.0.rights());
         let transaction = adoptions.pin_before(lookups.pin_before(transaction, self.0.rights()));
         let timeout = deadline::timeout(headers);
         let deadline = Instant::now() + timeout;

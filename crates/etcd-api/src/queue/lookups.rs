@@ -1,4 +1,4 @@
-//! Pins the waiters' keys that a transaction with writes asks for by name.
+//! Pins the waiters' keys that a transaction with writes asks for, by name or as the first of a queue.
 //!
 //! A read alone is pinned afterwards, and repeated if its key has gone meanwhile. A write cannot be repeated, so here each
 //! branch pins its keys itself.
@@ -10,6 +10,7 @@ use torc_protocol::keys::{Key, KeyRange};
 
 use super::adoption::{is_waiter, pin};
 use crate::rights::Rights;
+use crate::translate::Call;
 
 /// The keys that are named like a waiter's, with the leases that they are named after. There are usually none.
 #[derive(Default)]
@@ -51,6 +52,23 @@ impl Lookups {
         }
         outcome
     }
+}
+
+/// Gives the transaction of `call` with pins for the first keys that it asks for. Whoever joins a queue has a key of their own,
+/// and the libraries ask for the first whenever they join, so that pins nothing.
+pub fn pin_fronts(call: &impl Call, plain: Transaction, rights: &Rights) -> Transaction {
+    if !plain.may_write() {
+        return plain;
+    }
+    call.pinning_transaction(&|queue| rights.may_write(queue) && !joins(&plain, queue)).unwrap_or(plain)
+}
+
+fn joins(transaction: &Transaction, queue: &KeyRange) -> bool {
+    transaction.then.iter().chain(&transaction.otherwise).any(|operation| match operation {
+        Operation::Nested(nested) => joins(nested, queue),
+        Operation::Update { key, lease: Some(lease), .. } => queue.contains(key) && is_waiter(key, *lease),
+        _ => false,
+    })
 }
 
 fn gather(branch: &[Operation], keys: &mut BTreeMap<Key, LeaseId>) {

@@ -23,7 +23,7 @@ use torc_protocol::reserved::{escape, escape_range, unescape};
 use torc_protocol::time::Timestamp;
 
 pub use self::adoption::Adoptions;
-pub use self::lookups::Lookups;
+pub use self::lookups::{Lookups, pin_fronts};
 use self::waiter::Waiter;
 use crate::backend::Backend;
 use crate::error::refused;

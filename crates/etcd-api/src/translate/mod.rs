@@ -24,6 +24,11 @@ pub trait Call {
 
     fn transaction(&self) -> Result<Transaction, Invalid>;
 
+    /// The same, but it pins the first key of each queue for which it asks and `may_pin` holds. `None` if it asks for none.
+    fn pinning_transaction(&self, _may_pin: &dyn Fn(&KeyRange) -> bool) -> Option<Transaction> {
+        None
+    }
+
     /// `outcome` must be that of this call's own transaction.
     fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> Self::Response;
 

@@ -56,14 +56,24 @@ impl Step for pb::RangeRequest {
     }
 
     fn only_key<'a>(&self, response: &'a pb::RangeResponse) -> Option<&'a pb::KeyValue> {
-        let is_for_first = self.limit == 1
-            && self.sort_target() == SortTarget::Create
-            && self.sort_order() != SortOrder::Descend;
-        response.kvs.first().filter(|_| self.revision <= 0 && (self.range_end.is_empty() || is_for_first))
+        response
+            .kvs
+            .first()
+            .filter(|_| self.revision <= 0 && (self.range_end.is_empty() || self.is_for_first()))
     }
 }
 
 impl pb::RangeRequest {
+    fn is_for_first(&self) -> bool {
+        self.limit == 1 && self.sort_target() == SortTarget::Create && self.sort_order() != SortOrder::Descend
+    }
+
+    /// Whether it shows no key but the first to have been created of those that it reads, in the present.
+    pub(super) fn shows_front_of_queue(&self) -> bool {
+        let skips_some = [self.min_create_revision, self.min_mod_revision, self.max_mod_revision] != [0; 3];
+        self.is_for_first() && self.revision <= 0 && !self.range_end.is_empty() && !skips_some
+    }
+
     fn page_size(&self) -> Option<usize> {
         usize::try_from(self.limit).ok().filter(|&limit| limit > 0 && !self.count_only)
     }

@@ -1,6 +1,7 @@
 //! `Txn`, nested to any depth that the decoders allow.
 
 use torc_protocol::api::{MAX_OPERATIONS, Operation, Outcome, Transaction};
+use torc_protocol::keys::KeyRange;
 
 use super::{Call, Effects, Step, compare, overlap};
 use crate::error::Invalid;
@@ -17,10 +18,14 @@ impl Call for pb::TxnRequest {
         if self.compare.len().max(size(&self.success)).max(size(&self.failure)) > MAX_OPERATIONS {
             return Err(Invalid::TooManyOperations);
         }
-        let transaction = translate(self)?;
+        let transaction = translate(self, &|_| false)?;
         overlap::check(&self.success)?;
         overlap::check(&self.failure)?;
         Ok(transaction)
+    }
+
+    fn pinning_transaction(&self, may_pin: &dyn Fn(&KeyRange) -> bool) -> Option<Transaction> {
+        asks_for_front(self).then(|| translate(self, may_pin).ok())?
     }
 
     fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> pb::TxnResponse {
@@ -69,22 +74,38 @@ fn size(branch: &[pb::RequestOp]) -> usize {
     sizes.sum()
 }
 
-fn translate(txn: &pb::TxnRequest) -> Result<Transaction, Invalid> {
-    Ok(Transaction {
-        conditions: txn.compare.iter().map(compare::condition).collect::<Result<_, _>>()?,
-        then: plan(&txn.success)?,
-        otherwise: plan(&txn.failure)?,
+fn asks_for_front(txn: &pb::TxnRequest) -> bool {
+    txn.success.iter().chain(&txn.failure).any(|step| match &step.request {
+        Some(Request::RequestRange(range)) => range.shows_front_of_queue(),
+        Some(Request::RequestTxn(nested)) => asks_for_front(nested),
+        _ => false,
     })
 }
 
-fn plan(steps: &[pb::RequestOp]) -> Result<Vec<Operation>, Invalid> {
+fn translate(txn: &pb::TxnRequest, may_pin: &dyn Fn(&KeyRange) -> bool) -> Result<Transaction, Invalid> {
+    Ok(Transaction {
+        conditions: txn.compare.iter().map(compare::condition).collect::<Result<_, _>>()?,
+        then: plan(&txn.success, may_pin)?,
+        otherwise: plan(&txn.failure, may_pin)?,
+    })
+}
+
+fn plan(steps: &[pb::RequestOp], may_pin: &dyn Fn(&KeyRange) -> bool) -> Result<Vec<Operation>, Invalid> {
     let mut branch = Vec::with_capacity(steps.len());
     for step in steps {
         match step.request.as_ref().ok_or(Invalid::EmptyOperation)? {
-            Request::RequestRange(range) => range.plan(&mut branch)?,
+            Request::RequestRange(range) => {
+                range.plan(&mut branch)?;
+                if let Some(last) = branch.last_mut().filter(|_| range.shows_front_of_queue())
+                    && let Operation::Read(read) = last
+                    && may_pin(&read.range)
+                {
+                    *last = Operation::ReadAndPinFirst(read.clone());
+                }
+            }
             Request::RequestPut(put) => put.plan(&mut branch)?,
             Request::RequestDeleteRange(delete) => delete.plan(&mut branch)?,
-            Request::RequestTxn(nested) => branch.push(Operation::Nested(translate(nested)?)),
+            Request::RequestTxn(nested) => branch.push(Operation::Nested(translate(nested, may_pin)?)),
         }
     }
     Ok(branch)

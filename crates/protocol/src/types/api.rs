@@ -44,7 +44,8 @@ impl Transaction {
     /// Roughly what it touches.
     pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let operations = self.then.iter().filter_map(|operation| match operation {
-            Operation::Read(Read { range, .. }) | Operation::Delete { range } => Some(range.clone()),
+            Operation::Read(read) | Operation::ReadAndPinFirst(read) => Some(read.range.clone()),
+            Operation::Delete { range } => Some(range.clone()),
             Operation::Put { key, .. } | Operation::Update { key, .. } => Some(KeyRange::single(key)),
             Operation::Nested(_) | Operation::Record { .. } => None,
         });
@@ -54,7 +55,9 @@ impl Transaction {
     /// The key at which each of its operations begins.
     pub(crate) fn fronts(&self) -> impl Iterator<Item = Key> {
         self.then.iter().filter_map(|operation| match operation {
-            Operation::Read(read) => Some(read.range.front(read.direction)),
+            Operation::Read(read) | Operation::ReadAndPinFirst(read) => {
+                Some(read.range.front(read.direction))
+            }
             Operation::Delete { range } => Some(range.start.clone()),
             Operation::Put { key, .. } | Operation::Update { key, .. } => Some(key.clone()),
             Operation::Nested(nested) => nested.fronts().next(),
@@ -67,7 +70,8 @@ impl Transaction {
         self.then.iter().chain(&self.otherwise).any(|operation| match operation {
             Operation::Read(_) => false,
             Operation::Nested(nested) => nested.may_write(),
-            Operation::Put { .. }
+            Operation::ReadAndPinFirst(_)
+            | Operation::Put { .. }
             | Operation::Update { .. }
             | Operation::Delete { .. }
             | Operation::Record { .. } => true,
@@ -111,6 +115,9 @@ pub enum Operand {
 #[derive(Clone, Debug)]
 pub enum Operation {
     Read(Read),
+    /// Reads the present, and empties the row that attaches the entry which was created first to its lease, if that entry is
+    /// a waiter's key. Only the transaction itself can name that row, since any other key may be first by the time it commits.
+    ReadAndPinFirst(Read),
     /// The key has no lease afterwards.
     Put {
         key: Key,

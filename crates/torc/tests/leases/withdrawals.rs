@@ -216,6 +216,56 @@ async fn a_key_that_is_read_and_deleted_at_once_leaves_its_lease() {
     assert_eq!(lease.keys().len(), 0);
 }
 
+fn get_first() -> TxnOp {
+    let first =
+        GetOptions::new().with_prefix().with_sort(SortTarget::Create, SortOrder::Ascend).with_limit(1);
+    TxnOp::get("job/", Some(first))
+}
+
+/// Ends the holder's turn and asks who is next, while the node of that waiter has yet to hear that its call was given up.
+async fn hand_over_to_cancelled_call(queue: &mut Queue, beside: TxnOp) {
+    let given_up = queue.call(1).await;
+    // By now the call has seen that somebody is ahead.
+    sleep(Duration::from_millis(500)).await;
+    queue.signal([1], Signal::SIGSTOP);
+    given_up.abort();
+    let recipe = Txn::new().and_then([beside, TxnOp::delete(&*queue.held, None), get_first()]);
+    let send = async || queue.client.txn(recipe.clone()).await.map_err(|it| it.to_string());
+    let responses = eventually(send).await.op_responses();
+    let [_, _, TxnOpResponse::Get(first)] = &responses[..] else { panic!("{responses:?}") };
+    assert_eq!(first.kvs()[0].key(), queue.key.as_bytes());
+    queue.signal([1], Signal::SIGCONT);
+}
+
+#[tokio::test]
+async fn a_key_that_has_been_shown_as_the_first_beside_a_write_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    hand_over_to_cancelled_call(&mut queue, TxnOp::put("worker", "here", None)).await;
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 1, "the first key is gone");
+}
+
+/// Every library's waiter asks for the first key as it joins, and would be blocked by it for good.
+#[tokio::test]
+async fn a_cancelled_call_leaves_the_queue_although_a_joiner_has_seen_it_first() {
+    let mut queue = Queue::new().await;
+    let lease = queue.client.lease_grant(600, None).await.unwrap().id();
+    let join = TxnOp::put(format!("job/{lease:x}"), "", Some(PutOptions::new().with_lease(lease)));
+    hand_over_to_cancelled_call(&mut queue, join).await;
+    queue.await_version(0).await;
+}
+
+/// The same requests may also come from a recipe that has both leases, and goes on with whichever key is first.
+#[tokio::test]
+#[should_panic(expected = "the first key is gone")]
+async fn a_key_that_a_joiner_has_seen_first_is_not_withdrawn() {
+    let mut queue = Queue::new().await;
+    let lease = queue.client.lease_grant(600, None).await.unwrap().id();
+    let join = TxnOp::put(format!("job/{lease:x}"), "", Some(PutOptions::new().with_lease(lease)));
+    hand_over_to_cancelled_call(&mut queue, join).await;
+    queue.assert_key_stays("the first key is gone").await;
+}
+
 /// Go's `ResumeElection` goes on with the key that `Leader` has shown.
 #[tokio::test]
 async fn a_key_that_has_been_shown_as_the_leaders_is_not_withdrawn() {

@@ -65,7 +65,9 @@ impl Node {
             } else {
                 Timestamp::ZERO
             },
-            voting: replica.is_serving(cx.io.me) && replica.is_catch_up_durable(&cx.io),
+            voting: replica.is_serving(cx.io.me)
+                && replica.outranked_by.is_none()
+                && replica.is_catch_up_durable(&cx.io),
             complete: replica.is_complete(cx.io.me) && replica.is_catch_up_durable(&cx.io),
             vacated: replica.is_seat_vacated(cx.io.me),
             trusted: replica.is_trusted_member(&cx.io) || replica.has_no_past(&cx.io),

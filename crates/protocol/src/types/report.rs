@@ -193,7 +193,7 @@ pub struct SeatReport {
     /// When an operator last gave up writes to these keys, or zero.
     #[serde(default)]
     pub given_up_at: Timestamp,
-    /// Whether this node has caught up since it last started, and so votes and answers.
+    /// Whether this node has caught up since it last started and knows of no higher rival view, and so votes and answers.
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.
     pub complete: bool,

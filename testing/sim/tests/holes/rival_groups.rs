@@ -730,6 +730,22 @@ fn assert_outranked_through_restarts(Divided { mut ring, inside, outside }: Divi
     }
 }
 
+/// `torc safe-to-stop` and `torc status` go by these reports.
+#[test]
+fn a_member_that_has_seen_a_higher_rival_does_not_report_that_it_votes() {
+    for seed in SEEDS {
+        let Divided { mut ring, inside, outside } = Divided::recovered(seed, 6, [2, 1], Tuning::default());
+        write_key(&mut ring, outside[0], "outside");
+        lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
+        ring.run_for(PROMISE);
+        let mut ring = Divided::cut(ring, inside).ring;
+        assert_eq!(ring.call(outside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
+        let seats = outside.iter().flat_map(|&node| ring.report(node).expect("it runs").seats);
+        let voters = seats.filter(|seat| seat.voting).count();
+        assert!(voters < 3, "{voters} members say that they vote, and no read is served");
+    }
+}
+
 #[test]
 fn a_member_that_has_seen_a_higher_rival_serves_no_more_after_restarts() {
     for seed in SEEDS {

@@ -107,8 +107,14 @@ fn a_source_does_not_make_a_repair_pay_for_its_moves_for_balance() {
 /// The cause of seed 1360's failure. The restarted member lacks nothing, but needs many chunks to find that out.
 #[test]
 fn a_catch_up_that_fetches_nothing_does_not_queue_behind_other_copies() {
+    // In a quarter of all seeds it meets no queue.
+    (1..=6).for_each(catch_up_beside_a_repair);
+}
+
+/// Within one site the two hundred round trips take next to no time, so the limit is on the waits alone.
+fn catch_up_beside_a_repair(seed: u64) {
     let tuning = Tuning { copy_bandwidth: 500, chunk_rows: 4, ..Tuning::default() };
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
     let [via, _, dead, restarted, behind] = ring.settle().group_of("k").machines()[..] else {
         panic!("there are five")
     };
@@ -129,7 +135,7 @@ fn a_catch_up_that_fetches_nothing_does_not_queue_behind_other_copies() {
     let votes =
         |ring: &Scenario| ring.report(restarted).expect("it runs").seats.iter().all(|seat| seat.voting);
     assert!(!votes(&ring));
-    assert!(ring.step_until(PROMISE, votes), "the group is still without a majority");
+    assert!(ring.step_until(SECOND, votes), "the group is still without a majority");
     write(&mut ring, via, |attempt| Request::of([put("k", attempt.to_string())]));
     ring.judge().unwrap();
 }

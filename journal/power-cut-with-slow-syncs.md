@@ -13,7 +13,7 @@ counted from when all nodes listened again. `torc-lab audit --seed 17 --duration
 
 **The fixes.**
 
-- A restart writes the old files into RocksDB's memory, and [the flush runs while the node serves](../docs/storage.md#a-restart). The old files stay until it is over. Eight syncs are left as a rule, and two more for each file with large values.
+- A restart writes the old files into RocksDB's memory, and [the flush runs while the node serves](../docs/storage.md#a-restart). The old files stay until it is over. That left eight syncs as a rule, and two more for each file with large values.
   Five are RocksDB's own, one is for the last old file, and two create the new one. The data folder is synced only for a new store, and the sync point is cleared only if it may be untrue.
 - A witness waits only for the asker's own row. If a node that has just started brings a later milestone of the same run, the witness first answers with the one that it had. That is true, and is no objection. The node goes on
   telling until the second answer says that the milestone is synced. The model `witness` has that step.
@@ -25,7 +25,7 @@ counted from when all nodes listened again. `torc-lab audit --seed 17 --duration
 In the simulator's ring of nine, with syncs of 900 ms, the last lock now goes after 8.4 s, where it took 11.8 s. On real processes with syncs of 500 ms, the audit read the keys after 6.2 to 7.8 s in four cuts. The command above
 made 25 cuts, with syncs of 61 to 494 ms. The slowest took 8.8 s, beside a build on the same cores, and the next 6.4 s.
 
-**What is left.** The delay in those trials applies to `fdatasync` and the WAL's writes. If `fsync` is as slow, the ten syncs of the store's start take five seconds, during which the node does not run yet.
+**What is left.** The delay in those trials applies to `fdatasync` and the WAL's writes. If `fsync` is as slow, [the store's start](syncs-of-a-start.md) takes some three seconds, during which the node does not run yet.
 A split that was accepted just before the cut has to be completed first, which adds two seconds.
 
 **The tests.** `fifty_edits_are_resolved_in_time_after_a_power_cut_with_syncs_of_900_ms` and `splits_wait_for_the_recoveries_after_a_power_cut` are in `testing/sim/tests/coordinator_crash/duels.rs`.

@@ -18,6 +18,7 @@ mod manifest;
 mod meter;
 mod options;
 mod recovery;
+mod side_by_side;
 mod span;
 mod store;
 mod value_ref;

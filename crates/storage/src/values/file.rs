@@ -20,6 +20,7 @@ use torc_wal::Lsn;
 use super::ledger::Ledger;
 use super::pointer::{Digest, Pointer};
 use crate::folder::OpenError;
+use crate::side_by_side::side_by_side;
 
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
 const WRITTEN_AT_ONCE: usize = 256 << 10;
@@ -29,13 +30,15 @@ const COMPRESSION: CompressionMode = CompressionMode::FAST(2);
 
 pub struct ValueFiles {
     folder: PathBuf,
+    /// Unset during the start, when there are no syncs of the WAL to make way for.
+    pub trickles: bool,
     /// Held by whoever has begun to read since files were last removed.
     readers: Mutex<Arc<RwLock<()>>>,
 }
 
 impl ValueFiles {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.to_owned(), readers: Mutex::default() }
+        Self { folder: folder.to_owned(), trickles: false, readers: Mutex::default() }
     }
 
     /// No file goes to which `read` may find a pointer.
@@ -64,7 +67,8 @@ impl ValueFiles {
 
     /// The file is created with its first value, in place of any that a crash has left.
     pub fn writer(&self, file: Lsn) -> ValueWriter {
-        ValueWriter { path: self.path(file), id: file, file: None, buffer: Vec::new(), written: 0, synced: 0 }
+        let (path, trickles) = (self.path(file), self.trickles);
+        ValueWriter { path, id: file, trickles, file: None, buffer: Vec::new(), written: 0, synced: 0 }
     }
 
     /// Waits for those who are reading, but holds nobody up who begins later. They cannot find these files.
@@ -135,6 +139,7 @@ fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
 pub struct ValueWriter {
     path: PathBuf,
     id: Lsn,
+    trickles: bool,
     file: Option<File>,
     buffer: Vec<u8>,
     written: u64,
@@ -169,8 +174,10 @@ impl ValueWriter {
             self.write_out()?;
         }
         let Some(file) = self.file else { return Ok(()) };
-        file.sync_all()?;
-        File::open(self.path.parent().expect("it lies in a folder"))?.sync_all()
+        let folder = File::open(self.path.parent().expect("it lies in a folder"))?;
+        // Nothing points into the file until both are over, so their order does not matter.
+        let (contents, name) = side_by_side(|| file.sync_all(), || folder.sync_all())?;
+        contents.and(name)
     }
 
     fn end_record(&mut self, start: usize, digest: Digest) -> io::Result<Pointer> {
@@ -191,7 +198,7 @@ impl ValueWriter {
         file.write_all(&self.buffer)?;
         self.written += self.buffer.len() as u64;
         self.buffer.clear();
-        if self.written - self.synced >= SYNCED_AT_ONCE {
+        if self.trickles && self.written - self.synced >= SYNCED_AT_ONCE {
             file.sync_data()?;
             self.synced = self.written;
         }

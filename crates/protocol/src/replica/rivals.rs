@@ -55,10 +55,20 @@ impl Replica {
 
     /// A member that was given up, and has been down since, lacks only later writes like any other that was away.
     fn has_gone_on_since(&self, io: &Io, at: Timestamp) -> bool {
+        self.is_known_to_have_gone_on_since(io, at) || self.has_write_after(io, at)
+    }
+
+    fn is_known_to_have_gone_on_since(&self, io: &Io, at: Timestamp) -> bool {
         self.is_voter(io.me)
             || self.halted_by.is_some()
             || self.watermarks.resolved_ts.max(self.newest_intent_at_start) > at
-            || self.has_write_after(io, at)
+    }
+
+    /// Whether it has to walk through the change index to tell if it is at odds with `other`.
+    pub fn must_search_to_meet(&self, io: &Io, other: &View) -> bool {
+        other
+            .gave_up(io.me.peer.id, &self.view)
+            .is_some_and(|at| !self.is_known_to_have_gone_on_since(io, at))
     }
 
     fn has_write_after(&self, io: &Io, after: Timestamp) -> bool {

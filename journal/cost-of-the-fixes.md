@@ -39,4 +39,4 @@ sent 1.22 to 1.75 GB, and the later moved 7 to 22 and sent 1.20 to 1.48 GB. The 
 - Large reads at one node [take turns](unbudgeted-reads.md), and some may be refused.
 - A restore or an import needs the segments with the leases, and `--until` [refuses times that it cannot place](restores-to-a-time-of-day.md).
 
-**Formats.** The wire format went from 9 to 11, and the disk format from 6 to 8. Older peers and folders are refused, so data has to come over in a backup.
+**Formats.** The wire format went from 9 to 12, and the disk format from 6 to 9. Older peers and folders are refused, so data has to come over in a backup.

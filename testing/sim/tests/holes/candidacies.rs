@@ -1,4 +1,4 @@
-//! A candidate loses power before its disk has the note of its proposal (`journal/forgotten-candidacy.md`).
+//! A candidate waits for its disk to have the note of its proposal (`journal/forgotten-candidacy.md`, `journal/repair-with-slow-syncs.md`).
 
 use torc_protocol::config::Tuning;
 use torc_protocol::{ReplyKind, RequestKind};
@@ -42,4 +42,35 @@ fn a_candidate_that_loses_power_is_not_seated_in_a_run_that_it_forgets() {
         }
         assert_eq!(keys(&mut ring, rebooted).expect("an honest disk is taken for an old copy"), ["first"]);
     }
+}
+
+/// Destroys a member after the disks that `is_slow` picks, by whether they are members', have become that slow.
+fn repair_with_syncs_of(millis: u32, is_slow: impl Fn(bool) -> bool) {
+    for nodes in [4, 7] {
+        let mut ring = Scenario::calm(1, Layout::even(nodes, 3), Tuning::default());
+        write_key(&mut ring, MachineId(0), "first");
+        let members = ring.settle().group_of("first").machines();
+        for node in ring.running().into_iter().filter(|node| is_slow(members.contains(node))) {
+            // A sync is three operations.
+            ring.cap_disk(node, 3000.0 / f64::from(millis));
+        }
+        ring.destroy(members[0]);
+        assert!(!ring.settle().group_of("first").machines().contains(&members[0]));
+    }
+}
+
+#[test]
+fn a_candidate_whose_syncs_take_three_seconds_gets_its_seat() {
+    repair_with_syncs_of(3000, |is_member| !is_member);
+}
+
+#[test]
+fn a_repair_ends_although_every_sync_takes_two_seconds() {
+    repair_with_syncs_of(2000, |_| true);
+}
+
+#[test]
+#[should_panic(expected = "the ring has not settled")]
+fn a_repair_ends_although_every_sync_takes_four_seconds() {
+    repair_with_syncs_of(4000, |_| true);
 }

@@ -11,6 +11,9 @@ The acceptor gives up only if the proposer and every member that it still hears 
 an answer that is passed back says what a direct one would. It does not help to vouch for a seat, since the question for later views goes only with direct ones.
 What is passed on lists the disk's runs, so it replaces any earlier milestone of that disk, and never an objection.
 
+**A member in a crash loop then held the repair up.** It answered, but none of its runs lasted long enough to suspect the dead witnesses, so the others waited for as long as the loop went on. A member that keeps restarting
+is still asked to help, but is awaited no more than one that seems dead (`a_member_is_replaced_although_most_witnesses_are_dead_and_another_keeps_restarting`).
+
 **A restart made a node forget the witnesses that it had dropped.** An old copy of its disk still listed them. They were to be told a later milestone on their return, but that list was in memory only. It is now on the disk,
 with the last 30 of them. The test is `witnesses_that_were_dropped_are_told_after_a_restart_too`.
 
@@ -26,7 +29,7 @@ A suspicion, or four seconds of a hung disk, still ends the wait, and some such 
 same run, but let the witnesses live, and lose their packets until then. No other node can tell the difference, so the view ends without their knowing. They can only [be told afterwards](returned-witnesses.md). If no node that knows
 reaches them before the former members do, they have the bytes that they had before, and this is [the run that cannot be told from a power cut](revived-views.md#what-stays-impossible).
 
-A rule can only choose how many nodes must have failed to reach them. It was one member. It is now that member, the proposer and every member that it hears, and afterwards all who have kept the milestone.
+A rule can only choose how many nodes must have failed to reach them. It was one member. It is now that member, the proposer and every steady member that it hears, and afterwards all who have kept the milestone.
 
 The same goes for witnesses that answer probes while their disks hang, until they lose power (`a_whole_former_ring_whose_spares_disks_hung_through_its_end`, which is expected to fail).
 Waiting longer than four seconds would only ask for a longer hang. Waiting for ever would let the hung disks of nodes without a seat stop every repair.

@@ -77,17 +77,21 @@ impl Helpers {
         if seem_dead || cx.io.testimony.ticks >= held.tick + TICKS_ALONE {
             self.ask(cx, ring, held);
         }
-        !(seem_dead && self.have_failed_too(cx, held, &awaited))
+        !(seem_dead && self.have_failed_too(cx, ring, held, &awaited))
     }
 
     /// The proposer is awaited even if it seems dead, since the acceptance is of no use unless the two hear each other.
-    fn have_failed_too(&self, cx: &Context, held: &HeldAcceptance, awaited: &[Peer]) -> bool {
+    /// A member that keeps restarting is not, for none of its runs may last long enough to suspect anybody.
+    fn have_failed_too(&self, cx: &Context, ring: &Ring, held: &HeldAcceptance, awaited: &[Peer]) -> bool {
         let has_failed = |attempt: &Attempt| {
             let obstacle_to = |node| attempt.obstacles.iter().find(|it| it.0 == node).map(|it| it.1);
             attempt.count >= held.count
                 && awaited.iter().all(|witness| is_as_good_as_dead(&cx.io, held, obstacle_to(witness.id)))
         };
-        let is_excused = |node| node != held.caller.peer.id && cx.peers.detector.suspects(node);
+        let keeps_restarting = |node| ring.contacts.get(node).is_some_and(|it| it.keeps_restarting);
+        let is_excused = |node| {
+            node != held.caller.peer.id && (cx.peers.detector.suspects(node) || keeps_restarting(node))
+        };
         let mut helpers = helpers_for(&cx.io, held).into_iter();
         helpers.all(|Peer { id, .. }| is_excused(id) || self.attempts.get(&id).is_some_and(has_failed))
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torc_protocol::api::LeaseId;
+use torc_protocol::changes::is_leap_ahead;
 use torc_protocol::time::{Instant, Timestamp};
 
 use crate::rows::Renewal;
@@ -78,7 +79,11 @@ impl Countdown {
 
     /// Whether enough time has passed to write it down. That is not done while a live holder would soon renew the lease
     /// anyway, or so late that it would get in the way of the lease's end.
-    pub fn needs_checkpoint(&self, step: Duration, grace: Duration) -> bool {
+    pub fn needs_checkpoint(&self, scanned_at: Timestamp, step: Duration, grace: Duration) -> bool {
+        // Clients are told the remaining time by the age of the row, and a leap of the ring's time has spoilt that.
+        if is_leap_ahead(scanned_at, self.renewal.written) {
+            return self.tries == 0 && self.remaining >= step / 8;
+        }
         let is_worth_it = self.remaining >= grace || self.is_overdue(grace) && self.remaining >= step / 2;
         is_worth_it && self.tries == 0 && self.renewal.remaining.saturating_sub(self.remaining) >= step
     }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use torc_protocol::api::{Detail, LeaseId, Operation, Read, Transaction};
+use torc_protocol::api::{Detail, LeaseId, Operation, Read, Refusal, Transaction};
+use torc_protocol::changes::is_leap_ahead;
 use torc_protocol::keys::{Key, KeyRange, prefix_range};
 use torc_protocol::reserved::LEASES;
 use torc_protocol::time::Timestamp;
@@ -81,8 +82,13 @@ impl<H: Host> Call<'_, H> {
         let revision = answer.timestamp;
         let mut entries = pages(answer).flat_map(|page| page.entries);
         let Some(renewal) = entries.next() else { return Err(self.not_found(lease.id).await) };
+        let renewal = Renewal::from_entry(&renewal);
+        // The row's age says nothing across a leap of the ring's time. The next scan writes it anew.
+        if is_leap_ahead(revision, renewal.written) {
+            return Err(Refusal::Unavailable.into());
+        }
         Ok(Standing {
-            remaining: Renewal::from_entry(&renewal).remaining_at(revision),
+            remaining: renewal.remaining_at(revision),
             keys: entries.map(|attachment| attached_key(lease.id, &attachment)).collect(),
             revision,
         })

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use torc_checker::Span;
 use torc_checker::leases::{Entry, Reply, Request};
+use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
 use torc_sim::script::*;
 use torc_sim::{Fault, Layout, MachineId, Options, Scenario, Trace, simulate};
@@ -228,4 +229,21 @@ fn on_a_calm_ring_leases_of_every_length_end_as_soon_as_promised() {
         ring.run_for(until_overdue);
         assert_eq!(entries(&mut ring).len(), leases.len() - ended - 1, "the lease of {seconds} s");
     }
+}
+
+/// By the age of its row, the lease would have no time left.
+#[test]
+fn the_remaining_time_is_not_told_from_a_row_that_is_a_leap_old() {
+    let mut ring = ring_with(1, None);
+    ring.ignore_invariants();
+    done(&mut ring, Request::Grant { lease: 1, seconds: 100 });
+    done(&mut ring, attach("key", 1));
+    ring.force_clock(MachineId(0), LEAP);
+    assert_eq!(call(&mut ring, Request::Inspect { lease: 1 }), Reply::Refused);
+    ring.run_for(2 * SECOND);
+    assert_eq!(call(&mut ring, Request::Inspect { lease: 1 }), Reply::Keys(vec!["key".into()]));
+    ring.run_for(96 * SECOND);
+    assert_eq!(entries(&mut ring).len(), 1, "the lease has ended early");
+    ring.run_for(4 * SECOND);
+    assert_eq!(entries(&mut ring), [], "the lease is late");
 }

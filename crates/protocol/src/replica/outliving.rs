@@ -106,9 +106,8 @@ impl Replica {
         }
         let may_be_garbage = *at <= self.watermarks.history_gc_ts.max(self.watermarks.tombstone_gc_ts)
             && versions::newest(io, key).is_none_or(|newest| newest.at > *at);
-        if *at <= self.view.ancestry.given_up_at {
-            Finding::Collected
-        } else if *at > self.watermarks.resolved_ts {
+        // That an operator has given up writes excuses no gap, since this one may have been made after that word.
+        if *at > self.watermarks.resolved_ts {
             Finding::Unresolved
         } else if may_be_garbage {
             Finding::Collected

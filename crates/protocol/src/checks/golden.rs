@@ -13,7 +13,7 @@ use std::{env, fs, iter};
 use strum::VariantArray;
 
 use super::shapes::Shapes;
-use crate::io::{Jumps, Lineage, Runs};
+use crate::io::{Lineage, Runs};
 use crate::node::{Identity, Witnessed};
 use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
@@ -125,7 +125,6 @@ fn records_are_as_their_version_says() {
         .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()
         .with::<Holds>()
-        .with::<Jumps>()
         .with::<Vec<SocketAddr>>();
     let examples = [
         format!("the tables: {:?}", Table::VARIANTS),

@@ -1,6 +1,6 @@
 //! How much of the past may be read: the history window, the holds that prolong it, and the compactions that cut it short.
 
-use super::runtime::{COMPACTED_KEY, HOLDS_KEY, Io, JUMPS_KEY};
+use super::runtime::{COMPACTED_KEY, HOLDS_KEY, Io};
 use crate::types::{Change, FURTHEST_AHEAD, HOLD_LASTS, Instant, Refusal, Table, Timestamp};
 use crate::wire::{Hold, Holds};
 
@@ -80,10 +80,6 @@ impl Io {
     /// jumps, and neither history nor holds may run out for that.
     pub fn hear_clock(&mut self, theirs: Timestamp) {
         let jump = self.clock.jump_to(self.now, theirs);
-        if let Some(jump) = jump {
-            self.jumps.add(theirs - jump, theirs);
-            self.disk.write(vec![Change::put(Table::Meta, JUMPS_KEY, &self.jumps)]);
-        }
         if let Some(jump) = jump.filter(|_| !self.clock.may_be_behind(self.now)) {
             let before = self.timestamp();
             self.holds.add(Hold {

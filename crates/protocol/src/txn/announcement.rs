@@ -129,8 +129,7 @@ impl Announcement {
                 continue;
             }
             let is_missing = |reply: &Reply| matches!(reply, Reply::Missing);
-            let is_disowned = |locked: &View| matches!(*decision, Decision::Commit { at, .. } if call.view().disowns(locked, at));
-            match part.prepare.as_ref().filter(|(_, locked)| !is_disowned(locked)) {
+            match part.prepare.as_ref().filter(|(_, locked)| !call.view().disowns(locked)) {
                 Some((prepare, _)) => call.ask_again(cx, is_missing, || {
                     decide(*id, &part.scope, decision, Some(prepare.part.writes_within(&part.scope).to_vec()))
                 }),

@@ -73,7 +73,6 @@ pub(crate) enum ForkCause {
     /// An operator gave up these members. They were a majority, so they may have gone on without any new view.
     LostMajority {
         members: Vec<NodeId>,
-        at: Timestamp,
         /// Whatever they write by themselves lies above this, however far their clocks have fallen behind.
         resolved_ts: Timestamp,
     },

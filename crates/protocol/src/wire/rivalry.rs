@@ -51,11 +51,10 @@ impl View {
         self.is_rival_of(other) || self.has_lost_track_of(other)
     }
 
-    /// Whether a commit `at` that time, which was locked in `locked`, may belong to another line. One from before a recovery does
-    /// not, and is still finished.
-    pub fn disowns(&self, locked: &View, at: Timestamp) -> bool {
-        let is_later = |fork: &Fork| matches!(fork.cause, ForkCause::LostMajority { at: given_up, .. } if given_up >= at);
-        self.may_be_rival_of(locked) && !self.forks_over(locked).any(is_later)
+    /// Whether this line may never have had the locks that a commit took in `locked`. It must not be sent the writes then. Its
+    /// resolved timestamps do not wait for them, so some members would store them and others would not.
+    pub fn disowns(&self, locked: &View) -> bool {
+        self.may_be_rival_of(locked) || self.ancestry.given_up_at > locked.ancestry.given_up_at
     }
 
     /// If this line went on without `node` and most other members of `earlier`, the timestamp up to which it had all their writes.
@@ -86,7 +85,7 @@ impl View {
 
     fn lost_majority_of<'a>(&'a self, earlier: &'a View) -> Option<(&'a [NodeId], Timestamp)> {
         self.forks_over(earlier).find_map(|fork| match &fork.cause {
-            ForkCause::LostMajority { members, resolved_ts, .. } if fork.ended == earlier.epoch => {
+            ForkCause::LostMajority { members, resolved_ts } if fork.ended == earlier.epoch => {
                 Some((&members[..], *resolved_ts))
             }
             _ => None,

@@ -4,13 +4,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::next_view::Promise;
 use super::proposal::ViewProposal;
-use crate::io::Io;
 use crate::types::Timestamp;
 use crate::wire::{Ancestor, Ballot, Fork, ForkCause, Line, Promisers, Standing, View};
 
 /// Why the view that follows `view` is a fork, if it is one.
 pub(super) fn fork_cause(
-    io: &mut Io,
     view: &View,
     promises: &[Promise],
     proposal: &ViewProposal,
@@ -26,12 +24,9 @@ pub(super) fn fork_cause(
         view.members.iter().filter(|member| !member.is_lost() && proposal.gives_up(member.peer.id));
     let members = Vec::from_iter(given_up.map(|member| member.peer.id));
     (members.len() >= view.majority()).then(|| {
-        // They may have missed any jump since the group last had a majority, such as the leap of another segment's recovery.
-        // That must not make their later commits look earlier than this one.
         let resolved_ts =
             promises.iter().filter_map(|(_, promise)| promise.full_to).fold(resolved_ts, Ord::max);
-        let now = io.timestamp();
-        ForkCause::LostMajority { members, at: io.jumps.without_those_after(resolved_ts, now), resolved_ts }
+        ForkCause::LostMajority { members, resolved_ts }
     })
 }
 

@@ -58,6 +58,9 @@ The test is `a_majority_that_was_paused_before_its_recovery_keeps_what_it_writes
 **The cost.** A member that was lost while its segment was being written now calls for a ruling if it returns after all, and a majority of them stops the range until then. That of a quiet segment still gives way
 (`a_majority_that_was_lost_while_nothing_was_written_gives_way`). A fork has one more field.
 
+That cost cannot be avoided where the survivors lack the write. The members' disks are the same whether they made it just before they were lost, or were paused and made it after the recovery, and to give way would then lose it unasked
+(`a_majority_that_was_lost_in_the_midst_of_writes_gives_way`). Where the survivors have all their writes, they could [compare their data](forgotten-promises.md) and give way. That has not been tried.
+
 ## A leap of a year
 
 **How it showed.** A watcher or a paged read still went on in two cases: if its majority had served beyond its recovery, and if the survivors had been down while most wall clocks were behind. A follower noticed both
@@ -79,8 +82,24 @@ Marks in a revision's low bits were not tried. Clients add and subtract one, and
 `a_watch_from_beyond_a_leap_that_the_ring_has_not_made_is_cancelled`, `a_limited_follower_carries_nothing_over_from_a_majority_that_has_served_beyond_its_recovery` and `neither_clock_alone_makes_a_backup_old`.
 
 **The cost.** After such a recovery, revisions no longer tell the date anywhere in the ring, and after some 200 of them they pass 2^53. Each one is a long jump, so a held revision below a `Compact` is refused until its hold is renewed,
-and `TimeToLive` says 0 until a lease's next renewal or checkpoint. In the simulator, rings of 30 to 300 nodes failed none of 300 writes across a leap. Unlike in etcd, no watch can wait for a revision that is half a year away.
+and `TimeToLive` is refused until a lease's next scan. In the simulator, rings of 30 to 300 nodes failed none of 300 writes across a leap. Unlike in etcd, no watch can wait for a revision that is half a year away.
 A node's report has one more field. `--keep` may keep one more full backup.
+
+## What else went by the ring's time
+
+**Lost writes.** A [member that may have outlived its view](forgotten-promises.md) asks the later line for its newest versions. That line said of everything below the beginning of its history that it might have been collected,
+and after a recovery that is a year beyond all that the member can have. So a majority that had been restored with its memory, and then rebooted, gave up its acknowledged writes unasked.
+A recovery deletes no version, so the line now answers as it would without one. The test is `a_rebooted_member_keeps_a_write_although_the_real_group_has_been_recovered`.
+The cost is that such a member also calls for a ruling if it has a write that the recovery really gave up.
+
+**Replicas that differed for good.** A coordinator still sent a commit's writes to a recovered group if the commit seemed older than the recovery, as that of a paused majority does. That group had never had its locks, so nothing held its
+resolved timestamps back. Members that had passed the commit skipped the writes, the others stored them, and reads through different nodes disagreed. The writes are now never sent to a line that has given up writes since they were locked.
+If a survivor had the locks, the new members have inherited them, and the commit is finished as before. Otherwise it is among the writes that were given up.
+A fork therefore needs no time any more, and nodes no longer store their clocks' jumps. The test is `a_commit_that_seems_older_than_the_recovery_is_not_given_to_it_either`.
+
+**`TimeToLive` said 0 for every live lease in the ring**, until its next renewal or checkpoint, since it goes by the age of the lease's row. It is now refused while the row is half a year old, and a scan that finds such a row writes a checkpoint at once.
+The test is `the_remaining_time_is_not_told_from_a_row_that_is_a_leap_old`. The cost is one write for each lease, and refusals until then, which is half a second for short leases and a minute for the longest. A lease in its last four scans gets no checkpoint.
+To subtract the year instead would promise too much, since the leap is measured from before the operator confirmed it.
 
 ## What stays open
 

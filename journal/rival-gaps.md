@@ -16,7 +16,7 @@ refuses requests from the moment it sees such a view. The test is `a_member_that
 **Two views of one epoch with common members.** A request named only a key and an epoch, so such a member answered for the wrong line, and a ruling did not settle the range. Now requests
 and heartbeats name the line too. The test is `two_views_of_one_epoch_that_share_members`.
 
-Also, a coordinator that was still announcing a commit when the groups met followed the higher view, and gave the other line its writes. Now it withholds them, unless the commit is from before a recovery.
+Also, a coordinator that was still announcing a commit when the groups met followed the higher view, and gave the other line its writes. Now it withholds them.
 The test is `a_commit_that_is_still_being_announced_is_not_given_to_the_other_line`.
 
 After two opposite rulings, members that had accepted the losing one held out, and the winners did not report it. Now they do, which also keeps a settled dispute in `torc status` for some seconds.

@@ -10,6 +10,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
+use torc_protocol::api::LEAP;
 
 use crate::model::Model;
 use crate::support::Ring;
@@ -372,6 +373,8 @@ async fn a_follower_does_not_carry_a_write_past_the_recovery_that_has_lost_it() 
     eventually(async || run(node, &["restore", folder, "--check"]).await).await;
     stop(follower).await;
     assert!(last_saved > lost && !present.contains_key(&b"lost"[..]));
+    let leap = LEAP.as_micros() as i64;
+    assert_eq!((last_saved - lost + leap / 2) / leap, 1, "the command is to make the ring's time leap once");
     assert!(restored(node, folder, &[]).await.unwrap() == present, "the ring never was in that state");
 }
 
@@ -445,7 +448,7 @@ async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_reco
 
 /// The loss is declared without a date, so the ring's time does not leap. That is as if the majority had leapt too.
 async fn recover_first_two(fleet: &mut Fleet) {
-    let lost = serde_json::to_string(&fleet.loss_of(2..5)).unwrap();
+    let lost = serde_json::to_string(&fleet.loss_of(2..5).await).unwrap();
     fleet.kill(2..5).await;
     (0..3).for_each(|_| fleet.add());
     eventually(async || {

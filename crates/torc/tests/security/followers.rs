@@ -73,7 +73,7 @@ async fn a_limited_follower_carries_nothing_over_from_a_majority_that_has_served
     let mut site = Site { fleet, admin, bot };
     site.follow_through(4, "bot/first").await;
 
-    let loss = serde_json::to_string(&site.fleet.loss_of(2..5)).unwrap();
+    let loss = serde_json::to_string(&site.fleet.loss_of(2..5).await).unwrap();
     site.fleet.kill(2..5).await;
     (0..3).for_each(|_| site.fleet.add());
     eventually(async || {

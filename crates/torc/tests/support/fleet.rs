@@ -164,14 +164,18 @@ impl Fleet {
     }
 
     /// What declares these running nodes lost.
-    pub fn loss_of(&self, numbers: impl Iterator<Item = usize>) -> Loss {
-        let status = self.status();
-        let id = |number: usize| {
-            let mut nodes = status["nodes"].as_array().unwrap().iter();
-            let node = nodes.find(|node| node["client"] == self[number].client.to_string()).unwrap();
-            NodeId(u64::from_str_radix(node["id"].as_str().unwrap(), 16).unwrap())
-        };
-        Loss::Lost(numbers.map(id).collect())
+    pub async fn loss_of(&self, numbers: impl Iterator<Item = usize> + Clone) -> Loss {
+        eventually(async || {
+            let status = self.status();
+            let id = |number: usize| {
+                let mut nodes = status["nodes"].as_array()?.iter();
+                let node = nodes.find(|node| node["client"] == self[number].client.to_string())?;
+                Some(NodeId(u64::from_str_radix(node["id"].as_str().unwrap(), 16).unwrap()))
+            };
+            let ids: Option<_> = numbers.clone().map(id).collect();
+            ids.map(Loss::Lost).ok_or("a node has not reported".to_owned())
+        })
+        .await
     }
 
     /// The nodes that vote on the first segment.

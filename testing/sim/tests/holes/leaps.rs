@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
-use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::api::{HOLD_LASTS, LEAP};
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Layout, MachineId, Scenario, World};
 
 const DECADE: i64 = 10 * 365 * 24 * 3600;
 
@@ -112,4 +112,99 @@ fn a_healthy_segment_does_not_lose_its_history_to_a_merge_with_a_recovered_one()
     damaged.assert_has_history();
     damaged.ring.run_for(45 * PROMISE);
     assert_eq!(damaged.ring.settle().groups.len(), 1, "the segments never merge");
+}
+
+fn answer(ring: &mut Scenario, via: MachineId, step: Step) -> Option<Revision> {
+    match ring.call(via, Request::of([step]), PROMISE) {
+        Outcome::Answered(answer) => Some(answer.revision),
+        _ => None,
+    }
+}
+
+/// While a member is away, the managers' floors follow the clock, although nothing is written and no ceiling is logged.
+#[test]
+fn a_segment_is_written_after_a_restart_that_has_undone_a_leap() {
+    for stop in [World::kill, World::crash] {
+        let mut ring = Scenario::calm(1, Layout::even(5, 5), always_relaying());
+        ring.ignore_invariants();
+        ring.kill(MachineId(4));
+        write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
+        ring.run_for(PROMISE / 2);
+        ring.force_clock(MachineId(0), LEAP);
+        ring.run_for(2 * SECOND);
+        ring.running().into_iter().for_each(|node| stop(&mut ring, node));
+        ring.machines().into_iter().for_each(|node| ring.start(node));
+        ring.run_for(PROMISE);
+        assert!(answer(&mut ring, MachineId(0), put("k", "later")).is_some(), "the segment takes no writes");
+    }
+}
+
+/// The member has leapt while it was cut off, and has outlived the hold of that leap. It hears its group before that hears it.
+#[test]
+fn a_member_that_has_leapt_alone_does_not_end_its_groups_history() {
+    let tuning = Tuning { history: 6 * PROMISE, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    let (member, other) = (MachineId(4), MachineId(0));
+    ring.ignore_invariants();
+    write(&mut ring, other, |attempt| Request::of([put("k", attempt.to_string())]));
+    lose(&mut ring, move |it| (it.from == member) != (it.to == member));
+    ring.run_for(PROMISE);
+    ring.force_clock(member, LEAP);
+    let revision = answer(&mut ring, other, put("k", "read")).expect("the majority serves");
+    answer(&mut ring, other, put("k", "later")).expect("the majority serves");
+    lose(&mut ring, move |it| it.from == member && it.to != member);
+    ring.run_for(PROMISE);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    let read = Step::Read(Read { revision: Some(revision), ..Read::of(Span::key("k")) });
+    for via in ring.running() {
+        assert!(answer(&mut ring, via, read.clone()).is_some(), "the history has ended early at {via:?}");
+        let topic = Topic { range: KeyRange::new("a", "z"), with_previous: true };
+        let position = FollowFrom::PromptlyAfter(Timestamp(revision.cast_unsigned()));
+        ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
+        ring.run_for(SECOND);
+        assert!(ring.next_progress().is_some(), "a watch cannot go on at {via:?}");
+    }
+}
+
+#[test]
+fn a_power_cut_in_the_midst_of_a_leap_ends_no_other_history() {
+    for millis in (0..40).map(|it| it * 15) {
+        let mut damaged = Damaged::with(30 * PROMISE, 0);
+        damaged.ring.declare_lost(damaged.lost.clone());
+        damaged.ring.run_for(SECOND * millis / 1000);
+        let running = damaged.ring.running();
+        running.iter().for_each(|&node| damaged.ring.crash(node));
+        running.iter().for_each(|&node| damaged.ring.start(node));
+        damaged.ring.run_for(PROMISE);
+        damaged.recover();
+        damaged.assert_has_history();
+    }
+}
+
+fn clock(ring: &Scenario) -> Timestamp {
+    ring.running().into_iter().filter_map(|node| Some(ring.report(node)?.clock)).max().expect("some run")
+}
+
+/// The date of the loss stays in the survivors' memory, and later repairs must not act on it.
+#[test]
+fn a_recovery_that_loses_nothing_does_not_leap_then_or_later() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    let before = answer(&mut ring, MachineId(0), put("k", "before")).expect("the ring serves");
+    let group = ring.settle().group_of("k").machines();
+    let lost = group[..2].iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    group[..2].iter().for_each(|&node| ring.destroy(node));
+    let others = ring.machines().into_iter().filter(|node| !group[..2].contains(node));
+    others.for_each(|node| ring.start(node));
+    ring.run_for(PROMISE);
+    assert_eq!(answer(&mut ring, group[2], get("k")), None, "no operator is needed");
+    ring.declare_lost(lost);
+    ring.settle();
+    for &gone in &group[2..4] {
+        ring.destroy(gone);
+        ring.run_for(3 * PROMISE);
+        ring.settle();
+    }
+    assert!(clock(&ring) < Timestamp(before.cast_unsigned()) + LEAP / 2, "the ring's time has leapt");
 }

@@ -2,6 +2,7 @@
 //! operator has chosen the other.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
@@ -30,14 +31,19 @@ impl Divided {
         Self { ring, inside, outside }
     }
 
-    /// Cuts off so many members and spares. An operator there gives up the rest.
-    fn recovered(seed: u64, nodes: usize, [members, spares]: [usize; 2], tuning: Tuning) -> Self {
+    /// Cuts off so many members and spares.
+    fn cut_off(seed: u64, nodes: usize, [members, spares]: [usize; 2], tuning: Tuning) -> Self {
         let mut ring = Scenario::calm(seed, Layout::even(nodes, 5), tuning);
         write_key(&mut ring, MachineId(0), "before");
         let group = ring.settle().group_of("k").machines();
         let free = ring.running().into_iter().filter(|node| !group.contains(node));
         let inside = free.take(spares).chain(group[..members].iter().copied()).collect();
-        let mut divided = Self::cut(ring, inside);
+        Self::cut(ring, inside)
+    }
+
+    /// An operator there then gives up the rest.
+    fn recovered(seed: u64, nodes: usize, [members, spares]: [usize; 2], tuning: Tuning) -> Self {
+        let mut divided = Self::cut_off(seed, nodes, [members, spares], tuning);
         let Self { ring, inside, outside } = &mut divided;
         ring.run_for(3 * PROMISE);
         if members == 0 {
@@ -529,6 +535,46 @@ fn a_majority_that_was_lost_while_nothing_was_written_gives_way() {
     assert_eq!(divided.keys_once_settled(), ["before"]);
 }
 
+/// The majority makes one more write, loses power, and is given up. So many of its members then return after all.
+fn lost_in_the_midst_of_writes(returning: usize) -> Divided {
+    let mut divided = cut_after_a_write();
+    let Divided { ring, outside, .. } = &mut divided;
+    let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+    write_key(ring, outside[0], "outside");
+    ring.run_for(SECOND);
+    outside.iter().for_each(|&node| ring.crash(node));
+    ring.run_for(PROMISE);
+    ring.declare_lost(lost);
+    ring.run_for(PROMISE);
+    heal(ring);
+    outside[..returning].iter().for_each(|&node| ring.start(node));
+    ring.run_for(3 * PROMISE);
+    divided
+}
+
+#[test]
+fn a_minority_that_was_lost_in_the_midst_of_writes_stops_nothing() {
+    let Divided { mut ring, inside, outside } = lost_in_the_midst_of_writes(2);
+    for via in [inside[0], outside[0]] {
+        assert_eq!(read(&mut ring, via, Span::new("a", "z")), ["before"]);
+    }
+}
+
+#[test]
+fn a_ruling_settles_a_majority_that_was_lost_in_the_midst_of_writes() {
+    let mut divided = lost_in_the_midst_of_writes(3);
+    assert_eq!(divided.keep(&divided.inside.clone()), ["before"]);
+}
+
+/// An open bug: they would look the same if they had been paused, and had made that write after the recovery.
+#[test]
+#[should_panic(expected = "the range waits for a ruling")]
+fn a_majority_that_was_lost_in_the_midst_of_writes_gives_way() {
+    let Divided { mut ring, inside, .. } = lost_in_the_midst_of_writes(3);
+    let outcome = ring.call(inside[0], Request::of([get("before")]), PROMISE);
+    assert!(matches!(outcome, Outcome::Answered(_)), "the range waits for a ruling");
+}
+
 /// No claim gets through, and one node of the majority hears of no other view, so that it asks its own.
 #[test]
 fn a_member_that_has_seen_a_higher_rival_serves_no_more() {
@@ -696,23 +742,48 @@ fn a_commit_does_not_reach_a_common_member_of_the_other_line() {
 #[test]
 fn a_commit_that_is_still_being_announced_is_not_given_to_the_other_line() {
     for seed in SEEDS {
-        let mut divided = Divided::recovered(seed, 15, [2, 3], Tuning::default());
-        let inside = divided.inside.clone();
-        lose(&mut divided.ring, move |it| {
-            inside.contains(&it.from) != inside.contains(&it.to) || it.carries(RequestKind::Decide)
-        });
-        write_key(&mut divided.ring, divided.outside[0], "outside");
-        let outside = divided.outside.clone();
-        lose(&mut divided.ring, move |it| {
-            let is_decision = outside.contains(&it.to) && it.carries(RequestKind::Decide);
-            is_decision || carries_any(it, &[MessageKind::Claim, MessageKind::Invite])
-        });
-        divided.ring.run_for(PROMISE);
-        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
-        divided.ring.run_for(PROMISE);
-        heal(&mut divided.ring);
-        assert_eq!(divided.keep(&divided.inside.clone()), ["before"]);
+        announce_across_the_meeting_after(
+            Divided::recovered(seed, 15, [2, 3], Tuning::default()),
+            Duration::ZERO,
+        );
     }
+}
+
+/// The majority has been paused, so the commit seems older than the recovery. It is announced just as the recovered members
+/// raise their resolved timestamps past it.
+#[test]
+fn a_commit_that_seems_older_than_the_recovery_is_not_given_to_it_either() {
+    for seed in 0..8 {
+        let mut divided = Divided::cut_off(seed, 15, [2, 3], Tuning::default());
+        let Divided { ring, outside, .. } = &mut divided;
+        let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
+        outside.iter().for_each(|&node| ring.pause(node));
+        ring.run_for(6 * PROMISE);
+        outside.iter().for_each(|&node| ring.resume(node));
+        ring.run_for(PROMISE);
+        ring.declare_lost(lost);
+        ring.run_for(SECOND);
+        announce_across_the_meeting_after(divided, SECOND);
+    }
+}
+
+fn announce_across_the_meeting_after(mut divided: Divided, delay: Duration) {
+    let inside = divided.inside.clone();
+    lose(&mut divided.ring, move |it| {
+        inside.contains(&it.from) != inside.contains(&it.to) || it.carries(RequestKind::Decide)
+    });
+    write_key(&mut divided.ring, divided.outside[0], "outside");
+    divided.ring.run_for(delay);
+    let outside = divided.outside.clone();
+    lose(&mut divided.ring, move |it| {
+        let is_decision = outside.contains(&it.to) && it.carries(RequestKind::Decide);
+        is_decision || carries_any(it, &[MessageKind::Claim, MessageKind::Invite])
+    });
+    divided.ring.run_for(PROMISE);
+    lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+    divided.ring.run_for(PROMISE);
+    heal(&mut divided.ring);
+    assert_eq!(divided.keep(&divided.inside.clone()), ["before"]);
 }
 
 /// No claim gets through before the network is cut again, and the majority is restarted.
@@ -979,6 +1050,20 @@ fn a_rebooted_member_keeps_a_write_of_a_key_that_has_not_changed_since() {
             overwrite_and_forget(ring, via, "outside")
         });
     }
+}
+
+/// The real group then loses a majority, and its history begins anew beyond all that the woken members have written.
+#[test]
+fn a_rebooted_member_keeps_a_write_although_the_real_group_has_been_recovered() {
+    assert_kept_through_late_reboot(0, "inside", |ring, _| {
+        let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
+        let latest = seats.max_by_key(|seat| seat.epoch).expect("there is a group");
+        let lost = Vec::from_iter(latest.members[..3].iter().map(|(peer, _)| *peer));
+        lost.iter().for_each(|peer| ring.destroy(MachineId::at(peer.address)));
+        ring.run_for(PROMISE);
+        ring.declare_lost(lost.iter().map(|peer| peer.id).collect());
+        ring.run_for(PROMISE);
+    });
 }
 
 /// The real group would look the same if it had had the key, and had deleted it.

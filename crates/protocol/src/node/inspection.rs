@@ -77,6 +77,11 @@ impl Node {
         self.maintenance.visits
     }
 
+    /// The copies that it has begun to delete.
+    pub fn count_wipes(&self) -> usize {
+        self.server.replicas.iter().filter(|replica| replica.is_being_wiped()).count()
+    }
+
     pub fn count_feeds(&self) -> usize {
         self.feeds.values().map(Vec::len).sum()
     }

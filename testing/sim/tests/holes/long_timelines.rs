@@ -164,3 +164,22 @@ fn a_member_that_was_given_up_searches_one_segment_in_a_turn() {
 fn a_member_that_was_given_up_searches_each_segment_in_short_turns() {
     return_after_being_given_up(500, 2 * SECONDS);
 }
+
+/// An open bug: the wipes push each other's loads out of the cache, and then cross the empty years six seconds at a time.
+#[test]
+#[should_panic(expected = "the copies are still there")]
+fn many_copies_are_deleted_at_once_although_the_cache_is_tiny() {
+    let mut ring = ring_with_keys(4000, small_and_forgetful());
+    let former = MachineId(2);
+    ring.ignore_invariants();
+    write_every_second(&mut ring, 0..40);
+    ring.kill(former);
+    (0..2).for_each(|_| _ = ring.add_machine());
+    ring.run_for(40 * PROMISE);
+    ring.settle();
+    lose(&mut ring, |it| it.carries(torc_protocol::MessageKind::Invite));
+    ring.start(former);
+    ring.empty_cache(former);
+    ring.run_for(4 * PROMISE);
+    assert_eq!(ring.node(former).expect("it runs").count_wipes(), 0, "the copies are still there");
+}

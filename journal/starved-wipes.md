@@ -1,0 +1,10 @@
+# Wipes that starve each other of the cache
+
+**How it showed.** A random run with a forced leap of the ring's time ended with an expired intent and an open transaction record at a former member. They go when its copy has been wiped, and that node still had 56 such copies after 100 quiet seconds.
+The run's disks had nothing in memory but their last 16 loads.
+
+**The cause.** A wipe crosses the empty stretches of a timeline with one search, but only if that is in memory. Otherwise it passes six seconds in a step. Each wipe asks for its own load, and with more wipes than the cache has room for,
+every load is gone before its wipe has its next turn. A leap adds an empty year, but the decades before the founding are crossed in the same way, and the test has no leap.
+
+**It is open.** To wait for the disk after the loads have failed would end it, but on a real disk that search may have to pass thousands of deleted runs, and would stall the node. To let only a few wipes load at once has not been tried.
+The test is `many_copies_are_deleted_at_once_although_the_cache_is_tiny`.

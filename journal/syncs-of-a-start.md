@@ -16,6 +16,12 @@ Six cuts of the same kinds took 7.8 to 8.6 s, except one with tiny segments, whi
 
 **The cost.** A start reads RocksDB's manifest and the ends of its tables twice.
 
+## The lock that came too late
+
+RocksDB's lock is the second guard where `flock` is not honoured, and to open RocksDB for reading does not take it. So at first this fix let a second process begin a WAL file in a running node's store
+before it was refused, and that store was set aside at its next start. A start now takes that lock itself before it reads anything, which costs no sync.
+The test is `without_flock_a_second_process_is_still_refused_before_it_touches_the_wal`.
+
 ## What stays open
 
 If the ten seconds count from the start of the processes, six syncs of 500 ms can still be too many (`a_restart_with_slow_syncs_leaves_time_to_resolve_orphans`). A start that finds more than three WAL files waits for some twenty more.

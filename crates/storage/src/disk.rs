@@ -1,5 +1,6 @@
 //! All that waits for the disk, on other threads than the node's: syncing the WAL, and checkpointing it.
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -83,6 +84,7 @@ struct ActiveFile {
 
 struct Tables {
     engine: Engine,
+    _lock: File,
     sizes: Sizes,
     checkpointed: AtomicU64,
     /// Where the engine had no rows after the checkpoint that ended at this LSN.
@@ -93,11 +95,11 @@ struct Tables {
 
 impl Disk {
     pub fn open(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
-        let Recovered { engine, wal, empty_ends } = recovery::open(&folder, sizes)?;
+        let Recovered { engine, lock, wal, empty_ends } = recovery::open(&folder, sizes)?;
         let checkpointed = AtomicU64::new(wal.start());
         let sync_point = SyncPointFile::open(&folder.store())?;
         let empty_ends = Mutex::new((wal.start(), empty_ends));
-        let tables = Arc::new(Tables { engine, sizes, checkpointed, empty_ends, folder });
+        let tables = Arc::new(Tables { engine, _lock: lock, sizes, checkpointed, empty_ends, folder });
         let checkpoint = Some(tables.spawn(Tables::finish_recovery)?);
         let active = ActiveFile {
             wal,

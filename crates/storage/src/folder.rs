@@ -16,6 +16,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
 use torc_protocol::formats::DISK as FORMAT;
 use torc_wal::Lsn;
 
@@ -130,6 +133,19 @@ impl Folder {
             tracing::warn!("other users may be able to read {}: {error}", self.store().display());
         }
         Ok(())
+    }
+
+    /// Takes RocksDB's own lock ahead of RocksDB, for file systems that do not honour `flock`. The lock belongs to the whole
+    /// process, so to close this file would release it for RocksDB too.
+    pub(crate) fn lock_store(&self) -> Result<File, OpenError> {
+        let file = File::options().append(true).create(true).open(self.store().join("LOCK"))?;
+        let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_SET as _);
+        let whole = libc::flock { l_type, l_whence, l_start: 0, l_len: 0, l_pid: 0 };
+        match fcntl(&file, FcntlArg::F_SETLK(&whole)) {
+            Ok(_) => Ok(file),
+            Err(Errno::EAGAIN | Errno::EACCES) => Err(OpenError::InUse),
+            Err(error) => Err(io::Error::from(error).into()),
+        }
     }
 
     /// A first start that was cut short leaves a store with neither tables nor a WAL.

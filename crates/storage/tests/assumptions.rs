@@ -1,7 +1,9 @@
 //! Breaks what the storage assumes of disks and file systems, and shows what happens then. `docs/storage.md` has the list.
 
-use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs, thread};
 
 use tempfile::TempDir;
 use torc_protocol::store::{Change, Store, Table};
@@ -150,4 +152,28 @@ fn many_small_syncs_do_not_make_a_long_wal_file() {
         put_and_sync(&mut store, row);
         assert!(fs::metadata(newest_wal_file(&dir)).unwrap().len() <= FILE_BYTES as u64);
     }
+}
+
+/// The second process gets past `flock`, since it has a data folder of its own with a link to the same store.
+#[test]
+fn without_flock_a_second_process_is_still_refused_before_it_touches_the_wal() {
+    const SECOND_FOLDER: &str = "TORC_TEST_SECOND_FOLDER";
+    if let Some(path) = env::var_os(SECOND_FOLDER) {
+        assert!(DiskStore::open(Folder::claim(Path::new(&path)).unwrap()).is_err());
+        return;
+    }
+    let (dir, second) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut store = try_open(&dir).unwrap();
+    put_and_sync(&mut store, 0);
+    fs::copy(dir.path().join("FORMAT"), second.path().join("FORMAT")).unwrap();
+    symlink(dir.path().join("store"), second.path().join("store")).unwrap();
+
+    let mut child = Command::new(env::current_exe().unwrap());
+    child.args(["--exact", thread::current().name().unwrap()]).env(SECOND_FOLDER, second.path());
+    let output = child.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    (1..ROWS).for_each(|row| put_and_sync(&mut store, row));
+    drop(store);
+    assert_holds_only_the_first(ROWS, &dir);
 }

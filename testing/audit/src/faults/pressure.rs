@@ -78,16 +78,18 @@ impl Stage<'_> {
     }
 
     /// Sends many transactions through one node, and returns while they are in flight.
-    /// They begin over the time of several syncs, so that some are at each step of a commit however slow the disks are.
+    /// `count` begin in the last second. A quarter as many more begin over the time of several syncs, so that some are at each
+    /// step of a commit however slow the disks are.
     async fn flood(&mut self, through: &[Id], count: usize, sync_ms: u32) -> Result<(String, JoinSet<()>)> {
         let millis = u64::from(6 * sync_ms).max(1000);
         let (prefix, mut client) = (format!("{FLOOD}{}/", self.recorder.serial()), self.client_at(through));
         client.connect().await;
         let mut writers = JoinSet::new();
-        for _ in 0..count {
+        for place in 0..count + count / 4 {
+            let earliest = if place < count { millis - 1000 } else { 0 };
             let (mut client, prefix) = (client.sibling(), prefix.clone());
             writers.spawn(async move {
-                client.rest(0..millis).await;
+                client.rest(earliest..millis).await;
                 let number = client.recorder.serial();
                 let key = |third| {
                     format!("{prefix}{:02}/{number}", (number as usize + third * SLICES / 3) % SLICES)

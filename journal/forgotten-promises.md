@@ -32,11 +32,22 @@ A roll call has more promises than are needed. Those of continuous members are n
 **The cost.** A view grows by about 12 bytes for each of its six ancestors, and a pedigree by as much for each of its own. A replica's record is written once more in each second with a write. A transaction's anchor is now a key that it writes,
 and so never a segment that it only reads. A restored disk needs one more round trip before it adopts a view.
 
+## What the comparison missed at first
+
+**An earlier write.** Only the newest 16 versions were compared. If those had left no trace, a rebooted member gave way although it had an earlier write of a key that the real group had not changed since.
+It now [asks for all its keys](../docs/protocol/membership.md#a-view-that-was-outlived) if the history of its newest version is gone (`a_rebooted_member_keeps_a_write_that_was_not_its_last`). That is as safe as before, since one line never denies a version.
+Such a disk then takes one round trip for every 64 keys before it adopts a view, and the member that answers reads as many. That has not been measured on a large segment. A disk whose newest version is confirmed pays nothing.
+
+**A commit that was only accepted.** The member held out for it, but a ruling for that member did not bring the write back (`a_holdout_keeps_a_commit_that_it_has_only_accepted`). Its watchdog asked the real line for the outcome, which could only say
+aborted or forgotten. And the nodes that the ruling seated still knew how far the real line had collected its records, and passed that on. Now such a commit stays undecided until the node has one line again, which is always safe.
+The new members begin without that timestamp, like nodes that never had the range. The cost is that the transaction's locks on that node last until the ruling. Its parts on other nodes can still be dropped, as `torc recover` warns.
+
 ## What stays open
 
 **A write of which no trace could be left** is still lost if its members are rebooted (`a_rebooted_member_keeps_a_write_of_which_no_trace_could_be_left`). Suppose that the write was made before the view ended, and the disk was copied
 just then. The real group has overwritten or deleted the key since, and has collected that history. The disk and the group are then the same as in the bug, and one restored disk is promised to rejoin without a person.
-The same holds for a commit that the members have only accepted, if its timestamp is below the promises, or if the snapshots are from after those: it may have been aborted, and records of that last only seconds. Only the newest 16 versions are compared, so an earlier write that could still be told is missed too. To compare them all has not been tried: every restored disk would have to be read in full before it could rejoin.
+The same holds for a commit that the members have only accepted, if its timestamp is below the promises, or if the snapshots are from after those: it may have been aborted, and records of that last only seconds.
+And a member that woke in the midst of a change, and is still seated, compares only its newest 16 versions. It looks like any member that has missed two views, and to read a whole copy would keep a group that needs it waiting.
 
 **A member that was not rebooted holds out in just those cases**, and so may call for a person without cause (`one_disk_that_has_run_twice_long_ago_needs_no_ruling`). Its memory and its disk are the same whether it was paused after a real write or has
 woken and made one. So is the group, unless it keeps a trace of every write for ever. The group goes on serving (`a_group_serves_while_one_run_of_a_disk_holds_out`), and that is better than to lose the write.

@@ -7,7 +7,7 @@ use super::state::Maintenance;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replicas, Server};
-use crate::types::{Key, Peer};
+use crate::types::{Key, NodeId, Peer};
 use crate::wire::{Finding, Message, VersionId, View, ViewRef};
 
 impl Maintenance {
@@ -80,17 +80,23 @@ impl Maintenance {
 
     pub fn on_findings(
         &mut self,
-        io: &mut Io,
+        cx: &mut Context,
         replicas: &mut Replicas,
+        from: NodeId,
         earlier: &ViewRef,
         findings: &[(VersionId, Finding)],
     ) {
-        if replicas.get(&earlier.key).is_some_and(|replica| replica.segment() == *earlier)
+        if let Some(replica) = replicas.get(&earlier.key).filter(|replica| replica.segment() == *earlier)
             && let Some(reconciler) = self.reconcilers.get_mut(&earlier.key)
             && let Some(comparison) = &mut reconciler.comparison
         {
-            findings.iter().for_each(|(version, finding)| comparison.take_in(io, version, *finding));
-            self.conclude(io, replicas, &earlier.key);
+            findings
+                .iter()
+                .for_each(|(version, finding)| comparison.take_in(&cx.io, replica, version, *finding));
+            if comparison.turn_page(cx, replica, from) {
+                reconciler.rivals.renew_patience(cx.io.now);
+            }
+            self.conclude(&mut cx.io, replicas, &earlier.key);
         }
     }
 

@@ -1,7 +1,8 @@
 //! How a member that may have voted in its view after that had ended finds out whether it has.
 //!
 //! It asks the later line for its newest versions. Whatever a majority writes after it has been restored is newer than what it
-//! had before, so if the line has those, it has everything. `docs/protocol/membership.md` has the argument.
+//! had before, so if the line has those, it has everything. Unless it does, the member asks for each of its keys, since an
+//! earlier write may have left a trace where the last ones have not. `docs/protocol/membership.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,8 +10,8 @@ use std::sync::Arc;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Server, Suspicion};
-use crate::types::Peer;
-use crate::wire::{Finding, Message, Promisers, VersionId, View};
+use crate::types::{Key, NodeId, Peer};
+use crate::wire::{Finding, Message, Promisers, TxnId, VersionId, View};
 
 /// So many versions go in one message. A manager may have thousands of open records.
 const ASKED_AT_ONCE: usize = 64;
@@ -25,6 +26,10 @@ pub(super) struct Comparison {
     open: BTreeMap<VersionId, bool>,
     /// Whether the member's own versions have been put among those. The others are of commits that it has accepted.
     has_own_versions: bool,
+    /// The newest of those, which vouches for all the others if the line has it.
+    newest: Option<VersionId>,
+    /// Where the keys begin that have yet to be asked for, if the line's history has not reached back to `newest`.
+    unasked: Option<Key>,
     pub is_outlived: bool,
 }
 
@@ -45,19 +50,55 @@ impl Comparison {
         };
         let accepted = server.manager.accepted_commits(&replica.range).filter(counts);
         let open = accepted.map(|version| (version, suspicion == Suspicion::OldMemory)).collect();
-        Self { later: later.clone(), promisers, suspicion, open, has_own_versions: false, is_outlived: false }
+        Self {
+            later: later.clone(),
+            promisers,
+            suspicion,
+            open,
+            has_own_versions: false,
+            newest: None,
+            unasked: None,
+            is_outlived: false,
+        }
+    }
+
+    /// Goes on to the next keys, if all that was asked has been answered. Returns whether it has. Only `answerer` is asked, so
+    /// that no slower member is flooded at its pace.
+    pub fn turn_page(&mut self, cx: &mut Context, replica: &Replica, answerer: NodeId) -> bool {
+        let Some(from) = self.unasked.take_if(|_| self.open.is_empty() && !self.is_outlived) else {
+            return false;
+        };
+        let mut page = replica.current_versions(&cx.io, from, ASKED_AT_ONCE + 1);
+        self.unasked = page.drain(page.len().min(ASKED_AT_ONCE)..).next().map(|next| next.key);
+        self.open.extend(page.into_iter().map(|version| (version, false)));
+        self.send(cx, replica, Some(answerer));
+        true
     }
 
     pub fn ask(&mut self, cx: &mut Context, server: &Server, replica: &Replica) {
         let is_strict = self.suspicion == Suspicion::OldMemory;
-        let is_settled = || !is_strict || !awaits_other_managers(server, replica);
+        let is_settled = || {
+            !is_strict
+                || anchored_elsewhere(server, replica).all(|(id, _)| server.disputed_commit(id).is_some())
+        };
         if !self.has_own_versions && is_settled() {
             self.has_own_versions = true;
-            for (index, version) in replica.newest_versions(&cx.io).into_iter().enumerate() {
+            // No outcome will come for these while their anchors compare too, so each is asked for like an accepted commit.
+            for (id, key) in anchored_elsewhere(server, replica).filter(|_| is_strict) {
+                self.open
+                    .extend(server.disputed_commit(id).map(|at| (VersionId { at, key: key.clone() }, true)));
+            }
+            let versions = replica.newest_versions(&cx.io);
+            self.newest = versions.first().cloned();
+            for (index, version) in versions.into_iter().enumerate() {
                 *self.open.entry(version).or_default() |=
                     is_strict && index == 0 && replica.has_stored_in_view;
             }
         }
+        self.send(cx, replica, None);
+    }
+
+    fn send(&self, cx: &mut Context, replica: &Replica, preferred: Option<NodeId>) {
         let mut by_peer: BTreeMap<Peer, Vec<VersionId>> = BTreeMap::new();
         for version in self.open.keys().take(ASKED_AT_ONCE) {
             // The line may have split the range.
@@ -65,7 +106,9 @@ impl Comparison {
             let later = known.filter(|it| it.range.contains(&version.key) && it.epoch > replica.view.epoch);
             match later.max_by_key(|view| view.epoch) {
                 Some(view) => {
-                    view.peers().for_each(|peer| by_peer.entry(peer).or_default().push(version.clone()))
+                    let only = preferred.filter(|&node| view.arc_of(node).is_some());
+                    let peers = view.peers().filter(|peer| only.is_none_or(|node| node == peer.id));
+                    peers.for_each(|peer| by_peer.entry(peer).or_default().push(version.clone()))
                 }
                 None => cx.peers.views.look_up(cx.io.now, &version.key),
             }
@@ -76,27 +119,38 @@ impl Comparison {
         }
     }
 
-    pub fn take_in(&mut self, io: &Io, version: &VersionId, finding: Finding) {
+    pub fn take_in(&mut self, io: &Io, replica: &Replica, version: &VersionId, finding: Finding) {
         // A group that needs this member for a majority would wait for it in turn. The copy is not deleted then.
         let may_wait = self.suspicion == Suspicion::OldMemory || !self.later.mentions(io.me.peer.id);
+        // One that has merely missed some views may be needed for a majority, and must not read its whole copy first.
+        let has_time = may_wait || self.suspicion == Suspicion::OldDisk;
         if finding == Finding::Unresolved || finding == Finding::Stalled && may_wait {
             return;
         }
         if let Some(must_be_shown) = self.open.remove(version) {
             self.is_outlived |= finding == Finding::Absent || must_be_shown && finding != Finding::Present;
+            if self.newest.take_if(|newest| newest == version).is_some()
+                && finding == Finding::Collected
+                && has_time
+            {
+                self.unasked = Some(replica.range.start.clone());
+            }
         }
     }
 
     pub fn has_ended(&self) -> bool {
-        self.is_outlived || self.has_own_versions && self.open.is_empty()
+        self.is_outlived || self.has_own_versions && self.open.is_empty() && self.unasked.is_none()
     }
 }
 
-/// Whether it has locked writes whose outcome another segment records. They become versions if they have committed.
-fn awaits_other_managers(server: &Server, replica: &Replica) -> bool {
-    server.participant.intents.iter().any(|intent| {
-        !intent.expired
-            && !replica.range.contains(&intent.anchor)
-            && !intent.part.writes_within(&replica.range).is_empty()
-    })
+/// The transactions with locked writes here whose outcome another segment records, each with one of those keys. They become
+/// versions if they have committed.
+fn anchored_elsewhere<'a>(
+    server: &'a Server,
+    replica: &'a Replica,
+) -> impl Iterator<Item = (TxnId, &'a Key)> {
+    let intents = server.participant.intents.iter();
+    intents
+        .filter(|intent| !intent.expired && !replica.range.contains(&intent.anchor))
+        .filter_map(|intent| Some((intent.id, &intent.part.writes_within(&replica.range).first()?.key)))
 }

@@ -67,6 +67,11 @@ impl Rivals {
         has_room
     }
 
+    /// A long comparison needs no person for as long as it advances.
+    pub fn renew_patience(&mut self, now: Instant) {
+        self.met.iter_mut().for_each(|rival| rival.first_met_at = now);
+    }
+
     pub fn in_doubt(&self) -> impl Iterator<Item = &Arc<View>> {
         self.met.iter().filter(|rival| !rival.is_certain).map(|rival| &rival.view)
     }

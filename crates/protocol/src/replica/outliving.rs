@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use super::mvcc::layout::{Timeline, end_of_bucket, whole_buckets};
+use super::mvcc::layout::{Timeline, end_of_bucket, parse, whole_buckets};
 use super::mvcc::versions;
 use super::replicas::Replicas;
+use super::server::Server;
 use super::state::{Contents, Replica};
 use crate::io::Io;
-use crate::types::{Heads, Key, Table, Timestamp};
-use crate::wire::{Ballot, Finding, Promisers, VersionId, View};
+use crate::types::{Direction, Heads, Key, KeyRange, Table, Timestamp};
+use crate::wire::{Ballot, Finding, Promisers, TxnId, VersionId, View};
 
 /// The newest version alone tells the lines apart, but a few more may still do so once it has been overwritten.
 const VERSIONS_COMPARED: usize = 16;
@@ -96,6 +97,16 @@ impl Replica {
         found.into_iter().rev().collect()
     }
 
+    /// The newest version of each of so many keys. An older one is never denied by a line that admits this one.
+    pub fn current_versions(&self, io: &Io, from: Key, limit: usize) -> Vec<VersionId> {
+        let (rest, mut found) = (KeyRange { start: from, end: self.range.end.clone() }, Vec::new());
+        versions::scan_current(&Heads(io.disk.store()), &rest, Direction::Ascending, |key, record| {
+            found.push(VersionId { at: parse(record).0.at, key: Key::copy_from_slice(key) });
+            if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        found
+    }
+
     /// Looks for a version that somebody else holds.
     pub fn find(&self, io: &Io, VersionId { at, key }: &VersionId) -> Finding {
         if self.contents != Contents::Whole {
@@ -114,6 +125,15 @@ impl Replica {
         } else {
             Finding::Absent
         }
+    }
+}
+
+impl Server {
+    /// The timestamp of a commit that was accepted here, if the anchor's replica has met a view that it does not adopt. A client
+    /// may have been told of it. That view's line would abort it for never having heard of it, so its word is not taken.
+    pub fn disputed_commit(&self, id: TxnId) -> Option<Timestamp> {
+        let VersionId { at, key } = self.manager.accepted_commit(id)?;
+        self.replicas.get(&key)?.outranked_by.is_some().then_some(at)
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::state::{Contents, PREFIX, PREFIX_END, Replica};
 use crate::io::Io;
-use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
+use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, Timestamp, decode};
 use crate::wire::{Ballot, Epoch, Load, Predecessor, Reply, View, ViewRef, Watermarks};
 
 #[derive(Debug, Default)]
@@ -160,6 +160,10 @@ impl Replicas {
                 let replica_id = old.replica_id_in(view, io.me);
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
                 (replica.promise_write, replica.promised_at) = (None, None);
+                // What an overruled line has collected says nothing of the kept one's open records.
+                if old.contents != Contents::Whole && view.overruled_since(&old.view).next().is_some() {
+                    replica.watermarks.txn_gc_ts = Timestamp::ZERO;
+                }
                 if replica_id != old.replica_id {
                     replica.voted_in = old.voted_in_once_merged(view);
                 }

@@ -59,6 +59,8 @@ impl Finisher {
         let id = self.id;
         loop {
             self.stage = match &mut self.stage {
+                // The watchdog begins anew once this node has one line again.
+                Stage::Deciding(..) if server.disputed_commit(id).is_some() => return Poll::Ready(()),
                 Stage::Deciding(recovery, cause) => {
                     let recovered = ready!(recovery.advance(cx));
                     log_recovery(&mut cx.io, id, &self.anchor, &recovered, *cause);

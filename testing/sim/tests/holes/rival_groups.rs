@@ -1066,6 +1066,24 @@ fn a_rebooted_member_keeps_a_write_although_the_real_group_has_been_recovered() 
     });
 }
 
+/// The last write leaves no trace. One before it does, and more than a page of keys comes before that one.
+#[test]
+fn a_rebooted_member_keeps_a_write_that_was_not_its_last() {
+    for seed in SEEDS {
+        let Divided { mut ring, inside, outside } = woken_majority(seed, 0);
+        write(&mut ring, inside[0], |_| Request::of((0..200).map(|n| put(&format!("a{n}"), ""))));
+        for key in ["before", "inside"] {
+            write_key(&mut ring, inside[0], key);
+            ring.run_for(PROMISE);
+        }
+        overwrite_and_forget(&mut ring, outside[0], "outside");
+        inside.iter().for_each(|&node| ring.crash(node));
+        inside.iter().for_each(|&node| ring.start(node));
+        let holdouts = holdouts_once_scattered(&mut ring, &inside);
+        assert!(!holdouts.is_empty(), "every member has given up an acknowledged write");
+    }
+}
+
 /// The real group would look the same if it had had the key, and had deleted it.
 #[test]
 #[should_panic(expected = "has given up an acknowledged write")]
@@ -1172,20 +1190,39 @@ fn choose_a_lone_holdout(is_rebooted: bool) {
         ring.crash(holdout);
         ring.start(holdout);
     }
+    assert_ruling_brings_back_the_write(Divided { ring, inside, outside }, &[holdout]);
+}
+
+/// The real group has never heard of the transaction, and would call it aborted.
+#[test]
+fn a_holdout_keeps_a_commit_that_it_has_only_accepted() {
+    for seed in 0..8 {
+        println!("seed {seed}");
+        let Divided { mut ring, inside, outside } = woken_majority(seed, 0);
+        write_key(&mut ring, inside[0], "inside");
+        inside.iter().for_each(|&node| ring.crash(node));
+        inside.iter().for_each(|&node| ring.start(node));
+        let holdouts = holdouts_once_scattered(&mut ring, &inside);
+        assert_ruling_brings_back_the_write(Divided { ring, inside, outside }, &holdouts);
+    }
+}
+
+fn assert_ruling_brings_back_the_write(divided: Divided, holdouts: &[MachineId]) {
+    let Divided { mut ring, inside, outside } = divided;
     heal(&mut ring);
     ring.run_for(PROMISE);
 
-    let [seat] = &ring.report(holdout).expect("it runs").seats[..] else { panic!("it has one seat") };
+    let [seat] = &ring.report(holdouts[0]).expect("it runs").seats[..] else { panic!("it has one seat") };
     let dispute = seat.dispute.as_ref().expect("it calls for a person");
-    let others = ring.running().into_iter().filter(|&node| node != holdout);
-    let own_id = ring.report(holdout).expect("it runs").peer.id;
+    let others = ring.running().into_iter().filter(|node| !holdouts.contains(node));
+    let kept = Vec::from_iter(holdouts.iter().map(|&node| ring.report(node).expect("it runs").peer.id));
     let ruling = Ruling {
         range: seat.range.clone(),
         epoch: seat.epoch,
         members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
         rival_epoch: dispute.rival_epoch,
         overruled: others.map(|node| ring.report(node).expect("it runs").peer).collect(),
-        deserters: seat.members.iter().map(|(peer, _)| peer.id).filter(|&node| node != own_id).collect(),
+        deserters: seat.members.iter().map(|(peer, _)| peer.id).filter(|node| !kept.contains(node)).collect(),
     };
     ring.rule(&ruling);
     ring.run_for(6 * PROMISE);
@@ -1368,4 +1405,38 @@ fn a_ruling_ends_the_history() {
     let again = Read { revision: Some(answer.revision), ..Read::of(Span::key("inside")) };
     let outcome = divided.ring.call(inside, Request::of([Step::Read(again)]), PROMISE);
     assert!(!matches!(outcome, Outcome::Answered(_)), "a revision reads differently the second time");
+}
+
+/// Nobody is left to say what the later line has, and an operator goes on from the one disk that there is.
+#[test]
+fn the_last_survivor_is_recovered_although_it_has_missed_views_that_it_promised() {
+    for (seed, survivor) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        println!("seed {seed}, survivor {survivor}");
+        let mut ring = Scenario::calm(seed, Layout::even(9, 3), Tuning::default());
+        write_key(&mut ring, MachineId(0), "before");
+        let mut group = ring.settle().group_of("k").machines();
+        let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there are six");
+        ring.ignore_invariants();
+        ring.run_for(PROMISE);
+        let survivor = group.remove(survivor);
+        let backup = ring.copy_disk(survivor).expect("it has a disk");
+        for &node in &group {
+            ring.kill(node);
+            ring.start(node);
+            ring.run_for(PROMISE);
+        }
+        ring.running().into_iter().for_each(|via| _ = read(&mut ring, via, Span::new("a", "z")));
+        let lost = Vec::from_iter(group.iter().map(|&node| ring.report(node).expect("it runs").peer.id));
+        group.iter().for_each(|&node| ring.destroy(node));
+        ring.crash(survivor);
+        ring.roll_back(survivor, backup);
+        ring.start(survivor);
+        ring.run_for(3 * PROMISE);
+        for _ in 0..6 {
+            ring.declare_lost(lost.clone());
+            ring.overrule_witnesses(&KeyRange::ALL);
+            ring.run_for(PROMISE);
+        }
+        assert_eq!(read(&mut ring, spare, Span::new("a", "z")), ["before"]);
+    }
 }

@@ -42,6 +42,9 @@ Such a disk then takes one round trip for every 64 keys before it adopts a view,
 aborted or forgotten. And the nodes that the ruling seated still knew how far the real line had collected its records, and passed that on. Now such a commit stays undecided until the node has one line again, which is always safe.
 The new members begin without that timestamp, like nodes that never had the range. The cost is that the transaction's locks on that node last until the ruling. Its parts on other nodes can still be dropped, as `torc recover` warns.
 
+**The last survivor.** If all the other members of the later view were dead, nobody answered, and the member could neither adopt that view nor be recovered in its own (`the_last_survivor_is_recovered_although_it_has_missed_views_that_it_promised`).
+It now stops asking once an operator has given up a majority of a view that seats it. That deletes nothing, since its copy goes on in that view. A survivor that the later view does not seat still takes `--keep-group-of`.
+
 ## What stays open
 
 **A write of which no trace could be left** is still lost if its members are rebooted (`a_rebooted_member_keeps_a_write_of_which_no_trace_could_be_left`). Suppose that the write was made before the view ended, and the disk was copied

@@ -39,6 +39,7 @@ impl Maintenance {
             if let Some(comparison) = &mut reconciler.comparison
                 && let Some(replica) = server.replicas.get(key)
             {
+                comparison.give_up_on(cx, replica, &self.lost);
                 comparison.ask(cx, server, replica);
                 asked.push(key.clone());
             }

@@ -4,7 +4,7 @@
 //! had before, so if the line has those, it has everything. Unless it does, the member asks for each of its keys, since an
 //! earlier write may have left a trace where the last ones have not. `docs/protocol/membership.md` has the argument.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::io::Io;
@@ -101,10 +101,7 @@ impl Comparison {
     fn send(&self, cx: &mut Context, replica: &Replica, preferred: Option<NodeId>) {
         let mut by_peer: BTreeMap<Peer, Vec<VersionId>> = BTreeMap::new();
         for version in self.open.keys().take(ASKED_AT_ONCE) {
-            // The line may have split the range.
-            let known = [Some(&self.later), cx.peers.views.view_at(&version.key)].into_iter().flatten();
-            let later = known.filter(|it| it.range.contains(&version.key) && it.epoch > replica.view.epoch);
-            match later.max_by_key(|view| view.epoch) {
+            match self.view_for(cx, replica, &version.key) {
                 Some(view) => {
                     let only = preferred.filter(|&node| view.arc_of(node).is_some());
                     let peers = view.peers().filter(|peer| only.is_none_or(|node| node == peer.id));
@@ -116,6 +113,27 @@ impl Comparison {
         for (peer, versions) in by_peer {
             let question = Message::AskVersions { earlier: replica.segment(), versions };
             cx.io.send(cx.peers.detector.locate(cx.io.now, peer), question);
+        }
+    }
+
+    /// The line may have split the range.
+    fn view_for<'a>(&'a self, cx: &'a Context, replica: &Replica, key: &Key) -> Option<&'a Arc<View>> {
+        let known = [Some(&self.later), cx.peers.views.view_at(key)].into_iter().flatten();
+        known.filter(|it| it.range.contains(key) && it.epoch > replica.view.epoch).max_by_key(|it| it.epoch)
+    }
+
+    /// Asks no more of a group whose majority an operator has given up, if that seats this member. Its copy goes on there, and
+    /// may be the only one from which the group can be recovered.
+    pub fn give_up_on(&mut self, cx: &Context, replica: &Replica, lost: &BTreeSet<NodeId>) {
+        let is_given_up = |view: &Arc<View>| {
+            view.arc_of(cx.io.me.peer.id).is_some()
+                && view.peers().filter(|peer| lost.contains(&peer.id)).count() > view.slack()
+        };
+        let unanswerable =
+            self.open.keys().filter(|it| self.view_for(cx, replica, &it.key).is_some_and(is_given_up));
+        for version in Vec::from_iter(unanswerable.cloned()) {
+            self.open.remove(&version);
+            self.unasked = None;
         }
     }
 

@@ -96,6 +96,7 @@ The cost is that such a member also calls for a ruling if it has a write that th
 resolved timestamps back. Members that had passed the commit skipped the writes, the others stored them, and reads through different nodes disagreed. The writes are now never sent to a line that has given up writes since they were locked.
 If a survivor had the locks, the new members have inherited them, and the commit is finished as before. Otherwise it is among the writes that were given up.
 A fork therefore needs no time any more, and nodes no longer store their clocks' jumps. The test is `a_commit_that_seems_older_than_the_recovery_is_not_given_to_it_either`.
+The line that a ruling keeps still has its locks, and needs no writes (`a_commit_that_is_still_being_announced_survives_a_ruling_for_its_own_line`).
 
 **`TimeToLive` said 0 for every live lease in the ring**, until its next renewal or checkpoint, since it goes by the age of the lease's row. It is now refused while the row is half a year old, and a scan that finds such a row writes a checkpoint at once.
 The test is `the_remaining_time_is_not_told_from_a_row_that_is_a_leap_old`. The cost is one write for each lease, and refusals until then, which is half a second for short leases and a minute for the longest. A lease in its last four scans gets no checkpoint.

@@ -11,7 +11,7 @@ use torc_protocol::identity::{Location, Peer};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Topology};
+use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
 
 const SEEDS: std::ops::Range<u64> = 0..3;
 
@@ -746,6 +746,32 @@ fn a_commit_that_is_still_being_announced_is_not_given_to_the_other_line() {
             Divided::recovered(seed, 15, [2, 3], Tuning::default()),
             Duration::ZERO,
         );
+    }
+}
+
+/// A ruling counts as giving up writes, so the coordinator withholds them from its own line too.
+#[test]
+fn a_commit_that_is_still_being_announced_survives_a_ruling_for_its_own_line() {
+    for seed in SEEDS {
+        let mut divided = Divided::recovered(seed, 15, [2, 3], Tuning::default());
+        let is_held_up = |it: &Envelope| {
+            carries_any(it, &[RequestKind::Decide, RequestKind::Retain, RequestKind::PromiseVotes])
+        };
+        let inside = divided.inside.clone();
+        lose(&mut divided.ring, move |it| {
+            inside.contains(&it.from) != inside.contains(&it.to) || is_held_up(it)
+        });
+        write_key(&mut divided.ring, divided.outside[0], "outside");
+        lose(&mut divided.ring, move |it| is_held_up(it) || it.carries(MessageKind::Invite));
+        divided.ring.run_for(3 * PROMISE);
+        lose(&mut divided.ring, is_held_up);
+        divided.rulings_for(&divided.outside).iter().for_each(|ruling| divided.ring.rule(ruling));
+        divided.ring.run_for(PROMISE);
+        heal(&mut divided.ring);
+        assert_eq!(divided.keys_once_settled(), ["before", "outside"]);
+        for report in divided.ring.running().into_iter().filter_map(|node| divided.ring.report(node)) {
+            assert_eq!((report.intents, report.retained_commits), (0, 0), "the commit is still unfinished");
+        }
     }
 }
 

@@ -19,8 +19,6 @@ If the only sound spare would crowd a site, the lossy ones still go first. `a_re
 We tried to rank a node below all others once it has reappeared five times. Eleven of twelve seeds were then whole within a minute. But a steward knows little of a spare that it does not watch, and soon moved the seat
 to a lossy one again, for the sake of the spread. Six of those eleven groups were short for over 450 of the next 600 s. So that was not kept. A cure would have a candidate prove its lines to all the members before a sound member makes way for it.
 
-Even a well-placed sound spare is not always enough. Of 500 seeds, 496 were whole within 80 s, and four took 157 to 892 s. In those four, the sound spare was seated, and lost the seat again to the lossy node that had held it before.
-A full member is replaced only if it is suspected for long or sends no heartbeats, and not because it never gets to vote. `a_member_that_cannot_catch_up_makes_way_for_a_sound_spare` shows that alone, and is expected to fail.
-No cure has been tried. One would count a long time without a vote as a failure, but must not cut short a catch-up that is merely large.
+A lossy spare that had got a full seat also used to keep it. That is [mended separately](stuck-members.md).
 
 The ring does not hide such a stall. The members' `stalled_secs` went on rising through a dozen changes of view, to 1,199 after twenty minutes, and `torc status` calls for a person at 900. The same holds if no spare is sound.

@@ -56,6 +56,8 @@ impl Maintenance {
             let mut heartbeat = server.heartbeat(&mut cx.io, replica);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
             heartbeat.is_full = is_full;
+            heartbeat.has_failed_to_catch_up =
+                !heartbeat.voting && reconciler.setbacks.has_just_failed(cx.io.now);
             if heartbeat.voting {
                 heartbeat.settled_at = reconciler.settling.advance(&mut cx.io, server, replica);
             }
@@ -148,6 +150,11 @@ impl Maintenance {
         let me = cx.io.me.peer.id;
         let is_deserted = reconciler.healthy(cx).len() < view.majority()
             && cx.io.now - reconciler.opened > 2 * cx.io.tuning.probe_interval;
+        if is_deserted {
+            reconciler.setbacks.excuse_all();
+        } else if !view.has_thin_seat() && reconciler.all_healthy(cx, &view) {
+            reconciler.setbacks.note_whole_group();
+        }
         // Members that are heard but send no heartbeats mostly have slow disks, and lookups would only add to the load.
         let is_heard =
             |peer: &Peer| cx.peers.detector.heard_within(cx.io.now, peer.id, 4 * cx.io.tuning.probe_interval);

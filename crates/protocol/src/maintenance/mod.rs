@@ -27,6 +27,7 @@ mod reconciler;
 mod recovery;
 mod rivals;
 mod scheduling;
+mod setbacks;
 mod settling;
 mod shortages;
 mod state;

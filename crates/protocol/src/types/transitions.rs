@@ -144,6 +144,8 @@ pub enum Absence {
     Silent,
     #[strum(to_string = "it keeps restarting")]
     Restarting,
+    #[strum(to_string = "its catch-ups keep failing")]
+    Stuck,
     #[strum(to_string = "an operator has given it up")]
     Lost,
 }

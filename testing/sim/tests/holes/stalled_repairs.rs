@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use torc_checker::Request;
 use torc_protocol::ReplyKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
@@ -87,7 +88,6 @@ fn a_repair_crowds_a_site_if_no_other_spare_can_catch_up() {
 
 /// A lossy spare can end up like this member: it has a full seat, and is heard often enough not to be evicted.
 #[test]
-#[should_panic(expected = "a member that cannot catch up keeps its seat")]
 fn a_member_that_cannot_catch_up_makes_way_for_a_sound_spare() {
     let mut ring = Scenario::calm(1, Layout::even(20, 5), Tuning::default());
     let member = ring.settle().group_of("k").machines()[0];
@@ -96,4 +96,60 @@ fn a_member_that_cannot_catch_up_makes_way_for_a_sound_spare() {
     ring.start(member);
     ring.run_for(PROMISE);
     assert!(becomes_whole(&mut ring, 300 * SECOND), "a member that cannot catch up keeps its seat");
+}
+
+#[test]
+fn a_member_keeps_its_seat_while_its_failed_catch_ups_bring_rows() {
+    let tuning = Tuning { copy_bandwidth: 4000, chunk_rows: 4, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    ring.settle();
+    let member = MachineId(4);
+    ring.kill(member);
+    write(&mut ring, MachineId(0), |attempt| {
+        Request::of((0..400).map(|key| put(&format!("k{key}"), format!("{key} {attempt:1000}"))))
+    });
+    ring.start(member);
+    ring.run_for(SECOND);
+    let site = ring.site(member);
+    ring.add_machine_at(site);
+    for _ in 0..20 {
+        lose(&mut ring, move |it| it.to == member && it.carries(ReplyKind::Chunk));
+        ring.run_for(8 * SECOND);
+        heal(&mut ring);
+        ring.run_for(2 * SECOND);
+    }
+    assert!(Topology::of(&ring).group_of("k").machines().contains(&member), "the member has lost its seat");
+    assert!(!is_whole(&ring), "the member should still be catching up");
+    ring.settle();
+}
+
+#[test]
+fn replacements_become_rare_if_no_newcomer_can_catch_up_either() {
+    let mut ring = Scenario::calm(1, Layout::even(20, 5), Tuning::default());
+    let mut members = ring.settle().group_of("k").machines();
+    lose(&mut ring, |it| it.carries(ReplyKind::TxnStatePage));
+    ring.kill(members[0]);
+    ring.start(members[0]);
+    let mut replacements = 0;
+    for _ in 0..90 {
+        ring.run_for(10 * SECOND);
+        let before = std::mem::replace(&mut members, Topology::of(&ring).group_of("k").machines());
+        replacements += usize::from(before != members);
+    }
+    assert!((1..=4).contains(&replacements), "{replacements} replacements");
+    heal(&mut ring);
+    assert!(becomes_whole(&mut ring, PROMISE));
+}
+
+/// Without the markers, a lost answer looks like one that is still on a slow line.
+#[test]
+#[should_panic(expected = "a member whose catch-ups hang keeps its seat")]
+fn a_member_whose_catch_ups_hang_makes_way_for_a_sound_spare() {
+    let mut ring = Scenario::calm(1, Layout::even(20, 5), Tuning::default());
+    let member = ring.settle().group_of("k").machines()[0];
+    lose(&mut ring, move |it| it.to == member && (it.bulk || it.carries(ReplyKind::TxnStatePage)));
+    ring.kill(member);
+    ring.start(member);
+    ring.run_for(PROMISE);
+    assert!(becomes_whole(&mut ring, 900 * SECOND), "a member whose catch-ups hang keeps its seat");
 }

@@ -60,12 +60,12 @@ impl<'a> Group<'a, '_> {
         Some(offer)
     }
 
-    /// The offer that replaces a member which has failed or keeps restarting, and for how long it has been needed.
+    /// The offer that replaces a member which has failed, keeps restarting or cannot catch up, and for how long it has been needed.
     fn replacement(&self, arc: usize) -> Option<(SeatOffer<'a>, Duration)> {
         let (absence, absent_for) = match self.failure(arc) {
             Some(failure) => failure,
             None if self.restarts_too_often(arc) => (Absence::Restarting, Duration::ZERO),
-            None => return None,
+            None => (Absence::Stuck, self.stuck_for(arc)?),
         };
         let is_turning_thin = !self.is_being_copied(arc) && self.seating(arc).is_some();
         if is_turning_thin || self.waits_for_site(&self.member(arc).location.site, absent_for) {
@@ -73,6 +73,14 @@ impl<'a> Group<'a, '_> {
         }
         let candidate = self.candidate_for(arc)?;
         Some((self.offer(arc, candidate.peer, self.urgency(), OfferCause::Repair(absence)), absent_for))
+    }
+
+    /// A worse placed node would soon have to give the seat back. A thin member that does not vote is relieved by a fill.
+    fn stuck_for(&self, arc: usize) -> Option<Duration> {
+        let member = self.member(arc);
+        let failing_for = self.reconciler.setbacks.overdue(self.cx.io.now, member.peer.id)?;
+        let is_as_fit = self.drawbacks_of(arc, self.candidate_for(arc)?) <= self.drawbacks_of_member(arc);
+        (member.thin.is_none() && is_as_fit).then_some(failing_for)
     }
 
     fn restarts_too_often(&self, arc: usize) -> bool {

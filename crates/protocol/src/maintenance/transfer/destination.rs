@@ -9,4 +9,6 @@ pub(in crate::maintenance) struct Destination<'a> {
     pub server: &'a mut Server,
     pub key: &'a Key,
     pub throttle: &'a mut Throttle,
+    /// Set when a chunk with rows arrives.
+    pub has_got_rows: bool,
 }

@@ -44,6 +44,7 @@ The new members begin without that timestamp, like nodes that never had the rang
 
 **The last survivor.** If all the other members of the later view were dead, nobody answered, and the member could neither adopt that view nor be recovered in its own (`the_last_survivor_is_recovered_although_it_has_missed_views_that_it_promised`).
 It now stops asking once an operator has given up a majority of a view that seats it. That deletes nothing, since its copy goes on in that view. A survivor that the later view does not seat still takes `--keep-group-of`.
+If the line has split and only one part was given up, a comparison of all keys ends there too, so the keys beyond that part go unasked. That is known from reading, and has no test.
 
 ## What stays open
 

@@ -40,4 +40,8 @@ It stopped with that proposal unfinished. Ten seconds later one disk was rolled 
 [stays until its proposal is settled](leavers-that-are-missed.md), or else keeps its disk. In seed 167 the candidate's disk was wiped instead. A healthy group now [finishes such a proposal early](unfinished-views.md), which leaves
 only the cases in which the next fault comes before the repair.
 
+**A late view can also turn a plain recovery into one that ends the history.** In seed 2433, three of seven disks were destroyed, and the operator declared them lost, together with a dead spare. The survivors had to finish
+that spare's old proposal, and in its view four of seven were gone. Those four could have accepted it with one survivor and then served, so the recovery rightly [gave up the history and leapt](given-up-history.md). No write was lost.
+The simulator's check of the ring's time had allowed a leap only after an overruling. It now allows one for a range in which it has itself seen a late view with most of its disks destroyed, once its operator has been called.
+
 **The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

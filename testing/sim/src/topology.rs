@@ -153,11 +153,17 @@ impl Topology {
         let has_twin = world.twins().iter().any(|pair| pair.parted_at.is_none() && group.names(pair.node));
         let complainant =
             world.running().into_iter().find(|&id| world.node_on(id).is_some_and(has_objection));
-        let seated =
-            complainant.and_then(|id| world.node(id)).map(|node| node.seated_runs(&group.range.start));
-        let forgotten = Vec::from_iter(seated.into_iter().flatten().filter(|&run| world.is_forgotten(run)));
-        let is_late = forgotten.iter().any(|&run| world.is_seated_late(run, &group.range.start));
-        !has_twin && is_late && 2 * forgotten.len() > group.members.len()
+        !has_twin && complainant.is_some_and(|id| seats_a_forgotten_majority_late(group, world, id))
+    }
+
+    /// Whether most of the group's disks have been destroyed, which the budget of faults allows only in a late view.
+    pub(crate) fn is_lost_to_a_late_view(&self, group: &Group, world: &World) -> bool {
+        let destroyed = group.members.iter().filter(|member| world.destroyed().contains_key(&member.id));
+        let has_the_view = |node| self.seat(group, node).is_some_and(|seat| seat.epoch == group.epoch);
+        let mut survivors =
+            world.running().into_iter().filter(|&id| world.node_on(id).is_some_and(has_the_view));
+        2 * destroyed.count() > group.members.len()
+            && survivors.any(|id| seats_a_forgotten_majority_late(group, world, id))
     }
 
     /// Every node must point first at the next one by position; spares come first, by id.
@@ -230,4 +236,12 @@ impl EveryKey {
         self.unseen = pieces.filter(|piece| !piece.is_empty()).collect();
         short.into_iter().next().map_or(Ok(()), |(_, complaint)| Err(complaint))
     }
+}
+
+/// In the view that `member` has of the group.
+fn seats_a_forgotten_majority_late(group: &Group, world: &World, member: MachineId) -> bool {
+    let seated = world.node(member).map(|node| node.seated_runs(&group.range.start));
+    let forgotten = Vec::from_iter(seated.into_iter().flatten().filter(|&run| world.is_forgotten(run)));
+    let is_late = forgotten.iter().any(|&run| world.is_seated_late(run, &group.range.start));
+    is_late && 2 * forgotten.len() > group.members.len()
 }

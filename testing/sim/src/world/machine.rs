@@ -348,11 +348,23 @@ impl World {
     }
 
     /// Goes before each declaration, as it does in `torc recover`.
-    fn date_loss(&mut self) -> Timestamp {
-        let clocks = self.running().into_iter().filter_map(|id| Some(self.report(id)?.clock));
-        let at = clocks.max().unwrap_or_default();
+    fn date_loss(&mut self) {
+        let at = self.latest_clock();
         self.running().into_iter().for_each(|id| self.feed(id, Input::DateLoss(at)));
-        at
+    }
+
+    fn latest_clock(&self) -> Timestamp {
+        let clocks = self.running().into_iter().filter_map(|id| Some(self.report(id)?.clock));
+        clocks.max().unwrap_or_default()
+    }
+
+    /// Allows for a recovery that ends the history of `range`, and for its leap.
+    pub(crate) fn expect_lossy_recovery(&mut self, range: &KeyRange) {
+        let walls = self.running().into_iter().map(|id| self.wall_clock(id));
+        let latest = walls.fold(self.latest_clock(), Ord::max);
+        if let Some(ring_time) = &mut self.ring_time {
+            ring_time.note_overruling(self.now, range, latest + LEAP);
+        }
     }
 
     /// Tells every running node that these disks no longer exist.
@@ -374,11 +386,8 @@ impl World {
 
     pub fn overrule_witnesses(&mut self, range: &KeyRange) {
         self.note(format_args!("an operator overrules the witnesses of {range:?}"));
-        let date = self.date_loss();
-        let latest_wall = self.running().into_iter().map(|id| self.wall_clock(id)).fold(date, Ord::max);
-        if let Some(ring_time) = &mut self.ring_time {
-            ring_time.note_overruling(self.now, range, latest_wall + LEAP);
-        }
+        self.expect_lossy_recovery(range);
+        self.date_loss();
         for id in self.running() {
             self.feed(id, Input::OverruleWitnesses(range.clone()));
         }

@@ -1,7 +1,7 @@
 //! The ring's time follows virtual time, whatever the machines' clocks do, and so history and holds last as long as they should.
 //!
 //! It begins at the founder's wall clock. After that only a restart can move it ahead: a roll call takes the
-//! logged ceiling for the clock of an earlier run. An operator who overrules witnesses can, too.
+//! logged ceiling for the clock of an earlier run. So can an operator's recovery of a late view.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,7 +35,7 @@ pub(super) struct RingTime {
     pub held: Option<Revision>,
     /// The highest revision at which a client has asked for a compaction.
     compacted: Revision,
-    /// The ranges whose witnesses an operator has overruled.
+    /// The ranges whose witnesses an operator has overruled, or whose majority a late view has taken.
     overruled: Vec<KeyRange>,
     /// The segments whose history that has ended, and where.
     given_up: Vec<(KeyRange, Timestamp)>,

@@ -27,14 +27,31 @@ sent 1.22 to 1.75 GB, and the later moved 7 to 22 and sent 1.20 to 1.48 GB. The 
 
 - After a power cut, a range waits for [witnesses](revived-views.md). That takes a small ring 2 s longer, and a ring with only one or two spares needs them back, or `torc recover`.
 - A ring whose [last spare has died](last-witness.md) needs `torc recover` after a power cut, and [to replace a member](unheard-acceptances.md) takes one more sync in a row.
-- A few schedules with several lost or old disks [need `torc recover --overrule-witnesses`](late-views.md).
+- A few schedules with several lost or old disks [need `torc recover --overrule-witnesses`](late-views.md), or end a range's history.
+- A healthy group that [finishes a dropped proposal](unfinished-views.md) may lose a voter for the time of a repair.
 - [Two groups for one range](rival-groups.md) both stop when they meet, until a person chooses one.
 - While much of the ring is silent, `torc recover` [needs `--not-a-partition`](recover-in-partition.md).
-- A recovery that gives writes up [ends the history](given-up-history.md) of its keys, and the ring's revisions leap by a year there.
+- A recovery that gives writes up [ends the history](given-up-history.md) of its keys, and the ring's revisions leap by a year there. `TimeToLive` is then refused until each lease's next scan,
+  a held revision below a `Compact` is refused until its hold is renewed, and a commit that only the lost nodes had locked is no longer finished. No watch can wait for a revision that is half a year away.
+- A member that was given up [calls for a ruling](given-up-history.md#a-majority-whose-time-had-stood-still) if it returns and its segment was being written, and a majority of them stops the range until then.
+- A following backup waits for a majority of each of its segments to say when writes were last given up, and `--keep` may keep one more full backup.
 - A machine that was restored with its memory, and in rare cases a disk that has run twice, [calls for a ruling](forgotten-promises.md) if the history no longer shows its last write. So does a node that has missed [more than 4,096 views](proof-of-descent.md).
+- A restored disk, or a member that has missed views that it promised, serves nothing until it has [compared its copy](forgotten-promises.md). That takes one round trip, or one for every 64 keys if the history of its newest version is gone,
+  which has not been measured on a large segment. The locks of a disputed commit last until the ruling. Each written replica's record is saved once more a second, and a transaction's anchor is always a segment that it writes.
+- A member that asks whether a later view descends from its own [is reported as not voting](outranked-voters.md) meanwhile, so `torc safe-to-stop` does not count it.
+- Just after most witnesses have died, [a repair takes about a second longer](unreached-witnesses.md). It waits for as long as witnesses answer probes but get no milestone. Dead witnesses are [asked after](returned-witnesses.md) every two minutes.
+  A member in a crash loop is not awaited, so until two minutes after the loop one node fewer must have failed to reach the witnesses.
+- A data folder that was refilled, or whose boot token was restored as a file, [counts as rebooted](restored-tokens.md).
+- A candidate [waits for its own sync](forgotten-candidacy.md) before it is seated. One that leaves [takes one more view](leavers-that-are-missed.md), and keeps its folder if the group cannot choose one.
+  A copy for a leave [sends each member two messages a second](endless-leaves.md).
+- After a stall of its disk, a proposer [waits up to 14 s longer](repair-with-slow-syncs.md) for a phase that cannot succeed.
+- A node that has been out of reach is [passed over for two minutes](lossy-spares.md) if another is as good. The seat of a node that keeps restarting [stays thin until the copy is done](seat-back-to-a-crash-loop.md).
+- If no node can catch up, a group [makes up to four needless copies](stuck-members.md) in the first quarter of an hour, and ever fewer after that.
+- A start [opens RocksDB twice](syncs-of-a-start.md). [Runs of tombstones](saved-tombstone-runs.md) are in memory twice, and take a few small writes for one deletion in 32.
+- In a long and even flood, a node's lag [may climb to 15 ms every 20 s](overloaded-for-good.md).
 - A member that has been away for an hour in a ring without a spare [copies its segments in full](garbage-without-a-spare.md).
-- To get a waiter's key by its name [takes a second round](withdrawn-holders.md#a-key-that-was-adopted-by-a-read), and keeps the key in the queue.
-- In a crowd of [wide watches](wide-watches.md), events come one or two seconds late.
+- To get a waiter's key by its name [takes a second round](withdrawn-holders.md#a-key-that-was-adopted-by-a-read), and keeps the key in the queue. So does asking for it, or for the first of the queue, in a transaction that may write.
+- In a crowd of [wide watches](wide-watches.md), events come one or two seconds late. A crowd of narrow ones that are behind catches up over several turns.
 - After a quick restart of the whole ring, the first commit waits for up to 2 s.
 - Large reads at one node [take turns](unbudgeted-reads.md), and some may be refused.
 - A restore or an import needs the segments with the leases, and `--until` [refuses times that it cannot place](restores-to-a-time-of-day.md).

@@ -41,7 +41,9 @@ It stopped with that proposal unfinished. Ten seconds later one disk was rolled 
 only the cases in which the next fault comes before the repair.
 
 **A late view can also turn a plain recovery into one that ends the history.** In seed 2433, three of seven disks were destroyed, and the operator declared them lost, together with a dead spare. The survivors had to finish
-that spare's old proposal, and in its view four of seven were gone. Those four could have accepted it with one survivor and then served, so the recovery rightly [gave up the history and leapt](given-up-history.md). No write was lost.
+that spare's old proposal, and in its view four of seven were gone. A recovery goes by the view that it ends, so it [gave up the history and leapt](given-up-history.md). No write was lost.
+That is the safe choice, since the four are a majority that could have served. But the spare could have voted only after catching up from a survivor that had adopted the view, and none had, unless its disk had been rolled back since.
+A rule that used this has not been tried. So it is a part of this open bug: a majority of the last view that served had survived, and its history was ended on a word that was given before the late view was chosen.
 The simulator's check of the ring's time had allowed a leap only after an overruling. It now allows one for a range in which it has itself seen a late view with most of its disks destroyed, once its operator has been called.
 
 **The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

@@ -26,7 +26,7 @@ Each of these is rare enough to slip through a few thousand.
 |---|--:|---|
 | `2765282` | 11 | A node was given a seat before its id was on disk, crashed, and came back as somebody else. And where half of all probes lie, live members were evicted one after another, each change cutting short the last newcomer's merge. |
 | `33a3bdb` | 2 | A recovery that found no stand-ins was never finished. A read of many segments started over whenever one changed its view, and so never ended; on 1,000 nodes that was also a flood. |
-| `36cb39b` | 1 | **A lost write.** An operator gave up a member that had not caught up, and the recovery forgot its predecessor too, whose disk had the write. Now it waits for that disk. The script is `giving_up_an_heir_does_not_give_up_its_predecessor`. |
+| `36cb39b` | 1 | **A lost write.** An operator gave up a member that had not caught up, and the recovery forgot its predecessor too, whose disk had the write. Now it waits for that disk. The script is `giving_up_a_successor_does_not_give_up_its_predecessor`. |
 | `6a2863e` | 10 | If that predecessor was gone as well, the range waited for ever: neither `torc recover` nor the simulated operator named it. |
 | `0f4efdb` | 0, and 1 of 320 on 100 nodes | A read of every key took 5.9 s where history was kept for 2.9, and so began anew for ever. A slow read now holds its own snapshot, as a backup does. |
 

@@ -44,6 +44,6 @@ only the cases in which the next fault comes before the repair.
 that spare's old proposal, and in its view four of seven were gone. A recovery goes by the view that it ends, so it [gave up the history and leapt](given-up-history.md). No write was lost.
 That is the safe choice, since the four are a majority that could have served. But the spare could have voted only after catching up from a survivor that had adopted the view, and none had, unless its disk had been rolled back since.
 A rule that used this has not been tried. So it is a part of this open bug: a majority of the last view that served had survived, and its history was ended on a word that was given before the late view was chosen.
-The simulator's check of the ring's time had allowed a leap only after an overruling. It now allows one for a range in which it has itself seen a late view with most of its disks destroyed, once its operator has been called.
+The simulator's check of the ring's time had allowed a leap only after an overruling. It now allows one for a range in which it has itself seen a late view most of whose disks its operator has declared lost. `a_late_view_does_not_make_a_recovery_end_the_history` is expected to fail.
 
 **The cost** is one of the witnesses: these schedules need `torc recover --overrule-witnesses`, where they once needed a plain recovery or nothing.

@@ -156,13 +156,18 @@ impl Topology {
         !has_twin && complainant.is_some_and(|id| seats_a_forgotten_majority_late(group, world, id))
     }
 
-    /// Whether most of the group's disks have been destroyed, which the budget of faults allows only in a late view.
-    pub(crate) fn is_lost_to_a_late_view(&self, group: &Group, world: &World) -> bool {
-        let destroyed = group.members.iter().filter(|member| world.destroyed().contains_key(&member.id));
+    /// Whether most of the group's disks are among the `lost`, which the budget of faults allows only in a late view.
+    pub(crate) fn is_lost_to_a_late_view(
+        &self,
+        group: &Group,
+        world: &World,
+        lost: &BTreeSet<NodeId>,
+    ) -> bool {
+        let given_up = group.members.iter().filter(|member| lost.contains(&member.id));
         let has_the_view = |node| self.seat(group, node).is_some_and(|seat| seat.epoch == group.epoch);
         let mut survivors =
             world.running().into_iter().filter(|&id| world.node_on(id).is_some_and(has_the_view));
-        2 * destroyed.count() > group.members.len()
+        2 * given_up.count() > group.members.len()
             && survivors.any(|id| seats_a_forgotten_majority_late(group, world, id))
     }
 

@@ -131,6 +131,37 @@ fn a_late_view_seats_a_spare_that_is_gone() {
     demand_refusal_and_recovery(ring, honest);
 }
 
+/// The schedule of seed 2433, when it was found. Three of the five members that have served are left, with all their data.
+#[test]
+#[should_panic(expected = "the recovery has ended the history")]
+fn a_late_view_does_not_make_a_recovery_end_the_history() {
+    let (mut ring, members) = ring_of(6, 5);
+    let [evicted, first, second, rebooted, honest] = members[..] else { panic!("there are five") };
+    let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
+    let lost = [spare, first, second].map(|node| ring.report(node).expect("it runs").peer.id);
+    let before = epoch(&ring);
+    lose(&mut ring, is_acceptance);
+    ring.pause(evicted);
+    ring.run_for(PROMISE);
+    lose(&mut ring, changes_a_view);
+    [spare, first, second].into_iter().for_each(|node| ring.destroy(node));
+    ring.resume(evicted);
+    ring.crash(rebooted);
+    ring.start(rebooted);
+    (0..3).for_each(|_| _ = ring.add_machine());
+    ring.run_for(SECOND);
+    assert_eq!(epoch(&ring), before);
+
+    heal(&mut ring);
+    for _ in 0..3 {
+        ring.declare_lost(lost.to_vec());
+        ring.run_for(PROMISE);
+    }
+    assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
+    let seats = ring.report(honest).expect("it runs").seats;
+    assert!(seats.iter().all(|seat| seat.given_up_at.0 == 0), "the recovery has ended the history");
+}
+
 /// The later disks still exist here, on machines that cannot be reached.
 #[test]
 fn the_operator_overrules_nobody_while_a_later_disk_may_return() {

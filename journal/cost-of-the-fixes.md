@@ -23,6 +23,15 @@ They show no further cost, though one of a few percent would be lost in the spre
 15% more bytes. That seems to be the balancer's scatter. In four more pairs, of `4713910` and `cb655d5` at 3,000 operations a second on three crowded cores, the earlier moved 10 to 26 seats and
 sent 1.22 to 1.75 GB, and the later moved 7 to 22 and sent 1.20 to 1.48 GB. The bytes rose and fell with the copies. In none of those runs was a node suspected or a member evicted. They do not rule out a difference at the higher rate.
 
+`4713910` was then measured against `2e072f4`, which has all the later fixes.
+
+| | server CPU for an operation, in µs | p99 of a read, in ms | p99 of an edit, in ms | on time |
+|---|---|---|---|---|
+| before | 252, 230, 248 | 16.3, 13.4, 15.3 | 52.1, 42.0, 48.4 | 100% |
+| after | 259, 224, 245 | 15.6, 13.4, 15.6 | 48.5, 46.7, 49.5 | 100% |
+
+Again no cost shows beyond the spread.
+
 **Availability.**
 
 - After a power cut, a range waits for [witnesses](revived-views.md). That takes a small ring 2 s longer, and a ring with only one or two spares needs them back, or `torc recover`.

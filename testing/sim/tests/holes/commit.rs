@@ -131,3 +131,31 @@ fn a_coordinator_that_is_only_slow_keeps_its_commit() {
     run_until(&mut ring, Event::Committed);
     assert_eq!([Event::Aborted, Event::CommitRecovered].map(|event| ring.events().get(event)), [0, 0]);
 }
+
+/// An open bug: a range without a majority is meant to stop only the requests for its own keys.
+#[test]
+#[should_panic(
+    expected = "a healthy segment cannot be written while a commit that has read there is in doubt"
+)]
+fn a_healthy_segment_is_written_while_a_commit_that_has_read_there_is_in_doubt() {
+    let (mut ring, [_, anchor], coordinator) = ring_with_groups_apart(false);
+    read(&mut ring, coordinator, Span::new("a", "zz"));
+    lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
+    ring.submit(coordinator, 1, Request::of([range("a", "b"), put("z", "in doubt")]), PROMISE);
+    ring.run_for(SECOND / 3);
+    anchor[..2].iter().for_each(|&member| ring.kill(member));
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    write(&mut ring, coordinator, |attempt| Request::of([put("b", format!("beside {attempt}"))]));
+    assert!(read(&mut ring, coordinator, Span::key("a1")).is_empty());
+
+    let deadline = ring.now() + 6 * PROMISE;
+    let written =
+        ring.insist(coordinator, deadline, |attempt| Request::of([put("a1", format!("down {attempt}"))]));
+    anchor[..2].iter().for_each(|&member| ring.start(member));
+    write(&mut ring, coordinator, |attempt| Request::of([put("a1", format!("back {attempt}"))]));
+    assert!(
+        written.is_some(),
+        "a healthy segment cannot be written while a commit that has read there is in doubt"
+    );
+}
